@@ -84,6 +84,12 @@ impl Monitor {
 
     /// Assesses the members of `map`, or of the latest map that one of them has.
     pub fn assess_health(&self, map: &ClusterMap) -> ClusterHealth {
+        let (map, statuses) = self.get_latest_statuses(map);
+        ClusterHealth::assess(&map, statuses)
+    }
+
+    /// Returns the latest map that a member of `map` has, and the statuses of its members.
+    pub fn get_latest_statuses(&self, map: &ClusterMap) -> (ClusterMap, BTreeMap<NodeId, Result<NodeStatus>>) {
         let statuses = self.get_node_statuses(map, QUERY_TIMEOUT);
         let versions = statuses
             .iter()
@@ -92,9 +98,10 @@ impl Monitor {
             && let Ok(Response::ClusterMap(map)) =
                 self.runtime.block_on(self.call_node(&map.members[node].address, Request::GetClusterMap, QUERY_TIMEOUT))
         {
-            return ClusterHealth::assess(&map, self.get_node_statuses(&map, QUERY_TIMEOUT));
+            let statuses = self.get_node_statuses(&map, QUERY_TIMEOUT);
+            return (map, statuses);
         }
-        ClusterHealth::assess(map, statuses)
+        (map.clone(), statuses)
     }
 
     async fn call_node(&self, address: &str, request: Request, timeout: Duration) -> Result<Response> {

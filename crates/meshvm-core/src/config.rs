@@ -39,7 +39,7 @@ pub struct Config {
     pub snapshot_chunk_bytes: usize,
     /// The CPU time of an unbatched request for a part of an input, in bytes that could be carried instead.
     pub input_request_cost_bytes: usize,
-    /// The limit on all snapshots that the node receives. It must allow one chunk per second.
+    /// The limit on all snapshots that the node receives.
     pub snapshot_bytes_per_second: NonZeroU64,
     /// The Unix time of the zero `Timestamp`. It only dates the entries of traces.
     pub clock_origin: Duration,

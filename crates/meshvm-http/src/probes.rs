@@ -29,7 +29,10 @@ fn is_serving(replica: &ReplicaStatus) -> bool {
 pub(crate) async fn get_readiness(State(api): ApiState) -> (StatusCode, &'static str) {
     let mut cache = api.readiness.lock().await;
     if cache.is_none_or(|(_, checked_at)| checked_at.elapsed() >= READINESS_CACHE_DURATION) {
-        let is_ready = api.get_node_status().await.is_ok_and(|status| status.replicas.iter().all(is_serving));
+        let is_ready = api
+            .get_node_status()
+            .await
+            .is_ok_and(|status| status.gauges.get("is_removed") != Some(&1) && status.replicas.iter().all(is_serving));
         *cache = Some((is_ready, Instant::now()));
     }
     match *cache {

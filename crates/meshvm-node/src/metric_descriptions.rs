@@ -26,6 +26,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("log_sync_duration", "The time to write and sync one group of log records."),
     ("log_syncs", "Syncs of the log."),
     ("log_zero_bytes_written", "Zeros written ahead of the log's records."),
+    ("is_removed", "1 if this node was removed from the cluster."),
     ("map_version", "The version of this node's cluster map."),
     ("memory_budget_bytes", "The value of --memory-budget."),
     ("memtable_bytes", "Writes that wait for a checkpoint."),

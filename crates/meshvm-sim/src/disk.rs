@@ -109,6 +109,11 @@ impl Disk {
         Rc::new(Store { entries: self.0.borrow().image.store.clone(), disk: self.clone() })
     }
 
+    #[cfg(test)]
+    pub(crate) fn count_log_bytes(&self) -> usize {
+        self.0.borrow().image.records.values().map(Bytes::len).sum()
+    }
+
     /// Drops a random suffix of the records from `position`, as opening the log does at a corrupt record.
     pub(crate) fn corrupt_log(&self, position: LogPosition, random: &mut impl Rng) {
         let mut state = self.0.borrow_mut();

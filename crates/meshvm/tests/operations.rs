@@ -2,6 +2,8 @@
 
 #[path = "operations/credentials.rs"]
 mod credentials;
+#[path = "operations/outages.rs"]
+mod outages;
 mod support;
 
 use std::process::Child;

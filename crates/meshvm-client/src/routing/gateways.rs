@@ -186,12 +186,12 @@ impl Gateways {
         }
     }
 
-    /// Appoints the next member other than `suspect`. The outstanding requests keep their connection.
+    /// Appoints the next member other than `suspect`, if there is one. The outstanding requests keep their connection.
     fn replace_gateway(&self, group: &Group, failed: &Arc<Gateway>, suspect: NodeId) {
         let mut gateway = group.gateway.lock().unwrap();
         if Arc::ptr_eq(&gateway, failed) {
             let mut member_index = (failed.member_index + 1) % group.members.len();
-            if group.members[member_index].0 == suspect {
+            if group.members[member_index].0 == suspect && group.members.len() > 2 {
                 member_index = (member_index + 1) % group.members.len();
             }
             let ping_timeout =
@@ -243,6 +243,17 @@ mod tests {
         let indexes = groups.iter().map(|group| group.members[group.get_gateway().member_index].0.0 - 1);
         let (rows, columns): (BTreeSet<_>, BTreeSet<_>) = indexes.map(|index| (index / 20, index % 20)).unzip();
         assert_eq!((groups.len(), rows.len(), columns.len()), (20, 20, 20));
+    }
+
+    #[test]
+    fn a_failed_gateway_is_replaced_even_by_the_node_that_it_has_not_reached() {
+        let mut gateways = create_gateways(80, 80);
+        gateways.groups[0].members.truncate(2);
+        let group = &gateways.groups[0];
+        let failed = gateways.create_gateway(&group.members, 0, INITIAL_PING_TIMEOUT);
+        *group.gateway.lock().unwrap() = failed.clone();
+        gateways.replace_gateway(group, &failed, group.members[1].0);
+        assert_eq!(group.get_gateway().member_index, 1);
     }
 
     #[test]

@@ -40,7 +40,8 @@ impl Context {
     pub(crate) fn send(&mut self, node: NodeId, body: Body) {
         if node == self.node {
             self.outgoing.local_messages.push_back(body);
-        } else if body.get_lane() == Lane::Consensus {
+        } else if body.get_lane() == Lane::Consensus || matches!(body, Body::Snapshot(..)) {
+            // Replicas need their direct link anyway, and a detour would reorder the messages of a snapshot.
             self.outgoing.messages.push((node, body.into()));
         } else {
             self.router.send(node, body, self.get_detour_timeout(), self.now);

@@ -17,6 +17,8 @@ const FULL_PRESSURE_PERCENT: usize = 80;
 const SCALE_MIN: f64 = 0.2;
 /// The memory that one link takes in a memtable.
 const LINK_MEMTABLE_BYTES: u64 = 120;
+/// The entries in flight when writes begin to wait for a checkpoint may add this much to the memtables.
+const APPLY_MARGIN_BYTES: usize = 2 << 20;
 /// A checkpoint that has blocked all writes for this long counts as stalled. Under load, a few seconds are normal.
 pub const CHECKPOINT_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -122,7 +124,7 @@ pub(crate) struct Memory {
     pub job_delay_limit: usize,
     /// The size of the active memtables that triggers a checkpoint.
     pub memtable_limit: usize,
-    /// The size of the active memtables, as of the last step.
+    /// The size of the active memtables, as of the last step or applied entry.
     pub memtable_bytes: usize,
     pub checkpoint_lag: CheckpointLag,
     /// The log has grown by two checkpoint intervals while one checkpoint is being written.
@@ -224,7 +226,17 @@ impl Memory {
 
     /// Whether writes must wait for a checkpoint.
     pub(crate) fn must_await_checkpoint(&self) -> bool {
-        self.is_log_full || self.memtable_bytes > self.memtable_limit + self.memtable_limit / 2
+        self.is_log_full || self.memtable_bytes > self.get_write_limit()
+    }
+
+    fn get_write_limit(&self) -> usize {
+        self.memtable_limit + self.memtable_limit / 2
+    }
+
+    /// The size of the active memtables beyond which followers apply no entries. The other limits on catching up count
+    /// compressed bytes.
+    pub(crate) fn get_apply_limit(&self) -> usize {
+        self.get_write_limit() + APPLY_MARGIN_BYTES
     }
 
     pub(crate) fn is_checkpoint_stalled(&self, now: Timestamp) -> bool {

@@ -1,8 +1,9 @@
 //! The metadata shard's leader as the author of the cluster map. One new version is in the log at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
+use itertools::Itertools;
 use meshvm_protocol::{
     ClusterMap, Configuration, Epoch, MembershipChange, NAME_BYTES_MAX, NodeId, NodeState, REPLICA_COUNT, RequestError,
     Response, ShardId, TokenRequest,
@@ -14,14 +15,16 @@ use crate::context::Context;
 use crate::error::create_busy_error;
 use crate::replica::Replica;
 use crate::state::ControlEntry;
-use crate::wire::Report;
+use crate::wire::{Body, MembershipMessage, Report};
 
 #[derive(Default)]
 pub(crate) struct Authority {
     /// The epoch and the version of the last proposal.
     proposal: (Epoch, u64),
-    /// The version in which the planner found nothing to do. The first placement needs no planning.
-    planned_version: u64,
+    /// The version in which the planner found nothing to do.
+    planned_version: Option<u64>,
+    /// They get no new replicas.
+    outage_nodes: BTreeSet<NodeId>,
     configurations: Vec<(ShardId, Configuration)>,
     /// Whether each reported node is alive.
     liveness: BTreeMap<NodeId, bool>,
@@ -29,7 +32,14 @@ pub(crate) struct Authority {
 }
 
 impl Authority {
-    pub(super) fn record_report(&mut self, sender: NodeId, report: Report, context: &Context) {
+    pub(super) fn record_report(&mut self, sender: NodeId, mut report: Report, context: &mut Context) {
+        self.outage_detector.record_contact(sender, context.now);
+        report
+            .silent_nodes
+            .retain(|&node| context.map.members.contains_key(&node) && !self.outage_detector.has_contact(node));
+        for &node in &report.silent_nodes {
+            context.send(node, Body::Membership(MembershipMessage::ReportRequest));
+        }
         self.outage_detector.record_silence(&report.silent_nodes, context.now);
         self.configurations.retain(|old| !report.configurations.contains(old));
         self.configurations.extend(report.configurations);
@@ -48,9 +58,9 @@ impl Authority {
 
     /// Plans on top of `map`, and proposes the result unless it equals the node's map.
     fn propose_map(&mut self, mut map: ClusterMap, replica: &mut Replica, context: &mut Context) {
-        placement::plan_moves(&mut map);
+        placement::plan_moves(&mut map, &self.outage_nodes);
         if map == context.map {
-            self.planned_version = map.version;
+            self.planned_version = Some(map.version);
             return;
         }
         self.propose_successor(map, replica, context);
@@ -71,8 +81,14 @@ impl Authority {
             self.configurations.clear();
             return self.liveness.clear();
         };
-        let has_first_placement = context.map.version == context.map.tokens.change_count;
-        let is_plan_current = self.planned_version == context.map.version || has_first_placement;
+        let outage_nodes = self.outage_detector.list_outage_nodes(&context.map);
+        if outage_nodes != self.outage_nodes {
+            (self.outage_nodes, self.planned_version) = (outage_nodes, None);
+        }
+        if self.planned_version != Some(context.map.version) && has_even_first_placement(&context.map) {
+            self.planned_version = Some(context.map.version);
+        }
+        let is_plan_current = self.planned_version == Some(context.map.version);
         if (is_plan_current && self.liveness.is_empty()) || !self.can_propose(replica, context) {
             return;
         }
@@ -83,13 +99,15 @@ impl Authority {
                 *published = configuration;
             }
         }
-        let deferred_nodes = self.outage_detector.list_deferred_nodes(&map, rebuild_timeout, context.now);
         for (node, is_alive) in mem::take(&mut self.liveness) {
             if is_alive {
                 if map.dead_nodes.remove(&node) {
                     placement::cancel_rebuilds(&mut map, node);
                 }
-            } else if map.members.contains_key(&node) && !deferred_nodes.contains(&node) && map.dead_nodes.insert(node)
+            } else if map.members.contains_key(&node)
+                && !self.outage_nodes.contains(&node)
+                && !self.outage_detector.is_recent(node, rebuild_timeout, context.now)
+                && map.dead_nodes.insert(node)
             {
                 tracing::warn!(%node, "the node was silent for the rebuild timeout, so its replicas will move");
             }
@@ -134,6 +152,12 @@ impl Authority {
         }
         create_busy_response(context)
     }
+}
+
+/// The placement of a new cluster needs no planning if its failure domains have the same size.
+fn has_even_first_placement(map: &ClusterMap) -> bool {
+    map.version == map.tokens.change_count
+        && map.members.values().counts_by(|member| &member.failure_domain).into_values().all_equal()
 }
 
 fn create_busy_response(context: &Context) -> Response {

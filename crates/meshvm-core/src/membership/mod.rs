@@ -52,6 +52,7 @@ pub(crate) struct Membership {
     map_recipients: BTreeMap<NodeId, Timestamp>,
     silences: BTreeMap<NodeId, Silence>,
     next_silence_report: Timestamp,
+    is_report_requested: bool,
     next_poll: Option<Timestamp>,
     /// A message has named a node that joined after the current map.
     is_outdated: bool,
@@ -76,6 +77,7 @@ impl Membership {
             MembershipMessage::MapAnnouncement(version) => {
                 self.announcement = self.announcement.max((version, context.now + ANNOUNCEMENT_TIMEOUT))
             }
+            MembershipMessage::ReportRequest => self.is_report_requested = true,
             MembershipMessage::Report(report) => {
                 self.compare_versions(sender, report.map_version, context);
                 match replicas.get(&ShardId::METADATA) {
@@ -129,9 +131,6 @@ impl Membership {
         }
         let old = mem::replace(&mut context.map, decode_map(&encoded.data)?);
         LogRecord::Map.append_to(&context.disk.log, encoded.data.clone());
-        if !context.map.members.contains_key(&context.node) && old.members.contains_key(&context.node) {
-            tracing::warn!("node {} was removed from the cluster; stop it and delete its data directory", context.node);
-        }
         self.encoded_map = Some(encoded);
         self.map_recipients.clear();
         reconcile_replicas(replicas, raft_services, context);
@@ -179,7 +178,8 @@ impl Membership {
                 let node = *context.map.members.keys().nth(index).expect("the index is below the member count");
                 context.send(node, Body::Membership(MembershipMessage::MapRequest(context.map.version)));
                 // After disk losses this may be the only copy, and no node asks a member that its own map lacks.
-                if replicas.is_empty() {
+                // Nor does a node without replicas get heartbeats, and its map may name no current member.
+                if replicas.is_empty() || context.map.iter_shards_of(node).next().is_none() {
                     self.send_map(node, context);
                 }
             }
@@ -222,7 +222,8 @@ impl Membership {
         let silent_nodes = list_nodes(&|silence| silence.duration >= timeout / 2);
         let dead_nodes = list_nodes(&|silence| silence.duration_as_leader >= timeout);
         let is_silence_due = !silent_nodes.is_empty() && context.now >= self.next_silence_report;
-        if !configurations.is_empty() || is_silence_due || context.map.dead_nodes.contains(&context.node) {
+        let is_suspected = mem::take(&mut self.is_report_requested) || context.map.dead_nodes.contains(&context.node);
+        if !configurations.is_empty() || is_silence_due || is_suspected {
             self.next_silence_report = context.now + timeout / SILENCE_REPORT_COUNT;
             let report = Report { map_version: context.map.version, configurations, silent_nodes, dead_nodes };
             context.route(ShardId::METADATA, Body::Membership(MembershipMessage::Report(report)));
@@ -250,6 +251,9 @@ fn list_affected_nodes(old: &ClusterMap, new: &ClusterMap) -> BTreeSet<NodeId> {
 
 /// Creates the replicas that the map assigns to this node, and deletes those that it shows to be removed.
 pub(crate) fn reconcile_replicas(replicas: &mut Replicas, raft_services: &mut RaftServices, context: &mut Context) {
+    if !context.map.members.contains_key(&context.node) {
+        tracing::warn!("node {} was removed from the cluster; stop it and delete its data directory", context.node);
+    }
     context.routes.update_node_count(&context.map);
     context.router.update_members(&context.map, &context.config);
     replicas.retain(|&shard, replica| {

@@ -20,6 +20,8 @@ const WINDOW_DIVISOR: u32 = 4;
 pub(super) struct OutageDetector {
     /// The first and the last time at which each node was reported as silent.
     report_times: BTreeMap<NodeId, (Timestamp, Timestamp)>,
+    /// When each node last sent a report itself.
+    contact_times: BTreeMap<NodeId, Timestamp>,
 }
 
 impl OutageDetector {
@@ -27,26 +29,43 @@ impl OutageDetector {
         nodes.iter().for_each(|&node| self.report_times.entry(node).or_insert((now, now)).1 = now);
     }
 
+    pub(super) fn record_contact(&mut self, node: NodeId, now: Timestamp) {
+        self.contact_times.insert(node, now);
+        self.report_times.remove(&node);
+    }
+
+    /// Whether `node` has just shown that it runs, whatever its peers report.
+    pub(super) fn has_contact(&self, node: NodeId) -> bool {
+        self.contact_times.contains_key(&node)
+    }
+
     pub(super) fn expire_reports(&mut self, rebuild_timeout: Duration, now: Timestamp) {
+        self.contact_times.retain(|_, time| now - *time <= rebuild_timeout / WINDOW_DIVISOR);
         self.report_times
             .retain(|_, (_, last)| now - *last <= rebuild_timeout / WINDOW_DIVISOR + Duration::from_secs(1));
     }
 
-    /// Returns the silent nodes that must not be marked dead now. Those that have no replica to rebuild, or that the
-    /// operator drains or removes, are never among them.
-    pub(super) fn list_deferred_nodes(
-        &self,
-        map: &ClusterMap,
-        rebuild_timeout: Duration,
-        now: Timestamp,
-    ) -> BTreeSet<NodeId> {
-        let voters = map.all_shards().flat_map(|shard| map.get_replicas(shard)).copied();
-        let mut nodes: BTreeSet<_> =
-            voters.filter(|node| self.report_times.contains_key(node) && map.may_hold_replicas(*node)).collect();
-        if nodes.len() <= SILENT_COUNT_MAX.max(map.members.len() / SILENT_SHARE_DIVISOR) {
-            // A new leader of the metadata shard has not heard of the other silent nodes yet.
-            nodes.retain(|node| now - self.report_times[node].0 < rebuild_timeout / WINDOW_DIVISOR);
-        }
-        nodes
+    /// Whether `node` was first reported as silent so recently that it may still answer, or that a new leader of the
+    /// metadata shard has not heard of the other silent nodes yet.
+    pub(super) fn is_recent(&self, node: NodeId, rebuild_timeout: Duration, now: Timestamp) -> bool {
+        self.report_times.get(&node).is_none_or(|&(first, _)| now - first < rebuild_timeout / WINDOW_DIVISOR)
     }
+
+    /// Returns the silent nodes that are not marked dead because they are too many. Those that have no replica to
+    /// rebuild, or that the operator drains or removes, are never among them.
+    pub(super) fn list_outage_nodes(&self, map: &ClusterMap) -> BTreeSet<NodeId> {
+        Some(self.list_silent_voters(map)).filter(|nodes| is_outage(nodes, map)).unwrap_or_default()
+    }
+
+    fn list_silent_voters(&self, map: &ClusterMap) -> BTreeSet<NodeId> {
+        if self.report_times.is_empty() {
+            return BTreeSet::new();
+        }
+        let voters = map.all_shards().flat_map(|shard| map.get_replicas(shard)).copied();
+        voters.filter(|node| self.report_times.contains_key(node) && map.may_hold_replicas(*node)).collect()
+    }
+}
+
+fn is_outage(silent_nodes: &BTreeSet<NodeId>, map: &ClusterMap) -> bool {
+    silent_nodes.len() > SILENT_COUNT_MAX.max(map.members.len() / SILENT_SHARE_DIVISOR)
 }

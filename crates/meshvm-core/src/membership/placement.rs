@@ -26,12 +26,14 @@ struct MovePlanner<'a> {
     map: &'a mut ClusterMap,
     /// Of the nodes that may hold replicas.
     loads: BTreeMap<NodeId, Load>,
+    silent_nodes: &'a BTreeSet<NodeId>,
 }
 
-pub(super) fn plan_moves(map: &mut ClusterMap) {
+/// The `silent_nodes` keep their replicas, but get no new ones.
+pub(super) fn plan_moves(map: &mut ClusterMap, silent_nodes: &BTreeSet<NodeId>) {
     supersede_lost_plans(map);
     remove_empty_nodes(map);
-    let mut planner = MovePlanner::new(map);
+    let mut planner = MovePlanner::new(map, silent_nodes);
     for shard in planner.map.all_shards() {
         planner.repair_shard(shard);
     }
@@ -84,10 +86,10 @@ fn remove_empty_nodes(map: &mut ClusterMap) {
 }
 
 impl<'a> MovePlanner<'a> {
-    fn new(map: &'a mut ClusterMap) -> Self {
+    fn new(map: &'a mut ClusterMap, silent_nodes: &'a BTreeSet<NodeId>) -> Self {
         let usable_nodes = map.members.keys().copied().filter(|&node| map.may_hold_replicas(node));
         let loads = usable_nodes.map(|node| (node, Load::default())).collect();
-        let mut planner = Self { map, loads };
+        let mut planner = Self { map, loads, silent_nodes };
         planner.map.all_shards().for_each(|shard| planner.count_shard(shard, 1));
         planner
     }
@@ -131,7 +133,11 @@ impl<'a> MovePlanner<'a> {
     fn repair_shard(&mut self, shard: ShardId) {
         let replicas = *self.map.get_replica_set(shard);
         let conflict_count = self.count_conflicts(replicas.target);
-        let unusable_nodes = replicas.target.into_iter().filter(|node| !self.loads.contains_key(node));
+        let is_usable = |node: &NodeId| {
+            self.loads.contains_key(node)
+                && (!self.silent_nodes.contains(node) || replicas.configuration.voters.contains(node))
+        };
+        let unusable_nodes = replicas.target.into_iter().filter(|node| !is_usable(node));
         // During a move only the node that has no replica yet, or is dead, is replaced.
         let urgent_node = unusable_nodes
             .clone()
@@ -142,7 +148,7 @@ impl<'a> MovePlanner<'a> {
             None if conflict_count > 0 => (replicas.target.to_vec(), conflict_count),
             None => return,
         };
-        let candidates = self.loads.iter().filter(|(node, _)| !replicas.target.contains(node));
+        let candidates = self.loads.iter().filter(|(node, _)| !replicas.target.contains(node) && is_usable(node));
         let options = candidates.flat_map(|candidate| old_nodes.iter().map(move |&old| (old, candidate)));
         let best = options
             .map(|(old, (&new, load))| {
@@ -164,6 +170,7 @@ impl<'a> MovePlanner<'a> {
         let count_max = self.loads.values().map(|load| load.replica_count).max().unwrap_or(0);
         let mut nodes: Vec<_> = (self.loads.iter())
             .filter(|(_, load)| load.replica_count + 2 <= count_max && load.incoming_count < INCOMING_COUNT_MAX)
+            .filter(|(node, _)| !self.silent_nodes.contains(node))
             .map(|(&node, load)| (load.replica_count, node))
             .collect();
         nodes.sort_unstable();
@@ -236,7 +243,7 @@ mod tests {
         let mut copy_count = 0;
         for _ in 0..1000 {
             let old = map.clone();
-            plan_moves(map);
+            plan_moves(map, &BTreeSet::new());
             if *map == old {
                 return copy_count;
             }
@@ -305,7 +312,7 @@ mod tests {
         complete_moves(&mut map);
         map.get_replica_set_mut(ShardId(1)).configuration.plan_version = 7;
         let expected_target = map.get_replica_set(ShardId(1)).target;
-        plan_moves(&mut map);
+        plan_moves(&mut map, &BTreeSet::new());
         let replicas = map.get_replica_set(ShardId(1));
         assert_eq!((replicas.plan_version, replicas.target), (8, expected_target));
     }

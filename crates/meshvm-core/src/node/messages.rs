@@ -9,6 +9,7 @@ use crate::placement::divert_offer;
 use crate::replica::Replica;
 use crate::wire::{
     AuditResponse, Body, GroupMessage, Lane, MembershipMessage, PeerMessage, RejoinAnswer, RunAheadMessage,
+    SnapshotMessage,
 };
 
 impl Node {
@@ -35,6 +36,7 @@ impl Node {
                         | Body::Gateway(_)
                         | Body::Membership(_)
                         | Body::FindLeader(_)
+                        | Body::Snapshot(..)
                         | Body::AuditRequest { .. }
                 )
             {
@@ -61,7 +63,7 @@ impl Node {
         if matches!(
             body,
             Body::PayloadRequest { .. }
-                | Body::SnapshotRequest { .. }
+                | Body::Snapshot(_, SnapshotMessage::Request(_))
                 | Body::RunAhead(RunAheadMessage::RecordsRequest { .. })
         ) {
             return self.deliver_when_resident(Delivery::Message(sender, body), 0);
@@ -172,12 +174,13 @@ impl Node {
             Body::Finished(serials) => {
                 serials.into_iter().for_each(|(home, serials)| self.services.finished_programs.update(home, serials))
             }
-            Body::AuditRequest { nonce, shards, epochs } => {
+            Body::AuditRequest { nonce, shards, epochs, first_witness } => {
                 // The answer misses the offers that are still on their way, so it fences them.
                 for (&shard, epoch) in shards.iter().zip(epochs) {
                     context.routes.learn_leader(shard, epoch, sender, &context.map);
                 }
-                context.send(sender, Body::AuditResponse(AuditResponse::new(nonce, &shards, replicas, context)))
+                let response = AuditResponse::new(nonce, &shards, first_witness, replicas, context);
+                context.send(sender, Body::AuditResponse(response))
             }
             Body::AuditResponse(response) => {
                 self.auditor.handle_response(sender, response, replicas, &self.raft_services, context)?
@@ -204,17 +207,15 @@ impl Node {
                     replica.check_leadership(&self.raft_services, context);
                 }
             }
-            Body::SnapshotRequest { shard, index, start_after } => {
-                if let Some(replica) = replicas.get_mut(&shard).filter(|replica| replica.group.has_peer(sender)) {
-                    replica.snapshots.drop_uploads_before(replica.group.entries().compacted());
-                    replica.snapshots.serve_request(sender, index, start_after, &replica.shard, context)?;
+            Body::Snapshot(shard, message) => match (replicas.get_mut(&shard), message) {
+                (Some(replica), message) => {
+                    replica.handle_snapshot_message(sender, message, &mut self.raft_services, context)?
                 }
-            }
-            Body::SnapshotChunk(shard, chunk) => {
-                if let Some(replica) = replicas.get_mut(&shard) {
-                    replica.handle_snapshot_chunk(sender, chunk, &mut self.raft_services, context);
+                (None, SnapshotMessage::Request(request)) => {
+                    context.send(sender, Body::Snapshot(shard, SnapshotMessage::Refusal { nonce: request.nonce }))
                 }
-            }
+                (None, _) => {}
+            },
         }
         Ok(())
     }

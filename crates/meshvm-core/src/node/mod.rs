@@ -229,7 +229,10 @@ impl Node {
             let pause = self.raft_services.liveness.record_step(now, self.deadline);
             self.context.set_clock(now, pause.unwrap_or_default());
             if let Some(pause) = pause {
-                self.replicas.values_mut().for_each(|replica| replica.group.discount_pause(pause));
+                for replica in self.replicas.values_mut() {
+                    replica.group.discount_pause(pause);
+                    replica.snapshots.discount_pause(pause);
+                }
             }
             self.context.router.advance_schedule(self.context.config.spans_hosts && !self.is_latency_critical(), now);
         }

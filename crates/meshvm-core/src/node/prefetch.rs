@@ -9,7 +9,7 @@ use crate::error::{Result, create_busy_error};
 use crate::io::{LoadSequence, RequestId};
 use crate::placement::RECORD_BYTES_MAX;
 use crate::store::{LOAD_COUNT_MAX, Table, keys};
-use crate::wire::{Body, PayloadId, RunAheadMessage};
+use crate::wire::{Body, PayloadId, RunAheadMessage, SnapshotMessage, SnapshotRequest};
 
 /// Beyond this, requests are refused and messages are dropped. Their senders repeat them.
 const DELAYED_COUNT_MAX: usize = 8192;
@@ -47,7 +47,7 @@ impl Node {
     }
 
     pub(super) fn handle_loaded_pages(&mut self, load: LoadSequence) -> Result<()> {
-        self.context.disk.finished_load = load;
+        self.context.disk.record_load(load, self.context.now);
         for leader in self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut()) {
             leader.resume_loaded_stops(load);
         }
@@ -99,7 +99,7 @@ impl Node {
             let replica = self.replicas.get(shard).filter(|replica| replica.leader.is_some())?;
             return replica.shard.table.prefetch_range(prefix, prefix, add_margin(RECORD_BYTES_MAX));
         }
-        let (Body::SnapshotRequest { shard, .. } | Body::PayloadRequest { shard, .. }) = body else { return None };
+        let (Body::Snapshot(shard, _) | Body::PayloadRequest { shard, .. }) = body else { return None };
         let replica = self.replicas.get_mut(shard)?;
         let key = match *body {
             Body::PayloadRequest { payload: PayloadId::Link(_, link), .. } => {
@@ -114,7 +114,7 @@ impl Node {
             {
                 keys::encode_launch_input(serial)
             }
-            Body::SnapshotRequest { ref start_after, .. } => {
+            Body::Snapshot(_, SnapshotMessage::Request(SnapshotRequest { ref start_after, .. })) => {
                 let table = replica.snapshots.get_upload_table(sender).unwrap_or(&replica.shard.table);
                 return table.prefetch_range(&[], start_after, add_margin(self.context.config.snapshot_chunk_bytes));
             }

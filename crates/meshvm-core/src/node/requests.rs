@@ -152,6 +152,7 @@ impl Node {
             ("blocked_stops", sum(|replica| replica.leader.as_ref().map_or(0, Leader::count_blocked_stops))),
             ("stored_cuts", sum(|replica| replica.leader.as_ref().map_or(0, Leader::count_stored_cuts))),
             ("map_version", context.map.version),
+            ("is_removed", (!context.map.members.contains_key(&context.node)).into()),
             ("cluster_nodes", context.map.members.len() as u64),
             ("cluster_dead_nodes", context.map.dead_nodes.len() as u64),
             ("cluster_shards", u64::from(context.map.data_shard_count()) + 1),

@@ -16,6 +16,7 @@ use crate::codec::{decode, decode_next};
 use crate::config::{Config, Identity};
 use crate::context::Context;
 use crate::error::FatalError;
+use crate::flow::Memory;
 use crate::io::{Log, LogPosition, StoreView, Timestamp};
 use crate::membership::reconcile_replicas;
 use crate::raft::{Group, LogRecord, RaftLog, RaftServices, Vote};
@@ -59,6 +60,12 @@ pub struct Startup {
     replay_position: LogPosition,
     replicas: BTreeMap<ShardId, ReplayedReplica>,
     processes: BTreeMap<NodeId, ProcessId>,
+    /// See [`Memory::get_apply_limit`].
+    apply_limit: usize,
+    /// What replay has added to the memtables.
+    memtable_bytes: usize,
+    /// Whether the tables keep only the last write of each record, which is slower.
+    is_indexing: bool,
 }
 
 impl Startup {
@@ -80,6 +87,9 @@ impl Startup {
             );
         }
         Ok(Self {
+            apply_limit: Memory::new(config.memory_budget_bytes).get_apply_limit(),
+            memtable_bytes: 0,
+            is_indexing: false,
             identity,
             config,
             tables,
@@ -146,10 +156,30 @@ impl Startup {
                     }
                     entries.append(id, Bytes::copy_from_slice(data), position + (record.len() - data.len()) as u64);
                 }
-                while entries.applied_index() < committed_index.min(id.index) {
-                    entries.apply_next(&mut replica.shard)?;
-                }
+                self.apply_entries(shard, committed_index.min(id.index))?;
             }
+        }
+        Ok(())
+    }
+
+    /// Applies at most what a running node holds in its frozen and its active memtables. The node applies the rest
+    /// between checkpoints.
+    fn apply_entries(&mut self, shard: ShardId, committed_index: u64) -> Result<(), FatalError> {
+        if !self.is_indexing && self.memtable_bytes > self.apply_limit {
+            (self.is_indexing, self.memtable_bytes) = (true, 0);
+            for replica in self.replicas.values_mut() {
+                replica.shard.table.index_records()?;
+                self.memtable_bytes += replica.shard.table.active_bytes();
+            }
+        }
+        let ReplayedReplica { shard, entries, .. } = self.replicas.get_mut(&shard).expect("the replica is open");
+        while entries.applied_index() < committed_index && self.memtable_bytes <= 2 * self.apply_limit {
+            let old_bytes = shard.table.active_bytes();
+            entries.apply_next(shard)?;
+            if self.is_indexing {
+                shard.table.index_records()?;
+            }
+            self.memtable_bytes = (self.memtable_bytes + shard.table.active_bytes()).saturating_sub(old_bytes);
         }
         Ok(())
     }
@@ -165,6 +195,7 @@ impl Startup {
             return Err(FatalError::Damaged(message));
         }
         self.replicas.values_mut().try_for_each(|replica| replica.apply_stored_entries(&*self.tables.store))?;
+        self.replicas.values_mut().for_each(|replica| replica.shard.table.defer_records());
         let disk = Disk::new(SharedLog(Rc::new(RefCell::new(log))), self.tables, now);
         let mut context = Context::new(self.identity, self.config, disk, now).with_saved_processes(self.processes);
         let mut raft_services = RaftServices::new(&context);

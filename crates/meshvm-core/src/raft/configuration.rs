@@ -14,9 +14,10 @@ use raft::{Changer, INVALID_ID, StateRole};
 use super::group::Peer;
 use super::{Group, RaftLog, RaftServices};
 use crate::context::Context;
+use crate::io::Timestamp;
 use crate::state::ControlEntry;
 
-/// The number of entries by which a learner may lag when it is promoted.
+/// A learner that lags by at most this many entries is promoted at once, and any other once it keeps pace.
 const PROMOTION_LAG_MAX: u64 = 64;
 
 pub(super) struct Configurations {
@@ -170,7 +171,7 @@ impl Group {
             Some(joiner @ Joiner { is_voter: false, .. }) => {
                 new.joiner = replicas.target.contains(&joiner.node).then(|| match self.configurations.learner_nonce {
                     Some(nonce) if nonce != joiner.nonce => Joiner { nonce, ..joiner },
-                    _ if is_alive(joiner.node) && self.has_learner_caught_up(joiner.node) => {
+                    _ if is_alive(joiner.node) && self.has_learner_caught_up(joiner.node, context.now) => {
                         let leaving_voter = surplus.min_by_key(|&node| (is_alive(node), node == context.node));
                         let nonce = leaving_voter.expect("the target has the joiner in place of a voter").0.into();
                         Joiner { nonce, is_voter: true, ..joiner }
@@ -184,8 +185,13 @@ impl Group {
                 if removed != joiner.node && old.get_leaving_voter() != Some(removed) {
                     return Some(Configuration { joiner: Some(Joiner { nonce: removed.0.into(), ..joiner }), ..new });
                 }
-                // A live voter stays while another is silent, unless that one has to be replaced anyway.
-                let is_awaited = |node| !is_alive(node) && context.map.may_hold_replicas(node);
+                // A live voter stays while another is silent, unless that one has to be replaced anyway, or would
+                // be but for an outage of many nodes.
+                let is_awaited = |node| {
+                    !is_alive(node)
+                        && context.map.may_hold_replicas(node)
+                        && raft_services.liveness.get_silence(node, context.now) < context.config.rebuild_timeout
+                };
                 if is_alive(removed) && old.iter_voters().any(is_awaited) {
                     return None;
                 }
@@ -196,10 +202,11 @@ impl Group {
         Some(new)
     }
 
-    fn has_learner_caught_up(&self, node: NodeId) -> bool {
+    fn has_learner_caught_up(&self, node: NodeId, now: Timestamp) -> bool {
         let matched = self.get_match_index(node);
+        let keeps_pace = self.peers.iter().any(|peer| peer.node == node && peer.lag.keeps_pace(now));
         matched >= self.configurations.committed.entry.1
-            && matched + PROMOTION_LAG_MAX >= self.raw.raft.raft_log.committed
+            && (keeps_pace || matched + PROMOTION_LAG_MAX >= self.raw.raft.raft_log.committed)
     }
 
     pub(super) fn get_match_index(&self, node: NodeId) -> u64 {

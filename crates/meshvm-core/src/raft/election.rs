@@ -125,6 +125,8 @@ impl Group {
         self.rejoin.is_none()
             && self.is_voter(context.node)
             && has_complete_log
+            && !self.has_apply_backlog
+            && !context.disk.is_load_stalled(context.now)
             && context.disk.get_sync_delay(context.now) < STALL_TIMEOUT
             && !context.memory.is_checkpoint_stalled(context.now)
     }
@@ -238,8 +240,8 @@ impl Group {
         }
     }
 
-    /// Resigns if no quorum is heard, if the followers commit what this node's disk does not sync, or if they take
-    /// entries while this node's checkpoint is stalled.
+    /// Resigns if no quorum is heard, if the followers commit what this node's disk does not sync, if they take
+    /// entries while this node's checkpoint is stalled, or if this node's reads hang.
     fn check_leader_health(&mut self, raft_services: &RaftServices, context: &Context) {
         // Followers that cannot hear the leader elect another anyway, so resigning early would gain nothing.
         let timeout = 2 * raft_services.liveness.get_timeout();
@@ -252,9 +254,10 @@ impl Group {
         // The leader proposes an entry every second meanwhile, which followers that wait for a checkpoint drop.
         let is_checkpoint_stalled =
             log.committed == log.last_index() && context.memory.is_checkpoint_stalled(context.now);
-        if !has_quorum || is_disk_stalled || is_checkpoint_stalled {
+        let is_load_stalled = context.disk.is_load_stalled(context.now);
+        if !has_quorum || is_disk_stalled || is_load_stalled || is_checkpoint_stalled {
             let (shard, epoch) = (self.shard, self.epoch());
-            tracing::warn!(%shard, %epoch, has_quorum, is_disk_stalled, is_checkpoint_stalled, "resigning");
+            tracing::warn!(%shard, %epoch, has_quorum, is_disk_stalled, is_checkpoint_stalled, is_load_stalled, "resigning");
             self.raw.raft.become_follower(self.raw.raft.term, INVALID_ID);
             self.election.last_leader_contact = None;
             self.election.next_campaign = context.now + raft_services.liveness.get_timeout();
@@ -280,9 +283,11 @@ impl Group {
         let target = context.map.get_replica_set(self.shard).target;
         let has_four_voters = self.configurations.get_effective().joiner.is_some_and(|joiner| joiner.is_voter);
         if has_four_voters && !target.contains(&context.node) {
-            return target
+            let voters = target
                 .into_iter()
-                .find(|&node| self.is_voter(node) && raft_services.liveness.is_alive(node, context.now));
+                .filter(|&node| self.is_voter(node) && raft_services.liveness.is_alive(node, context.now));
+            return voters
+                .min_by_key(|&node| self.get_match_index(node) + HANDOVER_LAG_MAX < self.raw.raft.raft_log.committed);
         }
         let is_eligible = |&node: &NodeId| {
             node != context.node && self.is_voter(node) && !raft_services.stopping_peers.contains(&node)

@@ -12,6 +12,7 @@ use raft::{INVALID_ID, RaftState, RawNode, StateRole};
 
 use super::configuration::{Configurations, convert_configuration};
 use super::election::Election;
+use super::lag::LagDetector;
 use super::raft_log::RaftStorage;
 use super::rejoin::Rejoin;
 use super::{LogRecord, RaftLog, RaftServices, Vote};
@@ -37,12 +38,14 @@ pub(super) struct Peer {
     pub node: NodeId,
     /// The peer's match index at the last heartbeat, if it was behind then.
     lagging_at: Option<u64>,
+    /// Of its match index, while this replica leads.
+    pub lag: LagDetector,
 }
 
 impl Peer {
     pub(super) fn list(configuration: &Configuration, own_node: NodeId) -> Vec<Self> {
         let nodes = configuration.iter_members().filter(|&node| node != own_node);
-        nodes.map(|node| Self { node, lagging_at: None }).collect()
+        nodes.map(|node| Self { node, lagging_at: None, lag: LagDetector::default() }).collect()
     }
 }
 
@@ -72,8 +75,13 @@ pub(crate) struct Group {
     /// The end of the record that made a blank disk a member of the shard, if this process logged it.
     pub(super) first_vote_position: LogPosition,
     unsynced: VecDeque<Unsynced>,
+    /// The index and the position of each entry that the checkpoint in progress has logged again.
+    entry_copies: Vec<(u64, LogPosition)>,
     /// Up to here, entries are both committed and durable on this node.
     applicable_index: u64,
+    /// Some of those wait for room in the memtables.
+    pub has_apply_backlog: bool,
+    pub(super) lag: LagDetector,
 }
 
 impl Group {
@@ -101,6 +109,9 @@ impl Group {
             written_position: 0,
             first_vote_position: 0,
             unsynced: VecDeque::new(),
+            entry_copies: Vec::new(),
+            has_apply_backlog: false,
+            lag: LagDetector::default(),
         }
     }
 
@@ -239,7 +250,10 @@ impl Group {
                 self.election.record_leader_contact(sender, message.epoch, raft_services, context);
                 // The leader resends what is dropped here.
                 let backlog = context.disk.log.end() - context.disk.synced_position;
-                if backlog > context.memory.log_backlog_limit || context.memory.must_await_checkpoint() {
+                if backlog > context.memory.log_backlog_limit
+                    || context.memory.must_await_checkpoint()
+                    || self.has_apply_backlog
+                {
                     return;
                 }
             }
@@ -298,6 +312,7 @@ impl Group {
                     self.raw.raft.become_follower(epoch.0, sender.0.into());
                 }
                 self.election.record_leader_contact(sender, epoch, raft_services, context);
+                self.lag.record_heartbeat(committed.index, self.entries().applied_index(), context.now);
                 // Unlike Raft's own heartbeat, this names the entry's epoch, so it is safe after a disk loss.
                 if committed.index > 0 {
                     self.raw.raft.raft_log.maybe_commit(committed.index, committed.epoch.0);
@@ -330,11 +345,16 @@ impl Group {
         }
         let (committed_index, committed_epoch) = self.raw.raft.raft_log.commit_info();
         let committed = self.is_leader().then_some(EntryId { epoch: Epoch(committed_epoch), index: committed_index });
+        if self.is_leader() {
+            self.lag.record_heartbeat(committed_index, self.entries().applied_index(), context.now);
+        }
         for peer_index in 0..self.peers.len() {
             let heartbeat =
                 GroupMessage::Heartbeat { epoch: self.epoch(), committed, replicated_index, mark: self.mark };
             context.send_to_group(self.peers[peer_index].node, self.shard, heartbeat);
             if self.is_leader() {
+                let match_index = self.get_match_index(self.peers[peer_index].node);
+                self.peers[peer_index].lag.record_heartbeat(committed_index, match_index, context.now);
                 self.retry_follower(peer_index, raft_services, context);
             }
         }
@@ -487,15 +507,18 @@ impl Group {
     /// returns the vote to store in it.
     pub(crate) fn begin_checkpoint(&mut self, context: &Context) -> Option<Vote> {
         self.save_vote(context);
-        for (id, data) in self.entries().iter_unapplied() {
-            self.log_entry(id, data.clone(), context);
-        }
+        let entries = self.entries().iter_unapplied();
+        self.entry_copies = entries.map(|(id, data)| (id.index, self.log_entry(id, data.clone(), context))).collect();
         self.saved_vote
     }
 
-    /// Forgets the applied entries up to `last_index` that are before `position`.
+    /// Ends a checkpoint: forgets the applied entries up to `last_index` that are before `position`. Unapplied entries
+    /// move to their copies, because a replica without a leader would otherwise retain the log of the whole node.
     pub(crate) fn compact(&mut self, last_index: u64, position: LogPosition) {
         self.entries_mut().compact(last_index, position);
+        for (index, position) in std::mem::take(&mut self.entry_copies) {
+            self.entries_mut().relocate_entry(index, position);
+        }
     }
 }
 

@@ -10,6 +10,7 @@ mod divergence;
 mod election;
 mod failover_priority;
 mod group;
+mod lag;
 mod liveness;
 mod log_record;
 mod mark;

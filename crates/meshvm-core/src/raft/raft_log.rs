@@ -94,6 +94,14 @@ impl RaftLog {
         shard.apply_entry(EntryId { epoch: entry.epoch, index }, &data, entry.slice.position)
     }
 
+    /// Refers to the copy of the entry at `index` that the log holds at `position`, unless a later entry has replaced it.
+    pub(super) fn relocate_entry(&mut self, index: u64, position: LogPosition) {
+        let offset = index.checked_sub(self.compacted.index + 1);
+        if let Some(entry) = offset.and_then(|offset| self.entries.get_mut(offset as usize)) {
+            entry.slice.position = entry.slice.position.max(position);
+        }
+    }
+
     /// Forgets applied entries up to `last_index` that are before `position` or exceed the retained count.
     pub(super) fn compact(&mut self, last_index: u64, position: LogPosition) {
         while self.compacted.index < last_index.min(self.applied_index())

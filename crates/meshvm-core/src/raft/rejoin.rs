@@ -451,7 +451,9 @@ Some(Rejoin { obstacle: Some(Obstacle::NoEntries), .. }) => Some(
                 ))
             )),
             None if self.get_leader(raft_services, context).is_some() => {
-                self.floor.map(|floor| format!("catching up to log index {}", floor.index))
+                let is_behind = self.lag.is_behind(context.now);
+                (self.floor.map(|floor| format!("catching up to log index {}", floor.index)))
+                    .or_else(|| is_behind.then(|| "catching up with its shard".to_owned()))
             }
             None => Some(match list_peers(&|node| !raft_services.liveness.is_alive(node, context.now)) {
                 silent_peers if !silent_peers.is_empty() => format!("no leader: no heartbeat from {silent_peers}"),

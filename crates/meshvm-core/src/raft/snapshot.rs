@@ -2,6 +2,9 @@
 //!
 //! The receiver pulls one chunk at a time into a new table, so memory stays bounded and its old state stays valid
 //! until the copy is complete. All downloads of a node share one limit on bytes per second.
+//!
+//! No timeout can tell a slow chunk from a lost one. So the source answers a repeated request only with
+//! `SnapshotMessage::ChunkSent`, which follows the chunk on its connection. If that arrives first, the chunk is lost.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -16,17 +19,24 @@ use crate::error::Result;
 use crate::io::{LogPosition, Timestamp};
 use crate::state::{EntryId, Shard};
 use crate::store::{Table, UnpackedCommands, keys};
-use crate::wire::{Body, SnapshotChunk};
+use crate::wire::{Body, SnapshotChunk, SnapshotMessage, SnapshotRequest};
 
 const DOWNLOAD_COUNT_MAX: usize = 3;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
-const REQUEST_COUNT_MAX: u32 = 6;
-/// Also the time that the receiver has to make the snapshot durable before the entries after it may be compacted.
-const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A transfer ends if the other node is silent for this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Another leader replaces a source that is silent for this long.
+const SOURCE_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
+/// It also replaces one that sends heartbeats, but owes a chunk for this long.
+const CHUNK_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Upload {
-    snapshot: Shard,
-    last_request: Timestamp,
+    index: u64,
+    /// `None` once the receiver has all chunks, because it holds memory and a reader of the store.
+    snapshot: Option<Shard>,
+    /// Of the last request that was answered with a chunk.
+    nonce: Option<u64>,
+    last_message: Timestamp,
 }
 
 struct Download {
@@ -35,14 +45,21 @@ struct Download {
     applied: Option<EntryId>,
     table: Table,
     last_key: Vec<u8>,
-    next_request: Timestamp,
-    unanswered_count: u32,
+    /// The nonce and the time of the request whose chunk is awaited.
+    request: Option<(u64, Timestamp)>,
+    /// When the rate permits the next chunk.
+    resume_time: Timestamp,
+    last_progress: Timestamp,
 }
 
 #[derive(Default)]
 pub(crate) struct Snapshots {
     uploads: BTreeMap<NodeId, Upload>,
     download: Option<Download>,
+    /// The source and the index of a complete download that is not durable yet.
+    installation: Option<(NodeId, u64)>,
+    /// When the source gets the next keepalive or repeated request.
+    next_message: Timestamp,
 }
 
 impl Snapshots {
@@ -51,7 +68,7 @@ impl Snapshots {
     }
 
     pub(crate) fn get_upload_table(&self, receiver: NodeId) -> Option<&Table> {
-        self.uploads.get(&receiver).map(|upload| &upload.snapshot.table)
+        self.uploads.get(&receiver)?.snapshot.as_ref().map(|snapshot| &snapshot.table)
     }
 
     pub(crate) fn is_downloading(&self) -> bool {
@@ -60,41 +77,41 @@ impl Snapshots {
 
     /// The entries after this index must be kept for the receivers.
     pub(crate) fn get_pinned_index(&self) -> Option<u64> {
-        self.uploads.values().map(|upload| upload.snapshot.applied.index).min()
+        self.uploads.values().map(|upload| upload.index).min()
     }
 
     pub(crate) fn get_pinned_position(&self) -> Option<LogPosition> {
-        self.uploads.values().filter_map(|upload| upload.snapshot.table.first_log_position()).min()
+        self.uploads.values().filter_map(|upload| upload.snapshot.as_ref()?.table.first_log_position()).min()
     }
 
     /// Drops the snapshots from which the log cannot continue, because this replica has since installed one itself.
     pub(crate) fn drop_uploads_before(&mut self, compacted: EntryId) {
-        self.uploads.retain(|_, upload| upload.snapshot.applied.index >= compacted.index);
+        self.uploads.retain(|_, upload| upload.index >= compacted.index);
     }
 
     pub(crate) fn serve_request(
         &mut self,
         receiver: NodeId,
-        index: Option<u64>,
-        start_after: Vec<u8>,
+        SnapshotRequest { nonce, index, start_after }: SnapshotRequest,
         shard: &Shard,
         context: &mut Context,
-    ) -> Result<()> {
-        if index.is_none() {
-            self.uploads
-                .entry(receiver)
-                .or_insert_with(|| Upload { snapshot: shard.clone(), last_request: context.now });
+    ) -> Result<SnapshotMessage> {
+        if index.is_none() && self.get_upload_table(receiver).is_none() {
+            let (index, snapshot) = (shard.applied.index, Some(shard.clone()));
+            self.uploads.insert(receiver, Upload { index, snapshot, nonce: None, last_message: context.now });
         }
-        let upload = self.uploads.get_mut(&receiver);
-        let Some(upload) = upload.filter(|upload| index.is_none_or(|index| index == upload.snapshot.applied.index))
-        else {
-            return Ok(());
+        let upload = self.uploads.get_mut(&receiver).filter(|upload| index.is_none_or(|index| index == upload.index));
+        let Some(Upload { snapshot: Some(snapshot), nonce: last_nonce, last_message, .. }) = upload else {
+            return Ok(SnapshotMessage::Refusal { nonce });
         };
-        upload.last_request = context.now;
-        upload.snapshot.table.index_records()?;
+        *last_message = context.now;
+        if last_nonce.replace(nonce) == Some(nonce) {
+            return Ok(SnapshotMessage::ChunkSent { nonce });
+        }
+        snapshot.table.index_records()?;
         let (mut pairs, mut bytes) = (Vec::new(), 0);
         let mut cache = UnpackedCommands::default();
-        upload.snapshot.table.read().scan(&[], &keys::get_successor(&start_after), |key, value| {
+        snapshot.table.read().scan(&[], &keys::get_successor(&start_after), |key, value| {
             let value = value.read_cached(&context.disk.log, &mut cache)?;
             bytes += key.len() + value.len();
             pairs.push((Bytes::copy_from_slice(key), value));
@@ -104,12 +121,23 @@ impl Snapshots {
                 ControlFlow::Break(())
             })
         })?;
-        let ledger = (bytes < context.config.snapshot_chunk_bytes).then(|| Box::new(upload.snapshot.ledger.clone()));
+        let ledger = (bytes < context.config.snapshot_chunk_bytes).then(|| Box::new(snapshot.ledger.clone()));
         let configuration = ledger.as_ref().and_then(|ledger| ledger.configuration);
         let processes = context.list_processes(configuration.iter().flat_map(Configuration::iter_members));
-        let chunk = SnapshotChunk { applied: upload.snapshot.applied, start_after, pairs, ledger, processes };
-        context.send(receiver, Body::SnapshotChunk(shard.id, chunk));
-        Ok(())
+        let chunk = SnapshotChunk { applied: snapshot.applied, start_after, pairs, ledger, processes };
+        Ok(SnapshotMessage::Chunk(chunk))
+    }
+
+    pub(crate) fn keep_upload(&mut self, receiver: NodeId, index: u64, is_complete: bool, now: Timestamp) {
+        if let Some(upload) = self.uploads.get_mut(&receiver).filter(|upload| upload.index == index) {
+            upload.last_message = now;
+            upload.snapshot.take_if(|_| is_complete);
+        }
+    }
+
+    /// Ends the wait for the chunk of the request with `nonce`, and returns whether it was awaited.
+    pub(crate) fn abandon_request(&mut self, nonce: u64) -> bool {
+        self.download.as_mut().is_some_and(|download| download.request.take_if(|request| request.0 == nonce).is_some())
     }
 
     pub(crate) fn begin_download(
@@ -119,6 +147,12 @@ impl Snapshots {
         raft_services: &mut RaftServices,
         context: &mut Context,
     ) {
+        if let Some(download) = self.download.as_ref().filter(|download| download.source != source)
+            && (download.get_silence(raft_services, context.now) > SOURCE_REPLACEMENT_TIMEOUT
+                || download.request.is_some_and(|(_, time)| context.now - time > CHUNK_REPLACEMENT_TIMEOUT))
+        {
+            self.cancel_download(raft_services, context);
+        }
         if self.download.is_none() && raft_services.snapshot_download_count < DOWNLOAD_COUNT_MAX {
             raft_services.snapshot_download_count += 1;
             self.download = Some(Download {
@@ -126,8 +160,9 @@ impl Snapshots {
                 applied: None,
                 table: context.disk.tables.create(),
                 last_key: Vec::new(),
-                next_request: raft_services.snapshot_throttle.get_resume_time(),
-                unanswered_count: 0,
+                request: None,
+                resume_time: raft_services.snapshot_throttle.get_resume_time(),
+                last_progress: context.now,
             });
             self.tick(shard, raft_services, context);
         }
@@ -158,8 +193,8 @@ impl Snapshots {
                 && download.applied.is_none_or(|applied| applied == chunk.applied)
         })?;
         download.applied = Some(chunk.applied);
-        download.next_request = raft_services.snapshot_throttle.record_bytes(chunk.estimate_bytes(), context.now);
-        download.unanswered_count = 0;
+        download.resume_time = raft_services.snapshot_throttle.record_bytes(chunk.estimate_bytes(), context.now);
+        (download.request, download.last_progress) = (None, context.now);
         if let Some((last_key, _)) = chunk.pairs.last() {
             download.last_key = last_key.to_vec();
         }
@@ -172,21 +207,56 @@ impl Snapshots {
         };
         context.merge_processes(&chunk.processes);
         let table = self.end_download(raft_services)?;
+        self.installation = Some((sender, chunk.applied.index));
+        self.send_message(shard.id, context);
         Some(Shard { id: shard.id, applied: chunk.applied, ledger: *ledger, table, stop_count: shard.stop_count })
     }
 
+    /// Call once the copied shard is durable or discarded.
+    pub(crate) fn end_installation(&mut self) {
+        self.installation = None;
+    }
+
     pub(crate) fn tick(&mut self, shard: ShardId, raft_services: &mut RaftServices, context: &mut Context) {
-        self.uploads.retain(|_, upload| context.now - upload.last_request < UPLOAD_IDLE_TIMEOUT);
-        let Some(download) = self.download.as_mut().filter(|download| context.now >= download.next_request) else {
-            return;
-        };
-        if download.unanswered_count == REQUEST_COUNT_MAX {
-            self.cancel_download(raft_services, context);
-        } else if !context.memory.must_await_checkpoint() {
-            download.unanswered_count += 1;
-            download.next_request = context.now + REQUEST_INTERVAL;
-            let (index, start_after) = (download.applied.map(|applied| applied.index), download.last_key.clone());
-            context.send(download.source, Body::SnapshotRequest { shard, index, start_after });
+        let now = context.now;
+        self.uploads.retain(|_, upload| now - upload.last_message < SILENCE_TIMEOUT);
+        if let Some(download) = &mut self.download {
+            if download.get_silence(raft_services, now) > SILENCE_TIMEOUT {
+                return self.cancel_download(raft_services, context);
+            }
+            if download.request.is_none() && now >= download.resume_time && !context.memory.must_await_checkpoint() {
+                (download.request, self.next_message) = (Some((context.draw_random(), now)), now);
+            }
         }
+        if now >= self.next_message {
+            self.send_message(shard, context);
+        }
+    }
+
+    fn send_message(&mut self, shard: ShardId, context: &mut Context) {
+        let (source, message) = match (&self.download, self.installation) {
+            (Some(Download { source, request: Some((nonce, _)), applied, last_key, .. }), _) => {
+                let (index, start_after) = (applied.map(|applied| applied.index), last_key.clone());
+                (*source, SnapshotMessage::Request(SnapshotRequest { nonce: *nonce, index, start_after }))
+            }
+            (Some(Download { source, applied: Some(applied), .. }), _) => {
+                (*source, SnapshotMessage::Keepalive { index: applied.index, is_complete: false })
+            }
+            (_, Some((source, index))) => (source, SnapshotMessage::Keepalive { index, is_complete: true }),
+            _ => return,
+        };
+        self.next_message = context.now + REQUEST_INTERVAL;
+        context.send(source, Body::Snapshot(shard, message));
+    }
+
+    /// This node could not hear the receivers while it was paused.
+    pub(crate) fn discount_pause(&mut self, pause: Duration) {
+        self.uploads.values_mut().for_each(|upload| upload.last_message = upload.last_message + pause);
+    }
+}
+
+impl Download {
+    fn get_silence(&self, raft_services: &RaftServices, now: Timestamp) -> Duration {
+        raft_services.liveness.get_silence(self.source, now).min(now - self.last_progress)
     }
 }

@@ -9,7 +9,7 @@
 //! 3. if it has lost a disk, a data shard that has not is among those that answered.
 //!
 //! Otherwise it waits for `meshvm cluster accept-disks` or `meshvm cluster recover`. One round serves all shards that a
-//! node leads, and one answer covers all replicas of a node, so the traffic follows the node count.
+//! node leads, and one answer covers many replicas of a node, so the traffic follows the node count.
 
 use std::collections::BTreeMap;
 
@@ -21,6 +21,9 @@ use crate::error::Result;
 use crate::raft::RaftServices;
 use crate::replica::{Audit, Replica};
 use crate::wire::{AuditResponse, Body};
+
+/// The pairs of an audited shard and a witness in one response. This bounds its size, and the delay of heartbeats.
+const PAIR_COUNT_MAX: usize = 1 << 16;
 
 type Replicas = BTreeMap<ShardId, Replica>;
 
@@ -54,9 +57,10 @@ impl Auditor {
             return;
         }
         let round = self.round.get_or_insert_with(|| Round::new(context));
-        for node in round.poll_recipients(context) {
+        for (node, first_witness) in round.poll_recipients(context) {
             let epochs = shards.iter().map(|shard| replicas[shard].group.epoch()).collect();
-            context.send(node, Body::AuditRequest { nonce: round.nonce, shards: shards.clone(), epochs });
+            context
+                .send(node, Body::AuditRequest { nonce: round.nonce, shards: shards.clone(), epochs, first_witness });
         }
         replicas.values_mut().for_each(|replica| advance_audit(replica, round, context));
     }
@@ -64,7 +68,7 @@ impl Auditor {
     pub(crate) fn handle_response(
         &mut self,
         sender: NodeId,
-        AuditResponse { nonce, map_version, evidence }: AuditResponse,
+        AuditResponse { nonce, first_witness, map_version, evidence, next_witness }: AuditResponse,
         replicas: &mut Replicas,
         raft_services: &RaftServices,
         context: &mut Context,
@@ -80,6 +84,9 @@ impl Auditor {
             replica.audit = replica.get_audit();
         }
         evidence.iter().for_each(|evidence| round.add_evidence(sender, evidence));
+        if let Some(next_witness) = next_witness {
+            round.advance_cursor(sender, first_witness, next_witness);
+        }
         Ok(())
     }
 }
@@ -102,11 +109,21 @@ fn advance_audit(replica: &mut Replica, round: &Round, context: &mut Context) {
 }
 
 impl AuditResponse {
-    pub(crate) fn new(nonce: u64, audited_shards: &[ShardId], replicas: &Replicas, context: &Context) -> Self {
-        let evidence = replicas.values().map(|replica| {
+    /// After the last replica, the evidence continues with the first.
+    pub(crate) fn new(
+        nonce: u64,
+        audited_shards: &[ShardId],
+        first_witness: ShardId,
+        replicas: &Replicas,
+        context: &Context,
+    ) -> Self {
+        let mut witnesses = replicas.range(first_witness..).chain(replicas.range(..first_witness));
+        let witness_count = PAIR_COUNT_MAX.div_ceil(audited_shards.len().max(1));
+        let evidence = witnesses.by_ref().take(witness_count).map(|(_, replica)| {
             replica.collect_evidence(audited_shards, replica.get_audit().is_some_and(|audit| audit.is_compared))
         });
-        Self { nonce, map_version: context.map.version, evidence: evidence.collect() }
+        let (evidence, next_witness) = (evidence.collect(), witnesses.next().map(|(&shard, _)| shard));
+        Self { nonce, first_witness, map_version: context.map.version, evidence, next_witness }
     }
 }
 

@@ -53,7 +53,9 @@ impl Replica {
                 exchange.last_consumed.is_some_and(|sequence| ledger.has_lost_outbound(witness, sequence))
                     || exchange.last_acknowledged.is_some_and(|sequence| ledger.has_lost_inbound(witness, sequence))
             };
-            exchanges.iter().any(|exchange| exchange.audited == shard && is_lost(exchange))
+            exchanges
+                .binary_search_by_key(&shard, |exchange| exchange.audited)
+                .is_ok_and(|index| is_lost(&exchanges[index]))
                 || (shard == ShardId::METADATA && witnessed_job > last_job)
         });
         Ok(proof.map(|proof| format!("{proof:?}")).or_else(|| self.find_lost_map(map_version)))

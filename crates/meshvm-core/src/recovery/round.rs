@@ -64,6 +64,8 @@ pub(super) struct Round {
     pub last_incarnation: Incarnation,
     /// For each node that was asked, the awaited shard, and the time from which the node may be asked again.
     requests: BTreeMap<NodeId, (ShardId, Timestamp)>,
+    /// For each node, the `first_witness` of its current request.
+    cursors: BTreeMap<NodeId, ShardId>,
     /// Random at first, so that the nodes of a cluster do not all ask the same node.
     next_shard: ShardId,
 }
@@ -79,6 +81,7 @@ impl Round {
             has_intact_witness: false,
             last_incarnation: Incarnation::default(),
             requests: BTreeMap::new(),
+            cursors: BTreeMap::new(),
             next_shard: ShardId(nonce as u32 % context.map.data_shard_count()),
         }
     }
@@ -111,8 +114,22 @@ impl Round {
         }
     }
 
-    /// Returns the nodes to ask now. The awaited shards take turns, so silent ones do not hide the others' evidence.
-    pub(super) fn poll_recipients(&mut self, context: &Context) -> Vec<NodeId> {
+    /// Follows a response that omits some replicas of `sender`. Only a new pass over them waits for the timeout.
+    pub(super) fn advance_cursor(&mut self, sender: NodeId, first_witness: ShardId, next_witness: ShardId) {
+        let awaited = self.get_awaited_shards();
+        if self.cursors.get(&sender) == Some(&first_witness)
+            && let Some(&cursor) = awaited.range(next_witness..).next().or(awaited.first())
+        {
+            self.cursors.insert(sender, cursor);
+            if cursor > first_witness {
+                self.requests.remove(&sender);
+            }
+        }
+    }
+
+    /// Returns the nodes to ask now, each with its cursor. The awaited shards take turns, so silent ones do not hide the
+    /// others' evidence.
+    pub(super) fn poll_recipients(&mut self, context: &Context) -> Vec<(NodeId, ShardId)> {
         let mut requests = std::mem::take(&mut self.requests);
         let (awaited, mut next_shard, mut recipients) = (self.get_awaited_shards(), self.next_shard, Vec::new());
         requests.retain(|_, (shard, retry_time)| awaited.contains(shard) && context.now < *retry_time);
@@ -127,11 +144,12 @@ impl Round {
             for node in context.map.get_replica_set(shard).iter_nodes().chain(voters) {
                 if context.map.members.contains_key(&node) && !requests.contains_key(&node) {
                     requests.insert(node, (shard, context.now + context.routes.get_timeout()));
-                    recipients.push(node);
+                    recipients.push((node, *self.cursors.get(&node).unwrap_or(&ShardId::METADATA)));
                 }
             }
         }
         (self.requests, self.next_shard) = (requests, next_shard);
+        self.cursors.extend(recipients.iter().copied());
         recipients
     }
 }

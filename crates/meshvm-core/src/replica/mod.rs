@@ -14,8 +14,10 @@ use crate::io::{NEXT_TICK, RequestId, Timestamp};
 use crate::leader::{Leader, LeaderServices, read_input_part};
 use crate::raft::{Group, RaftServices, Snapshots};
 use crate::state::{Applied, Shard};
-use crate::store::{Table, keys};
-use crate::wire::{Body, CustodyMessage, DelegateMessage, GroupMessage, PayloadId, SnapshotChunk};
+use crate::store::{LOAD_STALL_TIMEOUT, Table, keys};
+use crate::wire::{
+    Body, CustodyMessage, DelegateMessage, GroupMessage, PayloadId, STALL_TIMEOUT, SnapshotChunk, SnapshotMessage,
+};
 
 /// Where an installed snapshot is. The replica acknowledges nothing until a checkpoint has made it durable.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -123,7 +125,37 @@ impl Replica {
         self.check_leadership(raft_services, context);
     }
 
-    pub(crate) fn handle_snapshot_chunk(
+    pub(crate) fn handle_snapshot_message(
+        &mut self,
+        sender: NodeId,
+        message: SnapshotMessage,
+        raft_services: &mut RaftServices,
+        context: &mut Context,
+    ) -> Result<()> {
+        match message {
+            SnapshotMessage::Request(request) => {
+                self.snapshots.drop_uploads_before(self.group.entries().compacted());
+                let response = match self.group.has_peer(sender) {
+                    true => self.snapshots.serve_request(sender, request, &self.shard, context)?,
+                    false => SnapshotMessage::Refusal { nonce: request.nonce },
+                };
+                context.send(sender, Body::Snapshot(self.shard.id, response));
+            }
+            SnapshotMessage::Keepalive { index, is_complete } => {
+                self.snapshots.keep_upload(sender, index, is_complete, context.now)
+            }
+            SnapshotMessage::Chunk(chunk) => self.handle_snapshot_chunk(sender, chunk, raft_services, context),
+            SnapshotMessage::ChunkSent { nonce } => _ = self.snapshots.abandon_request(nonce),
+            SnapshotMessage::Refusal { nonce } => {
+                if self.snapshots.abandon_request(nonce) {
+                    self.snapshots.cancel_download(raft_services, context);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_snapshot_chunk(
         &mut self,
         sender: NodeId,
         chunk: SnapshotChunk,
@@ -241,6 +273,7 @@ impl Replica {
     pub(crate) fn tick_group(&mut self, raft_services: &mut RaftServices, context: &mut Context) -> Result<()> {
         self.snapshots.tick(self.shard.id, raft_services, context);
         if self.durability == Durability::Durable {
+            self.snapshots.end_installation();
             self.group.tick(self.leader.as_ref().is_some_and(Leader::is_drained), raft_services, context);
             self.check_leadership(raft_services, context);
         }
@@ -273,7 +306,12 @@ impl Replica {
         let applicable_index = self.group.flush(context)?;
         self.check_leadership(raft_services, context);
         while self.shard.applied.index < applicable_index {
+            let (memory, old_bytes) = (&mut context.memory, self.shard.table.active_bytes());
+            if self.leader.is_none() && memory.memtable_bytes > memory.get_apply_limit() {
+                break;
+            }
             let outcomes = self.group.entries_mut().apply_next(&mut self.shard)?;
+            memory.memtable_bytes += self.shard.table.active_bytes().saturating_sub(old_bytes);
             context.counters.fenced_commands +=
                 outcomes.iter().filter(|&outcome| *outcome == Applied::Fenced).count() as u64;
             if outcomes.is_empty() {
@@ -289,6 +327,7 @@ impl Replica {
                 None => {}
             }
         }
+        self.group.has_apply_backlog = self.shard.applied.index < applicable_index;
         if self.leader.is_none()
             && self.is_caught_up_leader()
             && self.get_audit_state().is_none()
@@ -312,7 +351,10 @@ impl Replica {
 
     pub(crate) fn get_status(&self, raft_services: &RaftServices, context: &Context) -> ReplicaStatus {
         let is_copying = self.snapshots.is_downloading() || self.durability != Durability::Durable;
+        let is_log_stalled = context.disk.get_sync_delay(context.now) > STALL_TIMEOUT;
+        let is_checkpoint_stalled = context.memory.is_checkpoint_stalled(context.now);
         let role = match &self.leader {
+            _ if is_log_stalled || is_checkpoint_stalled => ReplicaRole::Recovering,
             Some(_) => ReplicaRole::Leader,
             None if is_copying || !self.group.has_caught_up(context) => ReplicaRole::Recovering,
             None if !self.is_founded() && self.get_audit_state().is_none() => ReplicaRole::Recovering,
@@ -329,11 +371,15 @@ impl Replica {
             outbox_length: self.shard.ledger.count_unacknowledged(),
             incarnation: self.shard.ledger.incarnation,
             is_unconfirmed: self.group.get_mark().is_unconfirmed(),
-            problem: if is_copying {
+            problem: if is_log_stalled {
+                Some(format!("no sync of the log has finished for over {STALL_TIMEOUT:?}; check the disk"))
+            } else if context.disk.is_load_stalled(context.now) {
+                Some(format!("no read has finished for over {LOAD_STALL_TIMEOUT:?}; check the disk"))
+            } else if is_copying {
                 Some("copying a snapshot".to_owned())
             } else if let Some(state) = self.get_reportable_audit_state() {
                 Some(state.to_string())
-            } else if context.memory.is_checkpoint_stalled(context.now) {
+            } else if is_checkpoint_stalled {
                 Some(format!(
                     "a checkpoint has blocked all writes for over {CHECKPOINT_STALL_TIMEOUT:?}; check the disk"
                 ))

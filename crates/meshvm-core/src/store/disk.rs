@@ -9,6 +9,9 @@ use bytes::Bytes;
 use super::table::{Table, TableId};
 use crate::io::{LoadSequence, Log, LogPosition, LogReader, StoreView, Timestamp};
 
+/// A saturated disk still finishes some load within this time.
+pub(crate) const LOAD_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// The node's log, shared with the Raft groups, which read old entries back.
 #[derive(Clone)]
 pub(crate) struct SharedLog(pub Rc<RefCell<Box<dyn Log>>>);
@@ -53,6 +56,8 @@ pub(crate) struct Disk {
     awaited_load: Cell<LoadSequence>,
     /// The last time at which a sync finished or nothing was waiting for one.
     last_sync_progress: Timestamp,
+    /// The same for loads.
+    last_load_progress: Timestamp,
 }
 
 impl Disk {
@@ -64,12 +69,21 @@ impl Disk {
             finished_load: 0,
             awaited_load: Cell::new(0),
             last_sync_progress: now,
+            last_load_progress: now,
         }
     }
 
     pub(crate) fn record_sync(&mut self, position: LogPosition, now: Timestamp) {
         self.synced_position = self.synced_position.max(position);
         self.last_sync_progress = now;
+    }
+
+    pub(crate) fn record_load(&mut self, load: LoadSequence, now: Timestamp) {
+        (self.finished_load, self.last_load_progress) = (load, now);
+    }
+
+    pub(crate) fn is_load_stalled(&self, now: Timestamp) -> bool {
+        now - self.last_load_progress > LOAD_STALL_TIMEOUT
     }
 
     pub(crate) fn record_load_wait(&self, load: LoadSequence) {
@@ -80,10 +94,11 @@ impl Disk {
         self.awaited_load.get() > self.finished_load
     }
 
-    /// During `pause` the node could not notice syncs.
+    /// During `pause` the node could not notice syncs or loads.
     pub(crate) fn advance_clock(&mut self, now: Timestamp, pause: Duration) {
         self.last_sync_progress =
             if self.synced_position >= self.log.end() { now } else { self.last_sync_progress + pause };
+        self.last_load_progress = if self.has_load_wait() { self.last_load_progress + pause } else { now };
     }
 
     /// How long log records have been waiting without any sync finishing.

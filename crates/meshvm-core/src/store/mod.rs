@@ -16,7 +16,7 @@ mod table;
 mod value;
 mod writes;
 
-pub(crate) use self::disk::{Disk, SharedLog, Tables};
+pub(crate) use self::disk::{Disk, LOAD_STALL_TIMEOUT, SharedLog, Tables};
 pub(crate) use self::gaps::GapCache;
 pub(crate) use self::key_range::{KeyRange, get_key_range, get_prefix_range, get_whole_range};
 pub(crate) use self::keys::{Key, LinkId};

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::memtable::SLOT_OVERHEAD_BYTES;
 use super::non_blocking::NonBlockingStore;
 use super::writes::{encode_write, sort_writes, visit_writes};
 use super::{GapCache, LinkId, Memtable, Slice, TableReader, Value, ValueRef, keys};
@@ -61,6 +62,7 @@ pub(crate) struct Table {
     /// Only a leader reads records. Other replicas just append their writes here, which is several times cheaper,
     /// and sort them in the checkpoint's thread, or in `index_records`.
     deferred_writes: Option<Vec<u8>>,
+    deferred_write_count: usize,
     /// The same for links, which enter `active` in `index_links`.
     deferred_links: Vec<(LinkId, Value)>,
     /// By attempt and stop index. Most footprints are deleted before anything reads them, so they enter `active` only
@@ -84,6 +86,7 @@ impl Table {
             id,
             active: Memtable::default(),
             deferred_writes: Some(Vec::new()),
+            deferred_write_count: 0,
             deferred_links: Vec::new(),
             deferred_footprints: FxHashMap::default(),
             frozen: None,
@@ -100,7 +103,10 @@ impl Table {
                 self.gaps.record_put(key);
             }
             match &mut self.deferred_writes {
-                Some(deferred_writes) if keys::is_record(key) => encode_write(key, value, deferred_writes),
+                Some(deferred_writes) if keys::is_record(key) => {
+                    encode_write(key, value, deferred_writes);
+                    self.deferred_write_count += 1;
+                }
                 _ => self.active.write(key, value),
             }
         })
@@ -110,7 +116,7 @@ impl Table {
     pub(crate) fn apply_record_writes(&mut self, writes: Slice<'_>) -> Result<()> {
         let Some(deferred_writes) = &mut self.deferred_writes else { return self.apply_writes(writes) };
         deferred_writes.extend_from_slice(writes.0);
-        Ok(())
+        visit_writes(writes.0, |_, _| self.deferred_write_count += 1)
     }
 
     pub(crate) fn insert_link(&mut self, link: LinkId, value: Value) {
@@ -157,6 +163,7 @@ impl Table {
         if let Some(frozen) = self.frozen.as_ref().filter(|_| !was_indexed) {
             visit_writes(&frozen.deferred_writes, |key, value| self.active.write(key, value))?;
         }
+        self.deferred_write_count = 0;
         visit_writes(&self.deferred_writes.take().unwrap_or_default(), |key, value| self.active.write(key, value))
     }
 
@@ -165,11 +172,13 @@ impl Table {
         self.gaps = GapCache::default();
     }
 
-    /// The memory that the next checkpoint would free.
+    /// The memory that the next checkpoint would free. Deferred writes count as much as after `index_records`.
     pub(crate) fn active_bytes(&self) -> usize {
         let footprint_bytes = self.deferred_footprints.len() * 2 * size_of::<((AttemptId, u32), Value)>();
         let link_bytes = self.deferred_links.len() * 2 * size_of::<(LinkId, Value)>();
-        self.active.memory_bytes() + footprint_bytes + link_bytes + self.deferred_writes.as_ref().map_or(0, Vec::len)
+        let write_bytes =
+            self.deferred_writes.as_ref().map_or(0, Vec::len) + self.deferred_write_count * SLOT_OVERHEAD_BYTES;
+        self.active.memory_bytes() + footprint_bytes + link_bytes + write_bytes
     }
 
     /// About the number of deletions that the next checkpoint would write. It takes linear time.
@@ -187,7 +196,7 @@ impl Table {
         assert!(self.frozen.is_none(), "a checkpoint of {:?} is already in progress", self.id);
         let deferred_writes = self.deferred_writes.as_mut().map(mem::take).unwrap_or_default();
         let frozen = FrozenTable { id: self.id, memtable: mem::replace(&mut self.active, kept), deferred_writes };
-        self.is_frozen_indexed = false;
+        (self.is_frozen_indexed, self.deferred_write_count) = (false, 0);
         self.frozen.insert(Arc::new(frozen)).clone()
     }
 

@@ -9,14 +9,16 @@ use super::raft::Mark;
 pub(crate) struct AuditResponse {
     /// From the request.
     pub nonce: u64,
+    pub first_witness: ShardId,
     pub map_version: u64,
-    /// One item for each replica of the sender.
     pub evidence: Vec<Evidence>,
+    /// The first replica of the sender that `evidence` omits.
+    pub next_witness: Option<ShardId>,
 }
 
 impl AuditResponse {
     pub(crate) fn estimate_bytes(&self) -> usize {
-        size_of_val(&self.evidence[..])
+        self.evidence.iter().map(|evidence| size_of_val(evidence) + size_of_val(&evidence.exchanges[..])).sum()
     }
 }
 
@@ -29,7 +31,7 @@ pub(crate) struct Evidence {
     pub mark: Mark,
     pub leader: Option<LeaderEvidence>,
     pub last_job: JobNumber,
-    /// Omits the audited shards with which the witness has exchanged nothing.
+    /// Sorted. Omits the audited shards with which the witness has exchanged nothing.
     pub exchanges: Vec<Exchange>,
 }
 

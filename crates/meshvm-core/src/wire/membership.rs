@@ -13,6 +13,8 @@ pub(crate) enum MembershipMessage {
     Report(Report),
     /// The tokens have changed in this version, so every node should get it soon.
     MapAnnouncement(u64),
+    /// A peer has reported the recipient as silent, but perhaps only their link is cut.
+    ReportRequest,
 }
 
 /// For the leader of the metadata shard. It also shows that its sender is alive.

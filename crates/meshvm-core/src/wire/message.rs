@@ -13,7 +13,7 @@ use super::gateway::GatewayMessage;
 use super::membership::MembershipMessage;
 use super::offered_state::OfferedState;
 use super::process::{AdmissionMessage, ProcessId};
-use super::raft::{Mark, RaftMessage, RejoinAnswer, RejoinQuery, SnapshotChunk};
+use super::raft::{Mark, RaftMessage, RejoinAnswer, RejoinQuery, SnapshotMessage};
 use super::run_ahead::RunAheadMessage;
 use crate::state::EntryId;
 use crate::store::LinkId;
@@ -115,20 +115,15 @@ pub(crate) enum Body {
         epoch: Epoch,
         leader: Option<NodeId>,
     },
-    /// Asks for the keys after `start_after` of the snapshot at `index`, or of a new snapshot.
-    SnapshotRequest {
-        shard: ShardId,
-        index: Option<u64>,
-        start_after: Vec<u8>,
-    },
-    SnapshotChunk(ShardId, SnapshotChunk),
+    Snapshot(ShardId, SnapshotMessage),
     Membership(MembershipMessage),
-    /// Any node answers with what its replicas know about `shards`.
+    /// Any node answers with what some of its replicas, from `first_witness` on, know about the sorted `shards`.
     AuditRequest {
         nonce: u64,
         shards: Vec<ShardId>,
         /// In which the sender leads `shards`.
         epochs: Vec<Epoch>,
+        first_witness: ShardId,
     },
     AuditResponse(AuditResponse),
     Gateway(GatewayMessage),
@@ -271,7 +266,7 @@ impl Body {
                 Body::Receipts { acknowledgements, .. } => size_of_val(&acknowledgements[..]),
                 Body::Delegate(_, message) => message.estimate_bytes(),
                 Body::Membership(MembershipMessage::Map(map)) => map.data.len(),
-                Body::SnapshotChunk(_, chunk) => chunk.estimate_bytes(),
+                Body::Snapshot(_, SnapshotMessage::Chunk(chunk)) => chunk.estimate_bytes(),
                 Body::Gateway(message) => message.estimate_bytes(),
                 Body::RunAhead(message) => message.estimate_bytes(),
                 Body::AuditResponse(response) => response.estimate_bytes(),
@@ -388,8 +383,9 @@ impl PeerMessage {
             Body::FindLeader(_) => "find_leader",
             Body::Redirect { .. } => "redirect",
             Body::Elected { .. } => "elected",
-            Body::SnapshotRequest { .. } => "snapshot_request",
-            Body::SnapshotChunk(..) => "snapshot_chunk",
+            Body::Snapshot(_, SnapshotMessage::Request(_)) => "snapshot_request",
+            Body::Snapshot(_, SnapshotMessage::Chunk(_)) => "snapshot_chunk",
+            Body::Snapshot(..) => "snapshot_status",
             Body::Gateway(_) => "gateway",
             Body::RunAhead(message) => message.get_kind(),
             Body::Membership(_) => "membership",

@@ -153,6 +153,34 @@ pub(crate) struct RejoinAnswer {
     pub pending: Vec<Configuration>,
 }
 
+/// See `raft::snapshot`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum SnapshotMessage {
+    Request(SnapshotRequest),
+    Chunk(SnapshotChunk),
+    /// An earlier copy of the request was answered with its chunk.
+    ChunkSent {
+        nonce: u64,
+    },
+    /// The sender does not have the snapshot.
+    Refusal {
+        nonce: u64,
+    },
+    /// The receiver still needs the entries after `index` and, unless it `is_complete`, the snapshot.
+    Keepalive {
+        index: u64,
+        is_complete: bool,
+    },
+}
+
+/// Asks for the keys after `start_after` of the snapshot at `index`, or of a new snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SnapshotRequest {
+    pub nonce: u64,
+    pub index: Option<u64>,
+    pub start_after: Vec<u8>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SnapshotChunk {
     pub applied: EntryId,

@@ -10,7 +10,6 @@ use super::*;
 use crate::workload::encode_document;
 
 const VALUE_BYTES: usize = 1000;
-const ALL_NODES: [NodeId; 3] = [FIRST_LEADER, CANDIDATE, VOTER];
 
 /// A cluster with an open import into its data shard.
 struct ImportingCluster {
@@ -51,14 +50,7 @@ impl ImportingCluster {
                 }
             }
             cluster.step_nodes(|_, _, _| true);
-            for &id in healthy_nodes {
-                let Member { disk, unwritten_checkpoint, .. } = cluster.get_member(id);
-                if let Some(checkpoint) = unwritten_checkpoint.take() {
-                    disk.write_checkpoint(&checkpoint, None).unwrap();
-                    let store = disk.view_store();
-                    cluster.pass_input(id, Input::CheckpointWritten(store));
-                }
-            }
+            cluster.write_checkpoints(healthy_nodes);
         }
         count_imported_batches(cluster) - earlier_count
     }

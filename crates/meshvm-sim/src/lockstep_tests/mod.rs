@@ -1,15 +1,20 @@
 //! Orders of events that random faults do not reach. Three nodes run in lockstep, and a test selects every message.
 
+mod audits;
 mod cached_cuts;
+mod catch_up;
 mod checkpoints;
 mod elections;
 mod lost_histories;
 mod marks;
+mod moves;
 mod overrides;
 mod purges;
 mod remote_inputs;
 mod replacements;
+mod replica_problems;
 mod requests;
+mod snapshots;
 mod stalled_loads;
 mod tokens;
 
@@ -17,10 +22,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshvm_core::{
-    Checkpoint, Config, Effects, Identity, Input, Log, Node, PeerMessage, RequestId, Startup, Timestamp,
+    Checkpoint, Config, Effects, Identity, Input, Lane, Log, Node, PeerMessage, RequestId, Startup, StoreWrite,
+    Timestamp,
 };
 use meshvm_protocol::{
-    ClusterId, ClusterMap, NodeId, ReplicaRecoveryState, ReplicaStatus, Request, Response, ShardId, ShardRequest,
+    ClusterId, ClusterMap, MembershipChange, NodeId, ReplicaRecoveryState, ReplicaStatus, Request, Response, ShardId,
+    ShardRequest,
 };
 
 use crate::disk::{Disk, DiskImage};
@@ -30,6 +37,8 @@ use crate::membership::build_member;
 const FIRST_LEADER: NodeId = NodeId(1);
 const CANDIDATE: NodeId = NodeId(2);
 const VOTER: NodeId = NodeId(3);
+const JOINER: NodeId = NodeId(4);
+const ALL_NODES: [NodeId; 3] = [FIRST_LEADER, CANDIDATE, VOTER];
 const STEP_DURATION: Duration = Duration::from_millis(5);
 const STEP_COUNT_MAX: usize = 2000;
 
@@ -39,16 +48,22 @@ struct Member {
     node: Option<Node>,
     disk: Disk,
     is_disk_stalled: bool,
+    is_checkpoint_stalled: bool,
     unwritten_checkpoint: Option<Checkpoint>,
 }
 
 #[derive(Default)]
 struct Cluster {
-    members: [Member; 3],
+    /// The last one runs only in tests that start it.
+    members: [Member; 4],
+    /// Founders besides the three, which do not run.
+    other_founders: Vec<meshvm_protocol::Member>,
     now: Duration,
     data_shard_count: u32,
     config: Config,
     start_count: u64,
+    /// The messages between these nodes are lost.
+    cut_link: Option<[NodeId; 2]>,
     responses: BTreeMap<RequestId, Response>,
     undelivered: Vec<(NodeId, NodeId, PeerMessage)>,
     /// The last consensus message, by sender and recipient.
@@ -80,7 +95,7 @@ impl Cluster {
     }
 
     fn copy_disks(&self) -> [DiskImage; 3] {
-        self.members.each_ref().map(|member| member.disk.0.borrow().image.clone())
+        std::array::from_fn(|index| self.members[index].disk.0.borrow().image.clone())
     }
 
     fn restart_from_copy(&mut self, id: NodeId, images: &[DiskImage; 3]) {
@@ -93,12 +108,17 @@ impl Cluster {
     }
 
     fn build_map(&self) -> ClusterMap {
-        ClusterMap::new(ClusterId(1), (1..=3).map(build_member).collect(), Some(self.data_shard_count)).unwrap()
+        let members = (1..=3).map(build_member).chain(self.other_founders.clone());
+        ClusterMap::new(ClusterId(1), members.collect(), Some(self.data_shard_count)).unwrap()
     }
 
     fn start_node(&mut self, id: NodeId) {
+        self.start_with_map(id, self.build_map());
+    }
+
+    fn start_with_map(&mut self, id: NodeId, map: ClusterMap) {
         self.start_count += 1;
-        let (map, config) = (self.build_map(), self.config.clone());
+        let config = self.config.clone();
         let (identity, now) = (Identity { node: id, boot_id: self.start_count, map }, Timestamp(self.now));
         let member = self.get_member(id);
         let mut startup = Startup::new(identity, config, member.disk.open_store()).unwrap();
@@ -116,9 +136,9 @@ impl Cluster {
 
     fn step_nodes(&mut self, is_delivered: impl Fn(NodeId, NodeId, &PeerMessage) -> bool) {
         self.now += STEP_DURATION;
-        for sender in [FIRST_LEADER, CANDIDATE, VOTER] {
+        for sender in [FIRST_LEADER, CANDIDATE, VOTER, JOINER] {
             let (now, mut effects) = (Timestamp(self.now), Effects::default());
-            let Member { node: Some(node), disk, is_disk_stalled, unwritten_checkpoint } = self.get_member(sender)
+            let Member { node: Some(node), disk, is_disk_stalled, unwritten_checkpoint, .. } = self.get_member(sender)
             else {
                 continue;
             };
@@ -130,6 +150,9 @@ impl Cluster {
             }
             self.responses.extend(effects.responses);
             for (recipient, message) in effects.messages {
+                if self.cut_link.is_some_and(|nodes| nodes.contains(&sender) && nodes.contains(&recipient)) {
+                    continue;
+                }
                 if message.kind() == "consensus" {
                     self.last_batches.insert((sender, recipient), message.clone());
                 }
@@ -161,6 +184,17 @@ impl Cluster {
     fn run_for(&mut self, duration: Duration, is_delivered: impl Fn(NodeId, NodeId, &PeerMessage) -> bool) {
         let end_time = self.now + duration;
         self.run_until(|cluster| cluster.now >= end_time, is_delivered);
+    }
+
+    fn write_checkpoints(&mut self, nodes: &[NodeId]) {
+        for &id in nodes {
+            let Member { disk, unwritten_checkpoint, is_checkpoint_stalled, .. } = self.get_member(id);
+            if let Some(checkpoint) = unwritten_checkpoint.take_if(|_| !*is_checkpoint_stalled) {
+                disk.write_checkpoint(&checkpoint, None).unwrap();
+                let store = disk.view_store();
+                self.pass_input(id, Input::CheckpointWritten(store));
+            }
+        }
     }
 
     fn run_isolated(&mut self, duration: Duration) {

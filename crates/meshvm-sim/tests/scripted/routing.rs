@@ -66,3 +66,12 @@ fn hops_leave_a_grid_line_of_two_nodes_whose_link_stays_cut() {
     scenario.jobs[0].batches[0].0 = get_time(3000);
     assert_eq!(check_scenarios([scenario], &["messages_relayed"])["result Completed"], u64::from(PROGRAM_COUNT));
 }
+
+#[test]
+fn a_lasting_cut_between_two_replicas_marks_no_node_dead() {
+    let mut scenario = build_large_scenario(5, []);
+    scenario.config.rebuild_timeout = std::time::Duration::from_secs(4);
+    scenario.outage = Some((NodeId(2), FaultKind::CutLinkTo(NodeId(1))));
+    scenario.jobs[0].batches[0].0 = get_time(20_000);
+    assert_eq!(check_scenarios([scenario], &["outage CutLinkTo(NodeId(1))"])["maps_proposed"], 0);
+}

@@ -1,0 +1,41 @@
+//! Whether a replica keeps up with its shard. No safety rule depends on that.
+//!
+//! Under load a follower always lacks the newest entries, so the measure is time: how long the replica takes to reach
+//! the index that was committed at a heartbeat.
+
+use std::time::Duration;
+
+use crate::io::Timestamp;
+
+const LAG_MAX: Duration = Duration::from_secs(2);
+/// For this long after a silence, heartbeats may be old ones from the queues of their connection.
+const STALE_HEARTBEAT_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct LagDetector {
+    /// A committed index, and when it was reported. The first heartbeat after it is reached replaces it.
+    target: Option<(u64, Timestamp)>,
+    /// The replica is behind until it has reached, in time, a target that was reported from this time on.
+    first_valid_time: Option<Timestamp>,
+    has_reached_target: bool,
+}
+
+impl LagDetector {
+    pub(super) fn record_heartbeat(&mut self, committed_index: u64, reached_index: u64, now: Timestamp) {
+        match self.target {
+            Some((index, _)) if reached_index < index => return,
+            Some((_, time)) if now - time > LAG_MAX => self.first_valid_time = Some(now + STALE_HEARTBEAT_DURATION),
+            Some((_, time)) => _ = self.first_valid_time.take_if(|first_time| time >= *first_time),
+            None => {}
+        }
+        self.has_reached_target = self.target.replace((committed_index, now)).is_some();
+    }
+
+    pub(super) fn keeps_pace(&self, now: Timestamp) -> bool {
+        self.has_reached_target && !self.is_behind(now)
+    }
+
+    pub(super) fn is_behind(&self, now: Timestamp) -> bool {
+        self.first_valid_time.is_some() || self.target.is_some_and(|(_, time)| now - time > LAG_MAX)
+    }
+}

@@ -1,0 +1,124 @@
+//! The memory and the log of a replica that is behind, or that has not sorted its writes.
+
+use meshvm_protocol::Record;
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::SmallRng;
+
+use super::*;
+use crate::workload::encode_document;
+
+pub(super) const SHARD: ShardId = ShardId(1);
+const BUDGET_BYTES: usize = 32 << 20;
+const COMPRESSIBLE_VALUE_BYTES: usize = 256 << 10;
+
+pub(super) fn draw_text(seed: usize, length: usize) -> String {
+    Alphanumeric.sample_string(&mut SmallRng::seed_from_u64(seed as u64), length)
+}
+
+impl Cluster {
+    pub(super) fn find_follower(&self) -> NodeId {
+        ALL_NODES.into_iter().rfind(|&id| Some(id) != self.find_leader(SHARD)).unwrap()
+    }
+
+    /// Imports batches of keys and values into `SHARD`, and writes the checkpoints that are due after each.
+    pub(super) fn import_texts(&mut self, batches: impl IntoIterator<Item = Vec<(usize, String)>>) {
+        let response = self.call_shard(SHARD, ShardRequest::OpenImport { nonce: 0 });
+        let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
+        for (batch_index, batch) in (0..).zip(batches) {
+            let records = batch.iter().map(|(key, text)| Record {
+                partition: "p".into(),
+                key: key.to_string(),
+                value: encode_document(text),
+            });
+            let request = ShardRequest::Import { import_id, batch_index, records: records.collect() };
+            assert_eq!(self.call_shard(SHARD, request), Response::Done);
+            self.step_nodes(|_, _, _| true);
+            self.write_checkpoints(&ALL_NODES);
+            self.step_nodes(|_, _, _| true);
+        }
+    }
+
+    fn get_memtable_bytes(&mut self, id: NodeId) -> usize {
+        self.get_member(id).node.as_ref().unwrap().get_status().gauges["memtable_bytes"] as usize
+    }
+
+    /// Runs until `id` has caught up, and returns the most bytes of values that one of its checkpoints had.
+    fn measure_largest_checkpoint(&mut self, id: NodeId) -> usize {
+        let (mut bytes_max, leader) = (0, self.find_leader(SHARD).unwrap());
+        for _ in 0..STEP_COUNT_MAX {
+            self.step_nodes(|_, _, _| true);
+            let (Member { disk, unwritten_checkpoint, .. }, mut byte_count) = (self.get_member(id), 0);
+            if let Some(checkpoint) = unwritten_checkpoint {
+                let mut count_bytes = |write: StoreWrite<'_>| {
+                    byte_count += if let StoreWrite::Put { value, .. } = write { value.len() } else { 0 };
+                    Ok(())
+                };
+                checkpoint.write_to(disk, &mut count_bytes).unwrap();
+            }
+            bytes_max = bytes_max.max(byte_count);
+            self.write_checkpoints(&ALL_NODES);
+        }
+        assert_eq!(
+            self.get_shard_replica(id, SHARD).applied_index,
+            self.get_shard_replica(leader, SHARD).applied_index
+        );
+        bytes_max
+    }
+}
+
+/// Returns a cluster and its stopped node, which has missed writes of twice its budget in a few entries of the log.
+fn miss_compressible_writes() -> (Cluster, NodeId) {
+    let mut cluster = Cluster::initialize(1, Config { memory_budget_bytes: BUDGET_BYTES, ..Config::default() });
+    let follower = cluster.find_follower();
+    cluster.get_member(follower).node = None;
+    let keys = 0..2 * BUDGET_BYTES / COMPRESSIBLE_VALUE_BYTES;
+    cluster.import_texts(keys.map(|key| vec![(key, "a".repeat(COMPRESSIBLE_VALUE_BYTES))]));
+    (cluster, follower)
+}
+
+#[test]
+fn follower_applies_compressible_writes_within_its_budget() {
+    let (mut cluster, follower) = miss_compressible_writes();
+    cluster.start_node(follower);
+    let byte_count = cluster.measure_largest_checkpoint(follower);
+    assert!((1..BUDGET_BYTES / 2).contains(&byte_count), "the memtables had {byte_count} bytes");
+}
+
+#[test]
+fn replay_applies_compressible_writes_within_the_budget() {
+    let (mut cluster, follower) = miss_compressible_writes();
+    cluster.start_node(follower);
+    cluster.run_for(Duration::from_secs(2), |_, _, _| true);
+    cluster.get_member(follower).unwritten_checkpoint.take().unwrap();
+    cluster.start_node(follower);
+    let byte_count = cluster.measure_largest_checkpoint(follower);
+    assert!((1..BUDGET_BYTES).contains(&byte_count), "the memtables had {byte_count} bytes");
+}
+
+#[test]
+fn follower_counts_small_records_as_its_election_would_index_them() {
+    let mut cluster = Cluster::elect_first_leader();
+    cluster.import_texts([(0..5000).map(|key| (key, String::new())).collect()]);
+    cluster.run_for(Duration::from_secs(1), |_, _, _| true);
+    let nodes = [cluster.find_leader(SHARD).unwrap(), cluster.find_follower()];
+    let [leader_bytes, follower_bytes] = nodes.map(|id| cluster.get_memtable_bytes(id));
+    assert!(follower_bytes >= leader_bytes, "follower_bytes is {follower_bytes}, leader_bytes is {leader_bytes}");
+}
+
+#[test]
+fn unapplied_entry_behind_a_cut_link_does_not_retain_the_log() {
+    const VALUE_BYTES: usize = 20_000;
+    let config = Config { checkpoint_log_bytes: 10_000, retained_log_bytes: 1, ..Config::default() };
+    let mut cluster = Cluster::initialize(1, config);
+    assert_eq!(cluster.find_leader(SHARD), Some(CANDIDATE));
+    // The voter logs an entry of the metadata shard, and never learns that it is committed.
+    let last_entry = cluster.get_recovery_state(VOTER).last_entry;
+    cluster.request_change(MembershipChange::Join(build_member(JOINER.0)));
+    cluster.run_until(|cluster| cluster.get_recovery_state(VOTER).last_entry > last_entry, |_, _, _| true);
+    cluster.cut_link = Some([FIRST_LEADER, VOTER]);
+
+    cluster.import_texts((0..20).map(|index| vec![(0, draw_text(index, VALUE_BYTES))]));
+    let byte_count = cluster.get_member(VOTER).disk.count_log_bytes();
+    assert!(byte_count < 5 * VALUE_BYTES, "the log has {byte_count} bytes");
+}

@@ -1,0 +1,68 @@
+//! Moves of replicas that depend on the first map, or on the speed of a node.
+
+use std::collections::VecDeque;
+
+use meshvm_protocol::NodeState;
+
+use super::catch_up::SHARD;
+use super::*;
+
+impl Cluster {
+    fn get_map(&self) -> &ClusterMap {
+        self.members[0].node.as_ref().unwrap().map()
+    }
+
+    pub(super) fn request_change(&mut self, change: MembershipChange) {
+        let request = Request::Shard(ShardId::METADATA, ShardRequest::ChangeMembership(change));
+        self.pass_input(self.find_leader(ShardId::METADATA).unwrap(), Input::Request { id: RequestId(2), request });
+    }
+
+    fn add_joiner(&mut self) {
+        self.request_change(MembershipChange::Join(build_member(JOINER.0)));
+        self.run_until(|cluster| cluster.get_map().members.contains_key(&JOINER), |_, _, _| true);
+        self.start_with_map(JOINER, self.get_map().clone());
+    }
+}
+
+#[test]
+fn first_placement_on_unequal_hosts_is_balanced() {
+    let build_founder =
+        |index: u32| meshvm_protocol::Member { address: index.to_string(), ..build_member(1 + index % 2) };
+    let other_founders = (0..10)
+        .map(build_founder)
+        .chain(["a", "b"].map(|name| meshvm_protocol::Member { address: name.into(), ..build_member(3) }));
+    let mut cluster = Cluster { data_shard_count: 60, other_founders: other_founders.collect(), ..Cluster::default() };
+    for id in ALL_NODES {
+        cluster.start_node(id);
+        let request = Request::Initialize { boot_id: cluster.start_count };
+        cluster.pass_input(id, Input::Request { id: RequestId(1), request });
+    }
+    let count_targets = |cluster: &Cluster| {
+        let map = cluster.get_map();
+        map.all_shards().filter(|&shard| map.get_replica_set(shard).target.contains(&VOTER)).count()
+    };
+    assert_eq!(count_targets(&cluster), 37);
+    cluster.run_until(|cluster| count_targets(cluster) < 37, |_, recipient, _| ALL_NODES.contains(&recipient));
+}
+
+#[test]
+fn drain_under_load_ends_although_the_new_node_is_always_behind() {
+    const DELAY: Duration = Duration::from_millis(900);
+    let mut cluster = Cluster::elect_first_leader();
+    let drained_node = cluster.find_leader(SHARD).unwrap();
+    cluster.add_joiner();
+    cluster.request_change(MembershipChange::SetState(drained_node, NodeState::Draining));
+    let (mut queue, deadline) = (VecDeque::new(), cluster.now + Duration::from_secs(60));
+    while cluster.get_map().get_replicas(SHARD).contains(&drained_node) {
+        assert!(cluster.now < deadline, "the drain has not ended: {:?}", cluster.get_map());
+        // Each step has an entry.
+        let request = Request::Shard(SHARD, ShardRequest::OpenImport { nonce: cluster.now.as_micros() as _ });
+        cluster.pass_input(drained_node, Input::Request { id: RequestId(3), request });
+        cluster.step_nodes(|_, recipient, _| recipient != JOINER);
+        cluster.write_checkpoints(&[FIRST_LEADER, CANDIDATE, VOTER, JOINER]);
+        queue.extend(cluster.undelivered.drain(..).map(|(sender, _, message)| (cluster.now + DELAY, sender, message)));
+        while let Some((_, sender, message)) = queue.pop_front_if(|(time, ..)| *time <= cluster.now) {
+            cluster.pass_input(JOINER, Input::Message { sender, message });
+        }
+    }
+}

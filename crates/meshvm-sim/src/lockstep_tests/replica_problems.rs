@@ -1,0 +1,62 @@
+//! A replica that does not keep up with its shard says so, although its process answers.
+
+use meshvm_protocol::ReplicaRole;
+
+use super::catch_up::SHARD;
+use super::requests::JOB;
+use super::*;
+
+fn get_problem(cluster: &Cluster, id: NodeId) -> String {
+    cluster.get_shard_replica(id, SHARD).problem.unwrap_or_default()
+}
+
+#[test]
+fn follower_whose_log_hangs_is_no_part_of_a_quorum() {
+    let mut cluster = Cluster::elect_first_leader();
+    let follower = cluster.find_follower();
+    cluster.get_member(follower).is_disk_stalled = true;
+    cluster.import_record("p", "key", 1);
+    cluster.run_for(Duration::from_secs(3), |_, _, _| true);
+    let replica = cluster.get_shard_replica(follower, SHARD);
+    assert!(replica.role == ReplicaRole::Recovering && get_problem(&cluster, follower).contains("sync"), "{replica:?}");
+
+    cluster.get_member(follower).is_disk_stalled = false;
+    cluster.run_until(|cluster| get_problem(cluster, follower).is_empty(), |_, _, _| true);
+}
+
+#[test]
+fn leader_whose_reads_hang_is_replaced_until_they_return() {
+    let mut cluster = Cluster::elect_first_leader();
+    let leader = cluster.find_leader(SHARD).unwrap();
+    cluster.get_member(leader).disk.0.borrow_mut().page_cache = Some(Default::default());
+    let request = Request::Shard(SHARD, ShardRequest::ReadResults { job: JOB, first_index: 0 });
+    cluster.pass_input(leader, Input::Request { id: RequestId(2), request });
+    cluster.run_for(Duration::from_secs(8), |_, _, _| true);
+    assert_eq!(cluster.find_leader(SHARD), Some(leader));
+    for _ in 0..3 {
+        cluster.run_for(Duration::from_secs(8), |_, _, _| true);
+        assert_ne!(cluster.find_leader(SHARD).unwrap(), leader);
+        assert!(get_problem(&cluster, leader).contains("read"));
+    }
+    let last_load = cluster.get_member(leader).disk.0.borrow().last_load;
+    cluster.pass_input(leader, Input::PagesLoaded(last_load));
+    cluster.run_for(Duration::from_secs(5), |_, _, _| true);
+    cluster.run_until(|cluster| cluster.find_leader(SHARD) == Some(leader), |_, _, _| true);
+}
+
+#[test]
+fn resumed_follower_is_not_current_while_it_reads_old_heartbeats() {
+    let mut cluster = Cluster::elect_first_leader();
+    let (leader, follower) = (cluster.find_leader(SHARD).unwrap(), cluster.find_follower());
+    let paused_node = cluster.get_member(follower).node.take();
+    cluster.run_for(Duration::from_secs(3), |_, recipient, _| recipient != follower);
+    cluster.import_record("p", "key", 1);
+    let committed_index = cluster.get_shard_replica(leader, SHARD).applied_index;
+
+    cluster.get_member(follower).node = paused_node;
+    for (sender, _, message) in std::mem::take(&mut cluster.undelivered) {
+        cluster.pass_input(follower, Input::Message { sender, message });
+    }
+    cluster.run_until(|cluster| get_problem(cluster, follower).is_empty(), |_, _, _| true);
+    assert!(cluster.get_shard_replica(follower, SHARD).applied_index >= committed_index);
+}

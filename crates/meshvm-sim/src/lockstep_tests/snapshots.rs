@@ -1,0 +1,97 @@
+//! A node returns empty, and its snapshots take long.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use meshvm_protocol::ReplicaRole;
+
+use super::catch_up::{SHARD, draw_text};
+use super::*;
+
+const VALUE_BYTES: usize = 20_000;
+const VALUE_COUNT: usize = 3;
+const REBUILD_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Returns the cluster and the wiped node, whose peers have no old entries. Each chunk has one value.
+fn wipe_follower(config: Config) -> (Cluster, NodeId) {
+    let config = Config { checkpoint_log_bytes: 10_000, retained_log_bytes: 1, snapshot_chunk_bytes: 1000, ..config };
+    let mut cluster = Cluster::initialize(1, config);
+    cluster.import_texts((0..VALUE_COUNT).map(|index| vec![(index, draw_text(index, VALUE_BYTES))]));
+    let receiver = cluster.find_follower();
+    *cluster.get_member(receiver) = Member::default();
+    cluster.start_node(receiver);
+    (cluster, receiver)
+}
+
+/// Calls `step_nodes` until `receiver` has caught up.
+#[track_caller]
+fn complete_rebuild(cluster: &mut Cluster, receiver: NodeId, mut step_nodes: impl FnMut(&mut Cluster)) {
+    let deadline = cluster.now + REBUILD_TIMEOUT;
+    while cluster.get_shard_replica(receiver, SHARD).role != ReplicaRole::Follower {
+        assert!(cluster.now < deadline, "the rebuild has not ended after {REBUILD_TIMEOUT:?}");
+        step_nodes(cluster);
+        cluster.write_checkpoints(&ALL_NODES);
+    }
+}
+
+#[test]
+fn slow_link_carries_each_chunk_once() {
+    const TIME_PER_BYTE: Duration = Duration::from_micros(600);
+    let (mut cluster, receiver) = wipe_follower(Config::default());
+    let (mut queue, mut chunk_bytes) = (VecDeque::new(), 0);
+    complete_rebuild(&mut cluster, receiver, |cluster| {
+        cluster.step_nodes(|_, recipient, message| recipient != receiver || message.lane() != Lane::Transfer);
+        for (sender, _, message) in cluster.undelivered.drain(..) {
+            let byte_count = if message.kind() == "snapshot_chunk" { message.estimate_bytes() } else { 0 };
+            let start_time = queue.back().map_or(cluster.now, |&(time, _, _)| time);
+            queue.push_back((start_time + TIME_PER_BYTE * byte_count as u32, sender, message));
+            chunk_bytes += byte_count;
+        }
+        while let Some((_, sender, message)) = queue.pop_front_if(|(time, ..)| *time <= cluster.now) {
+            cluster.pass_input(receiver, Input::Message { sender, message });
+        }
+    });
+    assert_eq!(chunk_bytes / VALUE_BYTES, VALUE_COUNT);
+}
+
+#[test]
+fn only_a_lost_chunk_is_sent_again() {
+    const LOST_COUNT: usize = 8;
+    let (mut cluster, receiver) = wipe_follower(Config::default());
+    let chunk_count = std::cell::Cell::new(0);
+    complete_rebuild(&mut cluster, receiver, |cluster| {
+        cluster.step_nodes(|_, _, message| {
+            message.estimate_bytes() < VALUE_BYTES
+                || !(1..=LOST_COUNT).contains(&chunk_count.replace(chunk_count.get() + 1))
+        })
+    });
+    assert_eq!(chunk_count.get(), VALUE_COUNT + LOST_COUNT);
+}
+
+#[test]
+fn upload_outlasts_the_pauses_of_a_low_rate() {
+    let snapshot_bytes_per_second = (VALUE_BYTES as u64 / 12).try_into().unwrap();
+    let (mut cluster, receiver) = wipe_follower(Config { snapshot_bytes_per_second, ..Config::default() });
+    complete_rebuild(&mut cluster, receiver, |cluster| cluster.step_nodes(|_, _, _| true));
+}
+
+#[test]
+fn source_keeps_the_log_but_not_the_store_until_the_snapshot_is_durable() {
+    let (mut cluster, receiver) = wipe_follower(Config::default());
+    cluster.get_member(receiver).is_checkpoint_stalled = true;
+    cluster.run_for(Duration::from_secs(4), |_, _, _| true);
+    let (source, installed_count) = (cluster.find_leader(SHARD).unwrap(), cluster.sum_counter("snapshots_installed"));
+    assert!(cluster.get_shard_replica(receiver, SHARD).applied_index > 0);
+
+    // Each view of the store refers to the disk, and holds a reader of LMDB in a real node.
+    let reference_count = Rc::strong_count(&cluster.get_member(source).disk.0);
+    for index in 0..4 {
+        cluster.import_texts([vec![(index, draw_text(index, VALUE_BYTES))]]);
+        assert_eq!(Rc::strong_count(&cluster.get_member(source).disk.0), reference_count);
+        cluster.run_for(Duration::from_secs(5), |_, _, _| true);
+    }
+    cluster.get_member(receiver).is_checkpoint_stalled = false;
+    complete_rebuild(&mut cluster, receiver, |cluster| cluster.step_nodes(|_, _, _| true));
+    cluster.run_for(Duration::from_secs(2), |_, _, _| true);
+    assert_eq!(cluster.sum_counter("snapshots_installed"), installed_count);
+}

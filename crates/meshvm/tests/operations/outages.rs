@@ -1,0 +1,72 @@
+//! Membership changes and checks beside silent nodes and cut links.
+
+use super::support::{Sandbox, send_request};
+use super::*;
+
+#[test]
+fn a_node_is_removed_during_an_outage_of_many() {
+    let node_arguments = vec!["--rebuild-timeout=3".to_owned(), "--memory-budget=32MiB".to_owned()];
+    let test = &TestCluster::start(ClusterOptions { node_arguments, shard_count: Some(23), ..ClusterOptions::new(12) });
+    // Every shard loses one replica.
+    [1, 4, 7, 10].into_iter().for_each(|id| test.cluster.get_node(NodeId(id)).send_kill().unwrap());
+    test.run_client(&["node", "remove", "1", "--no-wait"]).assert_success();
+    test.wait_for_health("node 1 is removed", |health| health.is_available && health.nodes.len() == 11);
+    test.run_client(&["node", "remove", "2", "--no-wait"]).assert_success();
+    test.wait_for_health("node 2 is removed", |health| health.is_available && health.nodes.len() == 10);
+}
+
+#[test]
+fn an_empty_founder_without_replicas_gets_the_map_from_members_that_it_does_not_know() {
+    let test = &TestCluster::start(ClusterOptions { shard_count: Some(1), ..ClusterOptions::new(3) });
+    let (mut addresses, mut nodes) = (Vec::new(), Vec::new());
+    for index in 0..3 {
+        addresses.push(find_free_address(test));
+        let seeds = test.cluster.format_address_option();
+        nodes.push(start_joining_node(test, &seeds, &format!("new-{index}"), &addresses[index]));
+    }
+    for (command, id) in [("drain", "1"), ("remove", "2"), ("remove", "3")] {
+        test.run_client(&["node", command, id, "--address", &addresses.join(",")]).assert_success();
+    }
+    test.cluster.kill().unwrap();
+    let founder = test.cluster.get_node(NodeId(1));
+    founder.wipe().unwrap();
+    test.cluster.start_node(founder.id).unwrap();
+    wait_until("node 1 knows the four members", TIMEOUT, || {
+        let status = test.cluster.monitor().get_node_status(&founder.address, TIMEOUT);
+        Ok(status.is_ok_and(|status| status.gauges["cluster_nodes"] == 4))
+    })
+    .unwrap();
+}
+
+#[test]
+fn ok_to_stop_refuses_if_the_other_replicas_cannot_reach_each_other() {
+    let links = Sandbox::new();
+    let node_arguments = vec![format!("--blocked-peers-file={}", links.get_path("{id}").display())];
+    let test = &TestCluster::start(ClusterOptions { node_arguments, shard_count: Some(1), ..ClusterOptions::new(4) });
+    // Node 1 leads its only shard, whose followers are nodes 2 and 3.
+    test.wait_for_health("the leaders are the preferred ones", ClusterHealth::has_preferred_leaders);
+    links.write_file("2", "3");
+    wait_until("ok-to-stop names the link", TIMEOUT, || {
+        let verdict = test.run_client(&["node", "ok-to-stop", "1"]);
+        Ok(verdict.code == Some(1) && verdict.stdout.contains("shard 0: node 3 gets no heartbeat from node 2"))
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_removed_node_is_not_ready_after_a_restart() {
+    let test = &TestCluster::start(ClusterOptions { shard_count: Some(3), ..ClusterOptions::new(4) });
+    let node = test.cluster.get_node(NodeId(4));
+    test.run_client(&["node", "remove", "4"]).assert_success();
+    let count_warnings = || std::fs::read_to_string(&node.log_path).unwrap().matches("was removed").count();
+    wait_until("node 4 knows of its removal", TIMEOUT, || Ok(count_warnings() == 1)).unwrap();
+    node.stop().unwrap();
+    std::fs::write(&node.log_path, "").unwrap();
+    test.cluster.start_node(node.id).unwrap();
+    wait_until("node 4 serves with the last map", TIMEOUT, || {
+        let status = test.cluster.monitor().get_node_status(&node.address, TIMEOUT);
+        Ok(status.is_ok_and(|status| status.gauges["cluster_nodes"] == 3))
+    })
+    .unwrap();
+    assert_eq!((send_request(test, 3, "GET /readyz", "").0, count_warnings()), (503, 1));
+}
