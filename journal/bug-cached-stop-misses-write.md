@@ -10,8 +10,8 @@ The refresh was requested when the previous stop was proposed, and its response 
 
 The request leaves when the stop has arrived and is first due to run. The model has the arrival as a step of its own, and refutes the earlier rule.
 
-The guarantees said "before the stop began", and now name the arrival. A trace has only the end of a stop. If a node
-pauses between the request and that end, the stop can still miss a write that precedes the time in its trace.
+The stop thus begins with its request. A trace has only the time at which a stop ended, so it cannot check this promise: if the node pauses
+in between, the stop still misses writes that precede that time. The script that showed the bug compares those times, and still reports such stops.
 
 ## Test and cost
 

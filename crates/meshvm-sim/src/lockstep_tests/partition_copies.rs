@@ -1,6 +1,7 @@
 //! Stops on copies of a partition, while the messages or the commits that they wait for are late.
 
 use std::cell::Cell;
+use std::ops::Range;
 
 use meshvm_protocol::{Launch, Placement, Status};
 use serde_json::json;
@@ -39,6 +40,19 @@ fn start_cluster() -> (Cluster, String) {
     (cluster, table)
 }
 
+fn launch_lookups(cluster: &mut Cluster, placement: Placement, indexes: Range<usize>, input: &serde_json::Value) {
+    let (mut request, map) = (cluster.build_launch(HOME_SHARD, LOOKUP_SOURCE, input), cluster.build_map());
+    let ShardRequest::Launch { definition: Some(definition), launches, .. } = &mut request else { unreachable!() };
+    definition.placement = placement;
+    let ids = (0..).map(|seed: u32| seed.to_string()).filter(|id| map.locate_program(JOB, id) == HOME_SHARD);
+    *launches = Vec::from_iter(ids.take(indexes.end).skip(indexes.start).map(|id| {
+        let mut input = input.clone();
+        input["seed"] = json!(id);
+        Launch::new(id, &encode_document(&input))
+    }));
+    assert!(matches!(cluster.call_shard(HOME_SHARD, request), Response::Launched { .. }));
+}
+
 /// Runs programs that each look up `key_count` long keys in a partition that is too large to copy. Returns the size of the
 /// large requests that are pending while the leader receives none of them.
 fn measure_pending_requests(placement: Placement, program_count: usize, key_count: usize) -> usize {
@@ -48,17 +62,17 @@ fn measure_pending_requests(placement: Placement, program_count: usize, key_coun
     let records = (0..400).map(|index| build_record(&table, &format!("{index:z<900}"), 0)).collect();
     cluster.call_shard(TABLE_SHARD, ShardRequest::Import { import_id, batch_index: 0, records });
 
-    let (mut request, map) = (cluster.build_launch(HOME_SHARD, LOOKUP_SOURCE, &json!(0)), cluster.build_map());
-    let ShardRequest::Launch { definition: Some(definition), launches, .. } = &mut request else { unreachable!() };
-    definition.placement = placement;
-    // The earlier hops make the partition hot.
-    let hop_count = if placement == Placement::Auto { 20 } else { 1 };
-    let seeds = (0..).filter(|seed: &u32| map.locate_program(JOB, &seed.to_string()) == HOME_SHARD);
-    *launches = Vec::from_iter(seeds.take(program_count).map(|seed| {
-        let input = json!({ "table": table, "seed": seed, "hop_count": hop_count, "key_count": key_count });
-        Launch::new(seed.to_string(), &encode_document(&input))
-    }));
-    assert!(matches!(cluster.call_shard(HOME_SHARD, request), Response::Launched { .. }));
+    if placement == Placement::Auto {
+        launch_lookups(&mut cluster, placement, 0..1, &json!({ "table": table, "hop_count": 100, "key_count": 0 }));
+        cluster.run_until(|cluster| cluster.sum_counter("cached_stops_proposed") > 0, |_, _, _| true);
+    }
+    let indexes = usize::from(placement == Placement::Auto)..program_count;
+    launch_lookups(
+        &mut cluster,
+        placement,
+        indexes,
+        &json!({ "table": table, "hop_count": 1, "key_count": key_count }),
+    );
 
     let (largest_bytes, refresh_bytes) = (Cell::new(0), Cell::new(0));
     let is_delivered = |_, _, message: &PeerMessage| {
