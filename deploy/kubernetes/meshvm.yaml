@@ -69,7 +69,7 @@ spec:
               exec meshvm node start --data-dir /var/lib/meshvm/node --listen 0.0.0.0:7400 \
                   --advertise "$POD_NAME.$suffix" --memory-budget 1GiB "$@"
           ports: [{name: meshvm, containerPort: 7400}]
-          # A node opens its port after it has checked its store.
+          # A node opens its port after it has replayed its log.
           startupProbe:
             httpGet: {path: /healthz, port: meshvm, scheme: HTTPS}
             periodSeconds: 2
