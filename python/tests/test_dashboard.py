@@ -13,7 +13,7 @@ from typing import Any
 
 import pytest
 from conftest import StartCluster, find_executable, wait_until
-from playwright.sync_api import Locator, Page, expect, sync_playwright
+from playwright.sync_api import Locator, Page, Route, expect, sync_playwright
 
 from meshvm import Client
 
@@ -381,3 +381,78 @@ def test_secured_dashboard_needs_only_a_reader_token(page: Page, start_cluster: 
     expect(page.locator("pre")).to_contain_text("raise ValueError(partition)")
     expect(page.locator("#trace-summary")).to_contain_text("ValueError: <a")
     expect(page.locator("#token-form")).to_be_hidden()
+
+
+def test_trace_and_tracebacks_follow_a_retry_and_a_deletion(page: Page, address: str, program: Path) -> None:
+    job = Client(address).launch(program, create_inputs(["missing", "<a"]), job_id="repaired")
+    page.goto(f"http://{address}/#job=repaired&program=missing")
+    expect(page.locator("#trace-summary")).to_contain_text("failed")
+    expect_job_row(page, "repaired", "failed", "2 of 2", ["2 failed"])
+    program.write_text(SOURCE.replace("{}[partition]", "0").replace("ValueError(partition)", "ValueError('again')"))
+    list(job.retry(program, repeat_writes=True))
+    expect(page.locator("#trace-summary")).to_contain_text("completed")
+    expect(page.locator("pre")).to_have_text([re.compile(r"raise ValueError\('again'\)")])
+    job.delete()
+    expect(page.locator("#job-note")).to_contain_text("deleted")
+    expect(page.locator("#job-results *, #trace *")).to_have_count(0)
+    expect(page.get_by_role("button", name="Download results")).to_be_hidden()
+
+
+def test_rates_do_not_depend_on_the_delay_of_a_response(page: Page, address: str) -> None:
+    def count_100_per_second(route: Route) -> None:
+        overview = route.fetch().json()
+        for node in filter(lambda node: node["metrics"], overview["nodes"]):
+            # The samples are ten times as far apart as the responses.
+            time_ms = 10 * node["metrics"]["sampled_at_ms"]
+            node["metrics"].update(sampled_at_ms=time_ms, stop_count=time_ms // 10, result_count=time_ms // 10)
+        route.fulfill(json=overview)
+
+    page.route("**/v1/overview", count_100_per_second)
+    page.goto(f"http://{address}/")
+    expect(page.locator("#totals")).to_contain_text("Programs per second300Stops per second300")
+    expect(page.locator("#chart-scale")).to_have_text(re.compile("peak 300$"))
+    page.unroute_all(behavior="wait")
+
+
+def test_slow_job_list_does_not_hide_a_later_stall(page: Page, address: str) -> None:
+    routes: list[Route] = []
+    page.route("**/v1/jobs?limit=50", lambda route: routes.append(route))
+    page.clock.install(time=0)
+    page.clock.pause_at(3600)
+    page.goto(f"http://{address}/")
+    wait_until(lambda: page.title() and routes)
+    page.clock.run_for(15_000)
+    expect(page.locator("#jobs-note")).to_contain_text("Not updated")
+    routes[0].fulfill(json={"jobs": []})
+    expect(page.locator("#jobs-note")).not_to_contain_text("Not updated")
+    page.clock.run_for(6000)
+    expect(page.locator("#jobs-note")).to_contain_text("Not updated")
+
+
+def test_dead_serving_node_gives_the_time_of_the_last_update(page: Page, start_cluster: StartCluster) -> None:
+    node = start_cluster()[0]
+    page.goto(f"http://{node['address']}/")
+    expect(page.locator("#health")).to_contain_text("Healthy")
+    os.kill(node["pid"], signal.SIGKILL)
+    expect(page.locator("#health")).to_have_text(re.compile(r"Not updated: .*last update at \d\d:\d\d:\d\d"))
+
+
+def test_shared_trace_stays_in_view_while_the_panels_above_it_load(page: Page, address: str, program: Path) -> None:
+    list(Client(address).launch(program, create_inputs([*range(30), "<a", "missing"]), job_id="shared").stream_results())
+    routes: list[Route] = []
+    page.route("**/result-groups", lambda route: routes.append(route))
+    page.goto(f"http://{address}/#job=shared&program=missing")
+    expect(page.locator("#trace")).to_contain_text("missing")
+    wait_until(lambda: page.title() and routes)
+    routes[0].continue_()
+    expect(page.locator("details")).to_have_count(3)
+    expect(page.locator("#trace")).to_be_in_viewport()
+
+
+@pytest.mark.parametrize(("job_id", "program_id"), [(".", "a"), ("..", "a"), ("blank", " "), ("empty", "")])
+def test_unusual_ids_can_be_opened(page: Page, address: str, program: Path, job_id: str, program_id: str) -> None:
+    Client(address).launch(program, [{"id": program_id, "input": "plain"}], job_id=job_id)
+    page.goto(f"http://{address}/")
+    find_job_row(page, job_id).get_by_role("link").first.click()
+    page.locator("#job-results a").click()
+    expect(page.locator("#trace td:nth-child(2)")).to_have_text(["(launch)", "plain"])

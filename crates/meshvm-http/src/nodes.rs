@@ -1,6 +1,6 @@
 //! `/v1/node`, `/v1/nodes` and `/v1/cluster`.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::Json;
 use axum::extract::State;
@@ -13,12 +13,21 @@ use crate::{Api, ApiState};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns the latest map, and the status of each of its members or why it is missing.
-pub(crate) async fn query_members(api: &Api) -> Result<(ClusterMap, Vec<Result<NodeStatus, String>>), ApiError> {
+/// Returns the latest map, and the status of each of its members or why it is missing, and the Unix time of each
+/// answer in milliseconds.
+pub(crate) async fn query_members(
+    api: &Api,
+) -> Result<(ClusterMap, Vec<Result<NodeStatus, String>>, Vec<u64>), ApiError> {
     let client = api.get_client().await?;
     let map = client.fetch_map().await?;
-    let statuses = join_all(map.members.keys().map(|&id| client.query_member_status(id, STATUS_TIMEOUT))).await;
-    Ok((map, statuses))
+    let query_member = async |id| {
+        (
+            client.query_member_status(id, STATUS_TIMEOUT).await,
+            UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        )
+    };
+    let (statuses, times_ms) = join_all(map.members.keys().copied().map(query_member)).await.into_iter().unzip();
+    Ok((map, statuses, times_ms))
 }
 
 pub(crate) async fn get_node(State(api): ApiState) -> Result<Json<NodeStatus>, ApiError> {
@@ -26,7 +35,7 @@ pub(crate) async fn get_node(State(api): ApiState) -> Result<Json<NodeStatus>, A
 }
 
 pub(crate) async fn get_nodes(State(api): ApiState) -> Result<Json<Value>, ApiError> {
-    let (map, statuses) = query_members(&api).await?;
+    let (map, statuses, _) = query_members(&api).await?;
     let nodes = map.members.iter().zip(&statuses).map(|((id, member), status)| {
         json!({"id": id, "address": member.address, "status": status.as_ref().ok(), "error": status.as_ref().err()})
     });

@@ -29,6 +29,8 @@ struct NodeOverview {
 
 #[derive(Serialize)]
 struct NodeMetrics {
+    /// When the node answered, by the clock of the serving node. The response may wait for other nodes.
+    sampled_at_ms: u64,
     stop_count: u64,
     result_count: u64,
     revived_count: u64,
@@ -45,13 +47,14 @@ struct ShardOverview {
 }
 
 pub(crate) async fn get_overview(State(api): ApiState) -> Result<Json<Overview>, ApiError> {
-    let (map, statuses) = query_members(&api).await?;
-    let nodes = map.members.iter().zip(&statuses).map(|((&id, member), status)| NodeOverview {
-        id,
-        address: member.address.clone(),
-        problem: status.as_ref().map_or_else(|error| Some(error.clone()), find_problem),
-        metrics: status.as_ref().ok().map(select_metrics),
-    });
+    let (map, statuses, times_ms) = query_members(&api).await?;
+    let nodes =
+        map.members.iter().zip(&statuses).zip(times_ms).map(|(((&id, member), status), time_ms)| NodeOverview {
+            id,
+            address: member.address.clone(),
+            problem: status.as_ref().map_or_else(|error| Some(error.clone()), find_problem),
+            metrics: status.as_ref().ok().map(|status| select_metrics(status, time_ms)),
+        });
     Ok(Json(Overview {
         nodes: nodes.collect(),
         shards: collect_shards(statuses.iter().flatten(), map.data_shard_count() as usize + 1),
@@ -66,9 +69,10 @@ fn find_problem(status: &NodeStatus) -> Option<String> {
         .find_map(|replica| Some(format!("shard {}: {}", replica.shard.0, replica.describe_problem()?)))
 }
 
-fn select_metrics(NodeStatus { counters, gauges, .. }: &NodeStatus) -> NodeMetrics {
+fn select_metrics(NodeStatus { counters, gauges, .. }: &NodeStatus, sampled_at_ms: u64) -> NodeMetrics {
     let get_counter = |name| counters.get(name).copied().unwrap_or(0);
     NodeMetrics {
+        sampled_at_ms,
         stop_count: get_counter("stops_committed"),
         result_count: get_counter("results_committed"),
         revived_count: get_counter("transfers_revived"),

@@ -1,7 +1,9 @@
 //! The dashboard: static files, which read everything else from the API.
 
 use axum::Router;
+use axum::extract::Request;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::middleware::map_request;
 use axum::routing::get;
 
 const SECURITY_POLICY: &str = "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
@@ -40,8 +42,21 @@ const SCRIPTS: &[(&str, &str, &str)] = include_scripts![
     "widgets"
 ];
 
+/// A browser removes the job ids `.` and `..` from a path, so api.js puts `-` there and the id in a header.
+async fn restore_dot_segment(mut request: Request) -> Request {
+    if let Some(Ok(job_id @ ("." | ".."))) = request.headers().get("meshvm-job-id").map(|value| value.to_str())
+        && let Some(rest) = request.uri().to_string().strip_prefix("/v1/jobs/-")
+        && let Ok(uri) = format!("/v1/jobs/{job_id}{rest}").parse()
+    {
+        *request.uri_mut() = uri;
+    }
+    request
+}
+
 /// The files need no token: they hold no data, and a browser cannot send one when it opens a page.
 pub(crate) fn add_routes(router: Router) -> Router {
+    // The layers of a router run after its routing.
+    let router = Router::new().fallback_service(router).layer(map_request(restore_dot_segment));
     FILES.iter().chain(SCRIPTS).fold(router, |router, &(path, content_type, content)| {
         let headers = [
             (CONTENT_TYPE, content_type),

@@ -2,15 +2,21 @@
 
 import { getElement } from "./dom.js";
 
+/** A browser removes these job ids from a path, even if they are percent-encoded. */
+const DOT_SEGMENT = /(?<=^\/v1\/jobs\/)\.\.?(?=\/|$)/;
+
 export const getJobPath = (jobId) => `/v1/jobs/${encodeURIComponent(jobId)}`;
 export const storeToken = (token) => sessionStorage.setItem("token", token.trim());
 
 export async function fetchResponse(path, signal) {
   const token = sessionStorage.getItem("token");
-  const response = await fetch(path, { headers: token ? { authorization: `Bearer ${token}` } : {}, signal });
+  const headers = token ? { authorization: `Bearer ${token}` } : {};
+  const [dotSegment] = path.match(DOT_SEGMENT) ?? [];
+  if (dotSegment) headers["meshvm-job-id"] = dotSegment;
+  const response = await fetch(path.replace(DOT_SEGMENT, "-"), { headers, signal });
   getElement("token-form").hidden = response.status !== 401;
   if (response.status === 401) throw new Error("the token is missing or wrong");
-  if (!response.ok) throw new Error((await response.json()).error.message);
+  if (!response.ok) throw Object.assign(new Error(), (await response.json()).error);
   return response;
 }
 

@@ -46,16 +46,19 @@ function renderTotals(nodes, shards) {
 
 async function refreshCluster(signal) {
   const overview = await fetchJson("/v1/overview", signal);
-  const shards = overview.shards.map(
-    (shard, index) => shard && { ...shard, rate: measureRate(`shard ${index}`, shard.stop_count, shard.epoch) },
-  );
+  const sampleTimes = new Map(overview.nodes.map((node) => [node.id, node.metrics?.sampled_at_ms]));
+  const measureShardRate = ({ stop_count, epoch, leader }, index) =>
+    measureRate(`shard ${index}`, stop_count, epoch, sampleTimes.get(leader));
+  const measureNodeRate = ({ id, metrics }, counter) =>
+    metrics && measureRate(`${counter} ${id}`, metrics[counter], null, sampleTimes.get(id));
+  const shards = overview.shards.map((shard, index) => shard && { ...shard, rate: measureShardRate(shard, index) });
   const shardsByLeader = Map.groupBy(shards, (shard) => shard?.leader);
   const nodes = overview.nodes.map((node) => ({
     ...node,
     ...node.metrics,
     ledShardCount: node.metrics && (shardsByLeader.get(node.id)?.length ?? 0),
-    stopRate: node.metrics && measureRate(`stops ${node.id}`, node.metrics.stop_count),
-    resultRate: node.metrics && measureRate(`results ${node.id}`, node.metrics.result_count),
+    stopRate: measureNodeRate(node, "stop_count"),
+    resultRate: measureNodeRate(node, "result_count"),
   }));
   document.body.classList.remove("is-stale");
   renderHealth(nodes, shards);

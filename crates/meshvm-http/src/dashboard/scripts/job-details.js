@@ -15,6 +15,9 @@ const GROUPING_BACKOFF_FACTOR = 10;
 /** The `jobId` and `expandedStatus` of the route, and what has been fetched for that job. */
 let selection = {};
 
+/** Changes when a retry or the deletion of the selected job may have replaced a result. */
+export const getResultRevision = () => selection.resultRevision;
+
 function renderStatus(job) {
   const fields = {
     Phase: job.phase,
@@ -52,28 +55,58 @@ function renderResults() {
   selection.needsScroll &&= !results;
 }
 
+/** A job of release 0.1.0 has no source. */
+async function fetchSource(jobId, signal) {
+  const { sources } = selection;
+  if (!sources.get(jobId)) sources.set(jobId, await fetchJson(`${getJobPath(jobId)}/source`, signal).catch(() => null));
+  return sources.get(jobId);
+}
+
+/** Gives each group with an error the `source` of the last retry that has this error, or else that of the job. */
+async function addSources(groups, job, signal) {
+  const formatOrigin = ({ error }) => JSON.stringify([error?.type, error?.traceback]);
+  const unmatched = Map.groupBy(
+    groups.filter((group) => group.error),
+    formatOrigin,
+  );
+  for (const jobId of [...job.retries.toReversed(), job.id]) {
+    if (unmatched.size === 0) break;
+    const results = jobId === job.id ? { groups } : await fetchJson(`${getJobPath(jobId)}/result-groups`, signal);
+    const source = await fetchSource(jobId, signal);
+    for (const origin of results.groups.map(formatOrigin)) {
+      for (const group of unmatched.get(origin) ?? []) group.source = source;
+      unmatched.delete(origin);
+    }
+  }
+  signal.throwIfAborted();
+}
+
 async function refreshJob(signal) {
   if (selection.jobId == null) return true;
   const path = getJobPath(selection.jobId);
   const job = await fetchJson(path, signal);
   renderStatus(job);
   renderStaleness(null);
-  const version = JSON.stringify([job.status_counts, job.last_result_at_ms]);
+  const version = JSON.stringify([job.status_counts, job.last_result_at_ms, job.retries, job.phase]);
+  if (job.retries.length) selection.resultRevision = version;
   if (version === selection.version || performance.now() < selection.nextGroupingTime) return false;
-  // A retry may have run another program, and a job of release 0.1.0 has no source.
-  const source = job.retries.length
-    ? null
-    : (selection.source ?? (await fetchJson(`${path}/source`, signal).catch(() => null)));
   const startTime = performance.now();
   const results = await fetchJson(`${path}/result-groups`, signal);
+  await addSources(results.groups, job, signal);
   const nextGroupingTime = performance.now() + GROUPING_BACKOFF_FACTOR * (performance.now() - startTime);
-  Object.assign(selection, { version, source, results, nextGroupingTime });
+  Object.assign(selection, { version, results, nextGroupingTime });
   renderResults();
   renderStaleness(null);
   return false;
 }
 
-function renderStaleness(reason) {
+function renderStaleness(reason, error) {
+  if (error?.code === "job_deleted") {
+    Object.assign(selection, { resultRevision: error.code, results: { groups: [] } });
+    getElement("download").hidden = true;
+    renderChildren(getElement("job-status"));
+    renderResults();
+  }
   getElement("job-status").classList.toggle("muted", reason != null);
   renderMessage("job-note", "bad", reason && `Not updated: ${reason}`);
 }
@@ -98,7 +131,7 @@ export function startJobDetails() {
   getElement("download").addEventListener("click", downloadResults);
   watchRoute(({ job: jobId, status, program }) => {
     if (jobId !== selection.jobId) {
-      selection = { jobId, nextGroupingTime: 0 };
+      selection = { jobId, nextGroupingTime: 0, sources: new Map() };
       getElement("job").hidden = jobId == null;
       getElement("download").hidden = true;
       renderChildren(getElement("job-id"), jobId);

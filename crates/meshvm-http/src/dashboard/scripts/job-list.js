@@ -14,7 +14,7 @@ const PAGE_SIZE = 50;
 const STATUS_REQUEST_COUNT_MAX = 5;
 const STATE_CLASSES = { running: "active", completed: "good", failed: "bad", cancelled: "muted", deleting: "muted" };
 
-/** Each list has its `jobs`, newest first, and a `staleReason` while it cannot be refreshed. */
+/** Each list has its `jobs`, newest first, and a `staleReason` and any `error` while it cannot be refreshed. */
 const page = { jobs: [] };
 const running = { jobs: [] };
 /** The `before` parameter of each page after the first, up to the current one. */
@@ -48,7 +48,8 @@ const COLUMNS = [
   { heading: "Created", className: "number", createCell: (job) => formatTime(job.created_at_ms) },
 ];
 
-const listRows = ({ jobs, staleReason }) => jobs.map((job) => (staleReason ? { ...job, outcome: "unavailable" } : job));
+const listRows = ({ jobs, staleReason, error }) =>
+  jobs.map((job) => (staleReason && (error || job.outcome === "running") ? { ...job, outcome: "unavailable" } : job));
 const readFilter = () => ({ prefix: getElement("job-prefix").value, outcome: getElement("job-outcome").value });
 
 function renderJobs() {
@@ -115,8 +116,8 @@ async function refreshLockWaits(signal) {
 }
 
 function startPoller(list, refresh) {
-  const markStale = (reason) => {
-    list.staleReason = reason;
+  const markStale = (staleReason, error) => {
+    Object.assign(list, { staleReason, error });
     renderJobs();
   };
   const poller = new Poller({ refresh, markStale, isAdaptive: true });

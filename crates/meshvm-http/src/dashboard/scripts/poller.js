@@ -8,15 +8,18 @@ const REFRESH_TIMEOUT_MS = 60_000;
 const STALE_AFTER_MS = 2700;
 const BACKOFF_MAX_MS = 10_000;
 
+const formatCurrentTime = () => new Date().toLocaleTimeString("en-GB");
+
 export class Poller {
   #options;
   #controller;
   #pollTimer;
   #staleTimer;
+  #lastUpdateTime;
 
   /**
-   * `refresh(signal)` fetches and renders, and returns true if the data is final. `markStale(reason)` is called when it
-   * fails or is overdue. With `isAdaptive`, a slow refresh delays the next one and extends its deadline.
+   * `refresh(signal)` fetches and renders, and returns true if the data is final. `markStale(reason, error)` is called
+   * when it fails, and without `error` when it is overdue. With `isAdaptive`, a slow refresh delays the next one.
    */
   constructor(options) {
     this.#options = options;
@@ -35,7 +38,7 @@ export class Poller {
   }
 
   #setDeadline(timeoutMs) {
-    const reason = `no response since ${new Date().toLocaleTimeString("en-GB")}`;
+    const reason = `no response since ${formatCurrentTime()}`;
     this.#staleTimer = setTimeout(() => this.#options.markStale(reason), timeoutMs);
   }
 
@@ -47,14 +50,15 @@ export class Poller {
       const isFinal = await refresh(AbortSignal.any([signal, AbortSignal.timeout(REFRESH_TIMEOUT_MS)]));
       if (signal.aborted) return;
       clearTimeout(this.#staleTimer);
+      this.#lastUpdateTime = isFinal ? null : formatCurrentTime();
       if (isFinal) return;
       const durationMs = performance.now() - startTime;
       delayMs = Math.max(POLL_INTERVAL_MS - durationMs, isAdaptive ? Math.min(durationMs, BACKOFF_MAX_MS) : 0);
-      this.#setDeadline(STALE_AFTER_MS + (isAdaptive ? delayMs + 2 * durationMs : 0));
+      this.#setDeadline(STALE_AFTER_MS + (isAdaptive ? Math.min(delayMs, STALE_AFTER_MS) : 0));
     } catch (error) {
       if (signal.aborted) return;
       clearTimeout(this.#staleTimer);
-      markStale(error.message);
+      markStale(error.message + (this.#lastUpdateTime ? ` (last update at ${this.#lastUpdateTime})` : ""), error);
     }
     this.#pollTimer = setTimeout(() => this.#runRefresh(signal), delayMs);
   }

@@ -19,7 +19,7 @@ function formatTraceback({ type, message, traceback }, source) {
   );
 }
 
-function createGroup({ status, error, program_count, examples }, { jobId, expandedStatus, source }) {
+function createGroup({ status, error, program_count, examples, source }, { jobId, expandedStatus }) {
   const frame = error?.traceback.at(-1);
   const cause = [error?.type, frame && `in ${frame.function}, line ${frame.line}`].filter(Boolean).join(" ");
   const count = createLabel(getStatusClass(status), `${formatCount(program_count)} ${status}`);

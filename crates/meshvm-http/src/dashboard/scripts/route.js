@@ -7,7 +7,7 @@ export const formatRoute = (route) => `#${new URLSearchParams(route)}`;
 
 export function createLink(route, text, className) {
   const href = formatRoute(route);
-  return createElement("a", { key: href, href, class: className }, text);
+  return createElement("a", { key: href, href, class: className }, text.trim() ? text : JSON.stringify(text));
 }
 
 /** Calls `handleRoute` now, and after each change. */

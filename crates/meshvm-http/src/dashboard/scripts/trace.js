@@ -3,6 +3,7 @@
 import { fetchJson, getJobPath } from "./api.js";
 import { getElement, renderChildren } from "./dom.js";
 import { formatCount } from "./format.js";
+import { getResultRevision } from "./job-details.js";
 import { Poller } from "./poller.js";
 import { formatRoute, readRoute, watchRoute } from "./route.js";
 import { addSubmitListener, createBar, createTable, getStatusClass, renderMessage } from "./widgets.js";
@@ -50,6 +51,21 @@ function renderTrace({ stops, status, error, position, finished_at_us }) {
 }
 
 let needsScroll = false;
+/** The scroll position at which the trace was last revealed; null once the user has scrolled away. */
+let revealedScrollY = null;
+/** For the trace of a finished program, the `revision` before it was fetched. */
+let finalTrace = null;
+
+function revealTrace() {
+  getElement("trace-panel").scrollIntoView({ block: "nearest" });
+  revealedScrollY = scrollY;
+}
+
+/** The panels above the trace may load later than it does. */
+function keepTraceInView() {
+  if (scrollY < revealedScrollY || getElement("trace-panel").getBoundingClientRect().top < -1) revealedScrollY = null;
+  if (revealedScrollY != null) revealTrace();
+}
 
 async function refreshTrace(signal) {
   const { job, program } = readRoute();
@@ -57,26 +73,35 @@ async function refreshTrace(signal) {
     renderMessage("trace-summary", "muted", "Select a program of a job, or enter its id, to see its stops.");
     return true;
   }
+  const revision = getResultRevision();
+  if (finalTrace && finalTrace.revision === revision) return false;
+  finalTrace = null;
   const trace = await fetchJson(`${getJobPath(job)}/trace?${new URLSearchParams({ program })}`, signal);
   renderTrace(trace);
-  if (needsScroll) getElement("trace-panel").scrollIntoView({ block: "nearest" });
+  if (needsScroll) revealTrace();
   needsScroll = false;
-  return trace.status != null;
+  finalTrace = trace.status && { revision };
+  return false;
+}
+
+function markStale(reason, error) {
+  if (error?.code === "job_deleted") renderChildren(getElement("trace"));
+  finalTrace = null;
+  renderMessage("trace-summary", "bad", `Not updated: ${reason}`);
 }
 
 export function startTracePanel() {
-  const markStale = (reason) => renderMessage("trace-summary", "bad", `Not updated: ${reason}`);
   const poller = new Poller({ refresh: refreshTrace, markStale, isAdaptive: true });
+  new ResizeObserver(keepTraceInView).observe(document.querySelector("main"));
+  for (const type of ["pointerdown", "keydown"]) addEventListener(type, () => (revealedScrollY = null));
   addSubmitListener("trace-form", (route) => {
-    // A retry can replace a final trace.
-    if (location.hash === formatRoute(route)) poller.restart();
     location.hash = formatRoute(route);
   });
   watchRoute((route) => {
     for (const name of ["job", "program"]) getElement("trace-form").elements[name].value = route[name] ?? "";
     renderChildren(getElement("trace"));
     renderMessage("trace-summary", "muted", "Searching…");
-    needsScroll = true;
+    [needsScroll, revealedScrollY, finalTrace] = [true, null, null];
     poller.restart();
   });
 }
