@@ -438,7 +438,9 @@ def test_dead_serving_node_gives_the_time_of_the_last_update(page: Page, start_c
 
 
 def test_shared_trace_stays_in_view_while_the_panels_above_it_load(page: Page, address: str, program: Path) -> None:
-    list(Client(address).launch(program, create_inputs([*range(30), "<a", "missing"]), job_id="shared").stream_results())
+    list(
+        Client(address).launch(program, create_inputs([*range(30), "<a", "missing"]), job_id="shared").stream_results()
+    )
     routes: list[Route] = []
     page.route("**/result-groups", lambda route: routes.append(route))
     page.goto(f"http://{address}/#job=shared&program=missing")

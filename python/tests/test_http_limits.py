@@ -63,7 +63,7 @@ class Node:
         peak_kib = 0
         with ThreadPoolExecutor(thread_count) as executor:
             futures = [executor.submit(function, index) for index in range(thread_count)]
-            while not all(future.done() for future in futures):
+            while peak_kib == 0 or not all(future.done() for future in futures):
                 status = Path(f"/proc/{self.pid}/status").read_text()
                 peak_kib = max(peak_kib, *map(int, re.findall(r"RssAnon:\s+(\d+)", status)))
                 time.sleep(0.01)
@@ -160,6 +160,14 @@ def test_waiting_compressed_downloads_block_no_request(node: Node) -> None:
     formats = ["jsonl.gz", "jsonl.zst", "parquet"] * 175
     downloads = [node.begin_request(f"GET /v1/jobs/endless/results?format={name}").getresponse() for name in formats]
     node.send_request("POST /v1/jobs", {"job_id": "short", "source": ECHO_SOURCE, "inputs": inputs})
+    numbers = [{"id": str(index), "input": index} for index in range(40)]
+    source = "def main(number): return 1 // (number % 2)"
+    node.send_request("POST /v1/jobs", {"job_id": "retried", "source": source, "inputs": numbers})
+    assert node.send_request("GET /v1/jobs/retried/results?status=failed").count(b"\n") == 20
+    node.send_request("POST /v1/jobs/retried/retry", {"source": ECHO_SOURCE})
+    results = map(json.loads, node.send_request("GET /v1/jobs/retried/results").splitlines())
+    assert sorted(result["value"] for result in results) == sorted(index % 2 or index for index in range(40))
+    assert json.loads(node.send_request("GET /v1/jobs/retried/result-groups"))["groups"][0]["program_count"] == 40
     rows = b"".join(ROW % index for index in range(100_000, 130_000))
     node.send_request("POST /v1/records", rows)
     for name in formats[:3]:
@@ -192,10 +200,37 @@ def test_compressed_imports_stay_within_the_memory_budget(node: Node) -> None:
     assert node.measure_peak_mib(import_body, 24) < BUDGET_MIB
 
 
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="the window of a Zstandard decoder is not charged")
+def test_imports_with_large_zstandard_windows_stay_within_the_memory_budget(node: Node) -> None:
+    def encode_block(block_type: int, length: int, content: bytes) -> bytes:
+        return (length << 3 | block_type << 1).to_bytes(3, "little") + content
+
+    # RFC 8878: a frame with the window of `zstd --long`, which blank lines fill, and then a row.
+    blank_line, row = encode_block(1, 65_535, b" ") + encode_block(0, 1, b"\n"), ROW % 1
+    for index in range(5):
+        node.begin_feed(
+            b"\x28\xb5\x2f\xfd\x00\x88" + 2048 * blank_line + encode_block(0, len(row), ROW % index) + blank_line
+        )
+    wait_until(lambda: node.send_request("GET /v1/records").count(b"\n") == 5)
+    if node.measure_peak_mib(lambda _: None, 1) >= BUDGET_MIB:
+        raise MemoryError("the node exceeds its memory budget")
+
+
 def test_launches_of_many_small_inputs_stay_within_the_memory_budget(node: Node) -> None:
     inputs = b",".join(b'{"id":"%d","input":1}' % index for index in range(1_200_000))
     body = b'{"job_id": "large", "source": "def main(_): return undefined", "inputs": [%s]}' % inputs
     assert node.measure_peak_mib(lambda _: node.send_request("POST /v1/jobs", body, None, 422), 4) < BUDGET_MIB
+
+
+def test_calls_that_compile_stay_within_the_memory_budget(node: Node) -> None:
+    call = {"job_id": "taken", "source": ECHO_SOURCE, "id": "a", "input": 1}
+    node.send_request("POST /v1/call", call)
+
+    def call_program(index: int) -> None:
+        source = f"TABLE = {{key: str(key) for key in range({index}, 300000)}}\ndef main(key): return TABLE[key]"
+        node.send_request("POST /v1/call", {**call, "source": source}, expected_status=409)
+
+    assert node.measure_peak_mib(call_program, 40) < BUDGET_MIB
 
 
 def test_stalled_downloads_of_large_rows_stay_within_the_memory_budget(node: Node) -> None:

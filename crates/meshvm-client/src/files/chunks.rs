@@ -223,12 +223,14 @@ impl JsonLines {
                     }
                     Ok(ParsedChunk { output, permit, hash, line_count, line_outcome, read_outcome })
                 };
-                while let Some((claim, sender)) = claim_in_order(&cursor, &order_sender) {
-                    let _ = sender.send(match quota_share {
-                        // The allocator keeps the memory of freed rows for their thread, while that waits for its turn.
-                        Some(_) => run_on_parser_stack(|| parse_chunk(claim)),
-                        None => run_conversion(|| parse_chunk(claim)),
-                    });
+                let mut parse_next_chunk = || {
+                    let (claim, sender) = claim_in_order(&cursor, &order_sender)?;
+                    sender.send(run_conversion(|| parse_chunk(claim))).ok()
+                };
+                match quota_share {
+                    // The allocator keeps freed memory for its thread, even while that waits for a permit.
+                    Some(_) => while let Ok(Some(())) = run_on_parser_stack(|| Ok(parse_next_chunk())) {},
+                    None => while parse_next_chunk().is_some() {},
                 }
             };
             let thread = thread::Builder::new().stack_size(PARSER_STACK_BYTES).spawn(parse_chunks);

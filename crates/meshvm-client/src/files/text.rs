@@ -18,7 +18,7 @@ use crate::{ClientError, Result};
 
 const READ_BYTES: usize = 128 << 10;
 /// Under a quota, which does not cover the queue.
-const SMALL_READ_BYTES: usize = 16 << 10;
+const SMALL_READ_BYTES: usize = 8 << 10;
 /// Under a quota, a longer block needs a permit, and a longer incomplete line is spooled.
 const UNCHARGED_BYTES_MAX: usize = READ_BYTES;
 const QUEUED_READ_COUNT_MAX: usize = 8;
@@ -68,6 +68,9 @@ pub(super) struct TextReader {
     receiver: Receiver<Result<Option<Lines>>>,
     /// Lines that were received and not yet returned, and the outcome that follows them.
     pending_text: Vec<u8>,
+    /// These follow `pending_text`. One large buffer would pin megabytes of the allocator during the wait for a permit.
+    unjoined_lines: Vec<Lines>,
+    unjoined_bytes: usize,
     outcome: Option<Result<()>>,
     /// Present for a feed: a stream whose lines are passed on as they arrive.
     stop_signal: Option<StopSignal>,
@@ -99,6 +102,8 @@ impl TextReader {
             flush_deadline: None,
             receiver,
             pending_text: Vec::new(),
+            unjoined_lines: Vec::new(),
+            unjoined_bytes: 0,
             outcome: None,
             stop_signal,
         }
@@ -111,6 +116,7 @@ impl TextReader {
             && self.outcome.is_none()
         {
             self.receive_lines(POLL_INTERVAL);
+            self.join_lines();
         }
         self.pending_text.trim_ascii_start().first().copied()
     }
@@ -119,8 +125,8 @@ impl TextReader {
     /// `FLUSH_DELAY`. The last block comes with the outcome of the stream.
     pub(super) fn read_block(&mut self, byte_count: usize) -> (Vec<u8>, Option<Result<()>>) {
         self.flush_deadline = None;
-        while self.pending_text.len() < byte_count && self.outcome.is_none() {
-            if self.stop_signal.is_some() && !self.pending_text.is_empty() {
+        while self.pending_text.len() + self.unjoined_bytes < byte_count && self.outcome.is_none() {
+            if self.stop_signal.is_some() && self.pending_text.len() + self.unjoined_bytes > 0 {
                 let deadline = *self.flush_deadline.get_or_insert_with(|| Instant::now() + FLUSH_DELAY);
                 if !self.receive_lines(deadline.saturating_duration_since(Instant::now())) {
                     break;
@@ -129,6 +135,7 @@ impl TextReader {
                 self.receive_lines(POLL_INTERVAL);
             }
         }
+        self.join_lines();
         let excess = self.pending_text.get(byte_count - 1..).and_then(|excess| memchr(b'\n', excess));
         let rest = self.pending_text.split_off(excess.map_or(self.pending_text.len(), |index| byte_count + index));
         let block = std::mem::replace(&mut self.pending_text, rest);
@@ -139,7 +146,9 @@ impl TextReader {
     }
 
     fn add_lines(&mut self, lines: Lines) {
-        let byte_count = self.pending_text.len() + lines.spooled_bytes + lines.text.len();
+        self.unjoined_bytes += lines.spooled_bytes + lines.text.len();
+        self.unjoined_lines.push(lines);
+        let byte_count = self.pending_text.len() + self.unjoined_bytes;
         if let Some(share) = &self.quota_share
             && byte_count > UNCHARGED_BYTES_MAX
             && self.permit.is_none()
@@ -147,7 +156,15 @@ impl TextReader {
             // The wait must not shorten the sample of a CSV file.
             (self.permit, self.flush_deadline) = (Some(share.admit_block(byte_count)), None);
         }
-        if let Err(error) = lines.append_to(&mut self.pending_text) {
+        if self.quota_share.is_none() || self.permit.is_some() {
+            self.join_lines();
+        }
+    }
+
+    fn join_lines(&mut self) {
+        self.unjoined_bytes = 0;
+        if let Err(error) = self.unjoined_lines.drain(..).try_for_each(|lines| lines.append_to(&mut self.pending_text))
+        {
             self.outcome = Some(Err(convert_read_error(&self.file_name, error)));
         }
     }
