@@ -134,7 +134,6 @@ offers only committed transfers, so deduplication alone keeps them safe, and the
   tell that its own disk is current, so a loss in that window is a second failure and may stall the shard.
 - `--beyond-promise` wipes any disks, but rolls none back. `--unrestricted` does, and about 2% of its seeds fail, because not every
   rollback can be detected (lost-shards.md).
-- A lasting cut of one link is not among the lasting faults: two leaders that cannot reach each other wait until they can.
 - The real log, store and transport are replaced, and clusters have 3 to 7 nodes.
 
 ## Clients in scenarios without faults

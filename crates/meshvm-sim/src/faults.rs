@@ -66,7 +66,7 @@ pub enum FaultKind {
     CutOutbound,
     /// Cuts each link from and to the node with probability one half.
     CutSomeLinks,
-    /// Cuts the link to one peer, in that direction. No seed selects it.
+    /// Cuts the link to one peer, in that direction. Seeds select it only as an outage.
     CutLinkTo(NodeId),
     StallDisk,
     /// One of the next reads of the log or the store fails.

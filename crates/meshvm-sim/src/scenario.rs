@@ -332,11 +332,15 @@ impl Generator {
         }
     }
 
-    /// `CutSomeLinks` is left out: two leaders that cannot reach each other wait until they can.
     fn draw_outage(&mut self, node_count: u32) -> Option<(NodeId, FaultKind)> {
-        use FaultKind::{Crash, CutInbound, CutOutbound, Isolate, Pause, StallDisk};
-        let kind = [Crash, CutInbound, CutOutbound, Isolate, Pause, StallDisk].get(self.0.random_range(0..24)).copied();
-        kind.map(|kind| (NodeId(self.0.random_range(1..=node_count)), kind))
+        use FaultKind::{Crash, CutInbound, CutLinkTo, CutOutbound, CutSomeLinks, Isolate, Pause, StallDisk};
+        let kinds = [Crash, CutInbound, CutOutbound, Isolate, Pause, StallDisk, CutSomeLinks, CutLinkTo(NodeId(0))];
+        let mut kind = *kinds.get(self.0.random_range(0..24))?;
+        let node = self.0.random_range(1..=node_count);
+        if let CutLinkTo(peer) = &mut kind {
+            peer.0 = 1 + (node + self.0.random_range(0..node_count - 1)) % node_count;
+        }
+        Some((NodeId(node), kind))
     }
 
     fn draw_faults(&mut self, mode: Mode, node_count: u32, jobs: &[JobPlan], heal_time: Duration) -> Vec<Fault> {
