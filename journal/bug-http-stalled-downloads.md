@@ -11,7 +11,9 @@ and leave the output in an unnamed file. The first read of a page has no permit,
 shard; a large page that then gets none is dropped and read again. A pool of bytes with eviction was rejected, since new
 downloads would queue behind stalled ones. The first version hung in an undo: its first stream left an unanswered request, so
 the second read ahead and kept a permit.
+`/v1/record` and `/v1/call` kept their one value in memory too, so any JSON response above 512 KiB now waits in a file.
 
-**Test.** `test_stalled_downloads_of_large_rows_stay_within_the_memory_budget` in `python/tests/test_http_limits.py`.
+**Test.** `test_stalled_responses_with_one_large_value_stay_within_the_memory_budget` and
+`test_stalled_downloads_of_large_rows_stay_within_the_memory_budget` in `python/tests/test_http_limits.py`.
 
 **Cost.** Two downloads read ahead instead of four. The others may read a page twice.

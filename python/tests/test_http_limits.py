@@ -252,6 +252,15 @@ def test_stalled_downloads_of_large_rows_stay_within_the_memory_budget(node: Nod
         assert node.measure_peak_mib(download_rows, 1) < BUDGET_MIB
 
 
+def test_stalled_responses_with_one_large_value_stay_within_the_memory_budget(node: Node) -> None:
+    # Its JSON is larger than the buffers of a socket.
+    value = "\n" * 4_000_000
+    node.send_request("POST /v1/records", {"partition": "p", "key": "k", "value": value})
+    responses = [node.begin_request("GET /v1/record?partition=p&key=k").getresponse() for _ in range(64)]
+    assert node.measure_peak_mib(lambda _: None, 1) < BUDGET_MIB // 2
+    assert json.load(responses[0]) == value
+
+
 def test_idle_timeout_ends_a_json_request_but_no_feed(idle_requests: list[HTTPConnection]) -> None:
     feed, json_request = idle_requests
     assert json_request.getresponse().status == 400

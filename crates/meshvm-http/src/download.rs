@@ -2,7 +2,7 @@
 //! a page only while it converts that page, and waits for its client with the output in a file.
 
 use std::fs::File;
-use std::io::{self, Read, Seek};
+use std::io::{self, Read, Seek, Write};
 use std::sync::Arc;
 
 use axum::body::{Body, Bytes};
@@ -29,6 +29,8 @@ const PARALLEL_PAGE_COUNT: usize = 8;
 pub(crate) const SHARED_PAGE_COUNT: usize = 4;
 /// The output that such a download keeps in memory.
 const FRAME_BYTES: usize = 64 << 10;
+/// The same for a response that is not streamed.
+const BODY_BYTES_MAX: usize = 512 << 10;
 
 /// Each writer holds a row group in memory.
 static PARQUET_WRITERS: Semaphore = Semaphore::const_new(2);
@@ -163,6 +165,18 @@ impl Converter {
             read_spool(output)
         };
         spawn_blocking(finish).await?
+    }
+}
+
+/// Keeps large `content` in a temporary file, if there is room for one, while its client reads it.
+pub(crate) async fn spool_large_body(content: Bytes) -> Body {
+    if content.len() <= BODY_BYTES_MAX {
+        return content.into();
+    }
+    let (mut spool, spooled_content) = (SpooledTempFile::new(0), content.clone());
+    match spawn_blocking(move || spool.write_all(&spooled_content).and_then(|()| read_spool(spool))).await {
+        Ok(Ok(frames)) => Body::from_stream(frames),
+        _ => content.into(),
     }
 }
 

@@ -11,6 +11,7 @@ use axum::response::Response;
 use memchr::memmem;
 use meshvm_client::write_masked_record;
 
+use crate::download::spool_large_body;
 use crate::error::ApiError;
 
 const JSON5: &str = "application/json5";
@@ -32,16 +33,16 @@ pub(crate) async fn encode_non_finite_floats(request: Request, next: Next) -> Re
         _ => return Ok(Response::from_parts(parts, body)),
     };
     parts.headers.append(VARY, ACCEPT.into());
-    let body = if accepts_json5 {
+    if accepts_json5 {
         parts.headers.insert(CONTENT_TYPE, HeaderValue::from_static(if is_stream { JSON5_LINES } else { JSON5 }));
-        body
-    } else if is_stream {
-        body
-    } else {
-        parts.headers.remove(CONTENT_LENGTH);
-        quote_literals(to_bytes(body, usize::MAX).await.map_err(ApiError::internal)?).into()
-    };
-    Ok(Response::from_parts(parts, body))
+    }
+    if is_stream {
+        return Ok(Response::from_parts(parts, body));
+    }
+    let json = to_bytes(body, usize::MAX).await.map_err(ApiError::internal)?;
+    let json = if accepts_json5 { json } else { quote_literals(json) };
+    parts.headers.insert(CONTENT_LENGTH, json.len().into());
+    Ok(Response::from_parts(parts, spool_large_body(json).await))
 }
 
 fn may_have_literal(json: &[u8]) -> bool {
