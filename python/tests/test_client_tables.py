@@ -9,11 +9,13 @@ import urllib.error
 import urllib.request
 import uuid
 
+import numpy
 import pandas
 import polars
 import pyarrow
 import pyarrow.parquet
 import pytest
+from conftest import find_executable
 
 from meshvm import MeshvmError
 
@@ -61,6 +63,28 @@ def test_valid_parquet_upload_does_not_end_the_node(start_cluster):
         elif depth in (129, 255, 1000):
             status, message = upload_column(address, column)
             assert (status, "128 levels" in message) == (400, True), message
+
+
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+@pytest.mark.parametrize("encoding", ["DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"])
+def test_delta_page_that_claims_too_many_values_is_refused(import_values, address, tmp_path, encoding, version):
+    values = [[None, "x" * (index % 37)] for index in range(300)]
+    table = {"key": [f"{index:03}" for index in range(300)], "x": values}
+    options = {"compression": "none", "use_dictionary": False, "data_page_version": version}
+    file = encode_parquet(table, column_encoding={"x.list.element": encoding}, **options)
+    assert import_values(file) == [{"x": value} for value in values]
+    # The last header of 128 lengths per block, in 4 miniblocks, is followed by their count.
+    offset = file.rindex(b"\x80\x01\x04\xac\x02") + 3
+    (tmp_path / "corrupt.parquet").write_bytes(file[:offset] + b"\xff" * 6 + b"\x07" + file[offset + 7 :])
+    command = [
+        find_executable(),
+        "import",
+        tmp_path / "corrupt.parquet",
+        "--partition-template=p",
+        "--address",
+        address,
+    ]
+    assert b"is corrupt" in subprocess.run(command, capture_output=True).stderr
 
 
 def test_categories_of_any_type_and_of_each_row_group_are_imported(import_values):
@@ -133,6 +157,25 @@ def test_dicts_in_a_data_frame_keep_their_own_keys(client):
     import_frame([{"grams": 1, "status": "ok"}] * 2)
     merged_values = import_frame([{"grams": 5}, {"status": "lost"}], merge=True)
     assert merged_values == [{"grams": 5, "status": "ok"}, {"grams": 1, "status": "lost"}]
+
+
+def test_dicts_with_different_keys_are_converted_like_those_with_equal_keys(import_values):
+    time = pandas.Timestamp("2026-03-04 05:06:07.5", tz="Europe/Berlin")
+    values = [time, time.date(), time.time(), datetime.timedelta(1), b"\xff", pandas.NA, pandas.NaT]
+    values += [decimal.Decimal("1.50"), decimal.Decimal(7), numpy.int64(1), numpy.array([True]), float("nan")]
+    values += [numpy.datetime64("2026-03-04T05:06:07", "ns")]
+    first = {str(index): value for index, value in enumerate(values)}
+    equal, mixed = (import_values(pandas.DataFrame({"key": ["a", "b"], "x": [first, other]})) for other in (first, {}))
+    assert mixed == [equal[0], {"x": {}}]
+    frame = pandas.DataFrame({"key": ["a"], "x": [numpy.array([{"a": 1}, {"b": 2}])]})
+    assert import_values(frame) == [{"x": [{"a": 1}, {"b": 2}]}]
+
+
+def test_range_index_gives_keys_only_in_a_data_frame(import_values):
+    frame = pandas.DataFrame({"amount": [30, 10]}, index=pandas.RangeIndex(5, 7, name="key"))
+    assert import_values(frame) == [{"amount": 30}, {"amount": 10}]
+    with pytest.raises(MeshvmError, match='the column "key" is not among'):
+        import_values(pyarrow.table(frame).sort_by("amount"))
 
 
 def test_polars_columns_without_a_value_are_imported(import_values):

@@ -4,7 +4,10 @@ import json
 import os
 import sys
 from collections.abc import Iterable, Mapping
+from datetime import date, datetime, time, timedelta
+from decimal import Decimal
 from typing import Any, Protocol
+from uuid import UUID
 
 from meshvm._error import MeshvmError
 
@@ -29,6 +32,9 @@ def prepare_table(table: Any) -> Any:
 
 def _prepare_pandas_frame(frame: Any) -> Any:
     """Convert dicts with different keys to JSON. As one struct, each would get the keys of all others as nulls."""
+    # Arrow would have a range only in its metadata.
+    if frame.index.name is not None and isinstance(frame.index, sys.modules["pandas"].RangeIndex):
+        frame = frame.set_axis(sys.modules["pandas"].Index(frame.index.to_numpy(), name=frame.index.name))
     columns = [column for _, column in frame.items()]
     indexes = [index for index, column in enumerate(columns) if column.dtype == object and _has_mixed_keys(column)]
     if not indexes:
@@ -37,7 +43,7 @@ def _prepare_pandas_frame(frame: Any) -> Any:
 
     frame = frame.copy(deep=False)
     for index in indexes:
-        frame.isetitem(index, columns[index].map(encode_value, na_action="ignore"))
+        frame.isetitem(index, columns[index].map(lambda cell: encode_value(_convert_cell(cell))))
     table = pyarrow.Table.from_pandas(frame)
     schema = table.schema
     for index in indexes:
@@ -45,8 +51,35 @@ def _prepare_pandas_frame(frame: Any) -> Any:
     return pyarrow.Table.from_arrays(table.columns, schema=schema)
 
 
+def _convert_cell(value: Any) -> Any:
+    """Return the JSON value that `value` would have as a part of an Arrow column."""
+    numpy, pandas = sys.modules["numpy"], sys.modules["pandas"]
+    match value:
+        case dict():
+            return {key: _convert_cell(item) for key, item in value.items()}
+        case list() | tuple() | set() | numpy.ndarray():
+            return [_convert_cell(item) for item in value]
+        case _ if pandas.isna(value):
+            return None
+        case datetime() | numpy.datetime64():
+            timestamp = pandas.Timestamp(value)
+            return (timestamp.tz_convert("UTC") if timestamp.tzinfo else timestamp).isoformat()
+        case date() | time():
+            return value.isoformat()
+        case timedelta() | numpy.timedelta64():
+            return pandas.Timedelta(value).total_seconds()
+        case Decimal():
+            return f"{value:f}" if "." in f"{value:f}" else int(value)
+        case bytes():
+            return value.hex()
+        case UUID():
+            return str(value)
+    return value.item() if isinstance(value, numpy.generic) else value
+
+
 def _has_mixed_keys(values: Iterable[Any]) -> bool:
-    containers = [value for value in values if isinstance(value, (dict, list, tuple))]
+    container_types = (dict, list, tuple, sys.modules["numpy"].ndarray)
+    containers: list[Any] = [value for value in values if isinstance(value, container_types)]
     dicts = [value for value in containers if isinstance(value, dict)]
     if not dicts:
         return bool(containers) and _has_mixed_keys(element for value in containers for element in value)

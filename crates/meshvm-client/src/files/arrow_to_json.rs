@@ -75,6 +75,10 @@ pub(super) fn convert_batches(
 ) -> Result<JsonLines> {
     let name = file_name.clone();
     let refuse = move |message| ClientError::InvalidFile { file_name: name.clone(), message };
+    // A range index is no name column: after a sort in Arrow, it would give each row the key of another.
+    layout
+        .locate_columns(&Vec::from_iter(batches.schema().fields().iter().map(|field| field.name())))
+        .map_err(&refuse)?;
     let mut batches = append_range_index(batches, row_count).map_err(|error| refuse(error.to_string()))?;
     let columns: Arc<[Column]> = select_columns(&batches.schema(), &layout).map_err(&refuse)?.into();
     layout.detect_payload_column(&Vec::from_iter(columns.iter().map(|column| column.field.name().as_str())));

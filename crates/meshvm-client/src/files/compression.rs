@@ -13,11 +13,9 @@ pub(super) const COMPRESSION_SIGNATURES: [&[u8]; 3] = [GZIP_SIGNATURE, b"\x28\xb
 pub(super) fn open_compressed(signature: &[u8], stream: Stream, file: Option<File>) -> io::Result<Stream> {
     let mut decoder = create_decoder(signature, stream)?;
     let Some(mut file) = file else { return Ok(Box::new(UnverifiedDecoder(decoder))) };
-    match io::copy(&mut decoder, &mut io::sink()) {
-        // The rows of a truncated file are intact.
-        Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
-        _ => file.rewind().and_then(|()| create_decoder(signature, Box::new(file))),
-    }
+    io::copy(&mut decoder, &mut io::sink())?;
+    file.rewind()?;
+    create_decoder(signature, Box::new(file))
 }
 
 fn create_decoder(signature: &[u8], stream: Stream) -> io::Result<Stream> {
@@ -32,7 +30,7 @@ struct UnverifiedDecoder(Stream);
 impl Read for UnverifiedDecoder {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.0.read(buffer).map_err(|error| match error.kind() {
-            ErrorKind::InvalidInput | ErrorKind::Other
+            ErrorKind::InvalidInput | ErrorKind::UnexpectedEof | ErrorKind::Other
                 if !error.get_ref().is_some_and(|cause| cause.is::<crate::ClientError>()) =>
             {
                 io::Error::other(format!("{error}; the rows before this error may be corrupt"))

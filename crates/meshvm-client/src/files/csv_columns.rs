@@ -83,11 +83,15 @@ impl FromStr for DecimalSeparator {
     }
 }
 
-/// The first currency that any thread has read in a column. A number drops it, so the column may have no other.
+/// The first currency that was checked in a column. A number drops it, so the column may have no other.
 #[derive(Clone, Default)]
 pub(super) struct Currency(Arc<OnceLock<String>>);
 
 impl Currency {
+    pub(super) fn is_known(&self) -> bool {
+        self.0.get().is_some()
+    }
+
     pub(super) fn check_cell(&self, cell: &str) -> Result<(), String> {
         let Some(found) = find_currency(cell) else { return Ok(()) };
         match self.0.get_or_init(|| found.to_owned()) {
@@ -152,7 +156,8 @@ impl CellFormat {
             [None, Some(_)]
                 if declared_separator.is_none()
                     && !is_declared
-                    && (is_comma_delimited || cells.iter().all(|cell| cell.parse::<Ipv4Addr>().is_ok())) =>
+                    && (is_comma_delimited
+                        || cells.iter().all(|cell| !cell.contains(['.', ',']) || cell.parse::<Ipv4Addr>().is_ok())) =>
             {
                 return Err(find_comma().or(cells.iter().position(|cell| cell.contains('.'))).unwrap_or(0));
             }
@@ -173,16 +178,14 @@ impl CellFormat {
         Ok(Self { column_type, decimal_separator, notation })
     }
 
-    /// Returns the format for `cell`, which decides the separator by itself if the sample has not. `None` if it cannot.
+    /// Returns the format for `cell`, or `None` if the sample has not decided the separator, and it may be a comma.
     pub(super) fn decide_separator(self, cell: &str, delimiter: u8) -> Option<Self> {
         if self.decimal_separator.is_some() || !self.column_type.is_numeric() || !cell.contains(['.', ',']) {
             return Some(self);
         }
         let declared_type = (self.notation != Notation::Plain).then_some(self.column_type);
-        Some(Self {
-            decimal_separator: Self::infer(&[cell], declared_type, None, delimiter).ok()?.decimal_separator,
-            ..self
-        })
+        let separator = Self::infer(&[cell], declared_type, None, delimiter).ok()?.decimal_separator;
+        (separator != Some(DecimalSeparator::Comma)).then_some(self)
     }
 
     /// Appends `cell` as JSON on one line; `None` if it does not have this format.

@@ -16,6 +16,8 @@ pub(super) const HEADER_SEARCH_BYTES: usize = 256 << 10;
 const SUBTITLE_LINE_COUNT_MAX: usize = 100;
 /// Fewer cells above the header are a title, even if they have the shape of data.
 const DATA_CELL_COUNT_MIN: usize = 3;
+/// More consecutive rows with a key are data, however few cells they have.
+const TITLE_ROW_COUNT_MAX: usize = 20;
 
 #[derive(Clone)]
 pub(super) struct Header {
@@ -69,16 +71,27 @@ impl Header {
 
     /// Fails if the rows directly above the header, with which `text` ends, look like data, as in a sorted file.
     fn check_title_rows(&self, text: &str, options: &CsvOptions) -> Result<(), String> {
-        let lines = text.trim_end().lines().rev().flat_map(|line| line.rsplit('\r')).skip(1);
-        let rows = lines.map_while(|line| RowParser::new(self.delimiter, options.quote_style).parse_first_row(line));
-        let cell_counts = rows.map_while(|(cells, _)| {
-            let cell_count = cells.iter().filter(|cell| !cell.is_empty()).count();
-            let is_data = cells.len() == self.titles.len()
-                && cell_count >= self.title_count.min(2)
-                && self.name_indexes.iter().flatten().all(|&index| !cells[index].is_empty());
-            is_data.then_some(cell_count)
-        });
-        if cell_counts.sum::<usize>() < self.title_count.max(DATA_CELL_COUNT_MIN) {
+        let is_blank = |line: &str| {
+            line.chars()
+                .all(|character| character.is_whitespace() || [self.delimiter as char, '"'].contains(&character))
+        };
+        let text = text.replace("\r\n", "\n").replace('\r', "\n");
+        let block_length: usize =
+            text.split_inclusive('\n').rev().take_while(|line| !is_blank(line)).map(str::len).sum();
+        let (mut rest, mut cell_counts) = (&text[text.len() - block_length..], Vec::new());
+        while !rest.is_empty() {
+            let row = RowParser::new(self.delimiter, options.quote_style).parse_first_row(rest);
+            let cells;
+            (cells, rest) = row.unwrap_or((Vec::new(), rest.split_once('\n').map_or("", |(_, tail)| tail)));
+            let has_names =
+                self.name_indexes.iter().flatten().all(|&index| cells.get(index).is_some_and(|cell| !cell.is_empty()));
+            if has_names && !rest.is_empty() && cells.iter().skip(self.titles.len()).all(String::is_empty) {
+                let is_whole = cells.len() >= self.get_titled_length() || options.allows_short_rows;
+                cell_counts.push(cells.iter().filter(|cell| is_whole && !cell.is_empty()).count());
+            }
+        }
+        let data_cell_count: usize = cell_counts.iter().filter(|&count| 2 * count > self.title_count).sum();
+        if data_cell_count < DATA_CELL_COUNT_MIN && cell_counts.len() <= TITLE_ROW_COUNT_MAX {
             return Ok(());
         }
         Err(format!(
@@ -125,9 +138,14 @@ impl Header {
         let has_title = |&index: &usize| row.iter_cells().any(|cell| is_same_title(cell, &self.titles[index]));
         if self.name_indexes.iter().flatten().all(has_title) {
             let is_title = |cell: &&str| !cell.is_empty() && find_column(&self.titles, cell).is_some();
-            // One key such as `ID` may resemble its title by chance.
+            // A country code such as `ID` may resemble its title by chance.
             let has_key_titles = match self.name_indexes.concat()[..] {
-                [index] => has_header_row && row.get_cell(index) == self.titles[index],
+                [index] => {
+                    let (cell, title) = (row.get_cell(index), &self.titles[index]);
+                    has_header_row
+                        && self.title_count > 1
+                        && (cell == title || title.len() > 2 && is_same_title(cell, title))
+                }
                 _ => true,
             };
             if has_key_titles || 2 * row.iter_cells().filter(is_title).count() > self.titles.len().max(2) {

@@ -11,7 +11,7 @@ use super::csv_header::{HEADER_SEARCH_BYTES, Header, describe_missing_header};
 use super::csv_numbers::is_rounded_number;
 use super::csv_rows::{Row, RowBlock, RowError, RowParser, count_line_breaks, get_valid_lines, truncate_text};
 use super::rows::{ENCODING_HINT, RowLayout};
-use super::template::find_column;
+use super::template::{find_column, is_same_title};
 use super::text::TextReader;
 use crate::json::write_member;
 use crate::{ClientError, Result};
@@ -120,6 +120,7 @@ impl CsvBlocks {
         if self.byte_count < SAMPLE_BYTES || self.schema.row_lengths.is_none() {
             self.type_causes = Arc::make_mut(&mut self.schema).infer_formats(&rows)?;
         }
+        self.schema.record_currencies(&rows);
         self.reader = reader;
         self.byte_count += lines.len();
         let (schema, mut line_number) = (self.schema.clone(), self.line_number);
@@ -279,6 +280,17 @@ impl Schema {
             let (cell, line_number) = (truncate_text(cells[index]), line_numbers[index]);
             format!("{cell:?} on line {line_number} gives the column {name:?} the type {column_type}")
         }))
+    }
+
+    /// Fixes each currency in file order, before blocks are converted in parallel.
+    fn record_currencies(&self, block: &RowBlock) {
+        let is_declared = |column: &&Column| self.declared_types[column.index].is_some_and(ColumnType::is_numeric);
+        for Column { index, currency, .. } in self.payload_columns.iter().filter(is_declared) {
+            let cells = block.iter_rows().take_while(|_| !currency.is_known()).map(|row| row.get_cell(*index));
+            let is_data =
+                |cell: &&str| !self.layout.is_null_marker(cell) && !is_same_title(cell, &self.header.titles[*index]);
+            cells.filter(is_data).for_each(|cell| _ = currency.check_cell(cell));
+        }
     }
 
     fn format_types(&self) -> String {

@@ -17,6 +17,7 @@ mod non_finite;
 mod options;
 mod pandas_index;
 mod parquet_footer;
+mod parquet_pages;
 mod parquet_reader;
 mod rows;
 mod template;

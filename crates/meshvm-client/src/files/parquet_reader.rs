@@ -17,6 +17,7 @@ use parquet::schema::types::Type;
 use super::arrow_to_json::{BLOCK_ROW_COUNT_MAX, RecordBatches};
 use super::chunks::CHUNK_BYTES;
 use super::parquet_footer::read_metadata;
+use super::parquet_pages::check_delta_pages;
 use crate::import::QuotaShare;
 
 /// A file whose pages have more bytes needs a permit of the quota.
@@ -28,6 +29,7 @@ pub(super) fn open_parquet(file: File, quota_share: Option<&QuotaShare>) -> Resu
     check_logical_types(metadata.file_metadata().schema())?;
     let byte_count = metadata.row_groups().iter().map(|group| group.total_byte_size()).fold(0, i64::saturating_add);
     let permit = quota_share.filter(|_| byte_count > UNCHARGED_BYTES_MAX).map(QuotaShare::admit_parquet_reader);
+    check_delta_pages(&file, &metadata)?;
     let default_schema = ArrowReaderMetadata::try_new(metadata.clone(), ArrowReaderOptions::new())?.schema().clone();
     let mut converter = SchemaConverter { file: &file, metadata: &metadata, leaf_index: 0 };
     let fields = converter.convert_fields(default_schema.fields())?;

@@ -3,10 +3,10 @@
 use std::fs::{File, Metadata, OpenOptions, TryLockError};
 use std::io::{self, IsTerminal, Seek};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags, access, statx};
+use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags, access, getxattr, statx};
 
 use super::{OutputEncoder, OutputFormat, TableKind};
 
@@ -145,9 +145,14 @@ impl OutputFile {
         }
         let path = self.replaced_path.insert(self.path.canonicalize().unwrap_or_else(|_| self.path.clone()));
         let is_shared = matches!(self.file.try_lock(), Err(TryLockError::WouldBlock));
-        if is_shared || self.kind == TableKind::Records && is_replaceable(&self.path, path) {
+        let directory = path.parent().unwrap_or(path);
+        if is_shared
+            || self.kind == TableKind::Records
+                && access(directory, Access::WRITE_OK).is_ok()
+                && !is_descriptor(&self.path)
+        {
             let permissions = self.file.metadata()?.permissions();
-            self.file = tempfile::tempfile_in(path.parent().unwrap_or(path))?;
+            self.file = tempfile::tempfile_in(directory)?;
             return self.file.set_permissions(permissions);
         }
         self.file.set_len(0)
@@ -160,12 +165,14 @@ impl OutputFile {
         };
         let mut copy = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
         self.file.rewind()?;
+        if self.kind == TableKind::Records && !is_replaceable(path, &copy.as_file().metadata()?) {
+            let mut file = open_file(path)?;
+            file.set_len(0)?;
+            io::copy(&mut self.file, &mut file)?;
+            return file.sync_data();
+        }
         io::copy(&mut self.file, copy.as_file_mut())?;
         copy.as_file().set_permissions(metadata.permissions())?;
-        if let Ok(replaced) = path.metadata() {
-            // Only a privileged user may give a file away.
-            let _ = fchown(&copy, Some(replaced.uid()), Some(replaced.gid()));
-        }
         copy.as_file().sync_data()?;
         Ok(copy.persist(path).map(drop)?)
     }
@@ -175,13 +182,16 @@ fn is_same_file(path: &Path, metadata: &Metadata) -> bool {
     path.metadata().is_ok_and(|other| (other.dev(), other.ino()) == (metadata.dev(), metadata.ino()))
 }
 
-/// A rename cannot replace a descriptor such as `/dev/stdout`, a mounted file, or a file in a read-only directory.
-fn is_replaceable(path: &Path, canonical_path: &Path) -> bool {
-    let directory = canonical_path.parent().unwrap_or(canonical_path);
-    let status = statx(CWD, canonical_path, AtFlags::empty(), StatxFlags::empty());
-    !["/dev/stdout", "/dev/fd", "/proc"].iter().any(|prefix| path.starts_with(prefix))
-        && !status.is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
-        && access(directory, Access::WRITE_OK).is_ok()
+fn is_descriptor(path: &Path) -> bool {
+    ["/dev/stdout", "/dev/fd", "/proc"].iter().any(|prefix| path.starts_with(prefix))
+}
+
+/// A rename fails on a mounted file, and would lose an owner, a hard link or an ACL.
+fn is_replaceable(path: &Path, replacement: &Metadata) -> bool {
+    let Ok(status) = statx(CWD, path, AtFlags::empty(), StatxFlags::BASIC_STATS) else { return true };
+    (status.stx_uid, status.stx_gid, status.stx_nlink) == (replacement.uid(), replacement.gid(), 1)
+        && !status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
+        && getxattr(path, "system.posix_acl_access", &mut [0_u8; 0]).is_err()
 }
 
 /// Makes the name of a new or renamed `path` durable, which a sync of `path` itself does not (fsync(2)). Does nothing if

@@ -25,13 +25,13 @@ impl TableKind {
     fn list_columns(self) -> Vec<(&'static str, ValueType)> {
         use ValueType::{Bool, Int, Null, Str};
         match self {
-            Self::Records => vec![("partition", Str), ("key", Str), ("value", Null)],
+            Self::Records => vec![("partition", Str), ("key", Str), ("value", Null(0, 0))],
             Self::Results => vec![
                 ("id", Str),
                 ("status", Str),
                 ("aborted", Bool),
-                ("value", Null),
-                ("error", Null),
+                ("value", Null(0, 0)),
+                ("error", Null(0, 0)),
                 ("gas_used", Int),
                 ("hop_count", Int),
                 ("write_count", Int),
@@ -101,7 +101,7 @@ impl TableBuilder {
             for _ in 0..field_count {
                 let key = reader.read_str()?;
                 let index = self.columns.iter().position(|(name, _)| name == key).unwrap_or_else(|| {
-                    self.columns.push((key.to_owned(), ValueType::Null));
+                    self.columns.push((key.to_owned(), ValueType::Null(0, 0)));
                     self.columns.len() - 1
                 });
                 self.columns[index].1.include_value(reader.read_value()?, 0)?;

@@ -15,12 +15,14 @@ const FIELD_COUNT_MAX: usize = 1000;
 const NULL_CELL_COUNT_MAX: usize = 1 << 20;
 
 pub(super) enum ValueType {
-    Null,
+    /// The number of values in the current batch, and the highest in an earlier one.
+    Null(usize, usize),
     Bool,
     Int,
     Float,
     Str,
-    List(Box<Self>),
+    /// The type of the elements, and the null or empty lists in the current batch.
+    List(Box<Self>, usize),
     /// Dicts with the same keys in the same order, and the nulls among them in the current batch. A struct could not
     /// tell a missing key from a null.
     Struct(Vec<(String, Self)>, usize),
@@ -33,30 +35,33 @@ impl ValueType {
     pub(super) fn include_value(&mut self, document: &[u8], depth: usize) -> Result<(), DocumentError> {
         let mut reader = Reader::new(document);
         let item = reader.read_item()?;
-        if let Self::Null = self {
+        if let Self::Null(count, earlier_count) = *self {
+            let null_count = count.max(earlier_count);
             *self = match item {
-                Item::Nil => Self::Null,
+                Item::Nil => Self::Null(count + 1, earlier_count),
                 Item::Bool(_) => Self::Bool,
                 Item::Int(_) => Self::Int,
                 Item::Float(_) => Self::Float,
                 Item::Str(_) => Self::Str,
-                Item::Array(_) if depth < DEPTH_MAX => Self::List(Box::new(Self::Null)),
+                Item::Array(_) if depth < DEPTH_MAX => Self::List(Box::new(Self::Null(0, 0)), null_count),
                 Item::Map(1..=FIELD_COUNT_MAX) if depth < DEPTH_MAX => {
-                    let fields = read_map(document)?.map(|entry| Ok((entry?.0.to_owned(), Self::Null)));
-                    Self::Struct(fields.collect::<Result<_, DocumentError>>()?, 0)
+                    let fields = read_map(document)?.map(|entry| Ok((entry?.0.to_owned(), Self::Null(0, 0))));
+                    Self::Struct(fields.collect::<Result<_, DocumentError>>()?, null_count)
                 }
                 _ => Self::Json,
             };
         }
         match (&mut *self, item) {
-            (Self::Struct(_, null_count), Item::Nil) => *null_count += 1,
+            (Self::Struct(_, null_count), Item::Nil) | (Self::List(_, null_count), Item::Nil | Item::Array(0)) => {
+                *null_count += 1
+            }
             (Self::Json, _)
             | (_, Item::Nil)
             | (Self::Bool, Item::Bool(_))
             | (Self::Int, Item::Int(_))
             | (Self::Float, Item::Float(_))
             | (Self::Str, Item::Str(_)) => {}
-            (Self::List(element_type), Item::Array(count)) => {
+            (Self::List(element_type, _), Item::Array(count)) => {
                 (0..count).try_for_each(|_| element_type.include_value(reader.read_value()?, depth + 1))?;
             }
             (Self::Struct(fields, _), Item::Map(count)) if count == fields.len() => {
@@ -76,30 +81,34 @@ impl ValueType {
     /// Ends a batch, and widens the structs whose columns would take far more memory than their values. Returns the
     /// number of leaf columns, and of the cells that null dicts have in them.
     pub(super) fn limit_columns(&mut self) -> (usize, usize) {
-        match self {
-            Self::List(element_type) => return element_type.limit_columns(),
+        let ((leaf_count, cell_count), null_count) = match self {
+            Self::List(element_type, null_count) => (element_type.limit_columns(), null_count),
             Self::Struct(fields, null_count) => {
                 let counts = fields.iter_mut().map(|(_, field_type)| field_type.limit_columns());
-                let (leaf_count, cell_count) = counts.fold((0, 0), |sum, counts| (sum.0 + counts.0, sum.1 + counts.1));
-                let cell_count = cell_count + std::mem::take(null_count) * leaf_count;
-                if leaf_count <= FIELD_COUNT_MAX && cell_count <= NULL_CELL_COUNT_MAX {
-                    return (leaf_count, cell_count);
-                }
-                *self = Self::Json;
+                (counts.fold((0, 0), |sum, counts| (sum.0 + counts.0, sum.1 + counts.1)), null_count)
             }
-            _ => {}
+            Self::Null(count, earlier_count) => {
+                *earlier_count = std::mem::take(count).max(*earlier_count);
+                return (1, 0);
+            }
+            _ => return (1, 0),
+        };
+        let cell_count = cell_count + std::mem::take(null_count) * (leaf_count - 1);
+        if leaf_count <= FIELD_COUNT_MAX && cell_count <= NULL_CELL_COUNT_MAX {
+            return (leaf_count, cell_count);
         }
+        *self = Self::Json;
         (1, 0)
     }
 
     pub(super) fn create_field(&self, name: &str) -> Field {
         let data_type = match self {
-            Self::Null => DataType::Null,
+            Self::Null(..) => DataType::Null,
             Self::Bool => DataType::Boolean,
             Self::Int => DataType::Int64,
             Self::Float => DataType::Float64,
             Self::Str => DataType::Utf8,
-            Self::List(element_type) => DataType::List(element_type.create_field("element").into()),
+            Self::List(element_type, _) => DataType::List(element_type.create_field("element").into()),
             Self::Struct(fields, _) => DataType::Struct(create_fields(fields)),
             Self::Json => return Field::new(name, DataType::Utf8, true).with_extension_type(Json::default()),
         };
@@ -122,7 +131,7 @@ impl ValueType {
             nulls.finish()
         };
         Ok(match self {
-            Self::Null => Arc::new(NullArray::new(documents.len())),
+            Self::Null(..) => Arc::new(NullArray::new(documents.len())),
             Self::Bool => collect_items!(BooleanArray, Item::Bool),
             Self::Int => collect_items!(Int64Array, Item::Int),
             Self::Float => collect_items!(Float64Array, Item::Float),
@@ -136,7 +145,7 @@ impl ValueType {
                 }
                 Arc::new(strings.finish())
             }
-            Self::List(element_type) => {
+            Self::List(element_type, _) => {
                 let (mut offsets, mut elements) = (OffsetBufferBuilder::new(documents.len()), Vec::new());
                 for document in documents {
                     let mut reader = Reader::new(document);

@@ -31,7 +31,8 @@ async fn late_cell_is_refused_if_the_sample_left_its_decimal_separator_undecided
         assert!(error.contains(&format!("line 100: {cell:?}")) && error.contains("--decimal-separator"), "{error}");
     }
     assert_eq!(convert_late_cells("2,5", &["1,250"], None).await.as_deref(), Ok(r#"{"x":1.25}"#));
-    assert_eq!(convert_late_cells("2", &["1,25"], decimal).await.as_deref(), Ok(r#"{"x":"1.25"}"#));
+    let error = convert_late_cells("2", &["1.25", "1,25"], decimal).await.unwrap_err();
+    assert!(error.contains("line 101: ") && error.contains("--decimal-separator"), "{error}");
 }
 
 #[tokio::test]
@@ -44,7 +45,7 @@ async fn late_cells_cannot_mix_currencies() {
 async fn dotted_code_is_not_read_as_an_integer() {
     let options = CsvOptions::default();
     for (delimiter, cell) in [(',', "10.120.130.140"), (',', "123.456.789"), (';', "10.120.130.140")] {
-        let error = convert_column(delimiter, &[cell], &options).await.unwrap_err();
+        let error = convert_column(delimiter, &["0", cell], &options).await.unwrap_err();
         assert!(error.contains("--column-type 'x=str'"), "{error}");
     }
     assert_eq!(convert_column(';', &["1.234.567"], &options).await.as_deref(), Ok("1234567"));
@@ -95,7 +96,15 @@ async fn title_that_equals_the_key_column_is_not_the_header() {
 
 #[tokio::test]
 async fn data_rows_above_the_header_are_not_skipped_as_titles() {
-    for text in ["1,2,3\nkey,x,y\nz,2,3\n", "1,2\n2,2\nkey,x\nz,2\n", "1\n2\n3\nkey\n"] {
+    for text in [
+        "1,2,3\nb,,\nkey,x,y\n",
+        "1,2,\"3\n4\"\nkey,x,y\n",
+        "1,2,3,\nkey,x,y\n",
+        "1,2,,4\nkey,x,y,z\n",
+        "1,2,3\nkey,x,y\nz,2,3\n",
+        "1,2\n2,2\nkey,x\nz,2\n",
+        "1\n2\n3\nkey\n",
+    ] {
         let error = import_values(text, &create_options(&[])).await.unwrap_err();
         assert!(error.contains("above the header"), "{text:?}: {error}");
     }
@@ -113,4 +122,25 @@ async fn second_header_that_shares_only_the_key_columns_is_refused() {
         let error = import_values(&text, &options).await.unwrap_err();
         assert!(error.contains("line 3: the row is a second header"), "{error}");
     }
+}
+
+#[tokio::test]
+async fn second_header_with_the_key_title_in_another_case_is_refused() {
+    let error = import_values("key,city\na,Oslo\nKey,Status\n", &create_options(&[])).await.unwrap_err();
+    assert!(error.contains("line 3: the row is a second header"), "{error}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the second header was stored")]
+async fn second_header_with_the_key_title_in_another_column_is_refused() {
+    let outcome = import_values("key,city,zone\na,Oslo,N\nstatus,key,owner\n", &create_options(&[])).await;
+    assert!(outcome.is_err(), "the second header was stored");
+}
+
+#[tokio::test]
+async fn first_currency_in_file_order_is_that_of_the_column() {
+    let rows = ["a;1\n".repeat(300_000), format!("a;$1;{}\n", " ".repeat(8 << 20)), "a;€1;\n".to_owned()];
+    let options = CsvOptions { column_types: vec![("x".to_owned(), ColumnType::Int)], ..create_options(&[]) };
+    let error = import_values(&format!("key;x;\n{}", rows.concat()), &options).await.unwrap_err();
+    assert!(error.contains(r#"line 300003: "€1""#), "{error}");
 }

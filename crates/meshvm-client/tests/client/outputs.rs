@@ -6,13 +6,17 @@ use meshvm_client::OutputFile;
 
 #[test]
 fn export_replaces_its_file_only_when_it_is_complete() {
-    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
-    fs::write(&path, "previous\n").unwrap();
-    let mut output = OutputFile::open(Some(&path)).unwrap().for_records();
-    output.write_block(b"new\n").unwrap();
-    assert_eq!(fs::read_to_string(&path).unwrap(), "previous\n");
-    output.finish().unwrap();
-    assert_eq!(fs::read_to_string(&path).unwrap(), "new\n");
+    for has_hard_link in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, link] = ["export", "link"].map(|name| directory.path().join(name));
+        fs::write(&path, "previous\n").unwrap();
+        let read_path = if has_hard_link { fs::hard_link(&path, &link).map(|()| &link).unwrap() } else { &path };
+        let mut output = OutputFile::open(Some(&path)).unwrap().for_records();
+        output.write_block(b"new\n").unwrap();
+        assert_eq!(fs::read_to_string(read_path).unwrap(), "previous\n");
+        output.finish().unwrap();
+        assert_eq!(fs::read_to_string(read_path).unwrap(), "new\n");
+    }
 }
 
 #[test]

@@ -125,7 +125,16 @@ async fn parquet_output_is_typed_where_that_is_exact_and_is_imported_unchanged()
 async fn truncated_file_is_refused() {
     for format in [OutputFormat::Gzip, OutputFormat::Zstandard, OutputFormat::Parquet] {
         let file = encode_lines(format, "{\"partition\":\"p\",\"key\":\"k\",\"value\":1}\n");
-        assert!(import_bytes(&file[..file.len() - 2], &FileOptions::default()).await.1.is_some(), "{format:?}");
+        let (path, cluster) = (tempfile::NamedTempFile::new().unwrap().into_temp_path(), MockCluster::start().await);
+        std::fs::write(&path, &file[..file.len() - 2]).unwrap();
+        for source in
+            [Source::open(&path).unwrap(), Source::from_reader("the stream", std::fs::File::open(&path).unwrap())]
+        {
+            assert_eq!(cluster.lock_state().format_records(), "", "{format:?}");
+            let outcome =
+                cluster.connect().await.import_records(source, &Default::default(), &Default::default()).await;
+            assert!(outcome.is_err(), "{format:?}");
+        }
     }
 }
 
@@ -162,7 +171,9 @@ fn value_with_too_many_leaves_or_too_many_null_cells_is_a_json_column() {
         format!("{{{}}}", Vec::from_iter((0..length).map(|key| format!("\"{key}\":{value}"))).join(","))
     };
     let sparse_list = format!("[{}{}]", format_dict(1000, "1"), ",null".repeat(10_000));
-    for value in [format_dict(40, &format_dict(40, "1")), sparse_list] {
+    let late_dict = format!("[{}{}]", "null,".repeat(10_000), format_dict(1000, "1"));
+    let empty_lists = format!("[[{}]{}]", format_dict(1000, "1"), ",[]".repeat(10_000));
+    for value in [format_dict(40, &format_dict(40, "1")), sparse_list, late_dict, empty_lists] {
         let mut table = TableBuilder::new(TableKind::Records).unwrap();
         table.write_lines(format!("{{\"partition\":\"p\",\"key\":\"k\",\"value\":{value}}}\n").as_bytes()).unwrap();
         assert!(table.finish().unwrap().schema().flattened_fields().len() <= 4, "{value:.50}");
