@@ -123,7 +123,7 @@ impl Client {
         loop {
             let response = self.send_request(home, ShardRequest::Call(call.clone())).await;
             match self.explain_closed_job(&job_id, response).await? {
-                Response::Results(results) if results.len() == 1 => {
+                Response::Results(results, _) if results.len() == 1 => {
                     return ResultBatch::unpack_from(&mut results.into_iter().map(|result| (result, None)).collect());
                 }
                 Response::CallPending { searched_indexes } => call.searched_indexes = Some(searched_indexes),

@@ -198,6 +198,7 @@ impl Client {
                         (end_index, is_end_confirmed) = (cursor.find_end_index(end_index).await?, true);
                         continue;
                     }
+                    cursor.rollback_check.launch_count = end_index;
                     cursor.wait_for_round(unread_count.load(Relaxed)).await;
                     if client.page_gate.is_some() {
                         let Some(slot) = client.reserve_page(&sender).await else { return Ok(()) };

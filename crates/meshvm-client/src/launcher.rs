@@ -110,6 +110,7 @@ pub(crate) async fn run_shard(
                 deliveries.push(output.send(batch));
             } else if reads.is_empty() && matcher.needs_results() {
                 let unfinished_count = run.acknowledged_count.borrow().saturating_sub(run.received_count.load(Relaxed));
+                cursor.rollback_check.launch_count = matcher.count_expected_results();
                 reads.push(cursor.read_page(unfinished_count));
             }
         }
@@ -187,9 +188,14 @@ struct ResultMatcher<'a> {
 
 impl ResultMatcher<'_> {
     fn expects_results(&self) -> bool {
+        self.result_count < self.count_expected_results()
+    }
+
+    /// Includes those that have arrived.
+    fn count_expected_results(&self) -> u64 {
         match self.partition_prefix {
-            Some(_) => self.result_count < self.end_index.unwrap_or(self.launch_count),
-            None => !self.awaited.is_empty(),
+            Some(_) => self.end_index.unwrap_or(self.launch_count),
+            None => self.result_count + self.awaited.len() as u64,
         }
     }
 

@@ -62,6 +62,7 @@ mod result_groups;
 mod results;
 mod retention;
 mod retry;
+mod rollback_check;
 mod routing;
 mod run;
 mod submission;

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::catalog::JOB_POLL_INTERVAL;
 use crate::page_gate::PageSlot;
+use crate::rollback_check::RollbackCheck;
 use crate::{Client, ClientError, Result, ResultBatch};
 
 /// The reciprocal of the rate of `ReadResults` requests that one reader aims to stay below.
@@ -33,11 +34,12 @@ pub(crate) struct ResultCursor {
     shard: ShardId,
     job: JobNumber,
     pub(crate) next_index: u64,
+    pub(crate) rollback_check: RollbackCheck,
 }
 
 impl ResultCursor {
     pub(crate) fn new(client: &Client, shard: ShardId, job: JobNumber) -> Self {
-        Self { client: client.clone(), shard, job, next_index: 0 }
+        Self { client: client.clone(), shard, job, next_index: 0, rollback_check: RollbackCheck::default() }
     }
 
     /// Lets results accumulate while the job has many (`unfinished_count`) to come, so that a large job does not cost
@@ -56,10 +58,12 @@ impl ResultCursor {
     /// Reads after `wait_for_round`. Pass the page to `advance_past`.
     pub(crate) fn read_page(&self, unfinished_count: u64) -> impl Future<Output = Result<Vec<ProgramResult>>> + use<> {
         let (client, &Self { shard, job, next_index, .. }) = (self.client.clone(), self);
-        let round = self.wait_for_round(unfinished_count);
+        let (round, rollback_check) = (self.wait_for_round(unfinished_count), self.rollback_check.clone());
         async move {
             round.await;
-            client.read_results(shard, job, next_index).await
+            let (page, history) = client.read_result_page(shard, job, next_index).await?;
+            rollback_check.verify_page(&client, shard, job, &page, history).await?;
+            Ok(page)
         }
     }
 
@@ -71,11 +75,12 @@ impl ResultCursor {
         byte_count: usize,
     ) -> Result<u64> {
         let request = ShardRequest::ReadResults { job: self.job, first_index: self.next_index };
-        let Response::Results(mut page) =
+        let Response::Results(mut page, history) =
             slot.read_page(|| self.client.send_request(self.shard, request.clone())).await?
         else {
             return Err(ClientError::unexpected_response("results"));
         };
+        self.rollback_check.verify_page(&self.client, self.shard, self.job, &page, history).await?;
         page.truncate((end_index - self.next_index) as usize);
         let mut results = VecDeque::from_iter(page.iter().map(|result| (result.clone(), None)));
         let batch = ResultBatch::unpack_up_to(byte_count, &mut results)?;
@@ -111,6 +116,7 @@ impl ResultCursor {
 
     pub(crate) fn advance_past(&mut self, page: &[ProgramResult]) {
         self.next_index += page.len() as u64;
+        self.rollback_check.add_results(page);
         // So many bytes pay for a connection.
         if page.iter().map(ProgramResult::estimate_bytes).sum::<usize>() >= FORWARDED_PAGE_BYTES {
             self.client = self.client.bypass_gateways();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use meshvm_protocol::{
-    BATCH_BYTES, JobNumber, Outcome, ProgramError, ProgramResult, Response, ShardId, ShardRequest, Status,
+    BATCH_BYTES, HistoryId, JobNumber, Outcome, ProgramError, ProgramResult, Response, ShardId, ShardRequest, Status,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -151,8 +151,17 @@ pub fn parse_variant<T: DeserializeOwned>(name: &str) -> Result<T> {
 impl Client {
     /// Returns the results of `job` on `shard` from `first_index`; empty if none arrives within the poll timeout.
     pub async fn read_results(&self, shard: ShardId, job: JobNumber, first_index: u64) -> Result<Vec<ProgramResult>> {
+        Ok(self.read_result_page(shard, job, first_index).await?.0)
+    }
+
+    pub(crate) async fn read_result_page(
+        &self,
+        shard: ShardId,
+        job: JobNumber,
+        first_index: u64,
+    ) -> Result<(Vec<ProgramResult>, HistoryId)> {
         match self.send_request(shard, ShardRequest::ReadResults { job, first_index }).await? {
-            Response::Results(results) => Ok(results),
+            Response::Results(results, history) => Ok((results, history)),
             _ => Err(ClientError::unexpected_response("results")),
         }
     }

@@ -62,7 +62,7 @@ pub use recovery::{
 pub use recovery_procedure::{RecoveryError, RecoveryPlan, RecoveryTransport, Survivor};
 pub use replica_set::{Configuration, Joiner, ReplicaSet};
 pub use request::{
-    BATCH_BYTES, Call, FORWARDED_PAGE_BYTES, MembershipChange, OPEN_IMPORT_COUNT_MAX, Record, RecordCursor,
+    BATCH_BYTES, Call, FORWARDED_PAGE_BYTES, HistoryId, MembershipChange, OPEN_IMPORT_COUNT_MAX, Record, RecordCursor,
     RecordQuery, Request, RequestError, Response, ShardRequest, WIRE_VERSION,
 };
 pub use status::{HOT_PARTITION_COUNT_MAX, HotPartition, Initialization, NodeStatus, ReplicaRole, ReplicaStatus};

@@ -286,6 +286,9 @@ pub struct RecordCursor {
     pub key: String,
 }
 
+/// A shard has lost nothing between two responses with equal ids. `None` if no two of its replicas have restarted together.
+pub type HistoryId = Option<u64>;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Response {
     ClusterMap(ClusterMap),
@@ -308,7 +311,7 @@ pub enum Response {
         /// The duration of the node's last log sync, to which the client adapts its window.
         sync_time: Duration,
     },
-    Results(Vec<ProgramResult>),
+    Results(Vec<ProgramResult>, HistoryId),
     /// These indexes of the shard's result list are not the call's.
     CallPending {
         searched_indexes: Range<u64>,
@@ -359,7 +362,7 @@ impl Response {
     /// Returns 0 unless this is a page. Pages answer requests that have no effect, so `Busy` may replace them.
     pub fn estimate_page_bytes(&self) -> usize {
         match self {
-            Self::Results(results) => results.iter().map(ProgramResult::estimate_bytes).sum(),
+            Self::Results(results, _) => results.iter().map(ProgramResult::estimate_bytes).sum(),
             Self::Records { records, .. } | Self::CutPage { records, .. } => {
                 records.iter().map(Record::estimate_bytes).sum()
             }

@@ -227,7 +227,7 @@ impl State {
             }
             ShardRequest::ReadResults { job, first_index } => {
                 let results = self.results.entry((job, shard)).or_default();
-                Response::Results(results.iter().skip(first_index as usize).take(50).cloned().collect())
+                Response::Results(results.iter().skip(first_index as usize).take(50).cloned().collect(), None)
             }
             ShardRequest::OpenImport { nonce } => {
                 self.next_batch_indexes.entry((nonce.into(), shard)).or_default();

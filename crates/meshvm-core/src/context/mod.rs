@@ -27,6 +27,8 @@ pub(crate) struct Context {
     /// See `raft::processes`. The table is durable once the log is synced up to `processes_position`.
     pub processes: BTreeMap<NodeId, ProcessId>,
     pub processes_position: LogPosition,
+    /// This process has led a shard that was once unconfirmed (see `raft::mark`).
+    pub has_seen_mark: bool,
     pub map: ClusterMap,
     pub config: Config,
     pub now: Timestamp,
@@ -55,6 +57,7 @@ impl Context {
             processes_position: 0,
             routes: Routes::new(&identity.map),
             router: Router::new(identity.node, &identity.map, &config),
+            has_seen_mark: false,
             map: identity.map,
             now,
             disk,

@@ -337,8 +337,11 @@ impl Group {
             return self.send_rejoin_queries(context);
         }
         let configurations = [&self.configurations.committed, self.configurations.get_effective()];
-        let members = configurations.into_iter().flat_map(Configuration::iter_members).filter(|_| is_serving);
+        let members = configurations.into_iter().flat_map(Configuration::iter_members);
         let replicated_index = members.map(|node| self.get_match_index(node)).min().unwrap_or(0);
+        // The first entry ends the founding, also of a shard that is unconfirmed.
+        let replicated_index =
+            if is_serving { replicated_index } else { replicated_index.min(self.is_leader().into()) };
         self.replicated_index = self.replicated_index.max(replicated_index);
         if self.logged_replication.0 < self.replicated_index && context.now >= self.logged_replication.1 {
             self.logged_replication = (self.replicated_index, context.now + REPLICATION_LOG_INTERVAL);

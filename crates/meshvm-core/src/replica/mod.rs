@@ -334,6 +334,7 @@ impl Replica {
             && (self.is_founded() || self.group.has_entry_on_every_voter())
         {
             self.shard.table.index_records()?;
+            context.has_seen_mark |= self.group.get_mark().generation > 0;
             let leader = self.leader.insert(Leader::new(&self.shard, self.group.epoch(), services, context)?);
             if let Some(elected_leader) = self.elected_leader.take() {
                 elected_leader.deliver_messages(leader, services, &self.shard, context)?;
@@ -357,7 +358,7 @@ impl Replica {
             _ if is_log_stalled || is_checkpoint_stalled => ReplicaRole::Recovering,
             Some(_) => ReplicaRole::Leader,
             None if is_copying || !self.group.has_caught_up(context) => ReplicaRole::Recovering,
-            None if !self.is_founded() && self.get_audit_state().is_none() => ReplicaRole::Recovering,
+            None if !self.is_founded() => ReplicaRole::Recovering,
             None if self.group.is_follower() => ReplicaRole::Follower,
             None => ReplicaRole::Candidate,
         };

@@ -133,7 +133,7 @@ impl Gateway {
     ) -> Vec<(NodeId, GatewayMessage)> {
         let create_message = |(id, mut response)| {
             let call = self.served.remove(&id).expect("each request is answered once");
-            if let Response::Results(results) = &mut response {
+            if let Response::Results(results, _) = &mut response {
                 let mut byte_count = 0;
                 results.retain(|result| {
                     byte_count += result.estimate_bytes();
@@ -206,9 +206,9 @@ mod tests {
         let ((mut gateway, mut server, served_id), (mut restarted_gateway, ..)) = (start_call(1), start_call(2));
         let result =
             ProgramResult { program_id: String::new(), packed_outcome: vec![0; FORWARDED_PAGE_BYTES / 2].into() };
-        let mut responses = vec![(ID, Response::Done), (served_id, Response::Results(vec![result.clone(); 5]))];
+        let mut responses = vec![(ID, Response::Done), (served_id, Response::Results(vec![result.clone(); 5], None))];
         let [(_, GatewayMessage::Response(key, page))] = &server.divert_responses(&mut responses)[..] else { panic!() };
-        assert_eq!((responses, &**page), (vec![(ID, Response::Done)], &Response::Results(vec![result; 2])));
+        assert_eq!((responses, &**page), (vec![(ID, Response::Done)], &Response::Results(vec![result; 2], None)));
         assert_eq!(restarted_gateway.complete_call(*key, convert_time(0)), None);
         assert_eq!([0, 1].map(|time| gateway.complete_call(*key, convert_time(time))), [Some(ID), None]);
     }

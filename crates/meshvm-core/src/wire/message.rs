@@ -134,7 +134,7 @@ pub(crate) enum Body {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum GroupMessage {
     Raft(RaftMessage, Mark),
-    /// Only a leader sends `committed`, and only a serving one a `replicated_index` above 0.
+    /// Only a leader sends `committed`, and only a serving one a `replicated_index` above 1.
     Heartbeat {
         epoch: Epoch,
         committed: Option<EntryId>,

@@ -189,7 +189,7 @@ impl Context {
         while index < expected_count {
             let results =
                 match self.call_shard(shard, ShardRequest::ReadResults { job: job.number, first_index: index }).await {
-                    Response::Results(results) => results,
+                    Response::Results(results, _) => results,
                     response if self.confirms_deletion(job.plan, &response) => break,
                     Response::Error(RequestError::JobAbandoned) => break,
                     response => return Err(reject_response("ReadResults", &response)),

@@ -74,7 +74,7 @@ fn check_cut_omits_later_writes(first_shard: ShardId, programs: &[(ShardId, &str
     }
     for &(home, role) in programs {
         let response = cluster.call_shard(home, ShardRequest::ReadResults { job: JOB, first_index: 0 });
-        let Response::Results(results) = response else { panic!("ReadResults returned {response:?}") };
+        let Response::Results(results, _) = response else { panic!("ReadResults returned {response:?}") };
         let outcome = results[0].unpack_outcome().unwrap();
         assert_eq!(outcome.status, Status::Completed, "{role} has {outcome:?}");
     }

@@ -93,7 +93,7 @@ fn measure_pending_requests(placement: Placement, program_count: usize, key_coun
     cluster.run_for(Duration::from_millis(if placement == Placement::Auto { 300 } else { 2000 }), is_delivered);
     cluster.run_until(is_finished, |_, _, _| true);
     let response = cluster.call_shard(HOME_SHARD, ShardRequest::ReadResults { job: JOB, first_index: 0 });
-    let Response::Results(results) = response else { panic!("ReadResults returned {response:?}") };
+    let Response::Results(results, _) = response else { panic!("ReadResults returned {response:?}") };
     assert!(results.iter().all(|result| result.unpack_outcome().unwrap().status == Status::Completed));
     get_pending_bytes()
 }

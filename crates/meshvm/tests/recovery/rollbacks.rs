@@ -1,8 +1,10 @@
 //! Two disks lose entries of which no other disk has evidence.
 
+use std::io::Read;
 use std::process::Command;
 
 use meshvm_protocol::{AuditState, JobNumber, ShardId};
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
 
@@ -91,4 +93,54 @@ fn replaced_log_files_need_a_witness_or_the_operator() {
 #[should_panic(expected = "the cluster serves without a finished job")]
 fn disks_that_are_restored_in_place_need_a_witness_or_the_operator() {
     assert_restored_disks_need_the_operator(RESTORE_IN_PLACE);
+}
+
+#[test]
+fn open_result_stream_fails_if_its_shard_has_lost_a_result() {
+    let test = &start_with_options(ClusterOptions { shard_count: Some(1), ..ClusterOptions::new(3) });
+    let source = "from meshvm import get, hop\ndef main(gate):\n    hop('gates')\n    while not get(gate):\n        hop('gates')\n";
+    test.sandbox.write_file("gate.py", source);
+    test.sandbox.write_file(
+        "gates.jsonl",
+        ["a", "b"].map(|gate| serde_json::json!({"id": gate, "input": gate}).to_string()).join("\n"),
+    );
+    let start_run = |job_id| {
+        test.spawn_client(&[
+            "run",
+            "gate.py",
+            "--inputs=gates.jsonl",
+            "--max-hops=100000000",
+            "--request-timeout=600",
+            "--job-id",
+            job_id,
+        ])
+    };
+    let wait_for_count = |job_id, name: &str, expected: u64| {
+        wait_until(name, TIMEOUT, || {
+            let status = test.run_client(&["job", "status", job_id, "--json"]);
+            Ok(!status.stdout.is_empty() && status.parse_json()[name] == expected)
+        })
+        .unwrap()
+    };
+    let open_gate = |key: &str| {
+        test.sandbox
+            .write_file("gate.jsonl", serde_json::json!({"partition": "gates", "key": key, "value": 1}).to_string());
+        test.run_client(&["import", "gate.jsonl"]).assert_success();
+    };
+    test.cluster.get_node(NodeId(3)).kill().unwrap();
+    let mut reader = start_run("job");
+    wait_for_count("job", "launched_count", 2);
+    copy_disks(test, [1, 2]);
+    open_gate("a");
+    reader.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+
+    // The reader next sees as many results as it has read, but another one.
+    kill_process(Pid::from_child(&reader), Signal::STOP).unwrap();
+    restore_disks(test, [1, 2], RESTORE_IN_PLACE);
+    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+    open_gate("b");
+    wait_for_count("job", "finished_count", 1);
+    kill_process(Pid::from_child(&reader), Signal::CONT).unwrap();
+    wait_until("the reader has exited", TIMEOUT, || Ok(reader.try_wait()?.is_some())).unwrap();
+    wait_for_exit(reader).assert_error("has lost results or launches");
 }

@@ -83,7 +83,8 @@ impl Reader {
         if results.is_empty() && shard.ledger.is_abandoned(self.job) {
             context.refuse(self.request, RequestError::JobAbandoned);
         } else {
-            context.respond(self.request, Response::Results(results));
+            // A process never loses what it has applied, and a shard that loses entries is marked.
+            context.respond(self.request, Response::Results(results, context.has_seen_mark.then_some(context.boot_id)));
         }
         Ok(())
     }

@@ -1,0 +1,81 @@
+//! Detects that a home shard has lost results that a cursor has passed, or launches that it waits for.
+//!
+//! A cursor is an index. After a rollback of which no node has evidence, other results can take the earlier indexes.
+
+use std::sync::{Arc, Mutex};
+
+use meshvm_protocol::{HistoryId, JobNumber, ProgramResult, RequestError, ShardId, ShardRequest};
+use twox_hash::XxHash3_64;
+
+use crate::{Client, ClientError, Result};
+
+#[derive(Clone, Copy, Default)]
+struct CheckedHistories {
+    results: HistoryId,
+    launches: HistoryId,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct RollbackCheck {
+    /// The shard has acknowledged at least this many launches of the job.
+    pub launch_count: u64,
+    result_count: u64,
+    result_hash: u64,
+    checked: Arc<Mutex<CheckedHistories>>,
+}
+
+impl RollbackCheck {
+    pub(crate) fn add_results(&mut self, results: &[ProgramResult]) {
+        self.result_count += results.len() as u64;
+        let fields = results.iter().flat_map(|result| [result.program_id.as_bytes(), &result.packed_outcome]);
+        self.result_hash = fields.fold(self.result_hash, XxHash3_64::oneshot_with_seed);
+    }
+
+    /// Fails unless `page`, which is from `history`, continues the results so far.
+    pub(crate) async fn verify_page(
+        &self,
+        client: &Client,
+        shard: ShardId,
+        job: JobNumber,
+        page: &[ProgramResult],
+        history: HistoryId,
+    ) -> Result<()> {
+        let mut checked = *self.checked.lock().unwrap();
+        let checks_results = self.result_count > 0 && checked.results != history;
+        if history.is_some() && (checks_results || (page.is_empty() && checked.launches != history)) {
+            // Unlike a page, the counts are confirmed by a quorum.
+            let (_, progress) =
+                client.collect_progress(vec![shard], ShardRequest::GetJobProgress { job }).await?.remove(0);
+            let is_intact = (progress.launched_count >= self.launch_count || progress.is_abandoned)
+                && progress.finished_count() >= self.result_count
+                && (!checks_results || self.read_hash(client, shard, job).await? == self.result_hash);
+            if !is_intact {
+                return Err(if progress.is_abandoned {
+                    RequestError::JobAbandoned.into()
+                } else {
+                    create_rollback_error(shard)
+                });
+            }
+            checked.launches = history;
+        }
+        *self.checked.lock().unwrap() = CheckedHistories { results: history, ..checked };
+        Ok(())
+    }
+
+    async fn read_hash(&self, client: &Client, shard: ShardId, job: JobNumber) -> Result<u64> {
+        let mut current = Self::default();
+        while current.result_count < self.result_count {
+            let mut page = client.read_results(shard, job, current.result_count).await?;
+            page.truncate((self.result_count - current.result_count) as usize);
+            current.add_results(&page);
+        }
+        Ok(current.result_hash)
+    }
+}
+
+fn create_rollback_error(shard: ShardId) -> ClientError {
+    ClientError::InvalidResponse(format!(
+        "shard {shard} has lost results or launches of this job, as it does when two of its disks are older copies. \
+         Programs may run again, and end with other results than those written so far"
+    ))
+}

@@ -1,0 +1,19 @@
+# B36: A rollback without evidence loses confirmed writes
+
+The project's own find, reproduced by the independent test of the known limits. While the third node was down, two nodes returned with copies from
+before a job. The cluster served, and ran the job again.
+
+**Cause.** No node knows of the lost entries, so the audit confirms the disks, as it must after a power cut.
+
+**Fix, for copies of files.** The file `origin` holds its own creation time, which `cp`, `rsync` and `tar` cannot preserve. `rsync` skips unchanged files, so
+a log file that was created after its last modification counts too. Beside another restart, a copy needs a shard on other disks or
+`cluster accept-disks`, like an empty disk. It is never proof of a loss, because it may be a current directory that was moved.
+
+**What stays open.** A block-level snapshot, or a copy over the existing files, restores all that a node can read. The nodes are then in the state that a
+power cut at the time of the copy leaves, and a new client sends the same requests in both cases. So any rule that stalls one stalls the other.
+A witness on other disks also confirms a copy if the lost entries never reached another shard.
+
+**Tests.** `copied_directories_need_a_witness_or_the_operator`, `replaced_log_files_need_a_witness_or_the_operator`. The open case is the expected failure
+`disks_that_are_restored_in_place_need_a_witness_or_the_operator`.
+
+**Cost.** Moving a stopped cluster's directories to another file system needs `cluster accept-disks` if every data shard has a replica among them.
