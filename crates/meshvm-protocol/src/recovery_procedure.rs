@@ -255,7 +255,7 @@ fn find_survivor(
             state.has_seen_loss || candidate.last_entry < state.floor || has_longer_log
         };
         !candidate.has_seen_loss
-            && candidate.last_entry >= candidate.floor
+            && candidate.last_entry >= candidate.floor.max(candidate.configuration.entry)
             && members.iter().filter(refuses).count() < 2
     };
     let has_leader = members.iter().any(|(_, state)| state.is_leader || is_unconfirmed_leader(state));

@@ -149,7 +149,7 @@ impl Snapshots {
     ) {
         if let Some(download) = self.download.as_ref().filter(|download| download.source != source)
             && (download.get_silence(raft_services, context.now) > SOURCE_REPLACEMENT_TIMEOUT
-                || download.request.is_some_and(|(_, time)| context.now - time > CHUNK_REPLACEMENT_TIMEOUT))
+                || download.request.is_some_and(|(_, time)| context.now - time > download.get_replacement_timeout()))
         {
             self.cancel_download(raft_services, context);
         }
@@ -256,6 +256,11 @@ impl Snapshots {
 }
 
 impl Download {
+    /// Before the first chunk, another source loses no progress. A deposed leader may send heartbeats, and receive nothing.
+    fn get_replacement_timeout(&self) -> Duration {
+        if self.applied.is_some() { CHUNK_REPLACEMENT_TIMEOUT } else { SOURCE_REPLACEMENT_TIMEOUT }
+    }
+
     fn get_silence(&self, raft_services: &RaftServices, now: Timestamp) -> Duration {
         raft_services.liveness.get_silence(self.source, now).min(now - self.last_progress)
     }
