@@ -8,7 +8,6 @@
 
 **Fix.** An abandoned job has no later launches, so such a change is listed with the id `null`.
 
-**Test.** `shard_restarts_from_a_lagging_replica_and_runs_nothing_twice` in `crates/meshvm/tests/recovery/main.rs` counts the
-changes.
+**Test.** `changes_of_programs_whose_home_is_lost_are_listed` in `crates/meshvm/tests/export/history.rs`.
 
 **Cost.** One more round of requests per job and retry.

@@ -2,12 +2,14 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshvm_protocol::{
     Call, JobDefinition, JobEvent, JobNumber, JobSource, RequestError, Response, ShardId, ShardRequest, Status,
 };
 use tokio::sync::OnceCell;
+use tokio::time::timeout;
 use twox_hash::XxHash3_128;
 
 use crate::catalog::{refuse_deleted, refuse_retry, refuse_undone};
@@ -16,6 +18,10 @@ use crate::{Client, ClientError, DefinitionArguments, Inputs, Result, ResultBatc
 
 /// The number of jobs whose definition a client keeps.
 const TARGET_COUNT_MAX: usize = 64;
+/// How often a call checks that a recovery or a restore has not removed its job from the catalog.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
+/// Calls go on without the metadata shard. Their homes launch nothing for an outdated job number.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A larger input is sent once, and not with each poll for the result.
 const REPEATED_INPUT_BYTES_MAX: usize = 64 << 10;
@@ -33,9 +39,23 @@ pub struct CallOptions {
 struct Target {
     job: JobNumber,
     definition: JobDefinition,
+    next_confirmation: Mutex<Instant>,
 }
 
-/// By the hash of `CallOptions`. A job's number and definition never change, and its homes refuse it once it is deleted.
+impl Target {
+    /// Returns true once per `CONFIRMATION_INTERVAL`.
+    fn begin_confirmation(&self) -> bool {
+        let (mut next_confirmation, now) = (self.next_confirmation.lock().unwrap(), Instant::now());
+        let is_due = now >= *next_confirmation;
+        if is_due {
+            *next_confirmation = now + CONFIRMATION_INTERVAL;
+        }
+        is_due
+    }
+}
+
+/// By the hash of `CallOptions`. Within one catalog, a job's number and definition never change, and its homes
+/// refuse it once it is deleted.
 #[derive(Default)]
 pub(crate) struct CallTargets(Mutex<HashMap<u128, Arc<OnceCell<Target>>>>);
 
@@ -49,6 +69,10 @@ impl CallTargets {
         }
         cells.entry(key).or_default().clone()
     }
+
+    fn remove_cell(&self, cell: &Arc<OnceCell<Target>>) {
+        self.0.lock().unwrap().retain(|_, stored| !Arc::ptr_eq(stored, cell));
+    }
 }
 
 impl Client {
@@ -58,24 +82,47 @@ impl Client {
     }
 
     /// The first part of [`Client::call_program`]. The returned future is the rest, and holds no large input.
-    pub async fn begin_call<'a>(
-        &'a self,
+    pub async fn begin_call(
+        &self,
         options: &CallOptions,
         id: String,
         input: &[u8],
-    ) -> Result<impl Future<Output = Result<ResultBatch>> + use<'a>> {
+    ) -> Result<impl Future<Output = Result<ResultBatch>> + use<>> {
         let mut launch = encode_launch(id, input, &mut Vec::new())?;
-        let cell = self.get_call_targets().get_cell(options);
-        let Target { job, definition } = cell.get_or_try_init(|| Box::pin(self.open_target(options))).await?;
+        let (client, cell) = self.find_target(options).await;
+        let Target { job, definition, .. } = cell.get_or_try_init(|| Box::pin(client.open_target(options))).await?;
         let home = self.map().locate_program(*job, &launch.program_id);
         if launch.packed_input.len() > REPEATED_INPUT_BYTES_MAX {
-            let outcome = Box::pin(self.launch_batch(home, *job, definition.clone(), vec![launch.clone()], None)).await;
-            self.explain_closed_job(&options.job_id, outcome).await?;
+            let outcome =
+                Box::pin(client.launch_batch(home, *job, definition.clone(), vec![launch.clone()], None)).await;
+            client.explain_closed_job(&options.job_id, outcome).await?;
             // The launch is durable, so the home only compares `input_hash`.
             launch.packed_input = Bytes::new();
         }
         let call = Box::new(Call { job: *job, launch, definition: None, searched_indexes: None });
-        Ok(self.poll_latest_result(options.job_id.clone(), home, call, definition.clone()))
+        Ok(client.poll_latest_result(options.job_id.clone(), home, call, definition.clone()))
+    }
+
+    /// Returns a handle for the current catalog, and a cell that is empty if that catalog is known to lack its job.
+    async fn find_target(&self, options: &CallOptions) -> (Self, Arc<OnceCell<Target>>) {
+        loop {
+            let client = self.follow_catalog();
+            let cell = client.get_call_targets().get_cell(options);
+            match cell.get().filter(|target| target.begin_confirmation()) {
+                Some(target) if Box::pin(client.has_lost_job(&options.job_id, target.job)).await => {
+                    client.get_call_targets().remove_cell(&cell)
+                }
+                _ => return (client, cell),
+            }
+        }
+    }
+
+    async fn has_lost_job(&self, job_id: &str, number: JobNumber) -> bool {
+        match timeout(CONFIRMATION_TIMEOUT, self.get_job(job_id)).await {
+            Ok(Ok(job)) => job.number != number,
+            Ok(Err(ClientError::Refused(RequestError::JobNotFound(_) | RequestError::CatalogReplaced))) => true,
+            _ => false,
+        }
     }
 
     /// A home does not know why a job is closed.
@@ -88,7 +135,7 @@ impl Client {
 
     /// Returns the result of `call`, or of the latest retry that has launched its program again.
     async fn poll_latest_result(
-        &self,
+        self,
         job_id: String,
         home: ShardId,
         call: Box<Call>,
@@ -154,6 +201,10 @@ impl Client {
             self.update_job(&job_id, JobEvent::AcceptCalls).await?;
         }
         let definition = self.find_definition(job.number).await?.ok_or(RequestError::JobNotFound(job_id))?;
-        Ok(Target { job: job.number, definition })
+        Ok(Target {
+            job: job.number,
+            definition,
+            next_confirmation: Mutex::new(Instant::now() + CONFIRMATION_INTERVAL),
+        })
     }
 }

@@ -54,9 +54,9 @@ impl From<ClientError> for ApiError {
             | ClientError::ShardUnavailable { .. }
             | ClientError::CutTimeout(_)
             | ClientError::RevocationPending { .. }
-            | ClientError::Refused(RequestError::CutClosed(_) | RequestError::ImportClosed(_)) => {
-                Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
-            }
+            | ClientError::Refused(
+                RequestError::CatalogReplaced | RequestError::CutClosed(_) | RequestError::ImportClosed(_),
+            ) => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message),
             ClientError::Refused(RequestError::Forbidden(_)) => Self::new(StatusCode::FORBIDDEN, "forbidden", message),
             ClientError::Refused(RequestError::JobNotFound(_) | RequestError::TokenNotFound(_))
             | ClientError::ProgramNotFound { .. }

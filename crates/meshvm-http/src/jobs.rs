@@ -129,7 +129,7 @@ pub(crate) async fn undo_job(
 ) -> Result<Response, ApiError> {
     let UndoQuery { dry_run } = parse_arguments(query?.0).map_err(ApiError::invalid)?;
     // A limited read-ahead would also limit the shards that revert at a time.
-    let client = if dry_run { &download.client } else { api.get_client().await? };
+    let client = if dry_run { download.client.clone() } else { api.get_client().await? };
     let undo = client.start_undo(&id?, dry_run).await?;
     let blocks = stream::try_unfold(Some(undo), async |undo| {
         let Some(mut undo) = undo else { return Ok(None) };

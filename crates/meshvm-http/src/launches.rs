@@ -138,7 +138,7 @@ pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result
     // The other origins have no ids in memory, and may wait for a job.
     let id_permit = id_permit.filter(|_| matches!(origin, InputOrigin::Request(_)));
     let (definition, source) = arguments.compile_job(source, None).await?;
-    let client = api.get_client().await?;
+    let client = &api.get_client().await?;
     let inputs = match origin {
         InputOrigin::Request(inputs) => inputs,
         InputOrigin::Results(job_id) => client.read_result_inputs(&job_id, options.allows_empty).await?,
@@ -231,7 +231,7 @@ pub(crate) async fn retry_job(State(api): ApiState, id: JobId, request: Request)
     };
     let Path(job_id) = id?;
     let (retry, _permit) = process_body(&api, request, parse_retry).await?;
-    let client = api.get_client().await?;
+    let client = &api.get_client().await?;
     let options = RunOptions { submitter, ..retry.options };
     match client.plan_retry(&JobRetry { job_id: job_id.clone(), options, ..retry }).await? {
         Some(plan) => finish_launch(client.start_run(plan.definition, plan.inputs, plan.options).await?).await,
@@ -258,7 +258,8 @@ pub(crate) async fn call_program(State(api): ApiState, request: Request) -> Resu
         run_parser(&api, body, parse_call).await?
     };
     let options = CallOptions { submitter, ..options };
-    let call = api.get_client().await?.begin_call(&options, id, input.get().as_bytes()).await?;
+    let client = api.get_client().await?;
+    let call = client.begin_call(&options, id, input.get().as_bytes()).await?;
     drop((options, input, upload_permit));
     let result = call.await?;
     Ok(([(CONTENT_TYPE, "application/json")], result.json_lines).into_response())

@@ -65,9 +65,9 @@ struct Api {
 type ApiState = State<Arc<Api>>;
 
 impl Api {
-    async fn get_client(&self) -> Result<&Client, ClientError> {
+    async fn get_client(&self) -> Result<Client, ClientError> {
         let connect = || Client::connect(std::slice::from_ref(&self.node_address), self.options.clone());
-        self.client.get_or_try_init(connect).await
+        self.client.get_or_try_init(connect).await.map(Client::follow_catalog)
     }
 
     async fn get_node_status(&self) -> Result<NodeStatus, ClientError> {

@@ -1,6 +1,7 @@
 //! The client: its options, its connections, and requests to single nodes.
 
 mod attempt;
+mod catalog_fence;
 mod discovery;
 mod gateways;
 mod link;
@@ -16,6 +17,7 @@ use meshvm_protocol::{ClusterMap, NodeId, NodeStatus, Request, Response};
 use meshvm_transport::Credentials;
 use tokio::time::Instant;
 
+use self::catalog_fence::CatalogView;
 use self::discovery::discover_cluster;
 use self::link::{Link, ProbePacer};
 use self::shard_requests::Route;
@@ -64,6 +66,7 @@ impl Default for ClientOptions {
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<Shared>,
+    catalog: Arc<CatalogView>,
     pub(crate) uses_gateways: bool,
     /// See [`Client::limit_read_ahead`].
     pub(crate) page_count_max: Option<usize>,
@@ -81,7 +84,7 @@ struct Shared {
     options: ClientOptions,
     launch_window: Arc<Window>,
     probe_pacer: ProbePacer,
-    call_targets: CallTargets,
+    current_catalog: Mutex<Arc<CatalogView>>,
     last_warning_at: Mutex<Option<Instant>>,
 }
 
@@ -100,6 +103,7 @@ impl Client {
     /// Gets the cluster map from whichever of `addresses` answers first. Other connections are opened on demand.
     pub async fn connect(addresses: &[String], options: ClientOptions) -> Result<Self> {
         let map = discover_cluster(addresses, &options).await?;
+        let catalog = Arc::<CatalogView>::default();
         let shared = Arc::new(Shared {
             topology: Mutex::new(Topology::new(map.clone(), &BTreeMap::new(), &options)),
             last_refresh_at: Mutex::default(),
@@ -109,10 +113,10 @@ impl Client {
             map,
             options,
             probe_pacer: ProbePacer::default(),
-            call_targets: CallTargets::default(),
+            current_catalog: Mutex::new(catalog.clone()),
             last_warning_at: Mutex::default(),
         });
-        Ok(Self { shared, uses_gateways: false, page_count_max: None, page_gate: None })
+        Ok(Self { shared, catalog, uses_gateways: false, page_count_max: None, page_gate: None })
     }
 
     /// Returns a handle whose streams hold at most `page_count` pages of about 1 MiB each.
@@ -177,7 +181,7 @@ impl Client {
     }
 
     pub(crate) fn get_call_targets(&self) -> &CallTargets {
-        &self.shared.call_targets
+        &self.catalog.call_targets
     }
 
     pub(crate) fn launch_window(&self) -> &Arc<Window> {

@@ -46,8 +46,8 @@ fn compute_backoff(failure_count: u32, elapsed: Duration) -> Duration {
 }
 
 impl Client {
-    /// Sends `request` to the leader of `shard`. Never returns `Response::Error`, `NotLeader` or `Busy`.
-    pub async fn send_request(&self, shard: ShardId, request: ShardRequest) -> Result<Response> {
+    /// `send_request` without the fence.
+    pub(super) async fn send_to_leader(&self, shard: ShardId, request: &ShardRequest) -> Result<Response> {
         let route = self.shared.routes.get(shard.0 as usize);
         let route = route.ok_or_else(|| ClientError::InvalidArgument(format!("there is no shard {shard}")))?;
         let mut stopwatch = Stopwatch::start();
@@ -73,7 +73,7 @@ impl Client {
                 uses_gateway,
                 detects_disconnection: !disconnected_nodes.contains(&node),
             };
-            let retry = match stopwatch.run_with_timeout(time_limit, attempt.send_request(&request)).await {
+            let retry = match stopwatch.run_with_timeout(time_limit, attempt.send_request(request)).await {
                 Some(Ok(Response::Error(error))) => return Err(error.into()),
                 Some(Ok(response)) => return Ok(response),
                 Some(Err(retry)) => retry,

@@ -109,8 +109,9 @@ impl MockCluster {
             let mut state = self.lock_state();
             is_silent |= state.is_partitioned;
             if is_silent {
-                state.dropped_launch_count +=
-                    usize::from(matches!(request, Request::Shard(_, ShardRequest::Launch { .. })));
+                state.dropped_launch_count += usize::from(
+                    matches!(request, Request::Shard(_, request) if matches!(request.strip_fence(), ShardRequest::Launch { .. })),
+                );
             } else if state.node_cut_off_from_client != Some(node)
                 && let Some((delay, response)) = state.answer_request(&self.map, node, request)
             {

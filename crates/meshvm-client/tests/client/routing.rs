@@ -81,8 +81,10 @@ async fn stale_leader_does_not_keep_interrupting_a_slow_request() {
 #[tokio::test]
 async fn shard_without_a_leader_fails_with_its_nodes() {
     let cluster = MockCluster::start().await;
-    cluster.lock_state().leader = None;
     let client = connect_with_timeout(&cluster, Duration::from_secs(1)).await;
+    // The first request reads the id of the catalog.
+    while launch_program(&client, "a").await.is_err() {}
+    cluster.lock_state().leader = None;
     let message = launch_program(&client, "a").await.unwrap_err().to_string();
     assert!(message.starts_with(&format!("shard {} ", cluster.map.locate_program(JobNumber(1), "a"))), "{message}");
     assert!(cluster.get_addresses().iter().all(|address| message.contains(address)), "{message}");

@@ -46,6 +46,17 @@ impl Bank {
         self.runtime.block_on(self.client.get_job(job_id)).unwrap().number
     }
 
+    /// Wipes three nodes from `first_index` on, and recovers.
+    pub(crate) fn lose_nodes(&self, first_index: usize) {
+        let lost_nodes = &self.test.cluster.nodes()[first_index..][..3];
+        lost_nodes.iter().for_each(|node| node.wipe().unwrap());
+        lost_nodes.iter().for_each(|node| assert!(self.test.cluster.start_node(node.id).unwrap()));
+        let is_lost =
+            || Ok(self.run_command("cluster recover").stderr.contains(&format!("shard {first_index} restarts empty")));
+        wait_until("the catalog is lost", TIMEOUT, is_lost).unwrap();
+        self.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
+    }
+
     pub(crate) fn find_partition(&self, shard: ShardId) -> String {
         (0..1000).map(|index| index.to_string()).find(|name| self.client.map().locate_partition(name) == shard).unwrap()
     }

@@ -114,6 +114,19 @@ fn half_purged_job_refuses_reads_of_its_inputs_also_after_a_restart() {
 }
 
 #[test]
+fn changes_of_programs_whose_home_is_lost_are_listed() {
+    let bank = Bank::start_empty(ClusterOptions { shard_count: Some(6), ..ClusterOptions::new(6) });
+    bank.write_program("mark.py", "def main(index):\n hop(str(index))\n put('k', 0)");
+    bank.write_lines("inputs.jsonl", (0..100).map(|index| json!({"id": index, "input": index})));
+    bank.run_command("run mark.py --job-id marks --inputs inputs.jsonl").assert_success();
+    bank.lose_nodes(3);
+    let [changes, records] =
+        ["job changes marks", "export"].map(|command| bank.run_command(command).assert_success().parse_json_lines());
+    assert_eq!(changes.len(), records.len());
+    assert!(changes.iter().any(|change| change["id"].is_null()));
+}
+
+#[test]
 fn shard_defers_cancellations_while_a_cut_is_starting() {
     let bank = Bank::start_with_shards(1);
     bank.run_credit("credits", "0").assert_success();

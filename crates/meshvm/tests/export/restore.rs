@@ -2,13 +2,13 @@
 
 use std::fmt::Debug;
 
-use meshvm_admin::wait_until;
+use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::CallOptions;
-use meshvm_protocol::{Record, ShardId, ShardRequest};
+use meshvm_protocol::{Record, Response, ShardId, ShardRequest};
 
 use crate::Bank;
 use crate::credits::FIRST_SHARD;
-use crate::support::TIMEOUT;
+use crate::support::{TIMEOUT, send_request};
 
 const VERSION_1_BACKUP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/export/backup-version-1");
 
@@ -52,6 +52,64 @@ impl Bank {
 fn assert_refused(outcome: Result<impl Debug, impl ToString>, expected_text: &str) {
     let message = outcome.unwrap_err().to_string();
     assert!(message.contains(expected_text), "{message}");
+}
+
+#[test]
+fn client_of_a_replaced_cluster_does_not_reach_the_job_that_has_its_job_number() {
+    let bank = Bank::start_with_shards(1);
+    let backup = bank.create_backup("backup");
+    bank.run_credit("lost", "0").assert_success();
+    bank.call_credit("lost", "1").unwrap();
+    let job = bank.get_job_number("lost");
+    bank.replace_cluster();
+    bank.test.run_client(&["restore", &backup]).assert_success();
+    bank.run_credit("other", "0").assert_success();
+
+    bank.call_credit("lost", "2").unwrap_err();
+    for request in [ShardRequest::CloseJob { job }, ShardRequest::ReadResults { job, first_index: 0 }] {
+        assert_refused(bank.send_request(FIRST_SHARD, request), "was replaced");
+    }
+    bank.run_credit("other", "1").assert_success();
+    assert_eq!(bank.get_cents(), Some(2));
+}
+
+#[test]
+fn client_of_a_replaced_cluster_launches_nothing_before_or_during_the_restore() {
+    let bank = Bank::start_with_shards(1);
+    bank.run_credit("credits", "0").assert_success();
+    bank.call_credit("credits", "1").unwrap();
+    let backup = bank.create_backup("backup");
+    let job = bank.get_job_number("credits");
+    let response = bank.send_request(FIRST_SHARD, ShardRequest::GetJobDefinition { job });
+    let Ok(Response::JobDefinition(definition)) = response else { panic!("{response:?}") };
+    let launch = ShardRequest::Launch { job, definition, launches: Vec::new(), run_id: None, planned_count: 0 };
+    let assert_excluded = |program_id| {
+        bank.call_credit("credits", program_id).unwrap_err();
+        assert_refused(bank.send_request(FIRST_SHARD, launch.clone()), "was replaced");
+    };
+    bank.replace_cluster();
+    assert_excluded("2");
+    bank.interrupt_restore(&backup, FIRST_SHARD, || true);
+    assert_excluded("3");
+
+    bank.test.run_client(&["restore", &backup]).assert_success();
+    ["1", "2", "3"].into_iter().for_each(|program_id| drop(bank.run_credit("credits", program_id).assert_success()));
+    assert_eq!(bank.get_cents(), Some(4));
+}
+
+#[test]
+fn undone_and_deleted_jobs_stay_closed_to_a_client_of_the_replaced_cluster() {
+    let bank = Bank::start_with_shards(2);
+    for job_id in ["undo", "delete"] {
+        bank.run_credit(job_id, "0").assert_success();
+        bank.call_credit(job_id, "1").unwrap();
+        bank.run_command(&format!("job {job_id} {job_id}")).assert_success();
+    }
+    let backup = bank.create_backup("backup");
+    bank.replace_cluster();
+    bank.test.run_client(&["restore", &backup]).assert_success();
+    let is_refused = ["undo", "delete"].map(|job_id| bank.call_credit(job_id, "1").is_err());
+    assert_eq!((is_refused, bank.get_cents()), ([true; 2], Some(2)));
 }
 
 #[test]
@@ -177,4 +235,21 @@ fn restore_refuses_a_damaged_manifest() {
     let manifest = std::fs::read_to_string(bank.create_backup("backup") + "/backup.json").unwrap();
     bank.test.sandbox.write_file("backup/backup.json", manifest.replace("\"incarnation\": 0", "\"incarnation\": 1"));
     bank.run_command("restore backup").assert_error("backup.json is damaged");
+}
+
+#[test]
+fn surviving_clients_reach_a_job_that_was_forgotten_and_created_again() {
+    let bank = Bank::start_empty(ClusterOptions { shard_count: Some(6), ..ClusterOptions::new(6) });
+    bank.write_program("credit.py", "def main(_):\n pass");
+    bank.run_credit("credits", "0").assert_success();
+    bank.call_credit("credits", "1").unwrap();
+    let get_http_status = || send_request(&bank.test, 5, "GET /v1/jobs/credits", "").0;
+    assert_eq!(get_http_status(), 200);
+    bank.lose_nodes(0);
+    bank.run_credit("credits", "0").assert_success();
+    // The interval at which calls confirm their job.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    bank.call_credit("credits", "2").unwrap();
+    // The first request is the one that learns of the loss.
+    assert!(matches!([get_http_status(), get_http_status()], [200 | 503, 200]));
 }
