@@ -17,7 +17,9 @@ must not carry a read set. Values that are built item by item, or pass through a
 
 ## Test
 `copies.rs` of the VM. 41 of its 44 kinds of copy did not conflict before, and neither did a merge of 100 records.
+Expected failures: `value_that_is_built_item_by_item_from_a_stale_record_conflicts` and
+`sum_of_counters_is_checked_against_its_third_record`.
 
 ## Cost
-A value carries up to 40 bytes for each distinct record that it was merged from, so one that is merged from about 200,000
-reaches the limit of the state. `clear()` drops all origins but the first.
+A value carries about 46 bytes for each distinct record that it was merged from,
+[up to a limit](bug-origins-fill-state.md). `clear()` drops all origins but the first.

@@ -22,8 +22,8 @@ that reference with two 64-bit hashes if the value survives. A dict keeps it in 
 grows and images of format version 1 stay valid. An origin among the old objects belongs to an earlier stop, so no hop
 count is stored. A read costs two more bytes, and a carried record 16.
 
-`{**parcel, **rate}` and `{**rate, **parcel}` must both be checked against the parcel, so a dict keeps up to four
-origins. Without a bound, `totals.update(record)` in a loop would carry a read set again.
+`{**parcel, **rate}` and `{**rate, **parcel}` must both be checked against the parcel, so a dict keeps several
+origins. Without [a bound](bug-origins-fill-state.md), `totals.update(record)` in a loop would carry a read set again.
 
 `meshvm.testing` cannot attach anything to a plain dict, and `{**parcel}` drops a subclass. It marks the key objects
 instead, which every copy shares. A dict comprehension over the record's keys therefore counts as a copy only there.

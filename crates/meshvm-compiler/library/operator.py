@@ -5,6 +5,7 @@ from typing import Any
 
 from _containers import count_items, search_items
 from _conversions import convert_to_index
+from _native import check_identity
 
 abs = builtin_abs
 
@@ -34,10 +35,12 @@ def gt(a: Any, b: Any, /) -> Any:
 
 
 def is_(a: Any, b: Any, /) -> Any:
+    check_identity(a, b)
     return a is b
 
 
 def is_not(a: Any, b: Any, /) -> Any:
+    check_identity(a, b)
     return a is not b
 
 

@@ -5,7 +5,7 @@ use crate::bytecode::{BinaryOperator, UnaryOperator};
 use crate::fault::{Fault, Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::library;
-use crate::objects::{Number, Precedence, is_set_like, is_type};
+use crate::objects::{Number, is_set_like, is_type};
 use crate::value::{Kind, Value};
 
 impl BinaryOperator {
@@ -96,7 +96,7 @@ pub(crate) fn apply_builtin_operator(
             let parts = [heap.get_item_block(left)?, heap.get_item_block(right)?];
             let concatenation = heap.concatenate_blocks(kind, &parts, 1)?;
             let concatenation = heap.inherit_list_origin(concatenation, &heap.get_origins(left)?)?;
-            heap.add_origins(concatenation, &heap.get_origins(right)?, Precedence::Target).map(|()| concatenation)
+            heap.add_item_origins(concatenation, left, right).map(|()| concatenation)
         }
         (Add, Kind::Bytes, _) => Err(exception!(TypeError, "can't concat {} to bytes", heap.get_type_name(right))),
         (Add, _, _) if is_sequence(left) => {

@@ -186,7 +186,7 @@ pub(crate) fn set_slice(heap: &mut Heap, list: Value, bounds: SliceBounds, sourc
     let items = heap.get_item_block(list)?;
     let indexes = resolve_slice(heap, bounds, items.length as i64)?;
     let (start, length) = (indexes.start as usize, indexes.get_length() as usize);
-    let (origins, replacement) = (heap.get_item_origins(source)?, heap.collect_items(source)?);
+    let (container, replacement) = (heap.get_item_source(source), heap.collect_items(source)?);
     if indexes.step != 1 && replacement.len() != length {
         let count = replacement.len();
         return Err(exception!(
@@ -194,7 +194,12 @@ pub(crate) fn set_slice(heap: &mut Heap, list: Value, bounds: SliceBounds, sourc
             "attempt to assign sequence of size {count} to extended slice of size {length}"
         ));
     }
-    heap.add_origins(list, &origins, if length == items.length { Precedence::Source } else { Precedence::Target })?;
+    let replaces_list = length == items.length && (length > 0 || bounds.iter().all(|bound| bound.is_missing_or_none()));
+    if replaces_list && !container.has_tag(Kind::Dict) {
+        heap.add_origins(list, container, Precedence::Source)?;
+    } else {
+        heap.add_item_origins(list, list, container)?;
+    }
     if indexes.step == 1 {
         return heap.replace_items(list, start..start + length, &replacement);
     }

@@ -7,7 +7,6 @@ use crate::fault::{Result, exception};
 use crate::heap::Heap;
 use crate::library;
 use crate::native::{Arguments, Native};
-use crate::objects::Precedence;
 use crate::subscript::{clamp_index, resolve_index};
 use crate::value::{Kind, Value};
 
@@ -49,7 +48,7 @@ pub(crate) fn copy_sequence(heap: &mut Heap, kind: Kind, iterable: Value) -> Res
 }
 
 pub(crate) fn extend_list(heap: &mut Heap, list: Value, iterable: Value) -> Result<()> {
-    heap.add_origins(list, &heap.get_item_origins(iterable)?, Precedence::Target)?;
+    heap.add_item_origins(list, list, iterable)?;
     if iterable.has_tag(Kind::Iterator) {
         // If the iterator raises, its earlier items stay appended.
         let append_item =

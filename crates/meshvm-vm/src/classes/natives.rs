@@ -55,9 +55,12 @@ pub(crate) const NATIVES: &[Native] = &[
     // An aggregate can be computed from any number of records, so it keeps the origins of only two operands.
     Native::new("_native.merge_operand_origins", "target, operand, /", |heap, &[target, operand, ..]| {
         if heap.get_origins(target)?.len() < 2 {
-            heap.add_origins(target, &heap.get_origins(operand)?, Precedence::Target)?;
+            heap.add_origins(target, operand, Precedence::Target)?;
         }
         Ok(Value::NONE)
+    }),
+    Native::new("_native.check_identity", "left, right, /", |heap, &[left, right, ..]| {
+        crate::library::extension::check_identity(heap, left, right).map(|()| Value::NONE)
     }),
     Native::new("_native.copy_graph", "root, memo, /", |heap, &[root, memo, ..]| copy_graph(heap, root, memo)),
     Native::new("_native.bind_arguments", "function_name, parameter_list, positional, keywords, /", bind_arguments),

@@ -6,7 +6,7 @@ use std::cmp::Ordering;
 
 use super::{datetime, decimal, hashing, regex};
 use crate::bytecode::{BinaryOperator, UnaryOperator};
-use crate::fault::Result;
+use crate::fault::{Result, unsupported};
 use crate::heap::Heap;
 use crate::objects::Number;
 use crate::value::{Kind, Value};
@@ -72,6 +72,15 @@ pub(crate) fn is_equal(heap: &Heap, left: Value, right: Value) -> Result<bool> {
 /// Whether `left is right` holds for two objects at different offsets.
 pub(crate) fn is_same_singleton(heap: &Heap, left: Value, right: Value) -> Result<bool> {
     Ok(datetime::is_same_singleton(heap, left, right)? || regex::is_same_pattern(heap, left, right)?)
+}
+
+/// Fails if the VM cannot compute `left is right`: `tzinfo` creates a new object, where CPython returns the original.
+#[inline]
+pub(crate) fn check_identity(heap: &Heap, left: Value, right: Value) -> Result<()> {
+    if left != right && left.has_tag(Kind::Extension) && datetime::is_same_fixed_offset(heap, left, right)? {
+        return Err(unsupported!("a timezone other than UTC has no identity; compare it with =="));
+    }
+    Ok(())
 }
 
 /// A number whose hash serves as that of `value`. A `Decimal` that equals an int or a float returns that number.

@@ -6,7 +6,9 @@ use super::GLOBALS_START;
 use super::attribute::{find_instance_method, find_method, get_attribute};
 use super::native_call::try_call_native;
 use crate::builtins::{combine_sets, extend_list};
-use crate::bytecode::{BinaryOperator, Collection, ConstantIndex, Instruction, Operand, Register, Window};
+use crate::bytecode::{
+    BinaryOperator, Collection, CompareOperator, ConstantIndex, Instruction, Operand, Register, Window,
+};
 use crate::classes::{Hook, SubscriptOperation, apply_subscript, involves_object, set_attribute};
 use crate::fault::{Fault, Result, exception, new_corruption_error};
 use crate::heap::Heap;
@@ -76,6 +78,10 @@ pub(super) fn execute_instruction(
             Some((destination, apply_binary(heap, operator, in_place, read(left), read(right))?))
         }
         Instruction::Compare { operator, destination, left, right } => {
+            // Library code, at line 0, uses `is` on timezones only as a shortcut for `==`.
+            if matches!(operator, CompareOperator::Is | CompareOperator::IsNot) && function.code.lines[address] != 0 {
+                library::extension::check_identity(heap, read(left), read(right))?;
+            }
             Some((destination, Value::from_bool(heap.compare(operator, read(left), read(right))?)))
         }
         Instruction::Build { collection, destination, items } => {

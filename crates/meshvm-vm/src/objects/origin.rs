@@ -17,8 +17,12 @@ use crate::heap::{Heap, WORD_BYTES};
 use crate::value::{Kind, Value};
 
 const METADATA_FIELD: usize = 2;
-/// This build stores at most two tries for a value, and earlier ones stored up to four.
+/// This build stores at most three tries for a value, and earlier ones stored up to four.
 const TRIE_COUNT_MAX: usize = 4;
+/// A value keeps one origin per item, but the limit is within these bounds. An origin takes about 46 bytes of the state.
+const ORIGIN_LIMIT_MIN: usize = 1 << 12;
+const ORIGIN_LIMIT_MAX: usize = 1 << 16;
+const EMPTY_LIST_DOCUMENT: &[u8] = &[0x90];
 
 /// Tries, of which the first is a single origin. See `origin_trie`.
 type Origins = SmallVec<[Value; TRIE_COUNT_MAX + 1]>;
@@ -28,6 +32,13 @@ type Origins = SmallVec<[Value; TRIE_COUNT_MAX + 1]>;
 pub(crate) enum Precedence {
     Source,
     Target,
+    /// The source's if only that one is from the current stop.
+    CurrentStop,
+    /// Like `CurrentStop`, but the target keeps its first origin: the record that it is a copy of.
+    CurrentStopExceptFirst,
+    /// For an empty target: the source's. Like `CurrentStop` if the target's record was an empty list, because the
+    /// target then still has the whole record.
+    EmptyTarget,
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -123,9 +134,14 @@ impl Heap {
         }
     }
 
+    /// The builtin value that supplies the items of `iterable`. An exhausted iterator no longer refers to it.
+    pub(crate) fn get_item_source(&self, iterable: Value) -> Value {
+        self.unwrap_instance(self.find_iterated_container(iterable).unwrap_or(iterable))
+    }
+
     /// The origins that a list of the items of `iterable` has. The keys of a dict are no copy of it.
     pub(crate) fn get_item_origins(&self, iterable: Value) -> Result<Origins> {
-        let container = self.unwrap_instance(self.find_iterated_container(iterable).unwrap_or(iterable));
+        let container = self.get_item_source(iterable);
         if container.has_tag(Kind::Dict) { Ok(Origins::new()) } else { self.get_origins(container) }
     }
 
@@ -159,29 +175,99 @@ impl Heap {
         Ok(None)
     }
 
-    /// Adds `added`, a result of [`Self::get_origins`], to the origins of `target`.
-    pub(crate) fn add_origins(&mut self, target: Value, added: &[Value], precedence: Precedence) -> Result<()> {
+    fn is_from_earlier_stop(&self, origin: Value) -> bool {
+        origin.to_span().offset < self.nursery_start * WORD_BYTES
+    }
+
+    /// The one of two origins with the same location that remains.
+    pub(super) fn select_origin(&self, target: Value, source: Value, precedence: Precedence) -> Result<Value> {
+        let selects_source = match precedence {
+            Precedence::Source => true,
+            Precedence::Target => false,
+            _ if self.is_from_earlier_stop(target) && !self.is_from_earlier_stop(source) => true,
+            Precedence::CurrentStop | Precedence::CurrentStopExceptFirst => false,
+            Precedence::EmptyTarget => {
+                self.charge_bytes(target.to_span().length)?;
+                !self.read_origin(target)?.has_content(EMPTY_LIST_DOCUMENT)
+            }
+        };
+        Ok(if selects_source { source } else { target })
+    }
+
+    /// Adds the origins of `source` to those of `target`. Beyond the limit, `target` keeps its first origin, the
+    /// largest trie of both, and the first origin of `source`.
+    pub(crate) fn add_origins(&mut self, target: Value, source: Value, precedence: Precedence) -> Result<()> {
+        let added = self.get_origins(source)?;
         if added.is_empty() {
             return Ok(());
         }
         let origins = self.get_origins(target)?;
-        let Some((&first, others)) = origins.split_first() else { return self.set_origins(target, added) };
-        let duplicate = self.find_origin(added, self.read_location_hash(first)?)?.map(|(_, origin)| origin);
-        let (first, groups) = match precedence {
-            Precedence::Source => (duplicate.unwrap_or(first), [added, others]),
-            Precedence::Target => (first, [others, added]),
+        let Some((&first, others)) = origins.split_first() else { return self.set_origins(target, &added) };
+        let duplicate = self.find_origin(&added, self.read_location_hash(first)?)?.map(|(_, origin)| origin);
+        let first = match duplicate.filter(|_| precedence != Precedence::CurrentStopExceptFirst) {
+            Some(duplicate) => self.select_origin(first, duplicate, precedence)?,
+            None => first,
         };
-        let mut tries = groups.into_iter().flatten().filter(|trie| Some(**trie) != duplicate);
-        match tries.try_fold(Value::ZERO, |merged, trie| self.merge_tries(merged, *trie))? {
-            Value::ZERO => self.set_origins(target, &[first]),
-            merged => self.set_origins(target, &[first, merged]),
+        let (mut merged, mut largest) = (Value::ZERO, Value::ZERO);
+        for &trie in others.iter().chain(&added).filter(|trie| Some(**trie) != duplicate) {
+            merged = self.merge_tries(merged, trie, precedence)?;
+            if self.count_origins(trie)? > self.count_origins(largest)? {
+                largest = trie;
+            }
         }
+        if merged == Value::ZERO {
+            return self.set_origins(target, &[first]);
+        }
+        let item_count = self.count_source_items(target)? + self.count_source_items(source)?;
+        if self.count_origins(merged)? < item_count.clamp(ORIGIN_LIMIT_MIN, ORIGIN_LIMIT_MAX) {
+            return self.set_origins(target, &[first, merged]);
+        }
+        let location_hash = self.read_location_hash(added[0])?;
+        match self.search_trie(merged, location_hash)? {
+            Some(last) if self.search_trie(largest, location_hash)?.is_none() => {
+                self.set_origins(target, &[first, largest, last])
+            }
+            last => {
+                let largest = self.merge_tries(largest, last.unwrap_or(Value::ZERO), Precedence::Source)?;
+                self.set_origins(target, &[first, largest])
+            }
+        }
+    }
+
+    /// The length of [`Self::get_item_source`], or 1 if that is no builtin container.
+    fn count_source_items(&self, iterable: Value) -> Result<usize> {
+        Ok(self.get_container_length(self.get_item_source(iterable))?.unwrap_or(1))
+    }
+
+    /// Adds the origins of the items of `iterable` to `target`, which is the list `base` before it receives those
+    /// items, or the concatenation of both.
+    pub(crate) fn add_item_origins(&mut self, target: Value, base: Value, iterable: Value) -> Result<()> {
+        if self.get_item_origins(iterable)?.is_empty() {
+            return Ok(());
+        }
+        let source = self.get_item_source(iterable);
+        let precedence = if self.count_source_items(base)? == 0 {
+            if self.count_source_items(source)? == 0 { Precedence::CurrentStop } else { Precedence::EmptyTarget }
+        } else if self.has_dict_entries(base) && self.has_dict_entries(source) {
+            Precedence::Source
+        } else if self.find_list_body(base).is_some() {
+            Precedence::CurrentStop
+        } else {
+            Precedence::CurrentStopExceptFirst
+        };
+        self.add_origins(target, source, precedence)
+    }
+
+    /// Whether `container` ends with the `items()` of a dict. A list record contains no tuples.
+    fn has_dict_entries(&self, container: Value) -> bool {
+        let last_item = self.try_get_item_block(container).and_then(|items| self.read(items).ok()?.last());
+        container.has_tag(Kind::DictItems) || last_item.is_some_and(|item| item.has_tag(Kind::Tuple))
     }
 
     /// Adds the origins of `source` to `dict`, which receives its entries. Of two origins with the same location,
     /// that of `source` remains, as its entries do.
     pub(crate) fn merge_origins(&mut self, dict: Value, source: Value) -> Result<()> {
-        self.add_origins(dict, &self.get_origins(source)?, Precedence::Source)
+        self.add_origins(dict, source, Precedence::Source)
     }
 
     /// Follows `clear()`, so that a reused buffer does not accumulate origins.
@@ -209,7 +295,7 @@ impl Heap {
             return Ok(None);
         }
         let origin = self.find_origin(&origins, self.hash_location(key.as_bytes()))?.map(|(_, origin)| origin);
-        let origin = origin.filter(|origin| origin.to_span().offset < self.nursery_start * WORD_BYTES);
+        let origin = origin.filter(|origin| self.is_from_earlier_stop(*origin));
         origin.map(|origin| self.read_origin(origin)).transpose()
     }
 
@@ -222,7 +308,7 @@ impl Heap {
         let origin = self.compute_origin(key.as_bytes(), document);
         let Some((index, _)) = self.find_origin(&origins, origin.location_hash)? else { return Ok(()) };
         let origin = Value::from_span(Kind::Origin, self.new_span(bytemuck::bytes_of(&origin))?);
-        origins[index] = self.merge_tries(origin, origins[index])?;
+        origins[index] = self.merge_tries(origins[index], origin, Precedence::Source)?;
         self.set_origins(value, &origins)
     }
 }

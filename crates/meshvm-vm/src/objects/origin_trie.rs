@@ -1,8 +1,10 @@
 //! Immutable sets of origins, indexed by the hash of their location. A copy shares the set of its source, and adding an
 //! origin takes logarithmic time.
 //!
-//! A trie is zero if it is empty, one origin, or a tuple of the tries for each value of the next bits of the hash.
+//! A trie is zero if it is empty, one origin, or a tuple of the tries for each value of the next bits of the hash,
+//! followed by the number of origins in them.
 
+use super::Precedence;
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
 use crate::value::{Kind, Value};
@@ -28,27 +30,38 @@ impl Heap {
         Ok((trie != Value::ZERO && self.read_location_hash(trie)? == location_hash).then_some(trie))
     }
 
-    /// The origins of `preferred`, and those of `other` with other locations.
-    pub(super) fn merge_tries(&mut self, preferred: Value, other: Value) -> Result<Value> {
-        self.merge_nodes(preferred, other, 0)
+    pub(super) fn count_origins(&self, trie: Value) -> Result<usize> {
+        if !trie.has_tag(Kind::Tuple) {
+            return Ok(usize::from(trie != Value::ZERO));
+        }
+        let [.., count] = self.read_fields::<{ CHILD_COUNT + 1 }>(trie)?;
+        u32::try_from(count.to_usize()).map(|count| count as usize).map_err(|_| new_corruption_error())
     }
 
-    fn merge_nodes(&mut self, preferred: Value, other: Value, depth: u32) -> Result<Value> {
-        if preferred == Value::ZERO {
-            return Ok(other);
+    /// The origins of `target` and `source`. `precedence` selects between two with the same location.
+    pub(super) fn merge_tries(&mut self, target: Value, source: Value, precedence: Precedence) -> Result<Value> {
+        self.merge_nodes(target, source, precedence, 0)
+    }
+
+    fn merge_nodes(&mut self, target: Value, source: Value, precedence: Precedence, depth: u32) -> Result<Value> {
+        if target == Value::ZERO {
+            return Ok(source);
         }
-        let are_leaves = !preferred.has_tag(Kind::Tuple) && !other.has_tag(Kind::Tuple);
-        if other == Value::ZERO
-            || other == preferred
-            || (are_leaves && self.read_location_hash(preferred)? == self.read_location_hash(other)?)
-        {
-            return Ok(preferred);
+        if source == Value::ZERO || source == target {
+            return Ok(target);
         }
-        let mut children = self.list_children(preferred, depth)?;
-        for (child, other_child) in children.iter_mut().zip(self.list_children(other, depth)?) {
-            *child = self.merge_nodes(*child, other_child, depth + 1)?;
+        let are_leaves = !target.has_tag(Kind::Tuple) && !source.has_tag(Kind::Tuple);
+        if are_leaves && self.read_location_hash(target)? == self.read_location_hash(source)? {
+            return self.select_origin(target, source, precedence);
         }
-        self.new_tuple(&children)
+        let child_pairs = self.list_children(target, depth)?.into_iter().zip(self.list_children(source, depth)?);
+        let (mut fields, mut origin_count) = ([Value::ZERO; CHILD_COUNT + 1], 0);
+        for (child, (target_child, source_child)) in fields.iter_mut().zip(child_pairs) {
+            *child = self.merge_nodes(target_child, source_child, precedence, depth + 1)?;
+            origin_count += self.count_origins(*child)?;
+        }
+        fields[CHILD_COUNT] = Value::from_usize(origin_count);
+        self.new_tuple(&fields)
     }
 
     /// A single origin counts as a node with one child.

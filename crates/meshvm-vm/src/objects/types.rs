@@ -108,7 +108,7 @@ impl Heap {
         length.ok_or_else(|| exception!(TypeError, "object of type '{}' has no len()", self.get_type_name(value)))
     }
 
-    fn get_container_length(&self, value: Value) -> Result<Option<usize>> {
+    pub(super) fn get_container_length(&self, value: Value) -> Result<Option<usize>> {
         Ok(match value.kind() {
             Kind::Tuple => Some(value.to_block().length),
             Kind::List => Some(self.read_fields::<1>(value)?[0].to_usize()),

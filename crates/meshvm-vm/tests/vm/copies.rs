@@ -218,3 +218,103 @@ fn data_functions_treat_an_instance_as_its_builtin_base() {
     assert_eq!(evaluate(body), r#"[["cents",{"count":2,"cents":1}]]"#);
     assert_eq!(evaluate("; get_many(Field.CENTS)"), "TypeError: keys must be an iterable of str, not a str");
 }
+
+#[test]
+fn stale_items_that_replace_the_current_ones_conflict() {
+    let statements = [
+        "value = get('key'); value.clear(); value.extend(stale)",
+        "value = get('key'); del value[:]; value += stale",
+        "value = get('key'); value.pop(); value[:0] = stale",
+        "value = get('key')[:0] + stale",
+        "value = Items(get('key')); value.clear(); value.extend(iter(stale))",
+        "value = stale + get('key')",
+    ];
+    check_copies("[1]", "[2]", &statements);
+    let statements = [
+        "value = dict(list(get('key').items()) + list(stale.items()))",
+        "value = dict([*get('key').items(), *stale.items()])",
+        "value = dict([*get('key').items(), *sorted(stale.items())])",
+    ];
+    check_copies("{'weight': 1}", "{'weight': 2}", &statements);
+}
+
+#[test]
+fn value_that_receives_the_current_items_does_not_conflict() {
+    let cases = [
+        ("[1]", "[2]", "value = []; value += stale; value.pop(); value += get('key')"),
+        ("[1]", "[]", "value = []; value += stale; value.pop(); value += get('key')"),
+        ("[]", "[2]", "value = []; value += stale; value += get('key')"),
+        ("[1]", "[2]", "value = []; value += stale; value.pop(); value.append(7); value += get('key')"),
+        ("[1]", "[2]", "value = get('other') + stale; value += get('key')"),
+        ("[1]", "[2]", "value = stale; value.clear(); value.extend(get('key'))"),
+        ("[1]", "[]", "value = get('key'); value[:0] = stale"),
+        ("[1]", "[2]", "value = get('key'); value.pop(); stale.pop(); value += stale"),
+        ("{'weight': 1}", "{'weight': 2}", "value = dict(list(stale.items()) + list(get('key').items()))"),
+        ("{'weight': 1}", "{'weight': 2}", "value = dict([*stale.items(), *get('key').items()])"),
+    ];
+    let wrong_cases = cases.iter().filter(|(initial, current, statement)| has_conflict(initial, current, statement));
+    assert_eq!(wrong_cases.map(|case| case.2).collect::<Vec<_>>(), [""; 0]);
+}
+
+#[test]
+fn value_of_constant_size_has_a_bounded_state_and_is_checked_against_its_first_and_last_records() {
+    let top_three = ("[]", "[0]", "merged = sorted(merged + record)[-3:]");
+    for (empty, record, merge) in MERGES.into_iter().chain([top_three]) {
+        let mut runner = Runner::new(&format!(
+            "{HEADER}
+    put_many({{str(index): {record} for index in range(1000, 9000)}})
+    merged = {empty}
+    for _, record in scan():
+        {merge}
+    keys = ['1000', '1001', '1002', '8999']
+    put_many(dict.fromkeys(keys, 1))
+    hop('a')
+    return all(conflicts(key, merged) for key in keys)"
+        ));
+        assert_eq!(format_result(&runner.run("null")), "true", "{merge}");
+        let byte_count = measure_heap(&runner.states[1]);
+        assert!(byte_count < 50 * 4096, "{merge}: {byte_count}");
+    }
+}
+
+#[test]
+fn value_with_an_item_from_each_of_many_records_is_checked_against_each() {
+    let body = "
+    keys = [str(index) for index in range(5000)]
+    put_many({key: [0] for key in keys})
+    merged = []
+    for record in get_many(keys):
+        merged += record
+    del merged[1:]
+    put_many(dict.fromkeys(keys, 1))
+    hop('a')
+    return sum(conflicts(key, merged) for key in keys)";
+    assert_eq!(evaluate(body), "5000");
+}
+
+#[test]
+#[should_panic(expected = "lost update")]
+fn value_that_is_built_item_by_item_from_a_stale_record_conflicts() {
+    assert!(has_conflict("[1]", "[2]", "value = [item for item in stale]"), "lost update");
+}
+
+#[test]
+#[should_panic(expected = "lost update")]
+fn sum_of_counters_is_checked_against_its_third_record() {
+    let statement = "put('third', {}); value = Counter(get('other')); value.update(get('third')); value.update(stale)";
+    assert!(has_conflict("{'weight': 1}", "{'weight': 2}", statement), "lost update");
+}
+
+#[test]
+#[should_panic(expected = "lost update")]
+fn stale_slice_of_a_concatenation_with_the_current_record_conflicts() {
+    assert!(has_conflict("[1]", "[2]", "value = (get('key') + stale)[1:]"), "lost update");
+}
+
+#[test]
+#[should_panic(expected = "lost update")]
+fn small_value_is_checked_against_records_beyond_its_origin_limit() {
+    let statement = "put_many({f'n{index}': {} for index in range(4200)}); value = {}
+    for record in [record for _, record in scan('n')] + [stale, get('other')]: value.update(record)";
+    assert!(has_conflict("{'weight': 1}", "{'weight': 2}", statement), "lost update");
+}

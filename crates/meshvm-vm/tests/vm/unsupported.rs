@@ -16,10 +16,11 @@ fn join_statements(statements: &[&str]) -> String {
 
 #[test]
 fn constructs_without_a_faithful_implementation_are_unsupported() {
-    let programs: [&[&str]; 10] = [
+    let programs: [&[&str]; 11] = [
         &["import dataclasses", "@dataclasses.dataclass", "class Parcel:", "  if not request: volume: int = 2"],
         &["import typing", "class Parcel(typing.NamedTuple):", "  if not request: volume: int = 2"],
         &["import datetime as d", "zone = d.timezone(d.timedelta(hours=1))", "d.time(tzinfo=zone).tzinfo is zone"],
+        &["import datetime as d, operator", "operator.is_(*[d.timezone(d.timedelta(hours=1)) for _ in 'ab'])"],
         &["import datetime as d", "d.date.isoformat(d.datetime.min)"],
         &["import datetime as d, zoneinfo", "d.datetime(2024, 1, 1, tzinfo=zoneinfo.ZoneInfo('Europe/Dublin')).dst()"],
         &["import datetime as d", "d.timedelta(1) // 10**60"],
@@ -63,4 +64,16 @@ fn circular_import_cannot_read_a_constant_before_its_assignment() {
     let bytes = meshvm_compiler::compile_with_modules("import a\ndef main(request): pass", &modules).unwrap();
     let mut runner = Runner { module: Arc::new(Module::load(&bytes).unwrap()), ..crate::new_runner("pass") };
     assert!(runner.run("null").error.is_some(), "the constant was visible");
+}
+
+#[test]
+fn library_compares_equal_timezones_although_their_identity_is_unsupported() {
+    let source = "
+from collections import deque
+from datetime import datetime
+from itertools import groupby
+def main(request):
+    zones = [datetime.fromisoformat('2024-01-01T00:00+02:00').tzinfo for _ in range(3)]
+    return [len(list(group)) for _, group in groupby(zones)], deque(zones).count(zones[2]), zones[2] in deque(zones)";
+    assert_eq!(crate::support::format_result(&crate::support::Runner::new(source).run("null")), "[[3],3,true]");
 }

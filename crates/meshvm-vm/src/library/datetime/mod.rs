@@ -16,7 +16,7 @@ pub(super) use operators::{apply_binary, change_sign, compare};
 use region::{LOOKUP_GAS, Region};
 use temporal::{DAY, Temporal, Time, convert_ordinal};
 
-use crate::fault::{Result, new_corruption_error, unsupported};
+use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
 use crate::native::{Native, get_builtin_value};
 use crate::value::{Kind, Value};
@@ -124,10 +124,14 @@ pub(super) fn is_same_singleton(heap: &Heap, left: Value, right: Value) -> Resul
     match read_temporal(heap, left)? {
         temporal if temporal.is_none() || temporal != read_temporal(heap, right)? => Ok(false),
         Some(Temporal::Zone(0) | Temporal::Region(_)) => Ok(true),
-        // `tzinfo` creates a new object, where CPython returns the original one.
-        Some(Temporal::Zone(_)) => Err(unsupported!("a timezone other than UTC has no identity; compare it with ==")),
         _ => Ok(is_constant(left)? && is_constant(right)?),
     }
+}
+
+/// Whether both are timezones with the same fixed offset, other than UTC.
+pub(super) fn is_same_fixed_offset(heap: &Heap, left: Value, right: Value) -> Result<bool> {
+    let temporal = read_temporal(heap, left)?;
+    Ok(matches!(temporal, Some(Temporal::Zone(offset)) if offset != 0) && temporal == read_temporal(heap, right)?)
 }
 
 pub(super) fn is_zero_delta(heap: &Heap, value: Value) -> Result<bool> {

@@ -1,0 +1,13 @@
+# B179: stale items in a current list overwrote a committed change
+
+- **Found by:** the independent test of the fix of B3. 0.2.0 has it too.
+- **Symptom:** After `current.clear(); current.extend(stale)`, `put` wrote the stale value. So it did with
+  `dict(list(current.items()) + list(stale.items()))`, while the reverse order raised a false `ConflictError`.
+- **Cause:** Of two origins for one record, a list always kept the first, whichever had supplied its items.
+- **Fix:** An emptied list takes the origin of the items that it receives. In a list of dict entries the later origin wins, as in
+  a dict. Letting every stale origin win was rejected: `put(key, get(key) + taken)`, which returns items to a queue, works in
+  0.2.0. For the same reason, a record that was read as `[]` does not count as emptied.
+- **Test:** `stale_items_that_replace_the_current_ones_conflict`.
+- **Cost:** A program that pops every item of the current record, and then adds an earlier copy, now gets `ConflictError`.
+- **Open:** Origins belong to containers, not to items. If the current items are removed after the stale ones were added, the list
+  still overwrites. Expected failure: `stale_slice_of_a_concatenation_with_the_current_record_conflicts`.

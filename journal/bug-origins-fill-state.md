@@ -1,0 +1,12 @@
+# B181: the origins of a small value filled the state
+
+- **Found by:** the independent test of the fix of B3, which caused it.
+- **Symptom:** `top = sorted(top + values)[-3:]` over 240,000 records ended with `MemoryError`.
+- **Cause:** A value kept the origin of every record that it was ever merged from.
+- **Fix:** A value keeps 4,096 origins, or one per item up to 65,536, and that of its last operand. This undoes a part of the
+  fix of B3; 0.2.0 kept four. An exact check of any number of records needs state for each. Refusing to write a value that has
+  lost origins would fail `put("top", top)`, which works in 0.2.0.
+- **Test:** `value_of_constant_size_has_a_bounded_state_and_is_checked_against_its_first_and_last_records`.
+- **Cost:** Trie nodes hold a count, so an origin takes about 46 bytes instead of 40.
+- **Open:** A write to a record beyond the limit is not checked. Expected failure:
+  `small_value_is_checked_against_records_beyond_its_origin_limit`.
