@@ -50,7 +50,7 @@ measured by itself: in the simulator, with slow checkpoints, a small job takes 1
 That was one seed with a budget of 8 MiB, and 4 of 12 seeds had a small job of 0.5 to 1.1 s. When the quota ends, the refused launches return
 at once, and can fill the last 600 KB of the memtables before the peers hear of the next lag. With 16 MiB, the least that a node accepts,
 and with 32 MiB, none of the 12 exceeded 0.5 s. With 16 MiB and twice the launch rate, seeds 5, 15, 18 and 23 of 24 still have a small job of
-1.6 to 2.4 s, because the memtables reach 150%. That is not fixed. The default budget has 32 times the margin.
+1.6 to 2.4 s, because the memtables reach 150%. That was [fixed later](bug-burst-after-checkpoint.md).
 
 ## CPU per program
 

@@ -3,6 +3,9 @@
 //! A node lags while its memtables are due for a checkpoint and the previous one is still being written. If they grow by
 //! another half, all its writes wait. So meanwhile each job and each import has a small quota, on that node and on
 //! the peers whose entries it replicates (journal/large-jobs.md).
+//!
+//! When a lag ends, all that has waited would be proposed at once, and fill the memtables before the next lag is announced. So for
+//! a while each job has a quota per sync of the log.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +13,7 @@ use std::time::Duration;
 use meshvm_protocol::{JobNumber, NodeId};
 use rustc_hash::FxHashMap;
 
-use crate::io::Timestamp;
+use crate::io::{LogPosition, Timestamp};
 
 /// A node announces one lag for at most this long, so that a stalled disk does not stop its peers.
 const ANNOUNCEMENT_DURATION_MAX: Duration = Duration::from_secs(5);
@@ -20,11 +23,20 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(300);
 const MEMTABLE_BYTES_PER_QUOTA_UNIT: usize = 64 << 10;
 /// The memtable bytes of an import that count as much as one launch or stop.
 const IMPORT_BYTES_PER_QUOTA_UNIT: usize = 256;
+const PACING_DURATION: Duration = Duration::from_secs(5);
+const PACED_QUOTA_FACTOR: usize = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Writer {
     Job(JobNumber),
     Import(u128),
+}
+
+struct Pacing {
+    deadline: Timestamp,
+    /// `write_counts` starts again once the log is synced up to here.
+    position: LogPosition,
+    write_counts: FxHashMap<JobNumber, usize>,
 }
 
 #[derive(Default)]
@@ -36,6 +48,7 @@ pub(crate) struct CheckpointLag {
     lagging_peers: BTreeMap<NodeId, Timestamp>,
     /// The units of quota used since the lag began. `None` while no node lags.
     write_counts: Option<FxHashMap<Writer, usize>>,
+    pacing: Option<Pacing>,
 }
 
 impl CheckpointLag {
@@ -59,7 +72,23 @@ impl CheckpointLag {
             self.write_counts.get_or_insert_default();
             return false;
         }
-        self.write_counts.take().is_some()
+        let has_ended = self.write_counts.take().is_some();
+        if has_ended {
+            self.pacing =
+                Some(Pacing { deadline: now + PACING_DURATION, position: 0, write_counts: FxHashMap::default() });
+        }
+        has_ended
+    }
+
+    /// Returns whether a job that had used its quota of this sync may write again.
+    pub(crate) fn update_pacing(&mut self, synced_position: LogPosition, log_end: LogPosition, now: Timestamp) -> bool {
+        let Some(pacing) = self.pacing.as_mut().filter(|pacing| pacing.position <= synced_position) else {
+            return false;
+        };
+        let was_exhausted = pacing.write_counts.drain().any(|(_, count)| count >= PACED_QUOTA_FACTOR * self.quota);
+        pacing.position = log_end;
+        self.pacing.take_if(|pacing| pacing.deadline <= now);
+        was_exhausted
     }
 
     pub(crate) fn is_announced(&self, now: Timestamp) -> bool {
@@ -74,14 +103,19 @@ impl CheckpointLag {
     pub(crate) fn record_writes(&mut self, job: JobNumber, count: usize) {
         if let Some(write_counts) = &mut self.write_counts {
             *write_counts.entry(Writer::Job(job)).or_default() += count;
+        } else if let Some(pacing) = &mut self.pacing {
+            *pacing.write_counts.entry(job).or_default() += count;
         }
     }
 
     pub(crate) fn has_quota(&self, job: JobNumber) -> bool {
-        self.write_counts
-            .as_ref()
-            .and_then(|counts| counts.get(&Writer::Job(job)))
-            .is_none_or(|&count| count < self.quota)
+        match (&self.write_counts, &self.pacing) {
+            (Some(counts), _) => counts.get(&Writer::Job(job)).is_none_or(|&count| count < self.quota),
+            (None, Some(pacing)) => {
+                pacing.write_counts.get(&job).is_none_or(|&count| count < PACED_QUOTA_FACTOR * self.quota)
+            }
+            (None, None) => true,
+        }
     }
 
     /// Counts a batch of `byte_count` bytes against the quota of its import, or returns `false` if it does not fit.

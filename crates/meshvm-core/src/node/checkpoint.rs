@@ -222,7 +222,7 @@ impl Checkpointer {
         }
     }
 
-    /// Call after `poll`. Returns whether the quotas of [`crate::flow::CheckpointLag`] have just ended.
+    /// Call after `poll`. Returns whether the quotas of [`crate::flow::CheckpointLag`] have just ended or been renewed.
     pub(crate) fn update_lag(&self, replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) -> bool {
         let memory = &mut context.memory;
         let is_lagging = !matches!(self.phase, Phase::Idle) && memory.memtable_bytes >= memory.memtable_limit;
@@ -231,7 +231,8 @@ impl Checkpointer {
         let is_announced = memory.checkpoint_lag.is_announced(context.now)
             && replicas.values_mut().all(|replica| replica.snapshots.get_download_table().is_none());
         context.announce_checkpoint_lag(is_announced);
-        has_ended
+        let (lag, disk) = (&mut context.memory.checkpoint_lag, &context.disk);
+        lag.update_pacing(disk.synced_position, disk.log.end(), context.now) || has_ended
     }
 
     fn begin_if_due(&mut self, replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) {

@@ -59,7 +59,11 @@ fn long_stops_and_short_writers_of_their_records_take_turns() {
 
 #[test]
 fn small_jobs_do_not_wait_for_the_checkpoints_of_a_large_one() {
-    (1..=3).for_each(check_small_jobs_beside_checkpoints);
+    std::thread::scope(|scope| {
+        [1, 2, 3, 7, 9]
+            .into_iter()
+            .for_each(|seed| drop(scope.spawn(move || check_small_jobs_beside_checkpoints(seed))))
+    });
 }
 
 fn check_small_jobs_beside_checkpoints(seed: u64) {
@@ -67,9 +71,9 @@ fn check_small_jobs_beside_checkpoints(seed: u64) {
     // The least `--memory-budget`.
     (scenario.config.memory_budget_bytes, scenario.checkpoint_duration_max) = (16 << 20, Duration::from_secs(2));
     let program = ProgramInput { stop_count: 1, read_only_hops: vec![1], ..Default::default() };
-    let programs = build_programs(30_000, program.clone());
+    let programs = build_programs(40_000, program.clone());
     scenario.jobs[0].batches =
-        (0..).zip(programs.chunks(20)).map(|(index, batch)| (get_time(4 * index), batch.to_vec())).collect();
+        (0..).zip(programs.chunks(20)).map(|(index, batch)| (get_time(2 * index), batch.to_vec())).collect();
     let launches = Vec::from_iter((1..=20).map(|index| (format!("small{index}"), get_time(300 * index))));
     for (name, time) in &launches {
         let programs = vec![ProgramInput { id: name.clone(), partition_count: 4, ..program.clone() }];

@@ -12,7 +12,7 @@ use crate::codec::decode;
 use crate::context::Context;
 use crate::error::create_busy_error;
 use crate::io::RequestId;
-use crate::leader::failure::Failure;
+use crate::leader::failure::{Failure, create_quota_failure};
 use crate::leader::history::{check_decisions_arrived, purge_history};
 use crate::leader::tail::{Completion, Tail};
 use crate::locks::LockTable;
@@ -62,6 +62,9 @@ impl Purger {
         if tail.get_cuts().includes_jobs() {
             return Err(Failure::Immediate(create_busy_error("a backup is reading the jobs")));
         }
+        if !context.memory.checkpoint_lag.has_quota(job) {
+            return Err(create_quota_failure(&format!("job number {job}"), context));
+        }
         // First, so that no client reads a list of results that has gaps.
         tail.update_ledger(&Command::PurgeJob(job), Completion::Nothing);
 
@@ -103,6 +106,7 @@ impl Purger {
                 Ok(ControlFlow::Continue(()))
             })?;
         }
+        context.memory.checkpoint_lag.record_writes(job, deletions.len());
         let mut response = Response::Done;
         if let Some(next_key) = next_key {
             let deleted_count = purge.deleted_count + deletions.len();
