@@ -11,7 +11,7 @@
 //! [`AtomicModel`] builds on what this model establishes, and [`RejoinModel`] establishes that a log keeps its commits
 //! or is marked. [`ConfirmationModel`] checks when a marked shard serves again, [`delegates`] the stops that run on copies,
 //! and [`ReadCacheModel`] those that run on caches. [`ReplacementModel`] checks two processes of one node, and [`MoveModel`]
-//! the loss of disks during a move.
+//! the loss of disks during a move. [`SalvageModel`] checks which entries of the last disk a recovery applies.
 
 mod atomic;
 mod confirmation;
@@ -24,6 +24,7 @@ mod read_cache;
 mod recovery;
 mod rejoin;
 mod replacement;
+mod salvage;
 mod state;
 mod transitions;
 
@@ -39,6 +40,7 @@ pub use reachability::{find_stuck_state, search_stuck_state};
 pub use read_cache::{CUTS_ARE_CONSISTENT, READ_IS_COMMITTED, READ_IS_FRESH, ReadCacheDefect, ReadCacheModel};
 pub use rejoin::{COMMITS_ARE_PERMANENT, DiskLosses, RejoinAction, RejoinCluster, RejoinDefect, RejoinModel};
 pub use replacement::{ONE_PROCESS_COUNTS, ReplacementDefect, ReplacementModel};
+pub use salvage::{SALVAGE_CONTRADICTS_NO_COMMIT, SALVAGE_KEEPS_REPORTED_ENTRIES, SalvageDefect, SalvageModel};
 pub use state::{Action, Cluster};
 
 /// The bounds of the search, and the mechanism to leave out.

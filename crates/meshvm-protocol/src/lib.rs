@@ -57,7 +57,8 @@ pub use meshvm_vm::{
 };
 pub use packing::{UnpackError, decompress_frame, pack, pack_quickly, pack_raw, unpack};
 pub use recovery::{
-    Incarnation, NodeRecoveryState, RecoveryProgress, RecoveryStep, ReplicaRecoveryState, ShardOverride,
+    Incarnation, NodeRecoveryState, RecoveryHistory, RecoveryProgress, RecoveryStep, ReplicaRecoveryState,
+    ShardOverride,
 };
 pub use recovery_procedure::{RecoveryError, RecoveryPlan, RecoveryTransport, Survivor};
 pub use replica_set::{Configuration, Joiner, ReplicaSet};

@@ -1,5 +1,7 @@
 //! The messages of `meshvm cluster recover`, which restarts shards that have lost committed entries.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{AuditState, Configuration, Epoch, JobNumber, NodeId, REPLICA_COUNT, ShardId};
@@ -24,9 +26,43 @@ impl Incarnation {
     }
 }
 
+/// The ids of the recoveries that began the incarnations from 1 on, with 0 for an unknown one.
+///
+/// An id is above all earlier ones that any disk had. It is also at least the Unix time in milliseconds at which the last node had
+/// started, which orders two recoveries of which the second had no disk of the first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryHistory(Vec<u64>);
+
+impl RecoveryHistory {
+    pub fn get_incarnation(&self) -> Incarnation {
+        Incarnation(self.0.len().try_into().unwrap_or(u16::MAX))
+    }
+
+    pub fn pad_to(&mut self, incarnation: Incarnation) {
+        self.0.resize(self.0.len().max(incarnation.0.into()), 0);
+    }
+
+    pub fn add_recovery(&mut self, last_start_time: Duration) {
+        let id_min = self.0.iter().max().map_or(1, |id| id.saturating_add(1));
+        self.0.push(id_min.max(last_start_time.as_millis() as u64));
+    }
+
+    /// Whether neither history continues the other.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        self.0.iter().zip(&other.0).any(|(own_id, other_id)| own_id != other_id)
+    }
+
+    pub fn is_later_than(&self, other: &Self) -> bool {
+        (self.0.iter().max(), &self.0) > (other.0.iter().max(), &other.0)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeRecoveryState {
     pub boot_id: u64,
+    /// Of the process, since the Unix epoch.
+    pub start_time: Duration,
+    pub history: RecoveryHistory,
     pub map_version: u64,
     /// The highest id that a message has named, whether or not the map has it.
     pub last_observed_node: NodeId,
@@ -67,7 +103,8 @@ pub struct ShardOverride {
     /// The process that has described the replica.
     pub boot_id: u64,
     pub shard: ShardId,
-    pub incarnation: Incarnation,
+    /// Ends with this recovery.
+    pub history: RecoveryHistory,
     pub voters: [NodeId; REPLICA_COUNT],
     /// The recipient must know at least this version of the cluster map.
     pub map_version: u64,

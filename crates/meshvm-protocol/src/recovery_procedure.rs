@@ -9,8 +9,8 @@ use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 
 use crate::{
-    AuditState, ClusterMap, Incarnation, JobNumber, NodeId, NodeRecoveryState, RecoveryProgress, RecoveryStep,
-    ReplicaRecoveryState, Request, RequestError, Response, ShardId, ShardOverride, ShardRequest,
+    AuditState, ClusterMap, Incarnation, JobNumber, NodeId, NodeRecoveryState, RecoveryHistory, RecoveryProgress,
+    RecoveryStep, ReplicaRecoveryState, Request, RequestError, Response, ShardId, ShardOverride, ShardRequest,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -67,8 +67,10 @@ pub struct Survivor {
 pub struct RecoveryPlan {
     /// One for each shard that has lost entries. Empty if only an interrupted recovery remains to be finished.
     pub survivors: Vec<Survivor>,
-    /// The leaders of the other shards whose disks are not confirmed. They keep their logs.
+    /// The leaders of the other shards whose disks are not confirmed.
     pub unconfirmed_leaders: Vec<ReplicaRecoveryState>,
+    /// One for each of those shards.
+    unconfirmed_survivors: Vec<Survivor>,
     /// An earlier recovery is unfinished.
     is_repeated: bool,
     incarnation: Incarnation,
@@ -85,9 +87,10 @@ impl RecoveryPlan {
         }
         let replicas = || states.values().flat_map(|state| &state.replicas);
         let latest = replicas().map(|replica| replica.incarnation).max().unwrap_or_default();
-        let incarnation = Incarnation(latest.0.saturating_add(1));
+        let history = extend_history(&states, latest);
+        let incarnation = history.get_incarnation();
         let survivors =
-            map.all_shards().filter_map(|shard| find_survivor(&map, shard, &states, incarnation, false).transpose());
+            map.all_shards().filter_map(|shard| find_survivor(&map, shard, &states, &history, false).transpose());
         let mut survivors = survivors.collect::<Result<Vec<_>, _>>()?;
         let is_finished = replicas().any(|replica| (replica.shard, replica.incarnation) == (ShardId::METADATA, latest));
         let is_overridden = |shard| survivors.iter().any(|survivor| survivor.state.shard == shard);
@@ -103,9 +106,14 @@ impl RecoveryPlan {
         }
         // Only an override skips the versions of the maps that the metadata shard may have lost.
         if unconfirmed_leaders.extract_if(.., |leader| leader.shard == ShardId::METADATA).count() > 0 {
-            survivors.splice(..0, find_survivor(&map, ShardId::METADATA, &states, incarnation, true)?);
+            survivors.splice(..0, find_survivor(&map, ShardId::METADATA, &states, &history, true)?);
         }
-        Ok(Self { survivors, unconfirmed_leaders, is_repeated: !is_finished, incarnation, map })
+        // Only an override makes a disk that returns with the lost entries copy the shard, instead of proving the loss again.
+        let unconfirmed_survivors = unconfirmed_leaders
+            .iter()
+            .filter_map(|leader| find_survivor(&map, leader.shard, &states, &history, true).transpose())
+            .collect::<Result<_, _>>()?;
+        Ok(Self { survivors, unconfirmed_leaders, unconfirmed_survivors, is_repeated: !is_finished, incarnation, map })
     }
 
     /// Returns whether the metadata shard may have forgotten jobs, which only `may_forget_jobs` permits.
@@ -116,7 +124,7 @@ impl RecoveryPlan {
     ) -> Result<bool, RecoveryError> {
         let is_metadata = |survivor: &&Survivor| survivor.state.shard == ShardId::METADATA;
         let data_shards: Vec<_> = self.map.data_shards().collect();
-        self.override_shards(transport, self.survivors.iter().filter(|survivor| !is_metadata(survivor))).await?;
+        self.override_shards(transport, self.iter_all_survivors().filter(|survivor| !is_metadata(survivor))).await?;
         let last_job = self.commit_step(transport, data_shards.clone(), RecoveryStep::AbandonPrograms).await?;
         self.commit_step(transport, data_shards, RecoveryStep::DropLocks).await?;
 
@@ -129,6 +137,10 @@ impl RecoveryPlan {
         self.override_shards(transport, catalog).await?;
         self.commit_step(transport, vec![ShardId::METADATA], RecoveryStep::DropLocks).await?;
         Ok(has_forgotten_jobs)
+    }
+
+    fn iter_all_survivors(&self) -> impl Iterator<Item = &Survivor> {
+        self.survivors.iter().chain(&self.unconfirmed_survivors)
     }
 
     /// `last_job` is the last one that a data shard knows. It proves nothing if every data shard may have lost entries,
@@ -191,7 +203,7 @@ impl RecoveryPlan {
 
     fn is_step_complete(&self, shard: ShardId, progress: RecoveryProgress) -> bool {
         // An answer from the log that the override replaces does not count.
-        let is_overridden = self.survivors.iter().any(|survivor| survivor.state.shard == shard);
+        let is_overridden = self.iter_all_survivors().any(|survivor| survivor.state.shard == shard);
         progress.outbox_length == 0 && (!is_overridden || progress.applied_index >= self.incarnation.get_first_number())
     }
 }
@@ -223,6 +235,16 @@ pub(crate) async fn fetch_states(
     }
 }
 
+/// Returns the latest history of `states`, with a new recovery that follows `last_incarnation`.
+fn extend_history(states: &BTreeMap<NodeId, NodeRecoveryState>, last_incarnation: Incarnation) -> RecoveryHistory {
+    let histories = states.values().map(|state| &state.history);
+    let latest = histories.reduce(|latest, next| if next.is_later_than(latest) { next } else { latest });
+    let mut history = latest.cloned().unwrap_or_default();
+    history.pad_to(last_incarnation);
+    history.add_recovery(states.values().map(|state| state.start_time).max().unwrap_or_default());
+    history
+}
+
 fn is_unconfirmed_leader(state: &ReplicaRecoveryState) -> bool {
     state.audit.is_some_and(|audit| !matches!(audit, AuditState::AwaitingLeader | AuditState::Contradicted))
 }
@@ -232,7 +254,7 @@ fn find_survivor(
     map: &ClusterMap,
     shard: ShardId,
     states: &BTreeMap<NodeId, NodeRecoveryState>,
-    incarnation: Incarnation,
+    history: &RecoveryHistory,
     is_forced: bool,
 ) -> Result<Option<Survivor>, RecoveryError> {
     let find_replica = |node| Some((node, states.get(&node)?.replicas.iter().find(|state| state.shard == shard)?));
@@ -246,7 +268,12 @@ fn find_survivor(
     // The later epochs of an unconfirmed shard have no writes.
     let is_unconfirmed = members.iter().any(|(_, state)| state.is_unconfirmed);
     let best = members.iter().max_by_key(|(node, state)| {
-        (is_unconfirmed && state.holds_lost_entries, state.last_entry, configuration.voters.contains(node))
+        (
+            is_unconfirmed && state.holds_lost_entries,
+            state.last_entry,
+            is_unconfirmed_leader(state),
+            configuration.voters.contains(node),
+        )
     });
     // Without any two members there is no quorum, of three voters or of four.
     let can_win = |candidate: &ReplicaRecoveryState| {
@@ -270,7 +297,10 @@ fn find_survivor(
         return Ok(None);
     }
     let create_error = |reason: String| RecoveryError::ShardNotReady { shard, reason };
-    if let Some(node) = configuration.iter_voters().find(|node| !states.contains_key(node)) {
+    // A data shard with a leader needs no third answer.
+    let may_lack_voter = is_forced && shard != ShardId::METADATA;
+    let mut silent_voters = configuration.iter_voters().filter(|node| !states.contains_key(node));
+    if !may_lack_voter && let Some(node) = silent_voters.next() {
         return Err(create_error(format!("node {node} does not answer")));
     }
     let &(node, state) = best.filter(|_| is_lost).ok_or_else(|| create_error("its replicas report no loss".into()))?;
@@ -279,9 +309,15 @@ fn find_survivor(
     for (other, _) in configuration.iter_members().chain(replica_set.iter_nodes()).filter_map(find_replica) {
         voters.extend(Some(other).filter(|other| !voters.contains(other)));
     }
+    voters.extend(silent_voters);
     let voters = *voters.first_chunk().ok_or_else(|| create_error("fewer than three replicas answer".into()))?;
-    let request =
-        ShardOverride { boot_id: states[&node].boot_id, shard, incarnation, voters, map_version: map.version };
+    let request = ShardOverride {
+        boot_id: states[&node].boot_id,
+        shard,
+        history: history.clone(),
+        voters,
+        map_version: map.version,
+    };
     Ok(Some(Survivor { node, state: state.clone(), request }))
 }
 
@@ -320,10 +356,18 @@ mod tests {
             if Some(node) == diverged_node {
                 (replica.has_seen_loss, replica.holds_lost_entries, replica.last_entry.0) = (true, true, Epoch(1));
             }
-            NodeRecoveryState { boot_id: 1, map_version: 0, last_observed_node: node, replicas: vec![replica] }
+            let (start_time, history) = Default::default();
+            NodeRecoveryState {
+                boot_id: 1,
+                start_time,
+                history,
+                map_version: 0,
+                last_observed_node: node,
+                replicas: vec![replica],
+            }
         };
         let states = map.members.keys().map(|&node| (node, build_state(node))).collect();
-        find_survivor(map, shard, &states, Incarnation(1), false).ok().map(Option::unwrap)
+        find_survivor(map, shard, &states, &extend_history(&states, Incarnation(0)), false).ok().map(Option::unwrap)
     }
 
     #[test]
@@ -339,7 +383,14 @@ mod tests {
         let map = build_map();
         let survivors = vec![find_leaderless_survivor(&map, ShardId::METADATA, Some(NodeId(2))).unwrap()];
         let incarnation = Incarnation(1);
-        let mut plan = RecoveryPlan { survivors, unconfirmed_leaders: vec![], is_repeated: false, incarnation, map };
+        let mut plan = RecoveryPlan {
+            survivors,
+            unconfirmed_leaders: vec![],
+            unconfirmed_survivors: vec![],
+            is_repeated: false,
+            incarnation,
+            map,
+        };
         assert!(!plan.may_have_forgotten_jobs(JobNumber(0)));
 
         let audit = AuditState::AwaitingShards { first_shard: ShardId::METADATA, shard_count: 1 };

@@ -5,7 +5,7 @@ mod outgoing;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterMap, NodeId, ShardId};
+use meshvm_protocol::{ClusterMap, NodeId, RecoveryHistory, ShardId};
 use twox_hash::XxHash3_64;
 
 use self::outgoing::Outgoing;
@@ -29,6 +29,11 @@ pub(crate) struct Context {
     pub processes_position: LogPosition,
     /// This process has led a shard that was once unconfirmed (see `raft::mark`).
     pub has_seen_mark: bool,
+    /// See `recovery::history`.
+    pub recovery_history: RecoveryHistory,
+    /// This process has learned of a recovery.
+    pub has_seen_recovery: bool,
+    pub start_time: Timestamp,
     pub map: ClusterMap,
     pub config: Config,
     pub now: Timestamp,
@@ -55,6 +60,9 @@ impl Context {
             process: ProcessId { generation: 1, boot_id: identity.boot_id },
             processes: BTreeMap::new(),
             processes_position: 0,
+            recovery_history: RecoveryHistory::default(),
+            has_seen_recovery: false,
+            start_time: now,
             routes: Routes::new(&identity.map),
             router: Router::new(identity.node, &identity.map, &config),
             has_seen_mark: false,

@@ -72,7 +72,7 @@ impl Membership {
         context: &mut Context,
     ) -> Result<()> {
         match message {
-            MembershipMessage::Map(map) => self.adopt_map(map, replicas, raft_services, context)?,
+            MembershipMessage::Map(map, _) => self.adopt_map(map, replicas, raft_services, context)?,
             MembershipMessage::MapRequest(version) => self.compare_versions(sender, version, context),
             MembershipMessage::MapAnnouncement(version) => {
                 self.announcement = self.announcement.max((version, context.now + ANNOUNCEMENT_TIMEOUT))
@@ -116,7 +116,7 @@ impl Membership {
         }
         self.map_recipients.insert(node, context.now);
         let map = self.encoded_map.get_or_insert_with(|| encode_map(&context.map));
-        context.send(node, Body::Membership(MembershipMessage::Map(map.clone())));
+        context.send(node, Body::Membership(MembershipMessage::Map(map.clone(), context.recovery_history.clone())));
     }
 
     fn adopt_map(

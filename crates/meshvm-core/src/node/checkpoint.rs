@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use bytes::Bytes;
-use meshvm_protocol::{ClusterMap, NodeId, Response, ShardId};
+use meshvm_protocol::{ClusterMap, NodeId, RecoveryHistory, Response, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::encode;
@@ -61,6 +61,8 @@ pub(crate) struct Manifest {
     pub map: Option<ClusterMap>,
     #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<3, _, _>")]
     pub processes: BTreeMap<NodeId, ProcessId>,
+    #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<3, _, _>")]
+    pub recovery_history: RecoveryHistory,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -334,6 +336,7 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition,
         next_table: context.disk.tables.next_id,
         map: (context.map.version > 0).then(|| context.map.clone()),
         processes: context.processes.clone(),
+        recovery_history: context.recovery_history.clone(),
         ..Manifest::default()
     };
     let mut tables = Vec::new();

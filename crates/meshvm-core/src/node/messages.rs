@@ -6,6 +6,7 @@ use super::Node;
 use super::prefetch::Delivery;
 use crate::error::FatalError;
 use crate::placement::divert_offer;
+use crate::recovery::admit_history;
 use crate::replica::Replica;
 use crate::wire::{
     AuditResponse, Body, GroupMessage, Lane, MembershipMessage, PeerMessage, RejoinAnswer, RunAheadMessage,
@@ -46,7 +47,7 @@ impl Node {
         } else {
             // The sender has joined in a later version of the map, or was removed.
             match body {
-                Body::Membership(MembershipMessage::Map(_)) => self.handle_message(sender, body)?,
+                Body::Membership(MembershipMessage::Map(..)) => self.handle_message(sender, body)?,
                 _ if sender <= context.map.last_node => self.membership.send_map(sender, context),
                 _ => self.membership.observe_node(sender, context),
             }
@@ -55,6 +56,13 @@ impl Node {
     }
 
     fn handle_message(&mut self, sender: NodeId, body: Body) -> Result<(), FatalError> {
+        if let Body::Consensus { recovery_history, .. } | Body::Membership(MembershipMessage::Map(_, recovery_history)) =
+            &body
+            && !admit_history(sender, recovery_history, &self.replicas, &mut self.context)?
+        {
+            self.membership.send_map(sender, &mut self.context);
+            return Ok(());
+        }
         if let Body::Consensus { process, recipient, .. } = body
             && !self.admit_process(sender, process, recipient)
         {
@@ -88,7 +96,9 @@ impl Node {
                 self.membership.handle_message(sender, message, replicas, &mut self.raft_services, context)?
             }
             Body::Admission(message) => self.handle_admission_message(sender, message)?,
-            Body::Consensus { process, recipient, map_version, is_stopping, is_idle, is_lagging, mut messages } => {
+            Body::Consensus {
+                process, recipient, map_version, is_stopping, is_idle, is_lagging, mut messages, ..
+            } => {
                 // A message for an earlier process may be from a history that both nodes have lost.
                 if recipient != context.process {
                     // A rejoining replica only learns from it whom to query.

@@ -109,6 +109,8 @@ impl Node {
         Ok(NodeRecoveryState {
             boot_id: context.boot_id,
             map_version: context.map.version,
+            history: context.recovery_history.clone(),
+            start_time: context.config.clock_origin + context.start_time.0,
             last_observed_node: self.membership.last_observed_node,
             replicas: replicas.map(|replica| replica.get_recovery_state(context)).collect::<Result<_, _>>()?,
         })

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use meshvm_protocol::format::decode_as_version;
-use meshvm_protocol::{ClusterMap, NodeId, ShardId};
+use meshvm_protocol::{ClusterMap, Incarnation, NodeId, RecoveryHistory, ShardId};
 
 use super::Node;
 use super::checkpoint::{
@@ -60,6 +60,7 @@ pub struct Startup {
     replay_position: LogPosition,
     replicas: BTreeMap<ShardId, ReplayedReplica>,
     processes: BTreeMap<NodeId, ProcessId>,
+    recovery_history: RecoveryHistory,
     /// See [`Memory::get_apply_limit`].
     apply_limit: usize,
     /// What replay has added to the memtables.
@@ -96,6 +97,7 @@ impl Startup {
             replay_position: manifest.log_position,
             replicas,
             processes: manifest.processes,
+            recovery_history: manifest.recovery_history,
         })
     }
 
@@ -135,14 +137,24 @@ impl Startup {
             LogRecord::Removal { shard } => {
                 self.tables.dropped.extend(self.replicas.remove(&shard).map(|replica| replica.shard.table.id));
             }
-            LogRecord::Vote { shard, .. } | LogRecord::Entry { shard, .. } | LogRecord::Mark { shard, .. }
+            LogRecord::Vote { shard, .. }
+            | LogRecord::Entry { shard, .. }
+            | LogRecord::QuorumEntry { shard, .. }
+            | LogRecord::Mark { shard, .. }
                 if shard.0 > self.identity.map.data_shard_count() =>
             {
                 return Err(create_error("is for a shard that the cluster does not have"));
             }
             LogRecord::Vote { shard, vote } => self.open_replica(shard).vote = Some(vote),
             LogRecord::Mark { shard, mark } => self.open_replica(shard).mark = mark,
-            LogRecord::Entry { shard, id, committed_index } => {
+            LogRecord::Commit { shard, index } => {
+                if self.replicas.get(&shard).is_none_or(|replica| index > replica.entries.last_index()) {
+                    return Err(create_error("is for an entry that the log lacks"));
+                }
+                self.apply_entries(shard, index)?;
+            }
+            LogRecord::RecoveryHistory => self.recovery_history = decode(data)?,
+            LogRecord::Entry { shard, id, committed_index } | LogRecord::QuorumEntry { shard, id, committed_index } => {
                 let replica = self.open_replica(shard);
                 let entries = &mut replica.entries;
                 // A checkpoint that never finished has logged some entries a second time.
@@ -155,6 +167,9 @@ impl Startup {
                         return Err(create_error(&format!("does not follow entry {}", entries.last_index())));
                     }
                     entries.append(id, Bytes::copy_from_slice(data), position + (record.len() - data.len()) as u64);
+                }
+                if let LogRecord::QuorumEntry { .. } = header {
+                    entries.salvageable_index = entries.salvageable_index.max(id.index);
                 }
                 self.apply_entries(shard, committed_index.min(id.index))?;
             }
@@ -173,6 +188,7 @@ impl Startup {
             }
         }
         let ReplayedReplica { shard, entries, .. } = self.replicas.get_mut(&shard).expect("the replica is open");
+        entries.salvageable_index = entries.salvageable_index.max(committed_index);
         while entries.applied_index() < committed_index && self.memtable_bytes <= 2 * self.apply_limit {
             let old_bytes = shard.table.active_bytes();
             entries.apply_next(shard)?;
@@ -198,13 +214,18 @@ impl Startup {
         self.replicas.values_mut().for_each(|replica| replica.shard.table.defer_records());
         let disk = Disk::new(SharedLog(Rc::new(RefCell::new(log))), self.tables, now);
         let mut context = Context::new(self.identity, self.config, disk, now).with_saved_processes(self.processes);
+        // Format version 2 has no history.
+        for replica in self.replicas.values() {
+            self.recovery_history.pad_to(Incarnation::from_number(replica.shard.applied.index));
+        }
+        context.recovery_history = self.recovery_history;
         let mut raft_services = RaftServices::new(&context);
         let replicas = self.replicas.into_iter().map(|(id, ReplayedReplica { shard, entries, vote, mark })| {
             (
                 id,
                 Replica::new(
                     Group::new(id, entries, vote, &mut context).with_saved_mark(mark),
-                    Shard { stop_count: 0, ..shard },
+                    Shard { stop_count: 0, last_effect_index: 0, ..shard },
                 ),
             )
         });

@@ -464,10 +464,15 @@ impl Group {
 
     fn process_ready(&mut self, context: &mut Context) {
         let mut ready = self.raw.ready();
+        let has_quorum = self.forms_quorum(ready.entries(), context);
         for entry in ready.take_entries() {
             let id = EntryId { epoch: Epoch(entry.term), index: entry.index };
-            let position = self.log_entry(id, entry.data.clone(), context);
+            let has_quorum = has_quorum && id.epoch == self.epoch();
+            let position = self.log_entry(id, entry.data.clone(), has_quorum, context);
             self.entries_mut().append(id, entry.data, position);
+            if has_quorum {
+                self.entries_mut().salvageable_index = id.index;
+            }
             self.written_position = context.disk.log.end();
         }
         if let Some(entry) = ready.committed_entries().last() {
@@ -495,9 +500,13 @@ impl Group {
         self.raw.advance_append_async(ready);
     }
 
-    fn log_entry(&self, id: EntryId, data: Bytes, context: &Context) -> LogPosition {
+    fn log_entry(&self, id: EntryId, data: Bytes, has_quorum: bool, context: &Context) -> LogPosition {
         let committed_index = self.raw.raft.raft_log.committed.min(id.index);
-        let (record, log) = (LogRecord::Entry { shard: self.shard, id, committed_index }, &context.disk.log);
+        let (shard, log) = (self.shard, &context.disk.log);
+        let record = match has_quorum {
+            true => LogRecord::QuorumEntry { shard, id, committed_index },
+            false => LogRecord::Entry { shard, id, committed_index },
+        };
         if self.is_leader() { record.append_to(log, data) } else { record.append_uncached_to(log, data) }
     }
 
@@ -511,7 +520,11 @@ impl Group {
     pub(crate) fn begin_checkpoint(&mut self, context: &Context) -> Option<Vote> {
         self.save_vote(context);
         let entries = self.entries().iter_unapplied();
-        self.entry_copies = entries.map(|(id, data)| (id.index, self.log_entry(id, data.clone(), context))).collect();
+        self.entry_copies = entries
+            .map(|(id, data)| {
+                (id.index, self.log_entry(id, data.clone(), id.index <= self.entries().salvageable_index, context))
+            })
+            .collect();
         self.saved_vote
     }
 

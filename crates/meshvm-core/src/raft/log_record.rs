@@ -55,6 +55,19 @@ pub(crate) enum LogRecord {
         shard: ShardId,
         applied: EntryId,
     },
+    /// An `Entry` that no later leader replaces (see `salvage`).
+    QuorumEntry {
+        shard: ShardId,
+        id: EntryId,
+        committed_index: u64,
+    },
+    /// Replay applies the entries up to `index`.
+    Commit {
+        shard: ShardId,
+        index: u64,
+    },
+    /// A later `RecoveryHistory` follows.
+    RecoveryHistory,
 }
 
 impl LogRecord {

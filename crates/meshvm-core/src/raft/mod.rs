@@ -17,6 +17,7 @@ mod mark;
 mod processes;
 mod raft_log;
 mod rejoin;
+mod salvage;
 mod snapshot;
 
 use std::collections::BTreeSet;

@@ -27,11 +27,18 @@ pub(crate) struct RaftLog {
     entries: VecDeque<IndexedEntry>,
     /// The data of the last entries, those that are not applied yet.
     unapplied_data: VecDeque<Bytes>,
+    /// See `salvage`.
+    pub salvageable_index: u64,
 }
 
 impl RaftLog {
     pub(crate) fn new(applied: EntryId) -> Self {
-        Self { compacted: applied, entries: VecDeque::new(), unapplied_data: VecDeque::new() }
+        Self {
+            compacted: applied,
+            entries: VecDeque::new(),
+            unapplied_data: VecDeque::new(),
+            salvageable_index: applied.index,
+        }
     }
 
     pub(crate) fn compacted(&self) -> EntryId {
@@ -71,6 +78,7 @@ impl RaftLog {
     pub(crate) fn append(&mut self, id: EntryId, data: Bytes, position: LogPosition) {
         let applied_index = self.applied_index();
         assert!((applied_index + 1..=self.last_index() + 1).contains(&id.index), "{id:?} after {applied_index}");
+        self.salvageable_index = self.salvageable_index.min(id.index - 1);
         self.entries.truncate((id.index - self.compacted.index - 1) as usize);
         self.unapplied_data.truncate((id.index - applied_index - 1) as usize);
         self.entries.push_back(IndexedEntry { epoch: id.epoch, slice: LogSlice::new(position, &data) });

@@ -1,8 +1,10 @@
-//! Lost entries: `audit` detects them, and `shard_override` restarts the shard.
+//! Lost entries: `audit` detects them, `shard_override` restarts the shard, and `history` tells recoveries apart.
 
 mod audit;
 mod evidence;
+mod history;
 mod round;
 mod shard_override;
 
 pub(crate) use self::audit::{Auditor, accept_disks};
+pub(crate) use self::history::admit_history;

@@ -8,6 +8,7 @@ use meshvm_protocol::{
     Response, ShardId, ShardOverride,
 };
 
+use super::history::merge_history;
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
 use crate::leader::read_last_job;
@@ -49,7 +50,8 @@ impl Replica {
         raft_services: &mut RaftServices,
         context: &mut Context,
     ) -> Result<Response> {
-        let ShardOverride { boot_id, shard, incarnation, voters, map_version } = request;
+        let ShardOverride { boot_id, shard, history, voters, map_version } = request;
+        let incarnation = history.get_incarnation();
         let number = incarnation.get_first_number();
         if boot_id != context.boot_id {
             return Ok(Response::Error(RequestError::Invalid(format!("node {} has restarted", context.node))));
@@ -69,6 +71,7 @@ impl Replica {
             return Ok(Response::Error(RequestError::Invalid(message)));
         }
         tracing::warn!(%shard, incarnation = incarnation.0, "restarting the shard from this replica");
+        merge_history(&history, context);
         self.dismiss_leader(raft_services, context);
         self.snapshots.cancel_download(raft_services, context);
         let applied_map = self.shard.ledger.map.clone().filter(|map| map.version > context.map.version);
@@ -99,7 +102,9 @@ impl Replica {
     fn apply_salvageable_entries(&mut self, context: &mut Context) -> Result<()> {
         self.group.log_pending_changes(context);
         let entries = self.group.entries_mut();
-        while !entries.iter_unapplied().next().map_or(Ok(true), |(_, data)| has_program_effects(data))? {
+        while entries.applied_index() < entries.salvageable_index
+            || !entries.iter_unapplied().next().map_or(Ok(true), |(_, data)| has_program_effects(data))?
+        {
             entries.apply_next(&mut self.shard)?;
         }
         Ok(())

@@ -312,6 +312,7 @@ impl Replica {
             }
             let outcomes = self.group.entries_mut().apply_next(&mut self.shard)?;
             memory.memtable_bytes += self.shard.table.active_bytes().saturating_sub(old_bytes);
+            self.group.log_commit(self.shard.last_effect_index, context);
             context.counters.fenced_commands +=
                 outcomes.iter().filter(|&outcome| *outcome == Applied::Fenced).count() as u64;
             if outcomes.is_empty() {

@@ -193,7 +193,14 @@ impl EntryBuilder {
     }
 }
 
-/// Whether the entry `data` runs or ends a program. Another leader could have done that with another outcome.
+impl Command<'_> {
+    /// Whether the command runs or ends a program. Another leader could have done that with another outcome.
+    pub(super) fn has_program_effects(&self) -> bool {
+        matches!(self, Self::Stop(_) | Self::Result { .. } | Self::Decide { .. })
+    }
+}
+
+/// Whether a command of the entry `data` has program effects.
 pub(crate) fn has_program_effects(data: &[u8]) -> Result<bool> {
     if data.is_empty() || ControlEntry::is_control_entry(data) {
         return Ok(false);
@@ -201,7 +208,7 @@ pub(crate) fn has_program_effects(data: &[u8]) -> Result<bool> {
     for block in BlockReader::open_entry(data, 0)? {
         let mut commands = &block?.commands[..];
         while !commands.is_empty() {
-            if let Command::Stop(_) | Command::Result { .. } | Command::Decide { .. } = decode_next(&mut commands)? {
+            if decode_next::<Command<'_>>(&mut commands)?.has_program_effects() {
                 return Ok(true);
             }
         }

@@ -1,13 +1,13 @@
 //! The messages that spread the cluster map (see `membership`).
 
-use meshvm_protocol::{Configuration, NodeId, ShardId};
+use meshvm_protocol::{Configuration, NodeId, RecoveryHistory, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::state::EncodedMap;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum MembershipMessage {
-    Map(EncodedMap),
+    Map(EncodedMap, RecoveryHistory),
     /// Asks for a map that is later than this version.
     MapRequest(u64),
     Report(Report),

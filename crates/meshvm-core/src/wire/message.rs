@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{Epoch, JobNumber, NodeId, ShardId};
+use meshvm_protocol::{Epoch, JobNumber, NodeId, RecoveryHistory, ShardId};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,7 @@ pub(crate) enum Body {
         /// The process of the recipient that the sender has admitted.
         recipient: ProcessId,
         map_version: u64,
+        recovery_history: RecoveryHistory,
         /// The sender is shutting down, and takes no leadership.
         is_stopping: bool,
         /// The sender may skip its next heartbeats.
@@ -250,7 +251,7 @@ impl CustodyMessage {
 impl Body {
     pub(crate) fn get_lane(&self) -> Lane {
         match self {
-            Body::Consensus { .. } | Body::Admission(_) | Body::Membership(MembershipMessage::Map(_)) => {
+            Body::Consensus { .. } | Body::Admission(_) | Body::Membership(MembershipMessage::Map(..)) => {
                 Lane::Consensus
             }
             Body::Keepalive => Lane::Keepalive,
@@ -265,7 +266,7 @@ impl Body {
                 Body::Custody(_, message) => message.estimate_bytes(),
                 Body::Receipts { acknowledgements, .. } => size_of_val(&acknowledgements[..]),
                 Body::Delegate(_, message) => message.estimate_bytes(),
-                Body::Membership(MembershipMessage::Map(map)) => map.data.len(),
+                Body::Membership(MembershipMessage::Map(map, _)) => map.data.len(),
                 Body::Snapshot(_, SnapshotMessage::Chunk(chunk)) => chunk.estimate_bytes(),
                 Body::Gateway(message) => message.estimate_bytes(),
                 Body::RunAhead(message) => message.estimate_bytes(),

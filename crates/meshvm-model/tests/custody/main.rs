@@ -2,6 +2,7 @@
 
 mod delegates;
 mod read_cache;
+mod salvage;
 
 use meshvm_model::{
     CustodyModel, Defect, EACH_STOP_COMMITS_ONCE, GHOSTS_ARE_REBUILDABLE, RESULT_IS_REPORTED_ONCE,

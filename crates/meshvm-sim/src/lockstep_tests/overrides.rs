@@ -1,8 +1,9 @@
 //! A crash at one exact point of an operator's override.
 
 use meshvm_core::FatalError;
-use meshvm_protocol::{Incarnation, ShardOverride};
+use meshvm_protocol::{Incarnation, RecoveryHistory, ShardOverride};
 
+use super::requests::JOB;
 use super::*;
 
 const RECORD_COUNT: usize = 3;
@@ -18,10 +19,22 @@ impl Cluster {
         Incarnation::from_number(last_index)
     }
 
+    pub(super) fn write_pending_checkpoint(&mut self, id: NodeId) {
+        let Member { disk, unwritten_checkpoint, .. } = self.get_member(id);
+        if let Some(checkpoint) = unwritten_checkpoint.take() {
+            disk.write_checkpoint(&checkpoint, None).unwrap();
+            let store = disk.view_store();
+            self.pass_input(id, Input::CheckpointWritten(store));
+        }
+    }
+
     /// Returns the checkpoint that makes the override of `shard` on `FIRST_LEADER` durable.
     fn override_shard(&mut self, shard: ShardId) -> Checkpoint {
         let voters = [FIRST_LEADER, CANDIDATE, VOTER];
-        let request = ShardOverride { boot_id: 1, shard, incarnation: Incarnation(1), voters, map_version: 0 };
+        let mut history = RecoveryHistory::default();
+        history.add_recovery(Duration::ZERO);
+        let boot_id = self.get_first_node().get_recovery_state().unwrap().boot_id;
+        let request = ShardOverride { boot_id, shard, history, voters, map_version: 0 };
         let id = RequestId(self.now.as_millis() as u64);
         self.pass_input(FIRST_LEADER, Input::Request { id, request: Request::OverrideShard(request) });
         self.run_until(|cluster| cluster.members[0].unwritten_checkpoint.is_some(), |_, _, _| false);
@@ -46,6 +59,41 @@ fn crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica() {
         disk.write_checkpoint(&cluster.override_shard(shard), part_count).unwrap();
         cluster.start_node(FIRST_LEADER);
         assert_eq!(cluster.get_log_incarnation(shard), expected, "part_count is {part_count:?}");
+    }
+}
+
+/// The disk is that of the instant before the result left its node.
+#[test]
+fn override_keeps_a_result_that_a_client_has_received() {
+    for is_leader in [false, true] {
+        let mut cluster = Cluster::initialize(3, Config::default());
+        let mut shards = (1..=3).map(ShardId);
+        let shard = shards
+            .find(|&shard| cluster.find_leader(shard) == Some(if is_leader { FIRST_LEADER } else { CANDIDATE }))
+            .unwrap();
+        cluster.get_member(VOTER).node = None;
+        let launch = cluster.build_launch(shard, "def main(value):\n    return value\n", &1.into());
+        assert!(matches!(cluster.call_shard(shard, launch), Response::Launched { .. }));
+        let (id, request) = (RequestId(2), ShardRequest::ReadResults { job: JOB, first_index: 0 });
+        let leader = cluster.find_leader(shard).unwrap();
+        cluster.pass_input(leader, Input::Request { id, request: Request::Shard(shard, request.clone()) });
+        let mut images = cluster.copy_disks();
+        for _ in 0..STEP_COUNT_MAX {
+            if !cluster.responses.contains_key(&id) {
+                images = cluster.copy_disks();
+                cluster.step_nodes(|_, _, _| true);
+            }
+        }
+        let expected = cluster.responses[&id].clone();
+        assert!(matches!(expected, Response::Results { .. }), "{expected:?}");
+
+        cluster.restart_from_copy(FIRST_LEADER, &images);
+        cluster.members[0].unwritten_checkpoint = Some(cluster.override_shard(shard));
+        for _ in 0..STEP_COUNT_MAX {
+            [FIRST_LEADER, CANDIDATE].into_iter().for_each(|id| cluster.write_pending_checkpoint(id));
+            cluster.step_nodes(|_, _, _| true);
+        }
+        assert_eq!(cluster.call_shard(shard, request), expected, "is_leader is {is_leader}");
     }
 }
 

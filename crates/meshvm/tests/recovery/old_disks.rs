@@ -8,13 +8,9 @@ use super::*;
 
 const ACCEPT_DISKS: [&str; 2] = ["cluster", "accept-disks"];
 
-fn lose_finished_job(node_count: usize, copied_nodes: &[u32]) -> TestCluster {
-    lose_finished_jobs(node_count, copied_nodes, &["lost"])
-}
-
-/// Finishes the jobs `job_ids` without node 3, and kills all nodes. Nodes 1 and 2 then lose those jobs: those in
+/// Finishes the job `lost` without node 3, and kills all nodes. Nodes 1 and 2 then lose that job: those in
 /// `copied_nodes` get an earlier copy of their directory, and the other an empty one.
-fn lose_finished_jobs(node_count: usize, copied_nodes: &[u32], job_ids: &[&str]) -> TestCluster {
+fn lose_finished_job(node_count: usize, copied_nodes: &[u32]) -> TestCluster {
     let test = start_cluster(node_count);
     let get_node = |id| test.cluster.get_node(NodeId(id));
     let get_copy_path = |id| test.sandbox.get_path(&format!("copy-{id}"));
@@ -25,9 +21,7 @@ fn lose_finished_jobs(node_count: usize, copied_nodes: &[u32], job_ids: &[&str])
         assert!(status.unwrap().success());
         get_node(id).resume().unwrap();
     }
-    for job_id in job_ids {
-        run_job(&test, job_id).assert_success();
-    }
+    run_job(&test, "lost").assert_success();
     test.cluster.kill().unwrap();
     for id in 1..=2 {
         std::fs::rename(&get_node(id).data_directory, test.sandbox.get_path(&format!("original-{id}"))).unwrap();
@@ -155,8 +149,7 @@ fn forced_acceptance_does_not_wait_for_a_node_that_stays_down() {
 /// The stalled shards have elected leaders, whose first entries replace some that the directory has applied.
 #[test]
 fn directory_that_is_put_back_proves_the_loss() {
-    // A recovery drops the stops beyond the commit index on the disk, which is logged only with later entries.
-    let test = &lose_finished_jobs(3, &[2], &["lost", "later"]);
+    let test = &lose_finished_job(3, &[2]);
     start_nodes(test);
     wait_for_operator_request(test);
     let node = test.cluster.get_node(NodeId(1));
@@ -174,9 +167,6 @@ fn directory_that_is_put_back_proves_the_loss() {
     let record_counts = count_records(test);
     assert_eq!(record_counts["lost"], WRITE_COUNT);
     assert_eq!(run_job(test, "lost").assert_success().parse_json_lines().len(), PROGRAM_COUNT);
-    // The last job may lack writes and results. A repeat reports a missing result, and runs no program.
-    let repeat = run_job(test, "later");
-    assert_eq!(repeat.code == Some(0), repeat.parse_json_lines().len() == PROGRAM_COUNT, "{repeat:?}");
     assert_eq!((count_records(test), sum_counter(test, "programs_launched")), (record_counts, 0));
     run_job(test, "after").assert_success();
     assert_eq!(count_records(test)["after"], WRITE_COUNT);
@@ -200,4 +190,47 @@ fn old_disk_that_is_accepted_without_a_node_catches_up_with_its_current_peer() {
     test.run_client(&[&ACCEPT_DISKS[..], &["--without-node=3"]].concat()).assert_success();
     assert_eq!(run_job(test, "lost").assert_success().parse_json_lines().len(), PROGRAM_COUNT);
     assert_eq!((count_records(test)["lost"], sum_counter(test, "programs_launched")), (WRITE_COUNT, 0));
+}
+
+/// Restarts node 1 of a recovered cluster on the directory `original-1`, after a new job.
+fn assert_returning_directory_changes_nothing(test: &TestCluster) {
+    run_job(test, "after").assert_success();
+    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+    let node = test.cluster.get_node(NodeId(1));
+    node.wipe().unwrap();
+    std::fs::rename(test.sandbox.get_path("original-1"), &node.data_directory).unwrap();
+    test.cluster.start(TIMEOUT).unwrap();
+    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+    test.cluster.get_node(NodeId(2)).kill().unwrap();
+    assert_eq!(count_records(test), [("after".to_owned(), WRITE_COUNT)].into());
+}
+
+#[test]
+fn directory_that_returns_after_the_recovery_of_unconfirmed_shards_changes_nothing() {
+    let test = &lose_finished_job(3, &[2]);
+    start_nodes(test);
+    wait_for_operator_request(test);
+    test.run_client(&[&RECOVER[..], &["--forget-jobs"]].concat()).assert_success();
+    assert_returning_directory_changes_nothing(test);
+}
+
+#[test]
+fn directory_of_a_recovery_that_all_disks_have_lost_changes_nothing() {
+    // The directory has the same incarnation as the cluster, or a later one.
+    for earlier_recovery_count in [1, 2] {
+        let test = &start_cluster(3);
+        let recover_cluster = || {
+            (2..=3).for_each(|id| test.cluster.get_node(NodeId(id)).wipe().unwrap());
+            start_nodes(test);
+            wait_for_lost_shards(test, 6);
+            test.run_client(&[&RECOVER[..], &["--forget-jobs"]].concat()).assert_success();
+            test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+        };
+        (0..earlier_recovery_count).for_each(|_| recover_cluster());
+        run_job(test, "lost").assert_success();
+        test.cluster.kill().unwrap();
+        std::fs::rename(&test.cluster.get_node(NodeId(1)).data_directory, test.sandbox.get_path("original-1")).unwrap();
+        recover_cluster();
+        assert_returning_directory_changes_nothing(test);
+    }
 }

@@ -1,0 +1,44 @@
+//! Keeps a disk out of the cluster if its recoveries are unknown to the later ones.
+//!
+//! A recovery takes the incarnation after the last one that any disk has. If all disks of a recovery are lost, two histories thus
+//! have the same epochs, indexes and map versions. So every message with those carries the sender's `RecoveryHistory`.
+
+use std::collections::BTreeMap;
+
+use meshvm_protocol::{NodeId, RecoveryHistory, ShardId};
+
+use crate::codec::encode;
+use crate::context::Context;
+use crate::error::{FatalError, Result};
+use crate::raft::LogRecord;
+use crate::replica::Replica;
+
+/// The record precedes everything that the node logs or stores of those recoveries.
+pub(super) fn merge_history(history: &RecoveryHistory, context: &mut Context) {
+    if history.is_later_than(&context.recovery_history) {
+        (context.recovery_history, context.has_seen_recovery) = (history.clone(), true);
+        LogRecord::RecoveryHistory.append_to(&context.disk.log, encode(history).into());
+    }
+}
+
+/// Returns whether a message of `sender`, which has `history`, counts. Reports damage if this node's own disk is the outdated one.
+pub(crate) fn admit_history(
+    sender: NodeId,
+    history: &RecoveryHistory,
+    replicas: &BTreeMap<ShardId, Replica>,
+    context: &mut Context,
+) -> Result<bool> {
+    if history.conflicts_with(&context.recovery_history) {
+        if !history.is_later_than(&context.recovery_history) {
+            return Ok(false);
+        }
+        // Otherwise the node has run throughout, and its last recovery is an interrupted attempt at the sender's.
+        if !context.has_seen_recovery && replicas.values().all(|replica| replica.group.is_rejoining()) {
+            return Err(FatalError::Damaged(format!(
+                "node {sender} reports that the cluster was recovered after the loss of this data directory"
+            )));
+        }
+    }
+    merge_history(history, context);
+    Ok(true)
+}
