@@ -127,8 +127,8 @@ pub(crate) struct Memory {
     /// The size of the active memtables, as of the last step or applied entry.
     pub memtable_bytes: usize,
     pub checkpoint_lag: CheckpointLag,
-    /// The log has grown by two checkpoint intervals while one checkpoint is being written.
-    pub is_log_full: bool,
+    /// What remains of the two checkpoint intervals by which the log may grow while one checkpoint is being written.
+    pub remaining_log_bytes: u64,
     /// Since when writes have been waiting for the checkpoint in progress.
     pub checkpoint_wait_start: Option<Timestamp>,
     /// The links of all replicas, as of the last heartbeat.
@@ -168,7 +168,7 @@ impl Memory {
             memtable_limit,
             memtable_bytes: 0,
             checkpoint_lag: CheckpointLag::new(memtable_limit),
-            is_log_full: false,
+            remaining_log_bytes: u64::MAX,
             checkpoint_wait_start: None,
             link_count: 0,
             log_backlog_limit: share(8) as u64,
@@ -224,9 +224,14 @@ impl Memory {
         self.link_count * 3 * LINK_MEMTABLE_BYTES >= self.memtable_limit as u64
     }
 
+    /// Counts bytes that the log gets only at the end of the step.
+    pub(crate) fn reserve_log_bytes(&mut self, byte_count: usize) {
+        self.remaining_log_bytes = self.remaining_log_bytes.saturating_sub(byte_count as u64);
+    }
+
     /// Whether writes must wait for a checkpoint.
     pub(crate) fn must_await_checkpoint(&self) -> bool {
-        self.is_log_full || self.memtable_bytes > self.get_write_limit()
+        self.remaining_log_bytes == 0 || self.memtable_bytes > self.get_write_limit()
     }
 
     fn get_write_limit(&self) -> usize {

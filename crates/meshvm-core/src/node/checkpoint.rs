@@ -212,7 +212,7 @@ impl Checkpointer {
             self.begin_if_due(replicas, context);
         }
         // Large values take log but no memtable, so without this a slow checkpoint would let the log fill the disk.
-        context.memory.is_log_full = context.disk.log.end() > self.log_end_max;
+        context.memory.remaining_log_bytes = self.log_end_max.saturating_sub(context.disk.log.end());
         let wait_start = context.memory.checkpoint_wait_start.unwrap_or(context.now);
         context.memory.checkpoint_wait_start = context.memory.must_await_checkpoint().then_some(wait_start);
         match mem::replace(&mut self.phase, Phase::Writing) {

@@ -256,6 +256,7 @@ impl Group {
                 {
                     return;
                 }
+                context.memory.reserve_log_bytes(message.entry_bytes());
             }
             RaftKind::PreVote | RaftKind::Vote if !self.may_vote_for(&message, raft_services, context) => return,
             RaftKind::PreVote => self.replace_stale_candidate(&message),

@@ -48,6 +48,7 @@ impl Launcher {
             return Err(create_quota_failure(&format!("job number {job}"), context));
         }
         context.memory.checkpoint_lag.record_writes(job, launches.len());
+        context.memory.reserve_log_bytes(entry_bytes);
         let reader = tail.read(shard);
         let mut writes = Memtable::default();
         let is_abandoned = shard.ledger.is_abandoned(job);
