@@ -20,7 +20,8 @@ pub struct Config {
     pub memory_budget_bytes: usize,
     /// The log growth that triggers a checkpoint.
     pub checkpoint_log_bytes: u64,
-    /// How much log is kept behind a checkpoint, so that a lagging follower needs no snapshot.
+    /// How much log is kept behind a checkpoint, so that a lagging follower needs no snapshot. For one that is
+    /// alive, up to `checkpoint_log_bytes` are kept.
     pub retained_log_bytes: u64,
     pub heartbeat_interval: Duration,
     /// How long a follower waits for its leader on a machine without scheduling delays.

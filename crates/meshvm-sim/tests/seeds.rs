@@ -119,3 +119,13 @@ fn acknowledgement_before_fsync_is_caught() {
     let mut promises = scenarios.filter_map(|scenario| Some(run_scenario(&scenario, false).err()?.promise));
     assert!(promises.any(|promise| matches!(promise, Promise::NoProgramIsLost | Promise::WritesApplyOnce)));
 }
+
+/// Their followers wait for a checkpoint most of the time, and their leaders retain only a few bytes of log.
+#[test]
+fn slow_checkpoints_do_not_cause_snapshots_for_ever() {
+    for seed in [41937, 93715] {
+        let config = Scenario::from_seed(seed, Mode::WithinPromise).config;
+        assert!(config.memory_budget_bytes < 10_000 && config.retained_log_bytes < 1000, "seed {seed} has {config:?}");
+        run_seed(seed, Mode::WithinPromise);
+    }
+}

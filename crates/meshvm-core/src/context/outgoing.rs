@@ -37,6 +37,7 @@ pub(super) struct Outgoing {
     local_messages: VecDeque<Body>,
     /// See `Body::Consensus`.
     is_stopping: bool,
+    has_lasting_lag: bool,
     is_idle: bool,
     is_lagging: bool,
 }
@@ -107,7 +108,7 @@ impl Context {
     }
 
     fn build_consensus_batch(&self, node: NodeId, messages: Vec<(ShardId, GroupMessage)>) -> Body {
-        let is_stopping = self.outgoing.is_stopping;
+        let is_stopping = self.outgoing.is_stopping || self.outgoing.has_lasting_lag;
         Body::Consensus {
             process: self.process,
             recipient: self.get_process(node),
@@ -122,6 +123,10 @@ impl Context {
 
     pub(crate) fn announce_shutdown(&mut self) {
         self.outgoing.is_stopping = true;
+    }
+
+    pub(crate) fn announce_lasting_lag(&mut self, has_lasting_lag: bool) {
+        self.outgoing.has_lasting_lag = has_lasting_lag;
     }
 
     pub(crate) fn announce_idleness(&mut self, is_idle: bool) {

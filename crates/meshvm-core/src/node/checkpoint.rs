@@ -18,7 +18,7 @@ use crate::codec::encode;
 use crate::context::Context;
 use crate::error::FatalError;
 use crate::io::{LogPosition, LogReader, RequestId, StoreView, StoreWrite, Timestamp};
-use crate::raft::{LogRecord, Vote};
+use crate::raft::{LogRecord, RaftServices, Vote};
 use crate::replica::{Durability, Replica};
 use crate::state::{EntryId, Ledger};
 use crate::store::{FrozenTable, Key, LoggedValue, Memtable, TableId, UnpackedCommands, ValueRef, keys};
@@ -277,6 +277,7 @@ impl Checkpointer {
         &mut self,
         store: Rc<dyn StoreView>,
         replicas: &mut BTreeMap<ShardId, Replica>,
+        raft_services: &RaftServices,
         context: &mut Context,
     ) {
         assert!(matches!(self.phase, Phase::Writing), "no checkpoint was being written");
@@ -284,6 +285,9 @@ impl Checkpointer {
         context.memory.checkpoint_wait_start = None;
         context.counters.checkpoints_written += 1;
         let retained_position = self.log_position.saturating_sub(context.config.retained_log_bytes);
+        // A snapshot would put more load on a follower that is behind because of its load.
+        let follower_position =
+            retained_position.min(self.log_position.saturating_sub(context.config.checkpoint_log_bytes));
         let mut needed_position = self.referenced_position;
         for replica in replicas.values_mut() {
             replica.iter_tables().for_each(|table| table.finish_checkpoint(store.clone()));
@@ -292,7 +296,10 @@ impl Checkpointer {
                 let record = LogRecord::Snapshot { shard: replica.shard.id, applied: replica.shard.applied };
                 record.append_to(&context.disk.log, Bytes::new());
             }
-            replica.group.compact(replica.snapshots.get_pinned_index().unwrap_or(u64::MAX), retained_position);
+            let pinned_index = replica.snapshots.get_pinned_index().unwrap_or(u64::MAX);
+            let match_index = replica.group.find_slowest_match(raft_services, context.now).unwrap_or(u64::MAX);
+            replica.group.compact(pinned_index.min(match_index), retained_position);
+            replica.group.compact(pinned_index, follower_position);
             let positions = [
                 replica.group.entries().first_position(),
                 replica.shard.table.first_log_position(),

@@ -101,7 +101,9 @@ impl Node {
             Input::Message { sender, message } => self.receive_message(sender, message)?,
             Input::Request { id, request } => self.handle_request(id, request)?,
             Input::LogSynced(position) => context.disk.record_sync(position, context.now),
-            Input::CheckpointWritten(store) => self.checkpointer.finish(store, &mut self.replicas, context),
+            Input::CheckpointWritten(store) => {
+                self.checkpointer.finish(store, &mut self.replicas, &self.raft_services, context)
+            }
             Input::TaskFinished(result) => self.handle_task_result(*result),
             Input::StoreReplaced(store) => replace_store(store, &mut self.replicas, context),
             Input::PagesLoaded(load) => self.handle_loaded_pages(load)?,
@@ -116,6 +118,8 @@ impl Node {
     /// Does a bounded amount of work, appends to `effects`, and returns the latest time for the next call.
     pub fn step(&mut self, now: Timestamp, effects: &mut Effects) -> Result<Timestamp, FatalError> {
         self.advance_clock(now);
+        self.raft_services.node_lag.update_state(self.replicas.values().map(|replica| &replica.group), now);
+        self.context.announce_lasting_lag(self.raft_services.node_lag.is_lasting);
         self.fire_timers()?;
         for replica in self.replicas.values_mut() {
             replica.advance(&mut self.services, &self.raft_services, &mut self.context)?;

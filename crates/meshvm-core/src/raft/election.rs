@@ -269,10 +269,10 @@ impl Group {
         self.is_leader() && self.election.handover_deadline.is_some()
     }
 
-    /// The preferred replica or, if this one is next to be removed, any voter that stays. A node that is stopping
+    /// The preferred replica or, if this one is next to be removed, any voter that stays. A node that is stopping or lags
     /// chooses the voter with the longest log.
     pub(crate) fn choose_successor(&self, raft_services: &RaftServices, context: &Context) -> Option<NodeId> {
-        if raft_services.is_stopping {
+        if raft_services.is_stopping || raft_services.node_lag.is_lasting {
             let voters = self.configurations.get_effective().iter_voters().filter(|&node| {
                 node != context.node
                     && raft_services.liveness.is_alive(node, context.now)

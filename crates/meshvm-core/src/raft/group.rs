@@ -272,6 +272,9 @@ impl Group {
             {
                 return self.reset_progress(sender);
             }
+            RaftKind::AppendResponse if message.reject_hint.is_none() && message.epoch == self.epoch() => {
+                self.resume_follower(sender, message.position.index)
+            }
             _ => {}
         }
         let may_change_configuration = kind == RaftKind::Append
@@ -364,7 +367,7 @@ impl Group {
         }
     }
 
-    /// Resumes replication to a follower that has made no progress for a heartbeat interval.
+    /// Probes a follower that has made no progress for a heartbeat interval.
     fn retry_follower(&mut self, peer_index: usize, raft_services: &RaftServices, context: &mut Context) {
         let (epoch, compacted, last_index) = (self.epoch(), self.entries().compacted(), self.get_last_entry().index);
         let peer = &mut self.peers[peer_index];
@@ -378,11 +381,23 @@ impl Group {
         if progress.next_idx <= compacted.index {
             return context.send_to_group(peer.node, self.shard, GroupMessage::SnapshotOffer { epoch, compacted });
         }
-        progress.resume();
-        if progress.ins.full() {
-            progress.ins.free_first_one();
+        // The entries may only be slow. This follows them on their connection, so its answer shows whether they are lost.
+        let (node, index) = (peer.node, progress.next_idx - 1);
+        let term = self.raw.raft.raft_log.term(index).expect("the entry is not compacted");
+        let probe = RaftMessage::probe(epoch, EntryId { epoch: Epoch(term), index });
+        context.send_to_group(node, self.shard, GroupMessage::Raft(probe, self.mark));
+    }
+
+    /// raft-rs ignores an acknowledgement of the match index, such as that of a probe which nothing has preceded.
+    fn resume_follower(&mut self, node: NodeId, acknowledged_index: u64) {
+        if self.is_leader()
+            && acknowledged_index < self.get_last_entry().index
+            && let Some(progress) = self.raw.raft.mut_prs().get_mut(node.0.into())
+            && (progress.matched, progress.next_idx) == (acknowledged_index, acknowledged_index + 1)
+        {
+            progress.become_replicate();
+            self.raw.raft.send_append(node.0.into());
         }
-        self.raw.raft.send_append(peer.node.0.into());
     }
 
     /// Forgets what `node` has acknowledged, because it has restarted and may have an older disk.
@@ -527,6 +542,16 @@ impl Group {
             })
             .collect();
         self.saved_vote
+    }
+
+    /// The lowest match index of the live followers that can still catch up from the log.
+    pub(crate) fn find_slowest_match(&self, raft_services: &RaftServices, now: Timestamp) -> Option<u64> {
+        let followers =
+            self.iter_peers().filter(|&node| self.is_leader() && raft_services.liveness.is_alive(node, now));
+        followers
+            .map(|node| self.get_match_index(node))
+            .filter(|&index| index >= self.entries().compacted().index)
+            .min()
     }
 
     /// Ends a checkpoint: forgets the applied entries up to `last_index` that are before `position`. Unapplied entries

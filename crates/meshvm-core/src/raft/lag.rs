@@ -5,11 +5,14 @@
 
 use std::time::Duration;
 
+use super::Group;
 use crate::io::Timestamp;
 
 const LAG_MAX: Duration = Duration::from_secs(2);
 /// For this long after a silence, heartbeats may be old ones from the queues of their connection.
 const STALE_HEARTBEAT_DURATION: Duration = Duration::from_secs(1);
+const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+const LASTING_LAG_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct LagDetector {
@@ -37,5 +40,28 @@ impl LagDetector {
 
     pub(super) fn is_behind(&self, now: Timestamp) -> bool {
         self.first_valid_time.is_some() || self.target.is_some_and(|(_, time)| now - time > LAG_MAX)
+    }
+}
+
+/// A node that is behind in most shards which it follows has a fault that heartbeats do not show, such as a link that
+/// loses large packets. If that lasts, the node hands its own shards over until it has caught up in all.
+#[derive(Default)]
+pub(crate) struct NodeLag {
+    next_update: Timestamp,
+    start_time: Option<Timestamp>,
+    pub is_lasting: bool,
+}
+
+impl NodeLag {
+    pub(crate) fn update_state<'a>(&mut self, groups: impl Iterator<Item = &'a Group> + Clone, now: Timestamp) {
+        if now < self.next_update {
+            return;
+        }
+        self.next_update = now + UPDATE_INTERVAL;
+        let followers = groups.filter(|group| !group.is_leader());
+        let behind_count = followers.clone().filter(|group| group.lag.is_behind(now)).count();
+        self.start_time = (2 * behind_count > followers.count()).then(|| self.start_time.unwrap_or(now));
+        self.is_lasting = (self.is_lasting && behind_count > 0)
+            || self.start_time.is_some_and(|time| now - time > LASTING_LAG_DURATION);
     }
 }

@@ -26,6 +26,7 @@ use meshvm_protocol::NodeId;
 
 use self::failover_priority::FailoverPriority;
 pub(crate) use self::group::Group;
+use self::lag::NodeLag;
 use self::liveness::Liveness;
 pub(crate) use self::log_record::{LogRecord, Vote};
 pub(crate) use self::raft_log::RaftLog;
@@ -38,6 +39,8 @@ pub(crate) struct RaftServices {
     pub liveness: Liveness,
     /// A node that is stopping hands its leaderships over, and takes none.
     pub is_stopping: bool,
+    pub node_lag: NodeLag,
+    /// Includes the peers that have a lasting [`NodeLag`].
     stopping_peers: BTreeSet<NodeId>,
     pub failover_priority: FailoverPriority,
     snapshot_download_count: usize,
@@ -49,6 +52,7 @@ impl RaftServices {
         Self {
             liveness: Liveness::new(&context.config, context.now),
             is_stopping: false,
+            node_lag: NodeLag::default(),
             stopping_peers: BTreeSet::new(),
             failover_priority: FailoverPriority::default(),
             snapshot_download_count: 0,

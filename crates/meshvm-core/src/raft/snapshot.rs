@@ -135,6 +135,11 @@ impl Snapshots {
         }
     }
 
+    pub(crate) fn is_downloading_from(&self, source: NodeId, index: u64) -> bool {
+        let download = self.download.as_ref().filter(|download| download.source == source);
+        download.and_then(|download| download.applied).is_some_and(|applied| applied.index == index)
+    }
+
     /// Ends the wait for the chunk of the request with `nonce`, and returns whether it was awaited.
     pub(crate) fn abandon_request(&mut self, nonce: u64) -> bool {
         self.download.as_mut().is_some_and(|download| download.request.take_if(|request| request.0 == nonce).is_some())
@@ -226,7 +231,10 @@ impl Snapshots {
 
     pub(crate) fn tick(&mut self, shard: ShardId, raft_services: &mut RaftServices, context: &mut Context) {
         let now = context.now;
-        self.uploads.retain(|_, upload| now - upload.last_message < SILENCE_TIMEOUT);
+        for (receiver, upload) in self.uploads.extract_if(.., |_, upload| now - upload.last_message >= SILENCE_TIMEOUT)
+        {
+            context.send(receiver, Body::Snapshot(shard, SnapshotMessage::Expiry { index: upload.index }));
+        }
         if let Some(download) = &mut self.download {
             if download.get_silence(raft_services, now) > SILENCE_TIMEOUT {
                 return self.cancel_download(raft_services, context);

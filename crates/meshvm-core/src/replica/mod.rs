@@ -146,6 +146,11 @@ impl Replica {
             }
             SnapshotMessage::Chunk(chunk) => self.handle_snapshot_chunk(sender, chunk, raft_services, context),
             SnapshotMessage::ChunkSent { nonce } => _ = self.snapshots.abandon_request(nonce),
+            SnapshotMessage::Expiry { index } => {
+                if self.snapshots.is_downloading_from(sender, index) {
+                    self.snapshots.cancel_download(raft_services, context);
+                }
+            }
             SnapshotMessage::Refusal { nonce } => {
                 if self.snapshots.abandon_request(nonce) {
                     self.snapshots.cancel_download(raft_services, context);

@@ -166,6 +166,10 @@ pub(crate) enum SnapshotMessage {
     Refusal {
         nonce: u64,
     },
+    /// The sender has dropped the snapshot at `index`, because no request has reached it.
+    Expiry {
+        index: u64,
+    },
     /// The receiver still needs the entries after `index` and, unless it `is_complete`, the snapshot.
     Keepalive {
         index: u64,

@@ -1,5 +1,7 @@
 //! The memory and the log of a replica that is behind, or that has not sorted its writes.
 
+use std::collections::VecDeque;
+
 use meshvm_protocol::Record;
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
@@ -16,15 +18,57 @@ pub(super) fn draw_text(seed: usize, length: usize) -> String {
     Alphanumeric.sample_string(&mut SmallRng::seed_from_u64(seed as u64), length)
 }
 
+/// Delivers one lane's messages to `recipient` in order, at a limited rate.
+pub(super) struct SlowLink {
+    recipient: NodeId,
+    lane: Lane,
+    time_per_byte: Duration,
+    queue: VecDeque<(Duration, NodeId, PeerMessage)>,
+    message_sizes: Vec<usize>,
+}
+
+impl SlowLink {
+    pub(super) fn new(recipient: NodeId, lane: Lane, time_per_byte: Duration) -> Self {
+        Self { recipient, lane, time_per_byte, queue: VecDeque::new(), message_sizes: Vec::new() }
+    }
+
+    pub(super) fn step_nodes(&mut self, cluster: &mut Cluster) {
+        const FREE_BYTES: usize = 1000;
+        cluster.step_nodes(|_, recipient, message| recipient != self.recipient || message.lane() != self.lane);
+        for (sender, _, message) in cluster.undelivered.drain(..) {
+            let start_time = self.queue.back().map_or(cluster.now, |&(time, ..)| time);
+            let duration = self.time_per_byte * message.estimate_bytes().saturating_sub(FREE_BYTES) as u32;
+            self.message_sizes.push(message.estimate_bytes());
+            self.queue.push_back((start_time + duration, sender, message));
+        }
+        while let Some((_, sender, message)) = self.queue.pop_front_if(|(time, ..)| *time <= cluster.now) {
+            cluster.pass_input(self.recipient, Input::Message { sender, message });
+        }
+    }
+
+    pub(super) fn count_values(&self, value_bytes: usize) -> usize {
+        self.message_sizes.iter().map(|size| size / value_bytes).sum()
+    }
+}
+
 impl Cluster {
     pub(super) fn find_follower(&self) -> NodeId {
         ALL_NODES.into_iter().rfind(|&id| Some(id) != self.find_leader(SHARD)).unwrap()
     }
 
-    /// Imports batches of keys and values into `SHARD`, and writes the checkpoints that are due after each.
-    pub(super) fn import_texts(&mut self, batches: impl IntoIterator<Item = Vec<(usize, String)>>) {
+    pub(super) fn open_import(&mut self) -> u128 {
         let response = self.call_shard(SHARD, ShardRequest::OpenImport { nonce: 0 });
         let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
+        import_id
+    }
+
+    /// Imports batches of keys and values into `SHARD`, and writes the checkpoints that are due after each.
+    pub(super) fn import_texts(&mut self, batches: impl IntoIterator<Item = Vec<(usize, String)>>) {
+        let import_id = self.open_import();
+        self.send_batches(import_id, batches);
+    }
+
+    fn send_batches(&mut self, import_id: u128, batches: impl IntoIterator<Item = Vec<(usize, String)>>) {
         for (batch_index, batch) in (0..).zip(batches) {
             let records = batch.iter().map(|(key, text)| Record {
                 partition: "p".into(),
@@ -121,4 +165,23 @@ fn unapplied_entry_behind_a_cut_link_does_not_retain_the_log() {
     cluster.import_texts((0..20).map(|index| vec![(0, draw_text(index, VALUE_BYTES))]));
     let byte_count = cluster.get_member(VOTER).disk.count_log_bytes();
     assert!(byte_count < 5 * VALUE_BYTES, "the log has {byte_count} bytes");
+}
+
+#[test]
+fn slow_link_carries_each_missed_entry_once() {
+    const VALUE_BYTES: usize = 300_000;
+    const TIME_PER_BYTE: Duration = Duration::from_micros(2);
+    let mut cluster = Cluster::elect_first_leader();
+    let follower = cluster.find_follower();
+    let import_id = cluster.open_import();
+    cluster.run_for(Duration::from_secs(1), |_, _, _| true);
+    cluster.get_member(follower).node = None;
+    cluster.send_batches(import_id, (0..3).map(|index| vec![(index, draw_text(index, VALUE_BYTES))]));
+    let committed_index = cluster.get_shard_replica(cluster.find_leader(SHARD).unwrap(), SHARD).applied_index;
+    cluster.start_node(follower);
+
+    let mut link = SlowLink::new(follower, Lane::Consensus, TIME_PER_BYTE);
+    (0..STEP_COUNT_MAX).for_each(|_| link.step_nodes(&mut cluster));
+    assert_eq!(link.count_values(VALUE_BYTES), 3);
+    assert!(cluster.get_shard_replica(follower, SHARD).applied_index >= committed_index);
 }

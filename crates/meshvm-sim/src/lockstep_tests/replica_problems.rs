@@ -2,7 +2,7 @@
 
 use meshvm_protocol::ReplicaRole;
 
-use super::catch_up::SHARD;
+use super::catch_up::{SHARD, draw_text};
 use super::requests::JOB;
 use super::*;
 
@@ -59,4 +59,23 @@ fn resumed_follower_is_not_current_while_it_reads_old_heartbeats() {
     }
     cluster.run_until(|cluster| get_problem(cluster, follower).is_empty(), |_, _, _| true);
     assert!(cluster.get_shard_replica(follower, SHARD).applied_index >= committed_index);
+}
+
+#[test]
+fn node_that_receives_no_large_messages_leads_nothing_until_it_does() {
+    let mut cluster = Cluster::elect_first_leader();
+    let is_delivered =
+        |_, recipient, message: &PeerMessage| recipient != FIRST_LEADER || message.estimate_bytes() < 1400;
+    let import_id = cluster.open_import();
+    let value = crate::workload::encode_document(&draw_text(0, 5000));
+    let records = vec![meshvm_protocol::Record { partition: "p".into(), key: "key".into(), value }];
+    cluster.call_shard_with_filter(SHARD, ShardRequest::Import { import_id, batch_index: 0, records }, is_delivered);
+    cluster.run_for(Duration::from_secs(8), is_delivered);
+    assert!(cluster.is_leader(FIRST_LEADER));
+
+    cluster.run_until(|cluster| cluster.is_leader(CANDIDATE), is_delivered);
+    let epoch = cluster.get_replica(CANDIDATE).epoch;
+    cluster.run_for(Duration::from_secs(8), is_delivered);
+    assert_eq!(cluster.get_replica(CANDIDATE).epoch, epoch);
+    cluster.run_until(|cluster| cluster.is_leader(FIRST_LEADER), |_, _, _| true);
 }

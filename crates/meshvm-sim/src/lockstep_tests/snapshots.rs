@@ -1,11 +1,10 @@
 //! A node returns empty, and its snapshots take long.
 
-use std::collections::VecDeque;
 use std::rc::Rc;
 
 use meshvm_protocol::ReplicaRole;
 
-use super::catch_up::{SHARD, draw_text};
+use super::catch_up::{SHARD, SlowLink, draw_text};
 use super::*;
 
 const VALUE_BYTES: usize = 20_000;
@@ -38,20 +37,9 @@ fn complete_rebuild(cluster: &mut Cluster, receiver: NodeId, mut step_nodes: imp
 fn slow_link_carries_each_chunk_once() {
     const TIME_PER_BYTE: Duration = Duration::from_micros(600);
     let (mut cluster, receiver) = wipe_follower(Config::default());
-    let (mut queue, mut chunk_bytes) = (VecDeque::new(), 0);
-    complete_rebuild(&mut cluster, receiver, |cluster| {
-        cluster.step_nodes(|_, recipient, message| recipient != receiver || message.lane() != Lane::Transfer);
-        for (sender, _, message) in cluster.undelivered.drain(..) {
-            let byte_count = if message.kind() == "snapshot_chunk" { message.estimate_bytes() } else { 0 };
-            let start_time = queue.back().map_or(cluster.now, |&(time, _, _)| time);
-            queue.push_back((start_time + TIME_PER_BYTE * byte_count as u32, sender, message));
-            chunk_bytes += byte_count;
-        }
-        while let Some((_, sender, message)) = queue.pop_front_if(|(time, ..)| *time <= cluster.now) {
-            cluster.pass_input(receiver, Input::Message { sender, message });
-        }
-    });
-    assert_eq!(chunk_bytes / VALUE_BYTES, VALUE_COUNT);
+    let mut link = SlowLink::new(receiver, Lane::Transfer, TIME_PER_BYTE);
+    complete_rebuild(&mut cluster, receiver, |cluster| link.step_nodes(cluster));
+    assert_eq!(link.count_values(VALUE_BYTES), VALUE_COUNT);
 }
 
 #[test]
@@ -94,4 +82,18 @@ fn source_keeps_the_log_but_not_the_store_until_the_snapshot_is_durable() {
     complete_rebuild(&mut cluster, receiver, |cluster| cluster.step_nodes(|_, _, _| true));
     cluster.run_for(Duration::from_secs(2), |_, _, _| true);
     assert_eq!(cluster.sum_counter("snapshots_installed"), installed_count);
+}
+
+#[test]
+fn another_leader_replaces_a_source_that_stops_receiving() {
+    let (mut cluster, receiver) = wipe_follower(Config::default());
+    let (source, has_chunk) = (cluster.find_leader(SHARD).unwrap(), std::cell::Cell::new(false));
+    let start_time = cluster.now;
+    complete_rebuild(&mut cluster, receiver, |cluster| {
+        cluster.step_nodes(|_, recipient, message| {
+            has_chunk.set(has_chunk.get() || message.estimate_bytes() >= VALUE_BYTES);
+            recipient != source || !has_chunk.get()
+        })
+    });
+    assert!(cluster.now - start_time < Duration::from_secs(15));
 }
