@@ -128,9 +128,9 @@ impl Header {
         if self.is_repeated_by(row) {
             if self.title_count > 1 {
                 return Ok(false);
-            } else if has_header_row && row.iter_cells().zip(&self.titles).all(|(cell, title)| cell == title) {
+            } else if row.iter_cells().zip(&self.titles).all(|(cell, title)| cell == title) {
                 return Err(
-                    "the row could be data or a repeated header; delete it, or replace the header with --columns"
+                    "the row could be data or a repeated header; delete it, or give the column another name"
                         .to_owned(),
                 );
             }

@@ -77,11 +77,11 @@ async fn delimiter_of_a_file_without_a_header_follows_from_all_rows() {
 
 #[tokio::test]
 async fn cell_that_resembles_the_only_title_is_not_dropped() {
-    for (text, columns) in [("key\nDE\nKEY\n", &[][..]), ("DE\nkey\n", &["key"])] {
+    for (text, columns) in [("key\nDE\nKEY\n", &[][..]), ("DE\nKEY\n", &["key"])] {
         assert_eq!(import_values(text, &create_options(columns)).await.as_deref(), Ok("{}{}"), "{text:?}");
     }
     let error = import_csv("key\nDE\nkey\n", &create_options(&[])).await.1.unwrap();
-    assert!(error.contains("line 3: ") && error.contains("--columns"), "{error}");
+    assert!(error.contains("line 3: ") && error.contains("repeated header"), "{error}");
 }
 
 #[tokio::test]
