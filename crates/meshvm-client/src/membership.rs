@@ -33,12 +33,17 @@ impl Client {
 
     /// Returns a map that contains the change. Replicas move afterwards.
     pub async fn change_membership(&self, change: MembershipChange) -> Result<ClusterMap> {
-        match self.send_request(ShardId::METADATA, ShardRequest::ChangeMembership(change)).await? {
-            Response::ClusterMap(map) => {
+        let mut map_version = self.map().version;
+        loop {
+            let request = ShardRequest::ChangeMembership(change.clone(), map_version);
+            let Response::ClusterMap(map) = self.send_request(ShardId::METADATA, request).await? else {
+                return Err(ClientError::unexpected_response("a cluster map"));
+            };
+            if change.is_applied_to(&map) {
                 self.adopt_map(map.clone());
-                Ok(map)
+                return Ok(map);
             }
-            _ => Err(ClientError::unexpected_response("a cluster map")),
+            map_version = map.version;
         }
     }
 }

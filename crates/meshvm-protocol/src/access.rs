@@ -80,7 +80,7 @@ impl ShardRequest {
             Self::SetRetention(_)
             | Self::PurgeJob { .. }
             | Self::Restore(..)
-            | Self::ChangeMembership(_)
+            | Self::ChangeMembership(..)
             | Self::Tokens(_)
             | Self::Recover { .. } => AccessRole::Admin,
         }

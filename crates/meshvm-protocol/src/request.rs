@@ -173,7 +173,9 @@ pub enum ShardRequest {
     Trace(JobNumber, TraceRequest),
 
     /// Metadata shard. Returns a `ClusterMap` in which the request has taken effect, and `Busy` until then.
-    ChangeMembership(MembershipChange),
+    /// The number is the version of the client's map. If another change may have followed that version, the request may
+    /// be a late copy: it changes nothing, and a client that still waits repeats it with the version of the response.
+    ChangeMembership(MembershipChange, u64),
     /// Metadata shard. Returns `Tokens` in which the request has taken effect, and `Busy` until then.
     Tokens(TokenRequest),
 
@@ -236,6 +238,15 @@ pub enum MembershipChange {
     /// Adds a node, unless a member has its address.
     Join(Member),
     SetState(NodeId, NodeState),
+}
+
+impl MembershipChange {
+    pub fn is_applied_to(&self, map: &ClusterMap) -> bool {
+        match *self {
+            Self::Join(ref member) => map.find_node(&member.address).is_some(),
+            Self::SetState(node, state) => !map.members.contains_key(&node) || map.get_node_state(node) == state,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

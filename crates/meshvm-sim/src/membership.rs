@@ -51,10 +51,10 @@ impl Simulation<'_> {
     /// Requires that every node has the latest map and exactly its replicas, and that nothing is left to move.
     pub(crate) fn check_placement(&self) -> Result<(), Violation> {
         let (map, dead_node) = (&*self.context.latest_map.borrow(), self.get_dead_node());
-        // A delayed copy of a join request adds the address of a removed node again, as a member without a machine.
+        let has_machines = map.members.keys().all(|node| self.machines.contains_key(node));
+        require!(has_machines, NodesStayHealthy, "a late join has added a member without a machine to {map:?}");
         let usable_nodes: Vec<_> = (map.members.keys().copied())
             .filter(|&node| map.get_node_state(node) == NodeState::Active && Some(node) != dead_node)
-            .filter(|node| self.machines.contains_key(node))
             .collect();
         if self.scenario.operations.is_empty() || usable_nodes.len() < REPLICA_COUNT {
             return Ok(());

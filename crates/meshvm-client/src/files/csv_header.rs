@@ -130,8 +130,7 @@ impl Header {
                 return Ok(false);
             } else if row.iter_cells().zip(&self.titles).all(|(cell, title)| cell == title) {
                 return Err(
-                    "the row could be data or a repeated header; delete it, or give the column another name"
-                        .to_owned(),
+                    "the row could be data or a repeated header; delete it, or give the column another name".to_owned()
                 );
             }
         }

@@ -25,6 +25,8 @@ pub(crate) struct Authority {
     planned_version: Option<u64>,
     /// They get no new replicas.
     outage_nodes: BTreeSet<NodeId>,
+    /// The epoch, and the version of the last requested change or else of the map at that epoch's first request.
+    last_change: (Epoch, u64),
     configurations: Vec<(ShardId, Configuration)>,
     /// Whether each reported node is alive.
     liveness: BTreeMap<NodeId, bool>,
@@ -121,15 +123,23 @@ impl Authority {
     pub(crate) fn handle_request(
         &mut self,
         change: MembershipChange,
+        known_version: u64,
         replica: &mut Replica,
         context: &mut Context,
     ) -> Response {
         if self.can_propose(replica, context) {
             let mut map = context.map.clone();
+            if self.last_change.0 != replica.group.epoch() {
+                self.last_change = (replica.group.epoch(), map.version);
+            }
             match apply_change(change, &mut map) {
                 Err(message) => return Response::Error(RequestError::Invalid(message)),
                 Ok(()) if map == context.map => return Response::ClusterMap(map),
-                Ok(()) => self.propose_map(map, replica, context),
+                Ok(()) if known_version < self.last_change.1 => return Response::ClusterMap(context.map.clone()),
+                Ok(()) => {
+                    self.propose_map(map, replica, context);
+                    self.last_change = self.last_change.max(self.proposal);
+                }
             }
         }
         create_busy_response(context)

@@ -53,18 +53,20 @@ impl Node {
                 self.checkpointer.request(id);
                 return Ok(());
             }
-            Request::Shard(ShardId::METADATA, ShardRequest::ChangeMembership(change))
-                if self.replicas.get(&ShardId::METADATA).is_some_and(|replica| replica.leader.is_some()) =>
-            {
+            Request::Shard(
+                ShardId::METADATA,
+                request @ (ShardRequest::ChangeMembership(..) | ShardRequest::Tokens(_)),
+            ) if self.replicas.get(&ShardId::METADATA).is_some_and(|replica| replica.leader.is_some()) => {
                 let replica = self.replicas.get_mut(&ShardId::METADATA).expect("the node leads the shard");
-                self.membership.authority.handle_request(change, replica, &mut self.context)
-            }
-            Request::Shard(ShardId::METADATA, ShardRequest::Tokens(request))
-                if self.replicas.get(&ShardId::METADATA).is_some_and(|replica| replica.leader.is_some()) =>
-            {
-                let replica = self.replicas.get_mut(&ShardId::METADATA).expect("the node leads the shard");
-                let response = self.membership.authority.handle_token_request(request, replica, &mut self.context);
-                // A deposed leader may lack the token that the request revokes or lists.
+                let (authority, context) = (&mut self.membership.authority, &mut self.context);
+                let response = match request {
+                    ShardRequest::ChangeMembership(change, version) => {
+                        authority.handle_request(change, version, replica, context)
+                    }
+                    ShardRequest::Tokens(request) => authority.handle_token_request(request, replica, context),
+                    _ => unreachable!("the pattern has only these requests"),
+                };
+                // A deposed leader may lack a later state of the node, or the token that the request revokes or lists.
                 if let Some(leader) = &mut replica.leader
                     && !matches!(response, Response::Error(RequestError::Busy { .. }))
                 {

@@ -20,7 +20,17 @@ impl Context {
                 Operation::Resume => MembershipChange::SetState(node, NodeState::Active),
                 Operation::Remove => MembershipChange::SetState(node, NodeState::Removing),
             };
-            match (operation, self.call_shard(ShardId::METADATA, ShardRequest::ChangeMembership(change)).await) {
+            let mut map_version = 0;
+            let response = loop {
+                match self
+                    .call_shard(ShardId::METADATA, ShardRequest::ChangeMembership(change.clone(), map_version))
+                    .await
+                {
+                    Response::ClusterMap(map) if !change.is_applied_to(&map) => map_version = map.version,
+                    response => break response,
+                }
+            };
+            match (operation, response) {
                 (Operation::Join, Response::ClusterMap(map)) => {
                     node_count += 1;
                     let node = map.find_node(&build_member(node_count).address).expect("the node has joined");

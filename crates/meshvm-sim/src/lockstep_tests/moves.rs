@@ -13,7 +13,7 @@ impl Cluster {
     }
 
     pub(super) fn request_change(&mut self, change: MembershipChange) {
-        let request = Request::Shard(ShardId::METADATA, ShardRequest::ChangeMembership(change));
+        let request = Request::Shard(ShardId::METADATA, ShardRequest::ChangeMembership(change, u64::MAX));
         self.pass_input(self.find_leader(ShardId::METADATA).unwrap(), Input::Request { id: RequestId(2), request });
     }
 
