@@ -259,3 +259,46 @@ fn neither_a_prefetch_nor_the_read_after_it_waits_for_the_disk() {
     assert_eq!(count_major_faults(), fault_count);
     assert_eq!(load_count > 30, fault_count > initial_fault_count, "{load_count} loads");
 }
+
+const LARGE_VALUE_BYTES: usize = 1 << 20;
+
+fn put_entries(store: &Store, entries: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>) {
+    let mut transaction = store.begin_transaction().unwrap();
+    entries.into_iter().for_each(|(key, value)| transaction.put(&key, &value).unwrap());
+    transaction.commit().unwrap();
+}
+
+#[test]
+fn lookup_of_an_absent_key_does_not_read_the_next_value() {
+    let directory = TempDir::new().unwrap();
+    let (store, path) = (Store::open(directory.path()).unwrap(), directory.path().join("data.mdb"));
+    put_entries(&store, [(b"large".to_vec(), vec![7; LARGE_VALUE_BYTES])]);
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &[8], LARGE_VALUE_BYTES as u64 / 2).unwrap();
+    let snapshot = store.take_snapshot().unwrap();
+    assert_eq!(snapshot.get(b"absent").unwrap(), None);
+    assert!(snapshot.get(b"large").is_err());
+}
+
+#[test]
+fn inserts_and_deletions_do_not_rewrite_the_next_value() {
+    let directory = TempDir::new().unwrap();
+    let store = Store::open(directory.path()).unwrap();
+    let build_key = |index, suffix| [vec![index; 1899], vec![suffix]].concat();
+    let mut model: Model = (0..8).map(|index| (build_key(index, 9), vec![index; LARGE_VALUE_BYTES])).collect();
+    put_entries(&store, model.clone());
+    let small_entries = (0..8).map(|index| (build_key(index, 1), vec![index]));
+    put_entries(&store, small_entries.clone());
+    model.extend(small_entries);
+    assert!(store.measure_size().written_bytes < LARGE_VALUE_BYTES as u64);
+
+    let mut transaction = store.begin_transaction().unwrap();
+    for key in [build_key(0, 1), build_key(1, 9), build_key(2, 1)] {
+        transaction.delete(&key).unwrap();
+        model.remove(&key);
+    }
+    transaction.commit().unwrap();
+    assert!(store.measure_size().written_bytes < LARGE_VALUE_BYTES as u64);
+    drop(store);
+    assert_matches(&Store::open(directory.path()).unwrap().take_snapshot().unwrap(), &model);
+}

@@ -3,6 +3,9 @@
 //! Behind a value come a hash of the previous key, and a checksum of its own key and the value. So the keys form a
 //! chain, which proves that a scan has skipped nothing and that a missing key is absent. The chain ends in a
 //! [`Summary`] of the commit.
+//!
+//! A large value is not rewritten when its previous key changes. It gets a *link entry* instead, which follows the summary
+//! and overrides the hash behind the value.
 
 use heed::RoTxn;
 use twox_hash::XxHash3_64;
@@ -15,6 +18,8 @@ pub(super) const SUMMARY_KEY: &[u8] = &[0xff; 16];
 pub(super) const TRAILER_BYTES: usize = 8;
 /// Stands for the previous key of the first entry.
 pub(super) const NO_KEY_HASH: u32 = 0;
+/// A longer value is large.
+const SMALL_VALUE_BYTES_MAX: usize = 4 << 10;
 /// An error message shows this much of a key.
 const QUOTED_KEY_BYTES_MAX: usize = 100;
 
@@ -49,28 +54,63 @@ pub(super) fn report_damage(problem: &str, key: &[u8]) -> heed::Error {
     report_corruption(format!("{problem} at key \"{key}\"")).into()
 }
 
-/// An entry whose checksum is correct.
+pub(super) fn build_link_key(key: &[u8]) -> Vec<u8> {
+    [SUMMARY_KEY, key].concat()
+}
+
+/// A key and its stored value, as LMDB returns them.
+type Found<'a> = Option<(&'a [u8], &'a [u8])>;
+
 pub(super) struct Entry<'a> {
     pub(super) key: &'a [u8],
     pub(super) key_hash: u32,
     pub(super) value: &'a [u8],
+    /// Includes the effect of the link entry.
     pub(super) trailer: Trailer,
+    pub(super) has_link_entry: bool,
 }
 
 impl<'a> Entry<'a> {
     /// Verifies what LMDB has `found` where an entry must be.
-    pub(super) fn parse(found: Option<(&'a [u8], &'a [u8])>) -> heed::Result<Self> {
+    pub(super) fn parse(found: Found<'a>, database: Database, transaction: &RoTxn) -> heed::Result<Self> {
+        let entry = Self::parse_unverified(found, database, transaction)?;
+        entry.verify_checksum().map(|()| entry)
+    }
+
+    /// `verify_checksum` or `verify_key` must follow.
+    pub(super) fn parse_unverified(found: Found<'a>, database: Database, transaction: &RoTxn) -> heed::Result<Self> {
         let (key, stored) = found.ok_or_else(|| report_damage("entries are missing", SUMMARY_KEY))?;
-        let key_hash = hash_key(key);
-        let entry = stored.split_last_chunk().map(|(value, trailer)| Self {
-            key,
-            key_hash,
-            value,
-            trailer: Trailer::decode(*trailer),
-        });
-        entry
-            .filter(|entry| entry.trailer.checksum == compute_checksum(key_hash, entry.value))
-            .ok_or_else(|| report_damage("a checksum is wrong", key))
+        let report_length = || report_damage("a value has the wrong length", key);
+        let (value, trailer) = stored.split_last_chunk().ok_or_else(report_length)?;
+        let mut entry =
+            Self { key, key_hash: hash_key(key), value, trailer: Trailer::decode(*trailer), has_link_entry: false };
+        if entry.is_large()
+            && let Some(link) = database.get(transaction, &build_link_key(key))?
+        {
+            let link = Trailer::decode(link.try_into().map_err(|_| report_length())?);
+            (entry.trailer.previous_key_hash, entry.has_link_entry) = (link.previous_key_hash, true);
+        }
+        Ok(entry)
+    }
+
+    pub(super) fn is_large(&self) -> bool {
+        self.value.len() > SMALL_VALUE_BYTES_MAX
+    }
+
+    pub(super) fn verify_checksum(&self) -> heed::Result<()> {
+        if self.trailer.checksum != compute_checksum(self.key_hash, self.value) {
+            return Err(report_damage("a checksum is wrong", self.key));
+        }
+        Ok(())
+    }
+
+    /// Takes constant time, because the next entry has the hash of the key too.
+    pub(super) fn verify_key(&self, database: Database, transaction: &RoTxn) -> heed::Result<()> {
+        if !self.is_large() {
+            return self.verify_checksum();
+        }
+        let next = database.get_greater_than(transaction, self.key)?;
+        Entry::parse_unverified(next, database, transaction)?.check_previous_key(self.key_hash)
     }
 
     pub(super) fn check_previous_key(&self, expected_hash: u32) -> heed::Result<()> {
@@ -94,7 +134,7 @@ impl<'a> Entry<'a> {
 
     /// Returns the first entry whose key is not less than `key`, which must not be empty or above [`SUMMARY_KEY`].
     pub(super) fn find_lower_bound(key: &[u8], database: Database, transaction: &'a RoTxn) -> heed::Result<Self> {
-        let entry = Self::parse(database.get_greater_than_or_equal_to(transaction, key)?)?;
+        let entry = Self::parse(database.get_greater_than_or_equal_to(transaction, key)?, database, transaction)?;
         entry.check_lower_bound(key, database, transaction)?;
         Ok(entry)
     }
@@ -104,7 +144,7 @@ impl<'a> Entry<'a> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Summary {
     pub(super) transaction_id: u64,
-    /// Without this entry.
+    /// With the link entries, and without this one.
     pub(super) entry_count: u64,
     /// The wrapping sum of the other entries' checksums. It exposes an intact but outdated page.
     pub(super) checksum_sum: u64,

@@ -13,7 +13,7 @@ use twox_hash::XxHash3_64;
 
 use super::Database;
 use super::data_file::{Commit, Tree, TreeWalk, Visitor, report_page};
-use super::entry::{Entry, Summary, TRAILER_BYTES};
+use super::entry::{Entry, SUMMARY_KEY, Summary, TRAILER_BYTES};
 use crate::files::report_corruption;
 
 /// Commits share the chunks in which they do not differ.
@@ -138,7 +138,8 @@ pub(super) struct PageVerifier {
 impl PageVerifier {
     /// `transaction` sees the commit of `hashes`, and has written nothing.
     pub(super) fn new(hashes: Arc<PageHashes>, database: Database, transaction: &RoTxn) -> heed::Result<Self> {
-        let summary_key = database.last(transaction)?.map(|(key, _)| key).filter(|_| hashes.commit.is_some());
+        let summary = database.get_greater_than_or_equal_to(transaction, SUMMARY_KEY)?;
+        let summary_key = summary.map(|(key, _)| key).filter(|_| hashes.commit.is_some());
         let summary_address = summary_key.map_or(0, |key| key.as_ptr().expose_provenance());
         let map_address = summary_address.wrapping_sub(hashes.summary_position.unwrap_or(0) as usize);
         let verifier = Self { map_address, page_bytes: hashes.commit.map_or(1, |commit| commit.page_bytes), hashes };

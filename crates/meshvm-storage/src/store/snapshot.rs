@@ -2,6 +2,8 @@
 
 use std::io;
 use std::ops::Bound;
+use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
 use heed::{RoTxn, WithoutTls};
 
@@ -15,12 +17,17 @@ use crate::PageLoader;
 /// LMDB refuses the empty key, so no key is less than this.
 pub(super) const LEAST_KEY: &[u8] = &[0];
 
+/// A value that was read this recently is still in the page cache, so it has not changed.
+const VERIFICATION_LIFETIME: Duration = Duration::from_millis(100);
+
 /// An immutable view. It may move between threads.
 pub struct StoreSnapshot {
     transaction: RoTxn<'static, WithoutTls>,
     /// `None` before the first commit.
     summary: Option<Summary>,
     pages: PageVerifier,
+    /// The address of a large value. Many scans can end at one such value without using it.
+    last_verified: Mutex<Option<(usize, Instant)>>,
     store: Store,
 }
 
@@ -33,7 +40,22 @@ impl StoreSnapshot {
         let id = transaction.id() as u64;
         let summary = (id > 0).then(|| Summary::read(id, store.database, &transaction)).transpose()?;
         let pages = PageVerifier::new(page_hashes, store.database, &transaction)?;
-        Ok(Self { transaction, summary, pages, store })
+        Ok(Self { transaction, summary, pages, last_verified: Mutex::default(), store })
+    }
+
+    fn verify_checksum(&self, entry: &Entry<'_>) -> heed::Result<()> {
+        if !entry.is_large() {
+            return entry.verify_checksum();
+        }
+        let (address, now) = (entry.value.as_ptr().addr(), Instant::now());
+        let mut last_verified = self.last_verified.lock().unwrap_or_else(PoisonError::into_inner);
+        if last_verified
+            .is_none_or(|(last_address, time)| last_address != address || now - time > VERIFICATION_LIFETIME)
+        {
+            entry.verify_checksum()?;
+            *last_verified = Some((address, now));
+        }
+        Ok(())
     }
 
     pub fn get(&self, key: &[u8]) -> io::Result<Option<&[u8]>> {
@@ -41,7 +63,11 @@ impl StoreSnapshot {
             return Ok(None);
         }
         let entry = self.store.paths.call_lmdb(|| {
-            let entry = Entry::find_lower_bound(key, self.store.database, &self.transaction)?;
+            let (database, transaction) = (self.store.database, &self.transaction);
+            let found = database.get_greater_than_or_equal_to(transaction, key)?;
+            let entry = Entry::parse_unverified(found, database, transaction)?;
+            if entry.key == key { self.verify_checksum(&entry) } else { entry.verify_key(database, transaction) }?;
+            entry.check_lower_bound(key, database, transaction)?;
             self.pages.verify_entry(&entry, &mut None)?;
             Ok(entry)
         })?;
@@ -83,9 +109,13 @@ impl StoreSnapshot {
     pub fn scan(&self, first_key: &[u8]) -> io::Result<impl Iterator<Item = io::Result<(&[u8], &[u8])>> + use<'_>> {
         let (Store { database, paths, .. }, first_key) = (&self.store, first_key.clamp(LEAST_KEY, SUMMARY_KEY));
         let mut verified_page = None;
+        let parse_entry = move |found| {
+            let entry = Entry::parse_unverified(found, *database, &self.transaction)?;
+            self.verify_checksum(&entry).map(|()| entry)
+        };
         let (mut cursor, mut first_entry) = paths.call_lmdb(|| {
             let mut cursor = database.range(&self.transaction, &(Bound::Included(first_key), Bound::Unbounded))?;
-            let first_entry = self.summary.map(|_| Entry::parse(cursor.next().transpose()?)).transpose()?;
+            let first_entry = self.summary.map(|_| parse_entry(cursor.next().transpose()?)).transpose()?;
             if let Some(entry) = &first_entry {
                 entry.check_lower_bound(first_key, *database, &self.transaction)?;
                 self.pages.verify_entry(entry, &mut verified_page)?;
@@ -98,7 +128,7 @@ impl StoreSnapshot {
             let result = match previous_key_hash.take() {
                 None => Ok(first_entry.take()?),
                 Some(expected_hash) => paths.call_lmdb(|| {
-                    let entry = Entry::parse(cursor.next().transpose()?)?;
+                    let entry = parse_entry(cursor.next().transpose()?)?;
                     self.pages.verify_entry(&entry, &mut verified_page)?;
                     entry.check_previous_key(expected_hash).map(|()| entry)
                 }),

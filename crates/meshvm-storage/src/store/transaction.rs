@@ -10,7 +10,8 @@ use std::sync::Arc;
 use heed::RwTxn;
 
 use super::entry::{
-    Entry, NO_KEY_HASH, SUMMARY_KEY, Summary, TRAILER_BYTES, Trailer, compute_checksum, hash_key, report_damage,
+    Entry, NO_KEY_HASH, SUMMARY_KEY, Summary, TRAILER_BYTES, Trailer, build_link_key, compute_checksum, hash_key,
+    report_damage,
 };
 use super::page_hashes::PageVerifier;
 use super::residency::{READ_AHEAD_BYTES, find_leaf_end};
@@ -30,6 +31,8 @@ const SPILL_KEY: &[u8] = &[0xff; SUMMARY_KEY.len() + 1];
 /// The successors of a gap are displaced whenever this much more has been inserted into it.
 const DISPLACEMENT_INTERVAL_BYTES: usize = 16 << 10;
 const DISPLACED_BYTES_MAX: usize = 1 << 20;
+/// The chain verifies a link entry. A compacted copy has none, and must have the same sum of checksums.
+const LINK_CHECKSUM: u32 = 0;
 
 /// A range of keys that has no entry, and the entry that ends it.
 struct Gap {
@@ -40,13 +43,23 @@ struct Gap {
     next_key: Vec<u8>,
     /// As it is stored. Its hash of the previous key is updated when the gap is closed.
     next_trailer: Trailer,
+    is_next_large: bool,
+    has_next_link_entry: bool,
     /// Since the last displacement.
     inserted_bytes: usize,
 }
 
 impl Gap {
     fn new(start: Vec<u8>, previous_key_hash: u32, next: &Entry<'_>) -> Self {
-        Self { start, previous_key_hash, next_key: next.key.to_vec(), next_trailer: next.trailer, inserted_bytes: 0 }
+        Self {
+            start,
+            previous_key_hash,
+            next_key: next.key.to_vec(),
+            next_trailer: next.trailer,
+            is_next_large: next.is_large(),
+            has_next_link_entry: next.has_link_entry,
+            inserted_bytes: 0,
+        }
     }
 }
 
@@ -113,7 +126,7 @@ impl<'a> StoreTransaction<'a> {
             let (key_hash, checksum) = self.write_entry(key, value, gap.previous_key_hash)?;
             self.summary.add_entry(checksum);
             if gap.next_key == key {
-                self.summary.remove_entry(gap.next_trailer.checksum);
+                self.unregister_next_entry(&gap)?;
             } else {
                 key.clone_into(&mut gap.start);
                 gap.inserted_bytes += key.len() + value.len();
@@ -177,7 +190,7 @@ impl<'a> StoreTransaction<'a> {
         let mut displaced_bytes: usize = self.displaced_entries.iter().map(|(_, stored)| stored.len()).sum();
         let page_bytes = database.stat(&self.transaction)?.page_size as usize;
         let mut entries = database.range(&self.transaction, &(Bound::Included(key), Bound::Unbounded))?;
-        let address = Entry::parse(entries.next().transpose()?)?.key.as_ptr().addr();
+        let address = Entry::parse(entries.next().transpose()?, database, &self.transaction)?.key.as_ptr().addr();
         for entry in entries {
             let (next_key, stored) = entry?;
             displaced_bytes += stored.len();
@@ -210,8 +223,9 @@ impl<'a> StoreTransaction<'a> {
                     return Err(report_damage("an entry cannot be deleted", &gap.next_key));
                 }
                 self.writeback.poll();
-                self.summary.remove_entry(gap.next_trailer.checksum);
-                let next = Entry::parse(database.get_greater_than(&self.transaction, &gap.next_key)?)?;
+                self.unregister_next_entry(&gap)?;
+                let next = database.get_greater_than(&self.transaction, &gap.next_key)?;
+                let next = Entry::parse(next, *database, &self.transaction)?;
                 next.check_previous_key(hash_key(&gap.next_key))?;
                 self.pages.verify_committed_leaf(&next)?;
                 deleted_bytes += next.key.len() + next.value.len();
@@ -242,12 +256,40 @@ impl<'a> StoreTransaction<'a> {
     }
 
     fn close_gap(&mut self, gap: Gap) -> heed::Result<()> {
-        if gap.previous_key_hash != gap.next_trailer.previous_key_hash {
-            let stored = self.store.database.get(&self.transaction, &gap.next_key)?;
-            let value = Entry::parse(stored.map(|stored| (&gap.next_key[..], stored)))?.value.to_vec();
-            self.write_entry(&gap.next_key, &value, gap.previous_key_hash)?;
+        let (database, previous_key_hash) = (self.store.database, gap.previous_key_hash);
+        if previous_key_hash == gap.next_trailer.previous_key_hash {
+            return Ok(());
+        }
+        if gap.is_next_large {
+            if !gap.has_next_link_entry {
+                self.summary.add_entry(LINK_CHECKSUM);
+            }
+            let link_key = self.verify_link_leaf(&gap.next_key)?;
+            let link = Trailer { previous_key_hash, checksum: LINK_CHECKSUM };
+            return database.put(&mut self.transaction, &link_key, &link.encode());
+        }
+        let found = database.get(&self.transaction, &gap.next_key)?.map(|stored| (&gap.next_key[..], stored));
+        let value = Entry::parse(found, database, &self.transaction)?.value.to_vec();
+        self.write_entry(&gap.next_key, &value, previous_key_hash).map(drop)
+    }
+
+    /// Call when the entry that ends `gap` is overwritten or deleted.
+    fn unregister_next_entry(&mut self, gap: &Gap) -> heed::Result<()> {
+        self.summary.remove_entry(gap.next_trailer.checksum);
+        if gap.has_next_link_entry {
+            self.summary.remove_entry(LINK_CHECKSUM);
+            let link_key = self.verify_link_leaf(&gap.next_key)?;
+            self.store.database.delete(&mut self.transaction, &link_key)?;
         }
         Ok(())
+    }
+
+    /// Must precede a change of the link entry of `key`. Returns the key of that entry.
+    fn verify_link_leaf(&self, key: &[u8]) -> heed::Result<Vec<u8>> {
+        let (database, link_key) = (self.store.database, build_link_key(key));
+        let found = database.get_lower_than_or_equal_to(&self.transaction, &link_key)?;
+        self.pages.verify_committed_leaf(&Entry::parse_unverified(found, database, &self.transaction)?)?;
+        Ok(link_key)
     }
 
     /// Returns the hash of `key`, and the checksum.
