@@ -15,8 +15,10 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::TransportError;
 
-/// The maximum length of a frame's body.
+/// The maximum length of a frame's body between a client and a node.
 pub const FRAME_BYTES_MAX: usize = 64 << 20;
+/// The same between two nodes. It exceeds the limit of a log record, so a leader can send every entry that it has stored.
+pub(crate) const PEER_FRAME_BYTES_MAX: usize = 2 << 30;
 const HEADER_BYTES: usize = 8;
 /// Large enough to amortize a system call, and small enough to stay in the L2 cache.
 const BUFFER_BYTES: usize = 256 << 10;
@@ -133,11 +135,12 @@ pub struct FrameWriter {
     pub wire_version: u16,
     stream: WriteHalf,
     buffer: Vec<u8>,
+    pub(crate) length_max: usize,
 }
 
 impl FrameWriter {
     pub fn new(stream: WriteHalf) -> Self {
-        Self { wire_version: meshvm_protocol::WIRE_VERSION, stream, buffer: Vec::new() }
+        Self { wire_version: meshvm_protocol::WIRE_VERSION, stream, buffer: Vec::new(), length_max: FRAME_BYTES_MAX }
     }
 
     /// Buffers one frame and returns its length in bytes. After an error, the writer is unchanged and still usable.
@@ -152,8 +155,8 @@ impl FrameWriter {
         self.buffer.extend_from_slice(&[0; HEADER_BYTES]);
         postcard::to_io(message, &mut self.buffer).map_err(|error| TransportError::Malformed(error.to_string()))?;
         let (header, body) = self.buffer[start..].split_at_mut(HEADER_BYTES);
-        if body.len() > FRAME_BYTES_MAX {
-            return Err(TransportError::FrameTooLarge { length: body.len(), length_max: FRAME_BYTES_MAX });
+        if body.len() > self.length_max {
+            return Err(TransportError::FrameTooLarge { length: body.len(), length_max: self.length_max });
         }
         header.copy_from_slice(&(body.len() as u64 | u64::from(crc32fast::hash(body)) << 32).to_le_bytes());
         Ok(HEADER_BYTES + body.len())

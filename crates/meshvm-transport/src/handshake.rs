@@ -13,6 +13,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Join};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::timeout;
 
+use crate::frame::PEER_FRAME_BYTES_MAX;
 use crate::local::{connect_locally, split_local_socket};
 use crate::versions::{ExecutionVersion, WireVersions};
 use crate::{Credentials, FRAME_BYTES_MAX, FrameReader, FrameWriter, ReadHalf, Session, TransportError, WriteHalf};
@@ -162,6 +163,9 @@ async fn send_hello(
     match reader.read::<Result<u16, String>>().await {
         Ok(answer) => {
             writer.wire_version = answer.map_err(TransportError::Refused)?;
+            if !matches!(hello, Hello::Client { .. }) {
+                (reader.length_max, writer.length_max) = (PEER_FRAME_BYTES_MAX, PEER_FRAME_BYTES_MAX);
+            }
             Ok((reader, writer))
         }
         Err(TransportError::FrameTooLarge { .. } | TransportError::ChecksumMismatch { .. }) => {
@@ -243,6 +247,9 @@ async fn receive_hello(
     writer.wire_version = wire_version;
     writer.send(&verdict.as_ref().map(|_| wire_version)).await?;
     let (role, session) = verdict.map_err(TransportError::Refused)?;
+    if let Role::Peer(_) = role {
+        (reader.length_max, writer.length_max) = (PEER_FRAME_BYTES_MAX, PEER_FRAME_BYTES_MAX);
+    }
     Ok(Accepted::Frames(role, reader, writer, session))
 }
 

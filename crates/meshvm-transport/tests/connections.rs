@@ -3,10 +3,11 @@
 use std::fs;
 use std::time::Duration;
 
+use bytes::Bytes;
 use meshvm_protocol::{ClusterId, NodeId, Request, Response, ShardId, ShardRequest};
 use meshvm_transport::{
-    Accepted, CallId, Connection, Credentials, FrameReader, PeerHello, Role, ServerIdentity, TransportError, accept,
-    connect, create_credentials,
+    Accepted, CallId, Connection, Credentials, FRAME_BYTES_MAX, FrameReader, PeerHello, Role, ServerIdentity,
+    TransportError, accept, connect, create_credentials,
 };
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -115,4 +116,19 @@ async fn a_secured_node_admits_only_its_own_credentials() {
 fn existing_credentials_are_not_overwritten() {
     let error = create_credentials(create_directory().path(), &[]).unwrap_err();
     assert!(error.to_string().contains("not empty"), "{error}");
+}
+
+#[tokio::test]
+async fn peers_exchange_frames_above_the_limit_of_clients() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        let identity = ServerIdentity { cluster_id: ClusterId(9), node: NodeId(1), credentials: None };
+        let accepted = accept(listener.accept().await.unwrap().0, &identity).await.unwrap();
+        let Accepted::Frames(_, mut reader, mut writer, _) = accepted else { panic!("the peer has sent HTTP") };
+        writer.send(&reader.read::<Bytes>().await.unwrap()).await.unwrap();
+    });
+    let (mut reader, mut writer) = connect(&address, Role::Peer(PEER), None).await.unwrap();
+    writer.send(&Bytes::from(vec![7; FRAME_BYTES_MAX + 1])).await.unwrap();
+    assert_eq!(reader.read::<Bytes>().await.unwrap().len(), FRAME_BYTES_MAX + 1);
 }
