@@ -83,6 +83,7 @@ impl Node {
         context.routes.age_hop_latency();
         context.memory.link_count = self.replicas.values().map(|replica| replica.shard.ledger.count_links()).sum();
         self.services.quotas.remove_unused();
+        self.services.runtime.modules.remove_unused(context.config.memory_budget_bytes);
         self.services.run_ahead.remove_expired(now);
         self.services.runtime.predicted_parts.remove_expired(now);
         self.services.workers.remove_idle_jobs(&self.services.quotas);

@@ -9,7 +9,7 @@ pub(crate) mod snapshot;
 pub(crate) mod specialize;
 mod verify;
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use rustc_hash::FxHashMap;
 
@@ -50,10 +50,14 @@ pub enum LoadError {
     TooComplex { function: String },
 }
 
+/// About the memory that a loaded module takes for each byte of its encoded functions and constants.
+const CODE_EXPANSION_FACTOR: usize = 8;
+
 /// A verified program, shared by all its executions.
 #[derive(Debug)]
 pub struct Module {
     hash: [u8; 32],
+    code_bytes: usize,
     is_atomic: bool,
     pub(crate) functions: Vec<Function>,
     pub(crate) constants: Vec<Value>,
@@ -177,7 +181,8 @@ impl Module {
         }
         specialize::select_small_calls(&mut functions);
         Ok(Self {
-            hash: blake3::hash(bytes).into(),
+            hash: Self::compute_hash(bytes),
+            code_bytes: CODE_EXPANSION_FACTOR * (bytes.len() - snapshot_bytes.len()),
             is_atomic: program.is_atomic,
             functions,
             attributes: program.constants.iter().map(get_attributes).collect(),
@@ -197,6 +202,22 @@ impl Module {
     /// The BLAKE3 hash of the encoded module.
     pub fn hash(&self) -> [u8; 32] {
         self.hash
+    }
+
+    pub fn compute_hash(bytes: &[u8]) -> [u8; 32] {
+        blake3::hash(bytes).into()
+    }
+
+    /// An estimate that includes the idle heaps.
+    pub fn memory_bytes(&self) -> usize {
+        let idle_heaps = self.idle_heaps.lock().unwrap_or_else(PoisonError::into_inner);
+        let idle_bytes: usize = idle_heaps.iter().map(|words| words.capacity() * size_of::<Value>()).sum();
+        self.code_bytes + self.get_shared_bytes() + idle_bytes
+    }
+
+    /// The next stop then copies the shared words again.
+    pub fn free_idle_heaps(&self) {
+        self.idle_heaps.lock().unwrap_or_else(PoisonError::into_inner).clear();
     }
 
     /// The size of the module's constants and snapshot. While stops run, a few copies of them exist.
