@@ -204,7 +204,7 @@ impl Leader {
         self.imports.resume_imports(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;
         self.undos.resume_requests(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;
         self.cut_requests.resume_reads(&mut self.tail, shard, context)?;
-        self.reads.resume_reads(&self.participant.locks, &mut self.tail, shard, context)?;
+        self.reads.resume_reads(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;
         self.launcher.start_programs(services, shard, &mut self.custody.inbox, context)
     }
 

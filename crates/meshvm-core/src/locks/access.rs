@@ -1,12 +1,15 @@
 //! Accesses to records, and an index that finds the accesses that conflict with a given one.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use meshvm_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::owner_set::OwnerSet;
+use super::scan_index::ScanIndex;
 use crate::store::{Key, keys};
 use crate::token::AttemptId;
 
@@ -70,8 +73,8 @@ impl Access {
     /// The table keys that the access covers. The range may be empty.
     pub(crate) fn to_key_range(&self) -> std::ops::Range<Key> {
         let Self::Scan(range) = self else { return self.get_key().clone()..keys::get_successor(self.get_key()) };
-        let end =
-            range.last.as_ref().map_or_else(|| keys::get_prefix_end(&range.prefix), |last| keys::get_successor(last));
+        let prefix_end = keys::get_prefix_end(&range.prefix);
+        let end = range.last.iter().map(|last| keys::get_successor(last)).fold(prefix_end, Ord::min);
         range.first.clone().max(range.prefix.clone())..end
     }
 
@@ -81,41 +84,56 @@ impl Access {
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
-        INDEX_ENTRY_BYTES + self.get_key().len() * if let Self::Scan(_) = self { 3 } else { 1 }
+        let bound_bytes = match self {
+            Self::Scan(range) => range.first.len() + range.last.as_ref().map_or(0, Key::len),
+            _ => 0,
+        };
+        INDEX_ENTRY_BYTES + self.get_key().len() + bound_bytes
     }
 }
 
-pub(crate) type OwnerSets<'a> = SmallVec<[&'a BTreeSet<Owner>; 4]>;
+/// Replaces overlapping scans of one prefix by their union, so that a search visits each lock in it once. The scans among
+/// `accesses` must be sorted.
+pub(crate) fn merge_scans(accesses: impl Iterator<Item = Access>) -> impl Iterator<Item = Access> {
+    accesses.coalesce(|previous, next| match (previous, next) {
+        (Access::Scan(mut range), Access::Scan(next))
+            if range.prefix == next.prefix && range.last.as_ref().is_none_or(|last| next.first <= *last) =>
+        {
+            range.last = range.last.zip(next.last).map(|(last, next_last)| last.max(next_last));
+            Ok(Access::Scan(range))
+        }
+        pair => Err(pair),
+    })
+}
+
+pub(crate) type OwnerSets<'a> = SmallVec<[&'a OwnerSet; 4]>;
 
 #[derive(Default)]
 pub(crate) struct AccessIndex {
-    owners: BTreeMap<Access, BTreeSet<Owner>>,
-    /// The number of distinct scans by the length of their prefix.
-    scan_counts: BTreeMap<usize, usize>,
+    /// Has no scans.
+    owners: BTreeMap<Access, OwnerSet>,
+    scans: ScanIndex,
 }
 
 impl AccessIndex {
-    /// Returns whether the pair is new.
+    /// Returns whether `owner` lacked `access`.
     pub(crate) fn insert(&mut self, access: Access, owner: Owner) -> bool {
-        let entry = self.owners.entry(access);
-        if let (Entry::Vacant(_), Access::Scan(range)) = (&entry, entry.key()) {
-            *self.scan_counts.entry(range.prefix.len()).or_default() += 1;
+        match access {
+            Access::Scan(_) => self.scans.insert(access.to_key_range(), owner),
+            _ => self.owners.entry(access).or_default().insert(owner),
         }
-        entry.or_default().insert(owner)
     }
 
-    /// Returns whether the pair was present.
+    /// Returns whether the pair was present. A scan always counts as present, and removes all scans of `owner`.
     pub(crate) fn remove(&mut self, access: Access, owner: Owner) -> bool {
+        if let Access::Scan(_) = access {
+            self.scans.remove_owner(owner);
+            return true;
+        }
         let Entry::Occupied(mut entry) = self.owners.entry(access) else { return false };
-        let was_present = entry.get_mut().remove(&owner);
-        if entry.get().is_empty()
-            && let (Access::Scan(range), _) = entry.remove_entry()
-            && let Entry::Occupied(mut count) = self.scan_counts.entry(range.prefix.len())
-        {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
-            }
+        let was_present = entry.get_mut().remove(owner);
+        if entry.get().is_empty() {
+            entry.remove();
         }
         was_present
     }
@@ -123,7 +141,7 @@ impl AccessIndex {
     /// Returns the owners of each access that conflicts with `access`.
     pub(crate) fn find_conflicts(&self, access: &Access) -> OwnerSets<'_> {
         let mut sets = OwnerSets::new();
-        if self.owners.is_empty() {
+        if self.owners.is_empty() && self.scans.is_empty() {
             return sets;
         }
         let modes: &[fn(Key) -> Access] = match access {
@@ -150,29 +168,23 @@ impl AccessIndex {
     }
 
     fn find_scans<'a>(&'a self, key: &Key, sets: &mut OwnerSets<'a>) {
-        for (&length, _) in self.scan_counts.range(..=key.len()) {
-            let first = Access::Scan(Box::new(KeyRange { prefix: key[..length].into(), ..KeyRange::default() }));
-            for (scan, owners) in self.owners.range(&first..).take_while(|(scan, _)| scan.get_key() == first.get_key())
-            {
-                if matches!(scan, Access::Scan(range) if range.contains(key)) {
-                    sets.push(owners);
-                }
-            }
-        }
+        sets.extend(self.scans.find_owners(key));
     }
 
     /// Whether `owner` has `access`, or any access to its key.
     pub(crate) fn has_overlap(&self, access: &Access, owner: Owner) -> bool {
-        let sets = match access {
-            Access::Scan(_) => self.owners.get(access).into_iter().collect(),
-            _ => self.find_conflicts(&Access::Write(access.get_key().clone())),
-        };
-        sets.iter().any(|owners| owners.contains(&owner))
+        if let Access::Scan(_) = access {
+            return self.scans.covers_range(&access.to_key_range(), owner);
+        }
+        let sets = self.find_conflicts(&Access::Write(access.get_key().clone()));
+        sets.iter().any(|owners| owners.iter_range(owner..=owner).next().is_some())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use meshvm_protocol::ShardId;
     use proptest::collection::vec;
     use proptest::prelude::*;
@@ -203,29 +215,58 @@ mod tests {
         }
     }
 
+    fn build_scan(first_index: u32, last_index: u32) -> Access {
+        let [first, last] = [first_index, last_index].map(|index| Key::from_slice(format!("{index:06}").as_bytes()));
+        Access::Scan(Box::new(KeyRange { prefix: Key::new(), first, last: Some(last) }))
+    }
+
+    const OWNER: Owner = Owner { priority: 0, id: AttemptId { home: ShardId(1), serial: 0, number: 1 } };
+
+    #[test]
+    fn overlapping_scans_of_one_owner_are_one_conflict() {
+        let mut index = AccessIndex::default();
+        (0..1000).for_each(|last_index| _ = index.insert(build_scan(0, last_index), OWNER));
+        assert_eq!(index.find_conflicts(&Access::Write(Key::from_slice(b"000001"))).len(), 1);
+    }
+
+    /// A search that visits every scan makes 9e10 comparisons.
+    #[test]
+    fn write_finds_its_scan_among_many() {
+        const SCAN_COUNT: u32 = 300_000;
+        let mut index = AccessIndex::default();
+        (0..SCAN_COUNT).for_each(|key_index| _ = index.insert(build_scan(key_index, key_index), OWNER));
+        for key_index in 0..SCAN_COUNT {
+            let write = Access::Write(Key::from_slice(format!("{key_index:06}").as_bytes()));
+            assert_eq!(index.find_conflicts(&write).len(), 1);
+        }
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
         #[test]
         fn index_finds_exactly_the_conflicting_accesses(
-            entries in vec((generate_access(), any::<bool>()), 0..40),
+            entries in vec((vec(generate_access(), 1..6), any::<bool>()), 0..40),
             access in generate_access(),
         ) {
-            let id = AttemptId { home: ShardId(1), serial: 0, number: 1 };
-            let entries: Vec<_> = (0..).map(|priority| Owner { priority, id }).zip(entries).collect();
+            let create_owner = |serial| Owner { priority: serial, id: AttemptId { serial, ..OWNER.id } };
+            let entries: Vec<_> = (0..).map(create_owner).zip(entries).collect();
             let (mut index, mut expected) = (AccessIndex::default(), BTreeSet::new());
-            for (owner, (other, _)) in &entries {
-                index.insert(other.clone(), *owner);
+            for (owner, (others, _)) in &entries {
+                others.iter().for_each(|other| _ = index.insert(other.clone(), *owner));
             }
-            for (owner, (other, is_removed)) in entries {
+            for (owner, (others, is_removed)) in entries {
+                let has_conflict = others.iter().any(|other| are_conflicting(&access, other));
+                let mut merged = merge_scans(others.iter().cloned().sorted());
+                prop_assert_eq!(merged.any(|other| are_conflicting(&access, &other)), has_conflict);
                 if is_removed {
-                    index.remove(other, owner);
-                } else if are_conflicting(&access, &other) {
+                    others.iter().for_each(|other| _ = index.remove(other.clone(), owner));
+                } else if has_conflict {
                     expected.insert(owner);
                 }
             }
-            let actual: BTreeSet<_> = index.find_conflicts(&access).into_iter().flatten().copied().collect();
-            prop_assert_eq!(actual, expected);
+            let sets = index.find_conflicts(&access);
+            prop_assert_eq!(sets.iter().flat_map(|owners| owners.iter_range(..)).collect::<BTreeSet<_>>(), expected);
         }
     }
 }

@@ -1,9 +1,10 @@
 //! What a stop of an atomic program logs instead of its writes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
-use meshvm_document::{find_field, read_int, write_int};
+use meshvm_document::{read_int, read_map, write_int};
 use meshvm_protocol::JobNumber;
 use serde::{Deserialize, Serialize};
 
@@ -35,14 +36,17 @@ impl PendingAdds {
 
     /// Returns `None` if a field is no int or overflows, which the locks rule out for an attempt that can commit.
     pub(crate) fn apply(&self, document: &[u8]) -> Option<Vec<u8>> {
-        let (mut document, mut sum) = (document.to_vec(), Vec::new());
-        for (field, &amount) in &self.amounts {
-            let value = find_field(&document, field).ok()??;
+        let (mut sum, mut copied_bytes) = (Vec::with_capacity(document.len() + size_of::<i64>()), 0);
+        let mut entries = read_map(document).ok()?.map_while(|entry| entry.ok());
+        for _ in 0..self.amounts.len() {
+            let (amount, value) = entries.find_map(|(field, value)| Some((*self.amounts.get(field)?, value)))?;
             let offset = value.as_ptr().addr() - document.as_ptr().addr();
+            sum.extend_from_slice(&document[copied_bytes..offset]);
             write_int(read_int(value).ok()?.checked_add(amount)?, &mut sum);
-            document.splice(offset..offset + value.len(), sum.drain(..));
+            copied_bytes = offset + value.len();
         }
-        Some(document)
+        sum.extend_from_slice(&document[copied_bytes..]);
+        Some(sum)
     }
 }
 
@@ -56,10 +60,10 @@ pub(crate) struct Footprint {
 }
 
 impl Footprint {
-    /// Whether the commit would change a key that starts with `prefix`.
-    pub(crate) fn modifies_prefix(&self, prefix: &Key) -> bool {
-        self.writes.iter_from(prefix).next().is_some_and(|(key, _)| key.starts_with(prefix))
-            || self.adds.range::<Key, _>(prefix..).next().is_some_and(|(key, _)| key.starts_with(prefix))
+    /// Whether the commit would change a key in `range`.
+    pub(crate) fn modifies_range(&self, Range { start, end }: &Range<Key>) -> bool {
+        self.writes.iter_from(start).next().is_some_and(|(key, _)| *key < **end)
+            || self.adds.range::<Key, _>(start..).next().is_some_and(|(key, _)| key < end)
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -133,5 +137,32 @@ impl FootprintRecord {
         let (owner, job, stop_index, partition, reads, writes, adds) = decode(encoded)?;
         let footprint = Footprint { reads, writes: decode_writes(writes)?, adds };
         Ok(Self { owner, job, stop_index, partition, footprint })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshvm_document::{write_map_header, write_str};
+
+    use super::*;
+
+    /// One search for each field passes 4.5e10 fields.
+    #[test]
+    fn adds_to_many_fields_take_one_pass() {
+        const FIELD_COUNT: i64 = 300_000;
+        let encode_fields = |factor| {
+            let mut document = Vec::new();
+            write_map_header(FIELD_COUNT as _, &mut document);
+            for index in 0..FIELD_COUNT {
+                write_str(&index.to_string(), &mut document);
+                write_int(1 + index * factor, &mut document);
+            }
+            document
+        };
+        let mut adds = PendingAdds::default();
+        (1..FIELD_COUNT).for_each(|index| adds.add(&index.to_string(), index));
+        assert!(adds.apply(&encode_fields(0)) == Some(encode_fields(1)));
+        adds.add("absent", 1);
+        assert!(adds.apply(&encode_fields(0)).is_none());
     }
 }

@@ -6,9 +6,12 @@
 mod access;
 mod contention;
 mod footprint;
+mod interval_tree;
+mod owner_set;
+mod scan_index;
 mod table;
 
-pub(crate) use self::access::{Access, AccessIndex, KeyRange, Owner};
+pub(crate) use self::access::{Access, AccessIndex, KeyRange, Owner, merge_scans};
 pub(crate) use self::contention::Contention;
 pub(crate) use self::footprint::{FOOTPRINT_BYTES_MAX, Footprint, FootprintRecord};
 pub(crate) use self::table::{Holder, LockTable, ReleasedLocks};

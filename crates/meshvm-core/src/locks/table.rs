@@ -61,6 +61,8 @@ pub(crate) struct LockTable {
     /// The same for plain stops and imports. They take no locks, so they overtake any claim, and a release wakes them
     /// all.
     plain_claims: AccessIndex,
+    /// The claims of clients' reads among `plain_claims`. They may span partitions, so they are not in `partitions`.
+    read_claim_count: usize,
     partitions: FxHashMap<QueueKey, PartitionUse>,
     /// By key, the sum of the magnitudes of all pending adds.
     added_magnitudes: FxHashMap<Key, u64>,
@@ -72,9 +74,9 @@ impl LockTable {
         self.partitions.contains_key(&partition)
     }
 
-    /// Must precede every query about the keys of `partition`. Returns whether the partition is in use.
+    /// Must precede every query about the keys of `partition`. Returns whether it may have locks or claims.
     pub(crate) fn index_partition(&mut self, partition: QueueKey) -> Result<bool> {
-        let Some(usage) = self.partitions.get_mut(&partition) else { return Ok(false) };
+        let Some(usage) = self.partitions.get_mut(&partition) else { return Ok(self.read_claim_count > 0) };
         if let Some(encoded) = usage.unindexed.take() {
             self.index_footprint(FootprintRecord::decode(&encoded)?);
         }
@@ -108,17 +110,17 @@ impl LockTable {
 
     /// Iterates over the holders of locks that conflict with `access`, the youngest of each lock first.
     pub(crate) fn iter_conflicting_holders(&self, access: &Access) -> impl Iterator<Item = Owner> {
-        self.held.find_conflicts(access).into_iter().flat_map(|owners| owners.iter().rev().copied())
+        self.held.find_conflicts(access).into_iter().flat_map(|owners| owners.iter_range(..).rev())
     }
 
     pub(crate) fn find_youngest_holder(&self, access: &Access) -> Option<Owner> {
-        self.held.find_conflicts(access).into_iter().filter_map(|owners| owners.last().copied()).max()
+        self.held.find_conflicts(access).into_iter().filter_map(|owners| owners.iter_range(..).next_back()).max()
     }
 
     /// Iterates over the conflicting holders that are younger than `owner`.
     pub(crate) fn iter_younger_holders(&self, access: &Access, owner: Owner) -> impl Iterator<Item = Owner> {
         let sets = self.held.find_conflicts(access).into_iter();
-        sets.flat_map(move |owners| owners.range(owner..).copied().filter(move |&other| other != owner))
+        sets.flat_map(move |owners| owners.iter_range(owner..).filter(move |&other| other != owner))
     }
 
     fn get_claims(&mut self, owner: Owner) -> &mut AccessIndex {
@@ -132,7 +134,7 @@ impl LockTable {
         }
         let mut claims = self.atomic_claims.find_conflicts(access);
         claims.extend(self.plain_claims.find_conflicts(access));
-        let claimant = claims.iter().filter_map(|owners| owners.range(..owner).next_back().copied()).max();
+        let claimant = claims.iter().filter_map(|owners| owners.iter_range(..owner).next_back()).max();
         // A holder that queued behind a stop that waits for it would only delay that stop.
         claimant.filter(|_| !self.held.has_overlap(access, owner))
     }
@@ -221,6 +223,16 @@ impl LockTable {
             self.add_use(partition);
         }
         is_new
+    }
+
+    pub(crate) fn add_read_claim(&mut self, scan: Access, owner: Owner) {
+        self.plain_claims.insert(scan, owner);
+        self.read_claim_count += 1;
+    }
+
+    pub(crate) fn remove_read_claim(&mut self, scan: Access, owner: Owner) {
+        self.plain_claims.remove(scan, owner);
+        self.read_claim_count -= 1;
     }
 
     pub(crate) fn remove_claim(&mut self, access: Access, owner: Owner, partition: QueueKey) {

@@ -5,10 +5,12 @@ mod cached_cuts;
 mod catch_up;
 mod checkpoints;
 mod elections;
+mod locks;
 mod lost_histories;
 mod marks;
 mod moves;
 mod overrides;
+mod programs;
 mod purges;
 mod remote_inputs;
 mod replacements;
@@ -22,8 +24,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshvm_core::{
-    Checkpoint, Config, Effects, Identity, Input, Lane, Log, Node, PeerMessage, RequestId, Startup, StoreWrite,
-    Timestamp,
+    Checkpoint, Config, Effects, Identity, Input, Lane, Log, Node, PeerMessage, RequestId, Startup, StopTask,
+    StoreWrite, Timestamp,
 };
 use meshvm_protocol::{
     ClusterId, ClusterMap, MembershipChange, NodeId, ReplicaRecoveryState, ReplicaStatus, Request, Response, ShardId,
@@ -50,6 +52,8 @@ struct Member {
     is_disk_stalled: bool,
     is_checkpoint_stalled: bool,
     unwritten_checkpoint: Option<Checkpoint>,
+    /// The long stops that wait for `run_tasks`.
+    tasks: Vec<StopTask>,
 }
 
 #[derive(Default)]
@@ -138,12 +142,14 @@ impl Cluster {
         self.now += STEP_DURATION;
         for sender in [FIRST_LEADER, CANDIDATE, VOTER, JOINER] {
             let (now, mut effects) = (Timestamp(self.now), Effects::default());
-            let Member { node: Some(node), disk, is_disk_stalled, unwritten_checkpoint, .. } = self.get_member(sender)
+            let Member { node: Some(node), disk, is_disk_stalled, tasks, unwritten_checkpoint, .. } =
+                self.get_member(sender)
             else {
                 continue;
             };
             node.step(now, &mut effects).unwrap();
             *unwritten_checkpoint = effects.checkpoint.or(unwritten_checkpoint.take());
+            tasks.append(&mut effects.tasks);
             if !*is_disk_stalled {
                 disk.sync_log(disk.end(), true);
                 node.handle(now, Input::LogSynced(disk.end())).unwrap();

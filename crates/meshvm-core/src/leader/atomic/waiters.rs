@@ -8,18 +8,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshvm_protocol::{JobNumber, LOCK_WAIT_COUNT_MAX, LockWait};
+use meshvm_protocol::{JobNumber, LOCK_WAIT_COUNT_MAX, LockWait, ShardId};
 use meshvm_vm::State;
 use rustc_hash::FxHashMap;
 
 use super::Participant;
 use super::participant::{Release, describe_access};
 use crate::context::Context;
-use crate::flow::Reservation;
+use crate::flow::{Memory, Reservation};
 use crate::io::Timestamp;
 use crate::leader::custody::{Arrival, Inbox, Origin};
 use crate::leader::tail::Tail;
-use crate::locks::{Access, Owner};
+use crate::locks::{Access, Owner, merge_scans};
 use crate::state::JobFlags;
 use crate::stop::AccessTracker;
 use crate::token::{AttemptId, FencingToken, TransferId, measure_state};
@@ -29,6 +29,14 @@ use crate::wire::CustodyMessage;
 const QUERY_INTERVAL: Duration = Duration::from_millis(100);
 /// A report names the jobs of this many holders per lock.
 const REPORTED_HOLDER_COUNT_MAX: usize = 16;
+/// Each blocked run of a stop adds at most this many claims, or as many as the stop has. So a stop that meets one holder
+/// on many keys claims few of them, and one that meets many holders soon has all its claims.
+const FIRST_CLAIM_COUNT_MAX: usize = 256;
+
+/// Blocked states have a pool of their own, because their blockers need the inbox. It shrinks with the inbox.
+fn get_blocked_bytes_max(memory: &Memory) -> usize {
+    memory.blocked_states.limit + memory.inbox.limit / 2
+}
 
 enum Phase {
     Blocked {
@@ -45,6 +53,8 @@ struct Waiter {
     token: FencingToken,
     claims: Vec<Access>,
     phase: Phase,
+    /// The holders whose homes the waiter queries while it is blocked, and whether it wounds them.
+    queried_holders: BTreeMap<Owner, bool>,
     /// Whether the attempt has locks, on any shard, and so can be wounded.
     has_locks: bool,
     must_abort: bool,
@@ -106,6 +116,7 @@ impl Participant {
             // The custodian's next probe brings it back. Atomic programs are limited when they start.
             return inbox.remove_admission(token.id);
         }
+        let conflicts: Vec<_> = merge_scans(conflicts.into_iter()).collect();
         if !owner.id.is_atomic() {
             let holder = conflicts.iter().filter_map(|access| self.locks.find_youngest_holder(access)).max();
             let new_owner = Owner::follow(holder.expect("only holders block a plain stop"), owner.id);
@@ -116,12 +127,16 @@ impl Participant {
             token,
             claims: Vec::new(),
             phase: Phase::Woken,
+            queried_holders: BTreeMap::new(),
             has_locks,
             must_abort: false,
             reservation: memory.locks.reserve(2 * size_of::<Waiter>()),
         });
+        let claim_count_max = waiter.claims.len() + waiter.claims.len().max(FIRST_CLAIM_COUNT_MAX);
         for access in conflicts {
-            if self.locks.add_claim(access.clone(), owner, token.transfer.queue) {
+            if waiter.claims.len() < claim_count_max
+                && self.locks.add_claim(access.clone(), owner, token.transfer.queue)
+            {
                 waiter.reservation.grow(access.memory_bytes());
                 waiter.claims.push(access);
             }
@@ -130,10 +145,8 @@ impl Participant {
         if !owner.id.is_atomic() {
             inbox.add_blocked_bytes(token.transfer.queue, state_bytes);
         }
-        let reservation = memory
-            .blocked_states
-            .try_reserve(state_bytes)
-            .or_else(|| (memory.inbox.used() < memory.inbox.limit / 2).then(|| memory.inbox.reserve(state_bytes)));
+        let pool = &memory.blocked_states;
+        let reservation = (pool.used() < get_blocked_bytes_max(memory)).then(|| pool.reserve(state_bytes));
         let arrival = reservation.map(|reservation| Box::new((arrival.origin, arrival.state, reservation)));
         waiter.phase = Phase::Blocked { blocker: None, arrival };
         self.examine_waiter(owner.id, inbox, tail, context);
@@ -176,17 +189,23 @@ impl Participant {
         if blocker.replace(next_blocker.id) != Some(next_blocker.id) {
             self.waiters.dependents.entry(next_blocker.id).or_default().push(id);
         }
-        let mut queries = Vec::from_iter(waiter.has_locks.then_some((id, false)));
+        waiter.queried_holders.clear();
         if claimant.is_none() {
+            waiter.queried_holders.insert(next_blocker, false);
             let younger_holders = claims.iter().flat_map(|access| locks.iter_younger_holders(access, owner));
-            queries.extend(younger_holders.map(|holder| (holder.id, true)));
-            queries.push((next_blocker.id, false));
+            waiter.queried_holders.extend(younger_holders.map(|holder| (holder, true)));
         }
-        for (attempt, wounds) in queries {
+        self.send_queries(id, tail.shard, context);
+    }
+
+    fn send_queries(&mut self, id: AttemptId, reply_to: ShardId, context: &mut Context) {
+        let Some(waiter) = self.waiters.waiters.get_mut(&id) else { return };
+        waiter.queried_holders.retain(|holder, _| self.locks.get_holder(holder.id).is_some());
+        let holders = waiter.queried_holders.iter().map(|(holder, &wounds)| (holder.id, wounds));
+        for (attempt, wounds) in waiter.has_locks.then_some((id, false)).into_iter().chain(holders) {
             if self.waiters.recent_queries.get(&attempt).is_none_or(|&has_wounded| wounds && !has_wounded) {
                 self.waiters.recent_queries.insert(attempt, wounds);
-                let query = CustodyMessage::AttemptQuery { attempt, wounds, reply_to: tail.shard };
-                context.send_to_leader(attempt.home, query);
+                context.send_to_leader(attempt.home, CustodyMessage::AttemptQuery { attempt, wounds, reply_to });
             }
         }
     }
@@ -238,14 +257,26 @@ impl Participant {
         }
     }
 
-    /// Repeats the queries, and ends the waiters of cancelled jobs.
+    /// Repeats the queries, ends the waiters of cancelled jobs, and drops the states for which there is no room any more.
+    /// It searches no claims, because a blocker notifies its dependents.
     pub(crate) fn handle_timeouts(&mut self, inbox: &mut Inbox, tail: &Tail, context: &mut Context) {
         if context.now >= self.waiters.next_queries {
             self.waiters.next_queries = context.now + QUERY_INTERVAL;
             self.waiters.recent_queries.clear();
             inbox.reset_all_blocked_bytes();
             let ids: Vec<_> = self.waiters.waiters.keys().copied().collect();
-            ids.into_iter().for_each(|id| self.examine_waiter(id, inbox, tail, context));
+            for id in ids {
+                let waiter = self.waiters.waiters.get_mut(&id).expect("no waiter is removed here");
+                let must_end = waiter.must_end(tail.get_job_flags());
+                let Phase::Blocked { arrival, .. } = &mut waiter.phase else { continue };
+                let bytes_max = get_blocked_bytes_max(&context.memory) + waiter.token.transfer.state_bytes as usize;
+                arrival.take_if(|_| context.memory.blocked_states.used() > bytes_max);
+                if must_end {
+                    self.examine_waiter(id, inbox, tail, context);
+                } else {
+                    self.send_queries(id, tail.shard, context);
+                }
+            }
         }
     }
 

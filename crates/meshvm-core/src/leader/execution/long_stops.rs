@@ -19,7 +19,7 @@ use crate::flow::{JobQuotas, Reservation, TaskId};
 use crate::io::{NEXT_TICK, Timestamp};
 use crate::leader::custody::{Arrival, Inbox, Origin};
 use crate::leader::tail::Tail;
-use crate::locks::{Access, Holder};
+use crate::locks::{Access, Holder, merge_scans};
 use crate::state::{Shard, split_trace};
 use crate::stop::{AccessTracker, Attempt, LoadedJob, RunEnd, StopTask, TaskResult};
 use crate::store::{Key, RecordPage};
@@ -34,9 +34,9 @@ const OUTDATED_RUN_TIMEOUT: Duration = Duration::from_millis(500);
 /// See `StopTask::assumed_magnitude`.
 const ASSUMED_MAGNITUDE: u64 = i64::MAX as u64 / 2;
 
+/// It holds no module, so that only the cache decides how much memory modules take.
 struct LongStop {
     arrival: Arrival,
-    job: LoadedJob,
     has_claims: bool,
     /// What its outdated run has accessed.
     protected_accesses: Vec<Access>,
@@ -62,6 +62,7 @@ impl Drop for TaskHandle {
 struct RunningTask {
     id: TaskId,
     stop: LongStop,
+    loaded_job: LoadedJob,
     attempt: Option<Attempt>,
     partition_prefix: Key,
     start_time: Timestamp,
@@ -99,7 +100,6 @@ impl LongStops {
     pub(super) fn add_arrival(
         &mut self,
         mut arrival: Arrival,
-        job: LoadedJob,
         has_claims: bool,
         quotas: &mut JobQuotas,
         context: &Context,
@@ -118,7 +118,7 @@ impl LongStops {
         let quota = quotas.get_usage(number).long_stops.reserve(arrival.memory_bytes());
         let index =
             if has_claims { queue.stops.iter().take_while(|stop| stop.has_claims).count() } else { queue.stops.len() };
-        queue.stops.insert(index, LongStop { arrival, job, has_claims, protected_accesses: Vec::new(), quota });
+        queue.stops.insert(index, LongStop { arrival, has_claims, protected_accesses: Vec::new(), quota });
     }
 
     /// The stops of one job on one partition would usually outdate each other, so they run in turn.
@@ -214,6 +214,10 @@ impl StopRunner<'_> {
         let stop = index
             .and_then(|index| long_stops.queues.get_mut(&job)?.stops.remove(index))
             .expect("the job has a startable stop");
+        let Some(loaded_job) = self.services.runtime.modules.find_job(job, shard)? else {
+            self.executor.module_waits.add_arrival(stop.into_arrival(context), self.payloads, context);
+            return Ok(None);
+        };
         let (state, attempt) = self.open_state(&stop.arrival, shard, context)?;
         let is_contended = self.participant.locks.index_partition(stop.arrival.get_queue_key())?;
         let mut tracker = create_tracker(&stop.arrival, attempt.as_ref(), is_contended);
@@ -223,7 +227,7 @@ impl StopRunner<'_> {
             self.block_stop(stop.into_arrival(context), tracker, attempt, context);
             return Ok(None);
         }
-        let running_stop = match self.begin_stop(&stop.arrival, &stop.job, &state) {
+        let running_stop = match self.begin_stop(&stop.arrival, &loaded_job, &state) {
             Ok(running_stop) => running_stop,
             Err(error) => {
                 return self
@@ -248,6 +252,7 @@ impl StopRunner<'_> {
         self.executor.long_stops.running.push(RunningTask {
             id,
             stop,
+            loaded_job,
             attempt,
             partition_prefix,
             start_time: context.now,
@@ -272,7 +277,8 @@ impl StopRunner<'_> {
     }
 
     fn find_conflicts(&self, tracker: &mut AccessTracker, accesses: impl Iterator<Item = Access>) {
-        tracker.conflicts.extend(accesses.filter(|access| self.participant.locks.is_blocked(access, tracker.owner)));
+        let locks = &self.participant.locks;
+        tracker.conflicts.extend(merge_scans(accesses).filter(|access| locks.is_blocked(access, tracker.owner)));
     }
 
     /// Validates the results that workers have delivered, and proposes the valid ones.
@@ -287,7 +293,7 @@ impl StopRunner<'_> {
     }
 
     fn finish_task(&mut self, task: RunningTask, shard: &Shard, context: &mut Context) -> Result<()> {
-        let RunningTask { id, mut stop, attempt, partition_prefix, start_time, result, .. } = task;
+        let RunningTask { id, mut stop, loaded_job, attempt, partition_prefix, start_time, result, .. } = task;
         let TaskResult { mut run, accessed_keys, .. } = result.expect("the task has ended");
         let (job, partition) = (stop.arrival.get_program().job, stop.arrival.get_queue_key());
         run.running_us = Some((context.now - start_time).as_micros() as u64);
@@ -317,7 +323,6 @@ impl StopRunner<'_> {
             if is_contended {
                 self.find_conflicts(tracker, list_accesses(tracker).into_iter());
             }
-            let loaded_job = stop.job.clone();
             return self.finish_run(stop.into_arrival(context), loaded_job, attempt, run, shard, context).map(drop);
         } else {
             context.counters.tasks_outdated += 1;

@@ -200,7 +200,7 @@ impl StopRunner<'_> {
                 return self.end_program(arrival, attempt, Status::Failed, Some(error), shard, context).map(|()| 0);
             }
             RunEnd::Interrupted | RunEnd::MissingInput(_) => {
-                self.queue_for_worker(arrival, job, context);
+                self.queue_for_worker(arrival, context);
                 return Ok(0);
             }
         };
@@ -234,9 +234,9 @@ impl StopRunner<'_> {
         self.propose_ending(arrival, attempt, footprint, (ending, StopMode::Direct { running_us }), shard, context)
     }
 
-    fn queue_for_worker(&mut self, arrival: Arrival, job: LoadedJob, context: &Context) {
+    fn queue_for_worker(&mut self, arrival: Arrival, context: &Context) {
         let has_claims = self.participant.has_claims(arrival.get_attempt_id());
-        self.executor.long_stops.add_arrival(arrival, job, has_claims, &mut self.services.quotas, context);
+        self.executor.long_stops.add_arrival(arrival, has_claims, &mut self.services.quotas, context);
     }
 
     pub(super) fn block_stop(

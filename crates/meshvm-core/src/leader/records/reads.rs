@@ -1,7 +1,8 @@
 //! Clients' reads of records.
 //!
-//! A read takes no lock. It waits only while an atomic program that may have committed still holds a change to its
-//! records.
+//! A read returns the page that the tail had at one moment. That page is valid unless an atomic program had committed by
+//! then, and still held a change to it. So the read keeps the page until the home of each such holder has answered that it
+//! has not committed. If one ends first, the read takes a new page, and claims its keys, so that it runs out of holders.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    BATCH_BYTES, Epoch, KEY_BYTES_MAX, PARTITION_BYTES_MAX, Record, RecordCursor, RecordQuery, Response,
+    BATCH_BYTES, Epoch, KEY_BYTES_MAX, PARTITION_BYTES_MAX, Record, RecordCursor, RecordQuery, Response, ShardId,
 };
 
 use super::partition_list::list_partitions;
@@ -17,30 +18,82 @@ use crate::context::Context;
 use crate::error::{Result, create_busy_error};
 use crate::flow::Reservation;
 use crate::io::{RequestId, Timestamp};
+use crate::leader::atomic::Participant;
+use crate::leader::custody::Inbox;
 use crate::leader::failure::{Failure, check_length};
 use crate::leader::tail::Tail;
-use crate::locks::LockTable;
+use crate::locks::{Access, KeyRange, LockTable, Owner};
 use crate::state::Shard;
 use crate::stop::scan_partition;
-use crate::store::keys;
+use crate::store::{TableReader, keys};
 use crate::token::{AttemptId, QueueKey};
 use crate::wire::{CommitQuery, CustodyMessage};
 
-/// After this, a blocked read is refused with the reason, and its client tries again.
+/// If one page stays unconfirmed for this long, the read is refused with the reason, and its client tries again.
 const READ_TIMEOUT: Duration = Duration::from_secs(4);
 /// Most locks end sooner. After this, the homes are asked whether their holders have committed, and again as often.
 const COMMIT_QUERY_INTERVAL: Duration = Duration::from_millis(50);
 /// The limit on the queries of one interval.
 const COMMIT_QUERY_COUNT_MAX: usize = 256;
 
-/// A client's read that must not miss the commit of an attempt that held locks when it arrived.
+#[derive(Default)]
+struct Page {
+    records: Vec<Record>,
+    has_more: bool,
+    bytes: usize,
+}
+
 struct BlockedRead {
     request: RequestId,
     query: RecordQuery,
+    page: Page,
+    /// The attempts that held a change to `page` when it was read, and may have committed before.
     attempts: Vec<AttemptId>,
+    /// One of them has ended before its home answered.
+    is_outdated: bool,
+    /// Orders the read of `page` among the queries.
     serial: u64,
-    arrival_time: Timestamp,
-    _reservation: Reservation,
+    page_time: Timestamp,
+    claim_id: AttemptId,
+    claim: Option<(Access, Owner)>,
+    reservation: Reservation,
+}
+
+impl BlockedRead {
+    /// A claim delays writers, so its read queries the homes at once.
+    fn get_query_time(&self) -> Timestamp {
+        if self.claim.is_some() { self.page_time } else { self.page_time + COMMIT_QUERY_INTERVAL }
+    }
+
+    fn replace_page(
+        &mut self,
+        serial: u64,
+        locks: &mut LockTable,
+        reader: &TableReader<'_>,
+        now: Timestamp,
+    ) -> Result<()> {
+        (self.page, self.serial, self.page_time) = (read_page(&self.query, reader)?, serial, now);
+        let scan = create_scan(&self.query, self.page.records.last().filter(|_| self.page.has_more));
+        let holders = list_modifiers(&self.query, &scan, locks)?;
+        self.attempts = holders.iter().map(|holder| holder.id).collect();
+        self.reservation
+            .resize(size_of::<Self>() + scan.memory_bytes() + self.page.bytes + size_of_val(&self.attempts[..]));
+        self.remove_claim(locks);
+        if std::mem::take(&mut self.is_outdated)
+            && let Some(&oldest) = holders.iter().min()
+        {
+            let owner = Owner::follow(oldest, self.claim_id);
+            locks.add_read_claim(scan.clone(), owner);
+            self.claim = Some((scan, owner));
+        }
+        Ok(())
+    }
+
+    fn remove_claim(&mut self, locks: &mut LockTable) {
+        if let Some((scan, owner)) = self.claim.take() {
+            locks.remove_read_claim(scan, owner);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -52,10 +105,10 @@ pub(crate) struct Reads {
 
 impl Reads {
     pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
-        self.reads.first().map(|read| self.next_queries.max(read.arrival_time + COMMIT_QUERY_INTERVAL))
+        self.reads.iter().map(|read| self.next_queries.max(read.get_query_time())).min()
     }
 
-    /// Nobody can have seen the attempt's writes before the reads that preceded `query` began, so they may omit them.
+    /// Nobody can have seen the attempt's writes before the pages that preceded `query` were read, so they may omit them.
     pub(crate) fn unblock_reads(&mut self, query: CommitQuery, epoch: Epoch) {
         for read in self.reads.iter_mut().filter(|read| query.epoch == epoch && read.serial <= query.read_serial) {
             read.attempts.retain(|&attempt| attempt != query.attempt);
@@ -76,77 +129,92 @@ impl Reads {
         context: &Context,
     ) -> Result<(), Failure> {
         check_query(&query)?;
-        if let Some(query) = self.defer_read(id, query, locks, context)? {
-            answer_read(id, &query, tail, shard, context)?;
+        let attempts = list_modifiers(&query, &create_scan(&query, None), locks)?;
+        if attempts.is_empty() {
+            return Ok(answer_read(id, &query, tail, shard, context)?);
+        }
+        self.last_serial += 1;
+        let mut read = BlockedRead {
+            request: id,
+            query,
+            page: Page::default(),
+            attempts: Vec::new(),
+            is_outdated: false,
+            serial: self.last_serial,
+            page_time: context.now,
+            // No program has the metadata shard as its home. Imports count their serials up from 0, and undos down.
+            claim_id: AttemptId { home: ShardId::METADATA, serial: u64::MAX / 2 + self.last_serial, number: 0 },
+            claim: None,
+            reservation: context.memory.uncommitted_requests.reserve(0),
+        };
+        read.replace_page(self.last_serial, locks, &tail.read(shard), context.now)?;
+        // While a home is unreachable, pages must not take the memory of launches and imports.
+        let pool = &context.memory.uncommitted_requests;
+        if pool.used() > pool.limit / 2 {
+            (read.page, read.is_outdated) = (Page::default(), true);
+            read.reservation.resize(size_of::<BlockedRead>());
+        }
+        self.reads.push(read);
+        Ok(())
+    }
+
+    /// Answers the blocked reads whose page is confirmed, and repeats those whose page is outdated.
+    pub(crate) fn resume_reads(
+        &mut self,
+        participant: &mut Participant,
+        tail: &mut Tail,
+        inbox: &mut Inbox,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        for mut read in std::mem::take(&mut self.reads) {
+            let locks = &mut participant.locks;
+            self.update_read(&mut read, locks, tail, shard, context)?;
+            if !read.attempts.is_empty() && context.now - read.page_time < READ_TIMEOUT {
+                self.reads.push(read);
+                continue;
+            }
+            read.remove_claim(locks);
+            participant.notify_dependents(read.claim_id, inbox, tail, context);
+            if read.attempts.is_empty() {
+                let Page { records, has_more, bytes } = read.page;
+                tail.respond_after_commit(read.request, Response::Records { records, has_more }, bytes, context);
+            } else {
+                let reason = "an atomic program has locked records of this read, and its home shard has not answered";
+                context.refuse(read.request, create_busy_error(reason));
+            }
         }
         Ok(())
     }
 
-    /// Defers `query` if an attempt may have committed a change to its records, and otherwise returns it.
-    fn defer_read(
+    /// Afterwards, the page of `read` is valid if it has no `attempts`.
+    fn update_read(
         &mut self,
-        request: RequestId,
-        query: RecordQuery,
+        read: &mut BlockedRead,
         locks: &mut LockTable,
-        context: &Context,
-    ) -> Result<Option<RecordQuery>> {
-        let partition = query.partition.as_ref().map(|partition| QueueKey::hash(partition.as_bytes()));
-        match partition {
-            Some(partition) if !locks.index_partition(partition)? => return Ok(Some(query)),
-            Some(_) => {}
-            None => locks.index_all_partitions()?,
-        }
-        let prefix = query
-            .partition
-            .as_ref()
-            .map_or_else(keys::get_record_prefix, |name| keys::encode_record(name, &query.key_prefix));
-        let modifiers = locks
-            .iter_holders()
-            .filter(|holder| holder.get_modifications().is_some_and(|footprint| footprint.modifies_prefix(&prefix)));
-        let attempts: Vec<_> = modifiers.map(|holder| holder.owner.id).collect();
-        if attempts.is_empty() {
-            return Ok(Some(query));
-        }
-        let bytes = size_of::<BlockedRead>() + prefix.len() + size_of_val(&attempts[..]);
-        let reservation = context.memory.uncommitted_requests.reserve(bytes);
-        self.last_serial += 1;
-        self.reads.push(BlockedRead {
-            request,
-            query,
-            attempts,
-            serial: self.last_serial,
-            arrival_time: context.now,
-            _reservation: reservation,
-        });
-        Ok(None)
-    }
-
-    /// Answers the blocked reads whose attempts have released their locks.
-    pub(crate) fn resume_reads(
-        &mut self,
-        locks: &LockTable,
-        tail: &mut Tail,
+        tail: &Tail,
         shard: &Shard,
         context: &Context,
     ) -> Result<()> {
-        let is_unblocked = |read: &mut BlockedRead| {
-            while read.attempts.pop_if(|id| locks.get_holder(*id).is_none()).is_some() {}
-            read.attempts.is_empty()
-        };
-        let reads: Vec<_> = self.reads.extract_if(.., is_unblocked).collect();
-        reads.into_iter().try_for_each(|read| answer_read(read.request, &read.query, tail, shard, context))
+        while read.attempts.pop_if(|id| locks.get_holder(*id).is_none()).is_some() {
+            read.is_outdated = true;
+        }
+        if read.attempts.is_empty() && read.is_outdated {
+            self.last_serial += 1;
+            read.replace_page(self.last_serial, locks, &tail.read(shard), context.now)?;
+            if read.claim.is_some() {
+                self.next_queries = context.now;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn handle_timeouts(&mut self, locks: &LockTable, tail: &Tail, context: &mut Context) {
         let now = context.now;
-        for read in self.reads.extract_if(.., |read| now - read.arrival_time >= READ_TIMEOUT) {
-            let reason = "an atomic program has locked records of this read, and its home shard has not answered";
-            context.refuse(read.request, create_busy_error(reason));
-        }
         if now < self.next_queries {
             return;
         }
-        let reads = self.reads.iter().filter(|read| now - read.arrival_time >= COMMIT_QUERY_INTERVAL);
+        let reads = self.reads.iter().filter(|read| now >= read.get_query_time());
         let attempts = reads.flat_map(|read| &read.attempts).filter(|&&id| locks.get_holder(id).is_some());
         for &attempt in attempts.take(COMMIT_QUERY_COUNT_MAX).collect::<BTreeSet<_>>() {
             let query = CommitQuery { attempt, read_serial: self.last_serial, epoch: tail.epoch };
@@ -174,8 +242,41 @@ pub(crate) fn measure_record(record: &Record) -> usize {
     size_of::<u64>() + record.partition.len() + record.key.len() + record.value.len()
 }
 
-/// Answers with a page of records.
+/// Returns a scan that covers the records of `query`, up to `last_record` if there is one.
+fn create_scan(query: &RecordQuery, last_record: Option<&Record>) -> Access {
+    let (partition, cursor) = (query.partition.as_ref(), query.start_after.as_ref());
+    if partition.is_none() && query.partition_prefix.is_some() {
+        return Access::from_prefix(&keys::get_record_prefix());
+    }
+    let cursor_key = cursor.map(|cursor| keys::encode_record(partition.unwrap_or(&cursor.partition), &cursor.key));
+    Access::Scan(Box::new(KeyRange {
+        prefix: partition.map_or_else(keys::get_record_prefix, |name| keys::encode_record(name, &query.key_prefix)),
+        first: cursor_key.map(|key| keys::get_successor(&key)).unwrap_or_default(),
+        last: last_record.map(|record| keys::encode_record(&record.partition, &record.key)),
+    }))
+}
+
+/// Returns the holders whose commit would change a record within the `scan` of `query`.
+fn list_modifiers(query: &RecordQuery, scan: &Access, locks: &mut LockTable) -> Result<Vec<Owner>> {
+    match &query.partition {
+        Some(partition) if !locks.index_partition(QueueKey::hash(partition.as_bytes()))? => return Ok(Vec::new()),
+        Some(_) => {}
+        None => locks.index_all_partitions()?,
+    }
+    let range = scan.to_key_range();
+    let modifiers = locks
+        .iter_holders()
+        .filter(|holder| holder.get_modifications().is_some_and(|footprint| footprint.modifies_range(&range)));
+    Ok(modifiers.map(|holder| holder.owner).collect())
+}
+
 fn answer_read(id: RequestId, query: &RecordQuery, tail: &mut Tail, shard: &Shard, context: &Context) -> Result<()> {
+    let Page { records, has_more, bytes } = read_page(query, &tail.read(shard))?;
+    tail.respond_after_commit(id, Response::Records { records, has_more }, bytes, context);
+    Ok(())
+}
+
+fn read_page(query: &RecordQuery, reader: &TableReader<'_>) -> Result<Page> {
     let (mut records, mut bytes, mut has_more) = (Vec::new(), 0, false);
     let mut add_record = |partition: &str, key: &str, value: &[u8]| {
         has_more = bytes >= BATCH_BYTES || query.limit.is_some_and(|limit| records.len() as u64 >= limit);
@@ -188,11 +289,10 @@ fn answer_read(id: RequestId, query: &RecordQuery, tail: &mut Tail, shard: &Shar
         records.push(record);
         ControlFlow::Continue(())
     };
-    let reader = tail.read(shard);
     if let Some(partition) = &query.partition {
         let start_after = query.start_after.as_ref().map(|cursor| cursor.key.as_str());
         scan_partition(
-            &reader,
+            reader,
             &keys::encode_record(partition, ""),
             &query.key_prefix,
             start_after,
@@ -200,7 +300,7 @@ fn answer_read(id: RequestId, query: &RecordQuery, tail: &mut Tail, shard: &Shar
         )?;
     } else if let Some(prefix) = &query.partition_prefix {
         let start_after = query.start_after.as_ref().map(|cursor| cursor.partition.as_str());
-        (records, has_more) = list_partitions(&reader, prefix, start_after, query.limit)?;
+        (records, has_more) = list_partitions(reader, prefix, start_after, query.limit)?;
         bytes = records.iter().map(measure_record).sum();
     } else {
         let mut first_key = keys::get_record_prefix();
@@ -219,7 +319,5 @@ fn answer_read(id: RequestId, query: &RecordQuery, tail: &mut Tail, shard: &Shar
             }
         }
     }
-    drop(reader);
-    tail.respond_after_commit(id, Response::Records { records, has_more }, bytes, context);
-    Ok(())
+    Ok(Page { records, has_more, bytes })
 }
