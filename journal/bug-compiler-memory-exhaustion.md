@@ -10,4 +10,6 @@ constructs that expand (32,768). Folded strs are limited to 32 MiB together.
 
 Test: `source_that_would_multiply_in_memory_is_refused`.
 
-Cost: a generated program beyond these limits is refused. One within them can still take a few hundred megabytes for a second.
+Cost: a generated program beyond these limits is refused. One within them can still take a few hundred megabytes for a second,
+outside the memory budget: 32,000 `with` statements around a `yield` added 329 MiB. Expected failure:
+`compiling_the_largest_sources_stays_within_the_memory_budget`.

@@ -3,10 +3,13 @@
 - **Found by:** the independent test of the fix of B3, which caused it.
 - **Symptom:** `top = sorted(top + values)[-3:]` over 240,000 records ended with `MemoryError`.
 - **Cause:** A value kept the origin of every record that it was ever merged from.
-- **Fix:** A value keeps 4,096 origins, or one per item up to 65,536, and that of its last operand. This undoes a part of the
+- **Fix:** A program without `put` and `put_many` merges no origins. In other programs,
+  a value keeps 4,096 origins, or one per item up to 65,536, and that of its last operand. This undoes a part of the
   fix of B3; 0.2.0 kept four. An exact check of any number of records needs state for each. Refusing to write a value that has
   lost origins would fail `put("top", top)`, which works in 0.2.0.
-- **Test:** `value_of_constant_size_has_a_bounded_state_and_is_checked_against_its_first_and_last_records`.
+- **Test:** `value_of_constant_size_has_a_bounded_state_and_is_checked_against_its_first_and_last_records` and
+  `program_without_put_accumulates_no_origins`.
 - **Cost:** Trie nodes hold a count, so an origin takes about 46 bytes instead of 40.
 - **Open:** A write to a record beyond the limit is not checked. Expected failure:
-  `small_value_is_checked_against_records_beyond_its_origin_limit`.
+  `small_value_is_checked_against_records_beyond_its_origin_limit`. In a program with `put`, many small values that
+  together come from about 180,000 records can still fill the state: `many_small_values_do_not_fill_the_state_with_origins`.

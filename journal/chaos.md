@@ -110,8 +110,8 @@ partitions of their own, against `--dry-run`. The checker reported each of ten k
 - Two old or empty disks stalled their shards in 7 of 7 trials, and nothing was lost once the directories were back.
 - On an earlier commit, `node remove` of a dead node stalled in 2 runs, after a new node had joined. `99a850b` had
   already fixed that, and it did not recur.
-- `cluster recover`, repeated right after an interruption, can meet an election. It then changes nothing and asks to be
-  run again, which works.
+- `cluster recover`, repeated right after an interruption, could meet an election and ask to be run again. Since
+  `946f91a`, it waits up to 15 s for that election.
 - A power loss closes no connection, so an HTTP client without a timeout waits for ever. In the first run on machines,
   that left 122 of 170 s without client reads. The second run gave them a timeout of 4 s.
 

@@ -85,5 +85,5 @@ Not modelled: membership changes, delayed appends, and the replicated index, whi
   `cluster init`, its check for entries, its check for data, and the nonce of a vote. It is also lost with two old copies.
 - I expected the nonce to matter only after two overlapping losses. It takes only a voter's old copy and then a candidate's restart.
 - The first search found one limit. While `cluster init` runs, a shard that loses both copies of its first commit is founded again, even
-  if the third replica gets an entry just after its answer. The search excludes that, and the guarantees state it.
+  if the third replica gets an entry just after its answer. That is [fixed](bug-founding-over-a-lost-commit.md).
 - The first version, with an action for each request of `cluster init` and without symmetry, did not finish in 200 s.

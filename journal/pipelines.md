@@ -17,5 +17,5 @@ written into the program. Options marked "not built" were rejected by reasoning.
 | Profiles | Counters per job and partition on each node | Not built. They cost every stop, and a failover loses them. |
 | | **Sum the stored traces on request** | Chosen. Only a stop that runs on a worker adds bytes, for its measured time. Other stops test one `Option`; that was not timed. |
 
-One case has no exit but deleting the job: a retry with over 1 MiB of ids is killed while it records them, and more programs
-of its job fail before it is resumed. It is refused, and nothing runs twice.
+A retry with over 1 MiB of ids can be killed while it records them. It then selects its programs again, including those that
+have failed since (`3a2b603`, `retry_without_recorded_ids_is_resumed_with_later_failures`).

@@ -15,7 +15,7 @@ clock, socket, file or thread, so `crates/meshvm-sim` runs it in virtual time fr
 | Clients | Hand-written state machines | Not built. Futures polled by the event loop read like the real client, and a client crash is a dropped future. |
 | Liveness | Finish within 90 s of the healing | Wrong: a 6 KB memory budget with 400 ms checkpoints needed 145 s, committing throughout. |
 | | No commit for 30 s | Too weak alone: a program could starve for an hour while anything else committed. |
-| | Both, where seconds with a checkpoint do not count towards the 90 s | Chosen, with a limit of 900 s in all. |
+| | Both, where seconds with a checkpoint do not count towards the 90 s | Chosen for budgets below 16 MiB, which no node accepts, with a limit of 900 s in all. With others, every second counts. |
 | Healing | End every fault, then require completion | Not enough: 12,000 seeds passed while three bugs stalled the cluster for as long as one node stayed faulty. |
 | | Also keep one node faulty until the clients finish | Chosen for a quarter of the seeds. |
 | Planted bugs | Switches in the core | Not built: they would ship. A script edits a scratch copy, and checks that the failing seed passes unedited. An early version lacked that control and credited an unrelated failure to a planted bug. |

@@ -28,10 +28,12 @@ use crate::{Fault, Promise, Scenario, Violation, checks};
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const PROGRESS_COUNTERS: &[&str] = &["programs_launched", "stops_committed", "results_committed"];
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// How long after the healing the clients may take, whatever is committed. Poll intervals with a checkpoint do not
-/// count, because a scenario may pair a memory budget of kilobytes with a slow disk.
+/// How long after the healing the clients may take, whatever is committed.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(90);
-/// The same limit, including the intervals with a checkpoint.
+/// The least `--memory-budget` of a node. In a scenario with a smaller budget, programs wait for many slow checkpoints,
+/// so poll intervals with a checkpoint do not count toward `COMPLETION_TIMEOUT`.
+const NODE_MEMORY_BUDGET_BYTES_MIN: usize = 16 << 20;
+/// The completion limit, including the intervals with a checkpoint.
 const RUN_DURATION_MAX: Duration = Duration::from_secs(900);
 /// How long after the deletion of all jobs the nodes may take to release what they hold.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -233,7 +235,9 @@ impl<'a> Simulation<'a> {
             if commit_count != last_commit_count {
                 stall_deadline = now + STALL_TIMEOUT;
             }
-            if checkpoint_count > last_checkpoint_count {
+            if checkpoint_count > last_checkpoint_count
+                && scenario.config.memory_budget_bytes < NODE_MEMORY_BUDGET_BYTES_MIN
+            {
                 completion_deadline += PROGRESS_POLL_INTERVAL;
             }
             (last_commit_count, last_checkpoint_count) = (commit_count, checkpoint_count);

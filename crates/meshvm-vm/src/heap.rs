@@ -25,6 +25,8 @@ pub(crate) struct Symbols {
     /// The name and the base of each exception class.
     pub exception_classes: Vec<(String, Value)>,
     pub runtime: crate::classes::Runtime,
+    /// Whether the module refers to `put` or `put_many`, the only functions that check the origins of a value.
+    pub can_put: bool,
 }
 
 #[derive(Debug, Default)]

@@ -131,6 +131,20 @@ async fn cluster_that_takes_over_the_addresses_gets_no_launch() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the address now leads to another cluster")]
+async fn new_client_with_one_address_refuses_a_cluster_that_has_taken_it_over() {
+    let cluster = MockCluster::start().await;
+    let addresses = &cluster.get_addresses()[..1];
+    let mut other_map = Client::connect(addresses, Default::default()).await.unwrap().map().clone();
+    other_map.cluster_id = ClusterId(0);
+    cluster.lock_state().replacement_cluster_id = Some(other_map.cluster_id);
+    cluster.lock_state().later_map = Some(other_map);
+    if let Ok(client) = Client::connect(addresses, Default::default()).await {
+        assert_eq!(client.map().cluster_id, cluster.map.cluster_id, "the address now leads to another cluster");
+    }
+}
+
+#[tokio::test]
 async fn connect_retries_its_only_address_until_the_request_timeout() {
     let cluster = MockCluster::start().await;
     cluster.lock_state().paused_node = Some(NodeId(1));

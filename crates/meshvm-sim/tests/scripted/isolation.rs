@@ -87,7 +87,7 @@ fn check_small_jobs_beside_checkpoints(seed: u64) {
     let report = run_scenario(&scenario, false).unwrap();
     for (name, time) in launches {
         let duration = report.result_times[&name] - time;
-        assert!(duration < Duration::from_millis(500), "{name} took {duration:?} with seed {seed}");
+        assert!(duration < Duration::from_millis(200), "{name} took {duration:?} with seed {seed}");
     }
     assert!(get_duration(&report, "i") > Duration::from_secs(8), "no checkpoint has delayed the large job");
 }

@@ -23,13 +23,6 @@ enum InputMode {
     Carried,
 }
 
-impl InputMode {
-    fn get_seed_count(self) -> u64 {
-        // With carried inputs, the ratios that 3 seeds give vary from 1.2 to 1.7 between builds.
-        if self == Self::Default { 8 } else { 30 }
-    }
-}
-
 /// Sums over the seeds.
 #[derive(Debug, Default)]
 struct Measurement {
@@ -59,11 +52,11 @@ fn build_contention(period_ms: u32, template: &JobPlan) -> JobPlan {
 }
 
 /// Also checks what must hold for every placement and period.
-fn measure_placement(mode: InputMode, placement: Placement, period_ms: u32) -> Measurement {
+fn measure_placement(mode: InputMode, seed_count: u64, placement: Placement, period_ms: u32) -> Measurement {
     let template = ProgramInput { stop_count: 200, padding: "x".repeat(STATE_BYTES), ..Default::default() };
     let programs = build_programs(2, template);
     let mut total = Measurement::default();
-    for seed in 0..mode.get_seed_count() {
+    for seed in 0..seed_count {
         let mut scenario = Scenario { seed, ..build_scenario(0, []) };
         if mode == InputMode::Carried {
             scenario.config.input_request_cost_bytes = 1 << 30;
@@ -97,8 +90,8 @@ fn measure_placement(mode: InputMode, placement: Placement, period_ms: u32) -> M
     total
 }
 
-fn check_alternating_contention(mode: InputMode) {
-    let start = |placement, period_ms| thread::spawn(move || measure_placement(mode, placement, period_ms));
+fn check_alternating_contention(mode: InputMode, seed_count: u64) {
+    let start = |placement, period_ms| thread::spawn(move || measure_placement(mode, seed_count, placement, period_ms));
     let measurements = [20, 80, 320].map(|period_ms| (period_ms, start(Placement::Auto, period_ms)));
     let references = [Placement::Auto, Placement::Move].map(|placement| start(placement, CONTENTION_DURATION_MS));
     let [steady, always_moving] = references.map(|thread| thread.join().unwrap());
@@ -110,7 +103,7 @@ fn check_alternating_contention(mode: InputMode) {
         assert!(alternating.peer_message_bytes < steady.peer_message_bytes * 3 / 2, "{case}");
         // A fetch waits for its grant, so contention moves no large state.
         assert_eq!(alternating.abandoned_fetch_count, 0, "{case}");
-        assert!(alternating.peer_message_bytes < mode.get_seed_count() * OTHER_BYTES_MAX, "{case}");
+        assert!(alternating.peer_message_bytes < seed_count * OTHER_BYTES_MAX, "{case}");
         assert!(alternating.duration < steady.duration * 5 / 4, "{case}");
         // A planner that stopped fetching after a conflict would be equally expensive at every period.
         assert!(alternating.peer_message_bytes < always_moving.peer_message_bytes / 2, "{case}");
@@ -119,10 +112,12 @@ fn check_alternating_contention(mode: InputMode) {
 
 #[test]
 fn alternating_contention_costs_about_as_much_as_steady_contention() {
-    check_alternating_contention(InputMode::Default);
+    check_alternating_contention(InputMode::Default, 8);
 }
 
 #[test]
 fn alternating_contention_costs_about_as_much_as_steady_contention_with_carried_inputs() {
-    check_alternating_contention(InputMode::Carried);
+    for seed_count in [3, 30] {
+        check_alternating_contention(InputMode::Carried, seed_count);
+    }
 }

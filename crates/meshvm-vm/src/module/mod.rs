@@ -180,6 +180,9 @@ impl Module {
             });
         }
         specialize::select_small_calls(&mut functions);
+        let can_put = program.constants.iter().any(
+            |constant| matches!(constant, Constant::Builtin(name) if name == "meshvm.put" || name == "meshvm.put_many"),
+        );
         Ok(Self {
             hash: Self::compute_hash(bytes),
             code_bytes: CODE_EXPANSION_FACTOR * (bytes.len() - snapshot_bytes.len()),
@@ -194,7 +197,7 @@ impl Module {
             idle_heaps: Mutex::default(),
             global_names: program.global_names,
             fallbacks: program.fallbacks.iter().filter_map(find_fallback).collect(),
-            symbols: Arc::new(Symbols { function_names, exception_classes: pool.exception_classes, runtime }),
+            symbols: Arc::new(Symbols { function_names, exception_classes: pool.exception_classes, runtime, can_put }),
             registry: &REGISTRY,
         })
     }

@@ -198,7 +198,7 @@ impl Heap {
     /// largest trie of both, and the first origin of `source`.
     pub(crate) fn add_origins(&mut self, target: Value, source: Value, precedence: Precedence) -> Result<()> {
         let added = self.get_origins(source)?;
-        if added.is_empty() {
+        if added.is_empty() || !self.symbols.can_put {
             return Ok(());
         }
         let origins = self.get_origins(target)?;

@@ -293,6 +293,26 @@ fn value_with_an_item_from_each_of_many_records_is_checked_against_each() {
 }
 
 #[test]
+fn program_without_put_accumulates_no_origins() {
+    let mut runner = Runner::new(
+        "
+from meshvm import add, hop, scan
+def main(request):
+    hop('a')
+    for index in range(100):
+        add(str(index), 'count', 1)
+    latest = {}
+    for _, record in scan():
+        latest.update(record)
+    hop('a')
+    return latest",
+    );
+    assert_eq!(format_result(&runner.run("null")), r#"{"count":1}"#);
+    let byte_count = measure_heap(&runner.states[1]);
+    assert!(byte_count < 500, "{byte_count}");
+}
+
+#[test]
 #[should_panic(expected = "lost update")]
 fn value_that_is_built_item_by_item_from_a_stale_record_conflicts() {
     assert!(has_conflict("[1]", "[2]", "value = [item for item in stale]"), "lost update");
@@ -317,4 +337,21 @@ fn small_value_is_checked_against_records_beyond_its_origin_limit() {
     let statement = "put_many({f'n{index}': {} for index in range(4200)}); value = {}
     for record in [record for _, record in scan('n')] + [stale, get('other')]: value.update(record)";
     assert!(has_conflict("{'weight': 1}", "{'weight': 2}", statement), "lost update");
+}
+
+#[test]
+#[should_panic(expected = "origins fill the state")]
+fn many_small_values_do_not_fill_the_state_with_origins() {
+    let mut runner = Runner::new(&format!(
+        "{HEADER}
+    put_many({{str(index): [index] for index in range(10_000)}})
+    tops = [[] for _ in range(50)]
+    for index, (_, record) in enumerate(scan()):
+        tops[index % 50] = sorted(tops[index % 50] + record)[-3:]
+    hop('a')
+    return tops"
+    ));
+    assert!(runner.run("null").error.is_none());
+    let byte_count = measure_heap(&runner.states[1]);
+    assert!(byte_count < 50 * 4096, "origins fill the state: {byte_count} bytes");
 }

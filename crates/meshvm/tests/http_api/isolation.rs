@@ -156,3 +156,19 @@ fn stalled_parquet_downloads_block_no_other_download() {
         assert!(response.len() > 19_000_000 && response.ends_with(b"PAR1\r\n0\r\n\r\n"));
     }
 }
+
+#[test]
+#[should_panic(expected = "compiling exceeded the memory budget")]
+fn compiling_the_largest_sources_stays_within_the_memory_budget() {
+    let node_arguments = vec!["--memory-budget=256MiB".to_owned()];
+    let test = &TestCluster::start(ClusterOptions { node_arguments, ..ClusterOptions::new(3) });
+    let read_peak_bytes = || {
+        let health = test.wait_for_health("node 1 answers", |health| !health.nodes[0].gauges.is_empty());
+        health.nodes[0].gauges["peak_rss_bytes"]
+    };
+    let source = format!("b=1\ndef f():\n{}def main(_): pass", " with b:yield\n".repeat(32_000));
+    let initial_bytes = read_peak_bytes();
+    send_request(test, 0, "POST /v1/check", &json!({"source": source}).to_string());
+    let added_bytes = read_peak_bytes() - initial_bytes;
+    assert!(added_bytes < 256 << 20, "compiling exceeded the memory budget: {added_bytes} bytes");
+}

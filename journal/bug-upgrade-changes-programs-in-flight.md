@@ -1,0 +1,19 @@
+# B139: an upgrade changes the semantics and gas of programs in flight (open)
+
+- **Found by:** the project (K9).
+- **Symptom:** A program that writes back a stale list completes under 0.1.0. If it is in flight during the upgrade, it ends with
+  `ConflictError`. A program that is close to its gas budget can likewise end on the other side of it.
+- **Cause:** A job stores its bytecode and its Python library, but each stop runs in the VM of the node's release.
+
+A fix exists in principle, but each does more harm. None was built.
+
+| Option | Why not |
+|---|---|
+| Link the VM of every release, and select one per job | Those programs would keep the bugs that the upgrade removes: corrupted states (B1), lost items (B2) and lost updates (B3). Keeping their results means keeping those bugs. |
+| Refuse to migrate while programs are in flight | An upgrade must keep programs in flight. A cluster whose programs are stalled by a bug could never install its fix. |
+| End those programs with an error | Plain programs would stop with a part of their writes applied, including all that the upgrade does not affect. |
+
+No stop is lost or repeated; the format fixtures check that. To have one release compute a whole job, let it finish first.
+
+**Expected failure:** `program_in_flight_has_the_result_of_the_release_that_launched_it`. It has an archive of its own, because the
+programs of the format fixtures return the same values in every release.
