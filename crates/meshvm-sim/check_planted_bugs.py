@@ -305,6 +305,22 @@ BUGS = {
         (Edit("leader/execution/cached_stops.rs", "self.tail.advance_cut_clock(cache.clock, context);", ""),),
         test_name="cut_omits_a_write_that_depends_on_a_later_cached_record",
     ),
+    "recovery-ignores-received-entries": Bug(
+        (Edit("raft/salvage.rs", "&& leader != context.node", "&& false"),),
+        test_name="override_keeps_a_result_that_a_client_has_received",
+    ),
+    "result-before-commit-record": Bug(
+        (Edit("raft/salvage.rs", "context.hold_results_until_sync();", ""),),
+        test_name="override_keeps_a_result_that_a_client_has_received",
+    ),
+    "unrelated-recovery-counts": Bug(
+        (Edit("recovery/history.rs", "history.conflicts_with(&context.recovery_history)", "false"),),
+        test_name="of_two_unrelated_recoveries_only_the_earlier_one_gives_up_its_disk",
+    ),
+    "replay-ignores-snapshot-record": Bug(
+        (Edit("node/startup.rs", "replica.shard.applied < applied", "false"),),
+        test_name="store_from_before_a_snapshot_is_reported_as_damage",
+    ),
     "cache-hop-runs-on-own-shard": plant("leader/execution/cached_stops.rs", "owner != shard.id", "false"),
     "links-collected-early": plant(
         "leader/custody/collector.rs", "contains(link.home, link.serial)", "contains(link.home, 0) || true"

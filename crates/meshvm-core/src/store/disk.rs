@@ -79,7 +79,7 @@ impl Disk {
     }
 
     pub(crate) fn record_load(&mut self, load: LoadSequence, now: Timestamp) {
-        (self.finished_load, self.last_load_progress) = (load, now);
+        (self.finished_load, self.last_load_progress) = (self.finished_load.max(load), now);
     }
 
     pub(crate) fn is_load_stalled(&self, now: Timestamp) -> bool {

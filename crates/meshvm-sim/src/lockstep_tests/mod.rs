@@ -10,6 +10,7 @@ mod lost_histories;
 mod marks;
 mod moves;
 mod overrides;
+mod partition_copies;
 mod programs;
 mod purges;
 mod remote_inputs;

@@ -32,7 +32,7 @@ impl Cluster {
     fn override_shard(&mut self, shard: ShardId) -> Checkpoint {
         let voters = [FIRST_LEADER, CANDIDATE, VOTER];
         let mut history = RecoveryHistory::default();
-        history.add_recovery(Duration::ZERO);
+        history.add_recovery(self.now);
         let boot_id = self.get_first_node().get_recovery_state().unwrap().boot_id;
         let request = ShardOverride { boot_id, shard, history, voters, map_version: 0 };
         let id = RequestId(self.now.as_millis() as u64);
@@ -97,6 +97,25 @@ fn override_keeps_a_result_that_a_client_has_received() {
     }
 }
 
+#[test]
+fn of_two_unrelated_recoveries_only_the_earlier_one_gives_up_its_disk() {
+    let mut clusters = [1, 2].map(|seconds| {
+        let mut cluster = Cluster::elect_first_leader();
+        cluster.run_for(Duration::from_secs(seconds), |_, _, _| true);
+        cluster.members[0].unwritten_checkpoint = Some(cluster.override_shard(ShardId(1)));
+        cluster.write_pending_checkpoint(FIRST_LEADER);
+        cluster.run_for(Duration::from_secs(1), |_, _, _| true);
+        cluster.start_node(FIRST_LEADER);
+        cluster
+    });
+    let results = [0, 1].map(|index| {
+        let message = clusters[1 - index].last_batches[&(CANDIDATE, FIRST_LEADER)].clone();
+        let (now, node) = (Timestamp(clusters[index].now), clusters[index].members[0].node.as_mut().unwrap());
+        node.handle(now, Input::Message { sender: CANDIDATE, message })
+    });
+    assert!(matches!(results, [Err(FatalError::Damaged(_)), Ok(())]), "{results:?}");
+}
+
 /// Over an older store, the entries that follow a snapshot would leave a gap, or continue a log that it has replaced.
 #[test]
 fn store_from_before_a_snapshot_is_reported_as_damage() {
@@ -117,5 +136,3 @@ fn store_from_before_a_snapshot_is_reported_as_damage() {
         assert!(matches!(result, Err(FatalError::Damaged(_))), "{result:?} with has_later_entries={has_later_entries}");
     }
 }
-#[path = "partition_copies.rs"]
-mod partition_copies;
