@@ -3,5 +3,6 @@
 - **Found by:** the project (K48), and explained by the independent check of known limits.
 - **Symptom:** 20 s after a cut of 35 s.
 - **Cause:** Failed probes left the connections open, and later attempts waited on them during TCP's retransmission backoff.
-- **Fix:** Failed probes replace both connections to the node.
-- **Test:** `request_is_not_repeated_on_a_connection_that_a_partition_has_silenced`.
+- **Fix:** While probes fail, the client tries a new connection, and moves all requests to it once it is open. Closing the
+  old one first caused B199.
+- **Test:** `connection_that_a_partition_has_silenced_is_replaced`.

@@ -30,7 +30,7 @@ pub(super) enum Retry {
     /// The gateway has not heard from the node.
     Unreachable,
     GatewayFailed(String),
-    /// The node has not answered, and this replica has taken over the shard.
+    /// The node has not answered, and this replica has taken over the shard or has a new connection.
     Superseded(NodeId),
 }
 
@@ -109,13 +109,12 @@ impl Attempt<'_> {
                 sleep(KEEPALIVE_INTERVAL.max(delay)).await;
                 link.wait_for_silence(KEEPALIVE_INTERVAL).await;
                 // The first probe may wait behind a large request.
-                if let (None, None) = tokio::join!(link.probe_status(pacer), control_link.probe_status(pacer))
-                    && self.detects_disconnection
-                {
-                    // After a partition, TCP's retransmission backoff would keep these silent for many seconds.
-                    link.disconnect();
-                    control_link.disconnect();
-                    return;
+                if let (None, None) = tokio::join!(link.probe_status(pacer), control_link.probe_status(pacer)) {
+                    if self.detects_disconnection {
+                        return;
+                    }
+                    // After a partition, TCP's retransmission backoff keeps a connection silent for many seconds.
+                    link.replace_connection().await;
                 }
             }
         };
@@ -123,6 +122,7 @@ impl Attempt<'_> {
             biased;
             response = link.send(&request) => response.map_err(Retry::Disconnected),
             leader = successor => Err(Retry::Superseded(leader)),
+            () = link.replacements.notified() => Err(Retry::Superseded(node)),
             () = disconnection => Err(Retry::Disconnected("no response".to_owned())),
         }
     }

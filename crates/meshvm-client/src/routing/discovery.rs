@@ -67,6 +67,7 @@ pub(super) async fn discover_cluster(addresses: &[String], options: &ClientOptio
 /// Fails if some of `addresses` do not belong to the cluster of `map`, which `seed` has sent.
 async fn check_addresses(addresses: &[&str], seed: &str, map: &ClusterMap, options: &ClientOptions) -> Result<()> {
     let is_member = |address: &str| map.members.values().any(|member| member.address == address);
+    let is_foreign = |address: &&str| is_member(seed) && address.parse::<SocketAddr>().is_ok();
     let refuse = |foreign_addresses: &[&str]| {
         Err(ClientError::InvalidArgument(format!(
             "the addresses belong to different clusters: the cluster at {seed} has no node at {}",
@@ -79,7 +80,12 @@ async fn check_addresses(addresses: &[&str], seed: &str, map: &ClusterMap, optio
     let mut queries: FuturesUnordered<_> =
         unconfirmed_addresses.iter().map(|&address| query_map(address, 0, options.connect_timeout, options)).collect();
     loop {
-        let timeout = if 2 * unconfirmed_addresses.len() < addresses.len() { MINORITY_TIMEOUT } else { Duration::MAX };
+        let has_majority = 2 * unconfirmed_addresses.len() < addresses.len();
+        let timeout = if has_majority && !unconfirmed_addresses.iter().any(is_foreign) {
+            MINORITY_TIMEOUT
+        } else {
+            Duration::MAX
+        };
         match Stopwatch::start().run_with_timeout(timeout, queries.next()).await.flatten() {
             Some((address, Ok(other))) if other.cluster_id != map.cluster_id => return refuse(&[address]),
             Some((address, Ok(_))) => unconfirmed_addresses.retain(|&other| other != address),
@@ -88,9 +94,9 @@ async fn check_addresses(addresses: &[&str], seed: &str, map: &ClusterMap, optio
         }
     }
     // An address that does not answer may be a member's host name or proxy, or after a removal a former member.
-    unconfirmed_addresses.retain(|address| address.parse::<SocketAddr>().is_ok());
+    unconfirmed_addresses.retain(is_foreign);
     let has_removed_nodes = map.last_node.0 as usize > map.members.len();
-    if is_member(seed) && !has_removed_nodes && 2 * unconfirmed_addresses.len() > addresses.len() {
+    if !has_removed_nodes && 2 * unconfirmed_addresses.len() > addresses.len() {
         return refuse(&unconfirmed_addresses);
     }
     Ok(())

@@ -37,19 +37,23 @@ pub(super) struct Link {
     credentials: Option<Credentials>,
     flush_interval: Duration,
     connection: Mutex<Option<PendingConnection>>,
+    replacement_lock: tokio::sync::Mutex<()>,
+    pub(super) replacements: tokio::sync::Notify,
     last_response_at: Mutex<Instant>,
     last_probe: tokio::sync::Mutex<Option<(Instant, Option<Arc<NodeStatus>>)>>,
 }
 
 impl Link {
     pub(super) fn new(address: &str, cluster_id: Option<ClusterId>, credentials: &Option<Credentials>) -> Self {
-        let (connection, last_probe) = Default::default();
+        let (connection, last_probe, replacement_lock, replacements) = Default::default();
         Self {
             address: address.trim().to_owned(),
             cluster_id,
             credentials: credentials.clone(),
             flush_interval: Duration::ZERO,
             connection,
+            replacement_lock,
+            replacements,
             last_response_at: Mutex::new(Instant::now()),
             last_probe,
         }
@@ -128,15 +132,26 @@ impl Link {
         };
         let has_failed = |outcome: &Result<Connection, _>| !outcome.as_ref().is_ok_and(is_usable);
         slot.take_if(|pending| pending.peek().is_some_and(has_failed));
-        let connect = || {
-            let (address, cluster_id, credentials) = (self.address.clone(), self.cluster_id, self.credentials.clone());
-            let flush_interval = self.flush_interval;
-            // A task, so that the attempt ends and frees its handshake permit even if no request waits for it any more.
-            let task = tokio::spawn(async move {
-                Connection::connect_to_cluster(&address, cluster_id, flush_interval, credentials.as_ref()).await
-            });
-            task.map(|outcome| outcome.unwrap_or(Err(TransportError::Closed))).boxed().shared()
-        };
-        slot.get_or_insert_with(connect).clone()
+        slot.get_or_insert_with(|| self.start_connection()).clone()
+    }
+
+    /// The old connection stays until the new one is open, which a congested link may not allow.
+    pub(super) async fn replace_connection(&self) {
+        let Ok(_guard) = self.replacement_lock.try_lock() else { return };
+        let connection = self.start_connection();
+        if connection.clone().await.is_ok() {
+            *self.connection.lock().unwrap() = Some(connection);
+            self.replacements.notify_waiters();
+        }
+    }
+
+    fn start_connection(&self) -> PendingConnection {
+        let (address, cluster_id, credentials) = (self.address.clone(), self.cluster_id, self.credentials.clone());
+        let flush_interval = self.flush_interval;
+        // A task, so that the attempt ends and frees its handshake permit even if no request waits for it any more.
+        let task = tokio::spawn(async move {
+            Connection::connect_to_cluster(&address, cluster_id, flush_interval, credentials.as_ref()).await
+        });
+        task.map(|outcome| outcome.unwrap_or(Err(TransportError::Closed))).boxed().shared()
     }
 }

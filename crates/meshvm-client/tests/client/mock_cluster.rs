@@ -25,6 +25,8 @@ pub(crate) struct State {
     pub(crate) node_cut_off_from_client: Option<NodeId>,
     /// No node answers. A connection that has lost a request stays silent afterwards, as in TCP's retransmission backoff.
     pub(crate) is_partitioned: bool,
+    /// Delays every response. New connections then time out.
+    pub(crate) congestion_delay: Duration,
     pub(crate) dropped_launch_count: usize,
     /// The nodes answer with this map.
     pub(crate) later_map: Option<ClusterMap>,
@@ -90,7 +92,8 @@ impl MockCluster {
     }
 
     async fn serve_connection(self, socket: TcpStream, node: NodeId) -> Result<(), TransportError> {
-        while self.lock_state().is_partitioned {
+        let is_blocked = |state: &State| state.is_partitioned || !state.congestion_delay.is_zero();
+        while is_blocked(&self.lock_state()) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         let cluster_id = self.lock_state().replacement_cluster_id.unwrap_or(self.map.cluster_id);
@@ -115,7 +118,7 @@ impl MockCluster {
             } else if state.node_cut_off_from_client != Some(node)
                 && let Some((delay, response)) = state.answer_request(&self.map, node, request)
             {
-                let sender = sender.clone();
+                let (sender, delay) = (sender.clone(), delay + state.congestion_delay);
                 tokio::spawn(async move {
                     tokio::time::sleep(delay).await;
                     sender.send((id, response)).ok();

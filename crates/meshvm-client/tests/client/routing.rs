@@ -187,7 +187,7 @@ async fn cut_off_leader_is_reached_through_the_third_replica_while_the_second_is
 }
 
 #[tokio::test]
-async fn request_is_not_repeated_on_a_connection_that_a_partition_has_silenced() {
+async fn connection_that_a_partition_has_silenced_is_replaced() {
     let cluster = MockCluster::start().await;
     let client = cluster.connect().await;
     for leader in [2, 3, 1] {
@@ -202,7 +202,7 @@ async fn request_is_not_repeated_on_a_connection_that_a_partition_has_silenced()
         cluster.lock_state().is_partitioned = false;
     };
     let (new_count, ()) = tokio::join!(launch_program(&client, "b"), heal_partition);
-    assert_eq!((new_count.unwrap(), cluster.lock_state().dropped_launch_count), (1, 3));
+    assert_eq!((new_count.unwrap(), cluster.lock_state().dropped_launch_count), (1, 4));
 }
 
 #[tokio::test]
@@ -220,4 +220,26 @@ async fn client_whose_members_are_all_replaced_asks_its_addresses() {
     new.map.all_shards().for_each(|shard| map.get_replica_set_mut(shard).configuration.voters[0] = NodeId(4));
     (old.lock_state().leader, new.lock_state().later_map) = (None, Some(map));
     assert_eq!(launch_program(&client, "a").await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn congested_connection_is_kept_while_no_new_one_can_be_opened() {
+    let cluster = MockCluster::start().await;
+    let client = connect_with_timeout(&cluster, Duration::from_secs(45)).await;
+    launch_program(&client, "a").await.unwrap();
+    cluster.lock_state().congestion_delay = Duration::from_secs(4);
+    assert_eq!(launch_program(&client, "a").await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn slow_literal_address_of_another_cluster_is_refused() {
+    let (cluster, other_cluster) = (MockCluster::start().await, MockCluster::start().await);
+    let addresses = [&cluster.get_addresses()[..2], &other_cluster.get_addresses()[..1]].concat();
+    other_cluster.lock_state().is_partitioned = true;
+    let heal_partition = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        other_cluster.lock_state().is_partitioned = false;
+    };
+    let (outcome, ()) = tokio::join!(Client::connect(&addresses, Default::default()), heal_partition);
+    assert!(outcome.map(drop).unwrap_err().to_string().contains("different clusters"));
 }
