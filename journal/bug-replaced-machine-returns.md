@@ -20,11 +20,15 @@ messages of all others (`raft/processes.rs`). A separate, timed rule decides whi
 | Which process counts? | The last to ask. Two that reach the peers in opposite orders both rejoin (model). | The highest generation. A refused process may raise it, and then rejoins every shard again. |
 | A peer loses its disk | | Answers carry the table, and an answer of a superseded process is void (model). |
 | A learner does not ask all members | The table in every message: up to hundreds of bytes. | The table travels with configuration entries and snapshots, and a candidate must have the entry of its configuration. This part has no model. |
-| Which process stops? | The earlier one: an old machine that reboots would displace its replacement. Any refused one: an empty disk is always refused at first. | The refused one, once the admitted one has answered a challenge, or if all peers of a shard have replaced it. |
+| Which process stops? | The earlier one: an old machine that reboots would displace its replacement. Any refused one: an old disk is always refused at first. | The refused one, once the admitted one has answered a challenge, or if all peers of a shard have replaced it. |
+
+An empty disk takes its first generation from the clock. Without that, an old machine displaced a replacement whose shards had all moved to other
+peers. The clock affects only which process stops.
 
 The model refuted my first design. A rejoining peer answered, lost its disk before any other node knew its process, and came back with a lower
 generation, so nothing showed that its answer was void. Such an answer now counts only in a second round. I had expected to need three rounds,
-and the table in the queries; the model showed that two are enough.
+and the table in the queries; the model showed that two are enough. A search with three restarts then showed that a round
+with a void answer must not count as the first.
 
 The simulator has the fault (`--replacements`). Two of its first 500 seeds stalled because a third node restarted while the old machine still led,
 and the old disk was then lost. That is the [known stall](lost-shards.md#two-stalls-that-stay) after two failures, and now counts as such.
@@ -37,5 +41,5 @@ Two running nodes of one shard whose directories are both copied and started are
 
 ## Cost
 
-A node with an empty or old disk starts two election timeouts (0.5 s) later. Overlapping restarts take one more round trip. A consensus message
+A node with an empty or old disk starts up to two election timeouts (0.5 s) later. Overlapping restarts take one more round trip. A consensus message
 has about 12 more bytes. If an old machine reboots while its replacement is silent, it can take over, and the replacement then stops instead.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::future::{join_all, select_ok};
-use meshvm_protocol::{ClusterMap, NodeId, NodeStatus, Request, Response};
+use meshvm_protocol::{ClusterId, ClusterMap, NodeId, NodeStatus, Request, Response};
 use meshvm_transport::{Connection, Credentials};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
@@ -17,11 +17,11 @@ use crate::scope::lock;
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const QUERY_CONCURRENCY: usize = 128;
 
-/// Keeps one connection to each node that it has queried.
+/// Keeps its connections to each node that it has queried.
 pub struct Monitor {
     seed_addresses: Vec<String>,
     credentials: Option<Credentials>,
-    connections: Mutex<HashMap<String, Connection>>,
+    connections: Mutex<HashMap<(String, Option<ClusterId>), Connection>>,
     runtime: Runtime,
 }
 
@@ -36,7 +36,7 @@ impl Monitor {
     /// Returns the map of the first seed node that answers.
     pub fn get_cluster_map(&self) -> Result<ClusterMap> {
         let query_map = |address| async move {
-            match self.call_node(address, Request::GetClusterMap, QUERY_TIMEOUT).await? {
+            match self.call_node(address, None, Request::GetClusterMap, QUERY_TIMEOUT).await? {
                 Response::ClusterMap(map) => Ok(map),
                 response => bail!("{address} sent {response:?} instead of its cluster map"),
             }
@@ -52,14 +52,22 @@ impl Monitor {
     }
 
     pub fn get_node_status(&self, address: &str, timeout: Duration) -> Result<NodeStatus> {
-        self.runtime.block_on(self.call_node(address, Request::GetNodeStatus, timeout)).and_then(extract_status)
+        self.runtime.block_on(self.call_node(address, None, Request::GetNodeStatus, timeout)).and_then(extract_status)
     }
 
     /// Queries all members of `map` concurrently.
     pub fn get_node_statuses(&self, map: &ClusterMap, timeout: Duration) -> BTreeMap<NodeId, Result<NodeStatus>> {
         let requests = map.members.keys().map(|&node| (node, Request::GetNodeStatus));
-        let responses = self.call_nodes(map, requests, timeout).into_iter();
-        responses.map(|(node, response)| (node, response.and_then(extract_status))).collect()
+        let responses = self.call_members(map, Some(map.cluster_id), requests, timeout).into_iter();
+        let check_node = |node, status: NodeStatus| {
+            anyhow::ensure!(status.node == node, "{} belongs to node {}", map.members[&node].address, status.node);
+            Ok(status)
+        };
+        responses
+            .map(|(node, response)| {
+                (node, response.and_then(extract_status).and_then(|status| check_node(node, status)))
+            })
+            .collect()
     }
 
     /// Sends each request to its member of `map`, concurrently.
@@ -69,11 +77,22 @@ impl Monitor {
         requests: impl IntoIterator<Item = (NodeId, Request)>,
         timeout: Duration,
     ) -> BTreeMap<NodeId, Result<Response>> {
+        self.call_members(map, None, requests, timeout)
+    }
+
+    /// With `cluster_id`, a node of another cluster refuses the connection.
+    fn call_members(
+        &self,
+        map: &ClusterMap,
+        cluster_id: Option<ClusterId>,
+        requests: impl IntoIterator<Item = (NodeId, Request)>,
+        timeout: Duration,
+    ) -> BTreeMap<NodeId, Result<Response>> {
         // A request's timeout starts when it gets its permit.
         let permits = &Semaphore::new(QUERY_CONCURRENCY);
         let calls = requests.into_iter().map(|(node, request)| async move {
             let _permit = permits.acquire().await;
-            (node, self.call_node(&map.members[&node].address, request, timeout).await)
+            (node, self.call_node(&map.members[&node].address, cluster_id, request, timeout).await)
         });
         self.runtime.block_on(join_all(calls)).into_iter().collect()
     }
@@ -95,8 +114,12 @@ impl Monitor {
             .iter()
             .filter_map(|(node, status)| Some((*status.as_ref().ok()?.gauges.get("map_version")?, node)));
         if let Some((_, node)) = versions.filter(|(version, _)| *version > map.version).max()
-            && let Ok(Response::ClusterMap(map)) =
-                self.runtime.block_on(self.call_node(&map.members[node].address, Request::GetClusterMap, QUERY_TIMEOUT))
+            && let Ok(Response::ClusterMap(map)) = self.runtime.block_on(self.call_node(
+                &map.members[node].address,
+                Some(map.cluster_id),
+                Request::GetClusterMap,
+                QUERY_TIMEOUT,
+            ))
         {
             let statuses = self.get_node_statuses(&map, QUERY_TIMEOUT);
             return (map, statuses);
@@ -104,8 +127,17 @@ impl Monitor {
         (map.clone(), statuses)
     }
 
-    async fn call_node(&self, address: &str, request: Request, timeout: Duration) -> Result<Response> {
-        let open_connection = lock(&self.connections).get(address).filter(|open| !open.is_closed()).cloned();
+    async fn call_node(
+        &self,
+        address: &str,
+        cluster_id: Option<ClusterId>,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Response> {
+        // The map that a local cluster builds from its manifest has no id.
+        let cluster_id = cluster_id.filter(|&id| id != ClusterId::default());
+        let key = (address.to_owned(), cluster_id);
+        let open_connection = lock(&self.connections).get(&key).filter(|open| !open.is_closed()).cloned();
         if open_connection.is_none() {
             // A slow name server must not make the node seem silent.
             meshvm_transport::resolve_address(address).await.context(address.to_owned())?;
@@ -113,9 +145,12 @@ impl Monitor {
         let call = async {
             let connection = match open_connection {
                 Some(connection) => connection,
-                None => Connection::connect(address, self.credentials.as_ref()).await?,
+                None => {
+                    Connection::connect_to_cluster(address, cluster_id, Duration::ZERO, self.credentials.as_ref())
+                        .await?
+                }
             };
-            lock(&self.connections).insert(address.to_owned(), connection.clone());
+            lock(&self.connections).insert(key, connection.clone());
             connection.call(request).await
         };
         let response = tokio::time::timeout(timeout, call).await.ok();

@@ -42,7 +42,7 @@ pub struct Config {
     pub input_request_cost_bytes: usize,
     /// The limit on all snapshots that the node receives.
     pub snapshot_bytes_per_second: NonZeroU64,
-    /// The Unix time of the zero `Timestamp`. It only dates the entries of traces.
+    /// The Unix time of the zero `Timestamp`. It dates the entries of traces, and the first start on a disk.
     pub clock_origin: Duration,
     /// The silence after which a node's replicas are rebuilt on other nodes.
     pub rebuild_timeout: Duration,

@@ -54,7 +54,7 @@ struct Process {
 struct Round {
     senders: [Option<ProcessId>; NODE_COUNT],
     has_rejoining_sender: bool,
-    /// The table at the end of the previous round, if there was one.
+    /// The table at the end of the previous round, if none of its answers was void.
     table: [ProcessId; NODE_COUNT],
 }
 
@@ -141,7 +141,8 @@ impl ReplacementModel {
             |node: usize| round.senders[node].is_none_or(|id| id == process.table[node] || counts_any_answer);
         let is_confirmed = round.table == process.table || self.has_defect(ReplacementDefect::NoConfirmingRound);
         if !(0..NODE_COUNT).all(is_current) || (round.has_rejoining_sender && !is_confirmed) {
-            process.answers = Some(Round { table: process.table, ..Round::default() });
+            let table = if (0..NODE_COUNT).all(is_current) { process.table } else { Default::default() };
+            process.answers = Some(Round { table, ..Round::default() });
         }
         Some(())
     }

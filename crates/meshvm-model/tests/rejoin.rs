@@ -150,7 +150,7 @@ fn one_process_of_a_node_counts_towards_quorums_within_larger_bounds() {
         ReplacementModel { peer_restart_count_max: 3, ..REPLACEMENT_MODEL },
         ReplacementModel { peer_restart_count_max: 1, ..RACING_MODEL },
     ] {
-        let checker = model.checker().threads(2).spawn_dfs().join();
+        let checker = model.checker().threads(6).spawn_dfs().join();
         println!("{model:?}: {} states", checker.unique_state_count());
         checker.assert_properties();
     }

@@ -51,7 +51,12 @@ impl Simulation<'_> {
     /// Requires that every node has the latest map and exactly its replicas, and that nothing is left to move.
     pub(crate) fn check_placement(&self) -> Result<(), Violation> {
         let (map, dead_node) = (&*self.context.latest_map.borrow(), self.get_dead_node());
-        let has_machines = map.members.keys().all(|node| self.machines.contains_key(node));
+        // A recovery ends the operator's client, which may not have had the answer to its last join.
+        let unanswered_join = self.rollbacks.is_loss_accepted.then(|| build_member(self.machines.len() as u32 + 1));
+        let has_machines = map
+            .members
+            .iter()
+            .all(|(node, member)| self.machines.contains_key(node) || unanswered_join.as_ref() == Some(member));
         require!(has_machines, NodesStayHealthy, "a late join has added a member without a machine to {map:?}");
         let usable_nodes: Vec<_> = (map.members.keys().copied())
             .filter(|&node| map.get_node_state(node) == NodeState::Active && Some(node) != dead_node)

@@ -84,7 +84,9 @@ impl Context {
 
     pub(crate) fn with_saved_processes(mut self, processes: BTreeMap<NodeId, ProcessId>) -> Self {
         self.processes = processes;
-        self.process.generation = self.get_process(self.node).generation + 1;
+        // With the clock, an empty disk outranks the machine that it replaces also at nodes that have never heard that.
+        let saved_generation = self.processes.get(&self.node).map(|process| process.generation);
+        self.process.generation = saved_generation.unwrap_or(self.config.clock_origin.as_secs()) + 1;
         self
     }
 

@@ -1,8 +1,8 @@
 //! Decides which of two processes of one node goes on. Safety does not depend on the outcome (see `raft::processes`).
 //!
-//! A peer refuses a process whose generation is not above that of the admitted one, and tells both. If the admitted
-//! process answers, the refused one stops. If it stays silent, the refused one usually has an empty or old disk, so it
-//! raises its generation and rejoins all its shards again.
+//! A peer refuses a process whose generation is not above that of the admitted one or, while that is alive, is not
+//! the next one. It tells both. If the admitted process answers, the refused one stops. If it stays silent, the refused
+//! one usually has an old disk, so it raises its generation and rejoins all its shards again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,13 +45,17 @@ pub(super) struct Admission {
 impl Node {
     /// Returns whether the consensus messages of `process` count. `recipient` is this node's entry in the peer's table.
     pub(super) fn admit_process(&mut self, peer: NodeId, process: ProcessId, recipient: ProcessId) -> bool {
-        let (context, admitted) = (&mut self.context, &mut self.admission.admitting_peers);
+        let context = &mut self.context;
         // A generation is logged only now, so that the repeated starts of a refused process do not raise it.
-        if recipient == context.process && admitted.insert(peer) {
+        if recipient == context.process && self.admission.admitting_peers.insert(peer) {
+            self.admission.refusing_peers.remove(&peer);
             context.record_process(context.node, recipient);
         }
         let admitted = context.get_process(peer);
-        if process != admitted && process.generation <= admitted.generation {
+        let is_successor = process.boot_id == admitted.boot_id
+            || process.generation < admitted.generation + TAKEOVER_GENERATION_INCREMENT;
+        let is_displacing = !is_successor && self.raft_services.liveness.is_alive(peer, context.now);
+        if is_displacing || (process != admitted && process.generation <= admitted.generation) {
             self.refuse_process(peer, process, admitted);
             return false;
         }
@@ -147,7 +151,7 @@ impl Node {
             replica.check_leadership(&self.raft_services, context);
         }
         context.discard_group_messages();
-        context.process.generation = admitted.generation + TAKEOVER_GENERATION_INCREMENT;
+        context.process.generation = admitted.max(context.process).generation + TAKEOVER_GENERATION_INCREMENT;
         (self.admission.admitting_peers, self.admission.refusing_peers) = Default::default();
     }
 }

@@ -80,7 +80,7 @@ enum Obstacle {
 
 #[derive(Default)]
 struct PreviousRounds {
-    /// Of the witnesses, at the end of the last round.
+    /// Of the witnesses, if they have all answered the last round.
     processes: ProcessList,
     best_position: EntryId,
     replicated_index: u64,
@@ -118,7 +118,7 @@ impl Rejoin {
         let is_current = processes.iter().all(|(node, process)| self.senders[node] == *process);
         let has_rejoining_peer = processes.iter().any(|(node, _)| self.answers[node].has_restarted);
         let is_confirmed = self.previous_rounds.processes == processes;
-        self.previous_rounds.processes = processes;
+        self.previous_rounds.processes = if is_current { processes } else { Vec::new() };
         self.round += 1;
         is_current && (!has_rejoining_peer || is_confirmed)
     }

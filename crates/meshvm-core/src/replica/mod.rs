@@ -391,7 +391,9 @@ impl Replica {
                     "a checkpoint has blocked all writes for over {CHECKPOINT_STALL_TIMEOUT:?}; check the disk"
                 ))
             } else {
-                self.group.describe_problem(raft_services, context)
+                self.group.describe_problem(raft_services, context).or_else(|| {
+                    (!self.is_founded()).then(|| "the shard is new, and waits for all three replicas".to_owned())
+                })
             },
         }
     }

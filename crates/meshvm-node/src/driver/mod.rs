@@ -55,6 +55,7 @@ impl Driver {
         let worker_count = options.choose_worker_count();
         let config = Config {
             worker_count,
+            clock_origin: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
             has_own_core: options.count_cores_per_node() >= 1,
             spans_hosts: options.count_local_nodes() < options.map.members.len(),
             ..options.config.clone()

@@ -105,3 +105,24 @@ fn only_process_of_a_node_does_not_stop_for_the_delayed_messages_of_its_predeces
     }
     cluster.run_until(|cluster| cluster.get_replica(VOTER).role == ReplicaRole::Follower, |_, _, _| true);
 }
+
+/// After a rebuild, the new machine may share its shards only with nodes that have never heard the old one.
+#[test]
+fn running_process_is_not_displaced_by_an_unknown_old_machine_or_by_an_empty_founder() {
+    let configure_clock = |seconds| Config { clock_origin: Duration::from_secs(seconds), ..Config::default() };
+    for (clock_seconds, restart_count) in [(0, 1), (0, 4), (2000, 0)] {
+        let mut other_cluster = Cluster::initialize(1, configure_clock(clock_seconds));
+        for _ in 0..restart_count {
+            other_cluster.start_node(VOTER);
+            other_cluster.run_for(SETTLING_DURATION, |_, _, _| true);
+        }
+        other_cluster.start_node(VOTER);
+        let mut cluster = Cluster::initialize(1, configure_clock(1000));
+        while cluster.now < other_cluster.now {
+            cluster.step_nodes(|_, _, _| true);
+        }
+        let peers = [FIRST_LEADER, CANDIDATE];
+        let result = run_with_old_member(&mut cluster, other_cluster.get_member(VOTER), &peers, |_| true, |_, _| true);
+        assert!(matches!(result, Err(FatalError::Superseded(_))), "{result:?}");
+    }
+}

@@ -36,3 +36,14 @@ fn replaced_process_that_returns_stops_and_says_why() {
         assert_eq!(count_records(test)[&directory], WRITE_COUNT);
     }
 }
+
+#[test]
+fn status_does_not_take_another_node_for_the_member_at_its_address() {
+    let (test, other_test) = (&start_cluster(3), &start_cluster(3));
+    for node in [other_test.cluster.get_node(NodeId(3)), test.cluster.get_node(NodeId(2))] {
+        let mut map = test.cluster.monitor().get_cluster_map().unwrap();
+        map.members.get_mut(&NodeId(3)).unwrap().address = node.address.clone();
+        let statuses = test.cluster.monitor().get_node_statuses(&map, TIMEOUT);
+        assert_eq!(Vec::from_iter(statuses.values().map(Result::is_ok)), [true, true, false]);
+    }
+}
