@@ -349,6 +349,18 @@ mod tests {
         }
     }
 
+    fn build_node_state(node: NodeId, replica: ReplicaRecoveryState) -> NodeRecoveryState {
+        let (start_time, history) = Default::default();
+        NodeRecoveryState {
+            boot_id: 1,
+            start_time,
+            history,
+            map_version: 0,
+            last_observed_node: node,
+            replicas: vec![replica],
+        }
+    }
+
     /// The replicas of an unconfirmed `shard` have no leader, and that of `diverged_node` holds lost entries.
     fn find_leaderless_survivor(map: &ClusterMap, shard: ShardId, diverged_node: Option<NodeId>) -> Option<Survivor> {
         let build_state = |node| {
@@ -356,15 +368,7 @@ mod tests {
             if Some(node) == diverged_node {
                 (replica.has_seen_loss, replica.holds_lost_entries, replica.last_entry.0) = (true, true, Epoch(1));
             }
-            let (start_time, history) = Default::default();
-            NodeRecoveryState {
-                boot_id: 1,
-                start_time,
-                history,
-                map_version: 0,
-                last_observed_node: node,
-                replicas: vec![replica],
-            }
+            build_node_state(node, replica)
         };
         let states = map.members.keys().map(|&node| (node, build_state(node))).collect();
         find_survivor(map, shard, &states, &extend_history(&states, Incarnation(0)), false).ok().map(Option::unwrap)
@@ -376,6 +380,17 @@ mod tests {
             let survivor = find_leaderless_survivor(&build_map(), ShardId(1), diverged_node);
             assert_eq!(survivor.map(|survivor| survivor.node), diverged_node);
         }
+    }
+
+    #[test]
+    fn unconfirmed_data_shard_restarts_from_its_leader_while_a_voter_is_down() {
+        let (map, shard) = (build_map(), ShardId(1));
+        let states =
+            BTreeMap::from([(1, AuditState::AwaitingOperator), (3, AuditState::AwaitingLeader)].map(|(id, audit)| {
+                (NodeId(id), build_node_state(NodeId(id), build_unconfirmed_replica(&map, shard, audit)))
+            }));
+        let survivor = find_survivor(&map, shard, &states, &extend_history(&states, Incarnation(0)), true);
+        assert_eq!(survivor.unwrap().unwrap().request.voters, [1, 3, 2].map(NodeId));
     }
 
     #[test]
