@@ -5,11 +5,11 @@ Found by the project itself (K15). Three runs of a script with `return client.ru
 **Cause.** An unread run stayed resumable, and so did each unread call that resumed it.
 
 **Fix.** The finalizer commits `Delivered`, so the same call raises an error that names `job_id` and `new_job`. An unread
-retry ends like a detached one. If an exception is being handled or was uncaught, the run stays resumable. Releasing the job
+retry does the same (B189). If an exception is being handled or was uncaught, the run stays resumable. Releasing the job
 was rejected: a finalizer cannot see `sys.exit(1)` or an exception that was caught, whose repeat would then run every program
 again.
 
-**Test.** `test_call_after_a_dropped_iterator_is_refused`, `test_retry_after_a_dropped_iterator_begins_the_next`,
+**Test.** `test_call_after_a_dropped_iterator_is_refused`, `test_retry_after_a_dropped_iterator_needs_its_number`,
 `test_crash_before_the_first_result_is_resumed`.
 
 **Cost.** Reading the results of a dropped run later needs its job id.

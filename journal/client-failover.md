@@ -38,8 +38,8 @@ leave the same state everywhere but in the caller, and the caller can die just a
 | **Release last, and report success from then on** | Chosen. |
 
 The first version released before it printed the summary, and returned the release's error. So a closed pipe, a lost response or
-SIGTERM gave a failure status for a finished run, and the retry ran every program again. Now only SIGKILL during one commit does,
-after the summary. An HTTP launch was released before its response, which may be lost, so it now requires a job id.
+SIGTERM gave a failure status for a finished run, and the retry ran every program again. Since [B197](bug-signal-at-final-commits.md),
+only SIGKILL, a crash or a power cut during one commit does, after the summary. An HTTP launch was released before its response, which may be lost, so it now requires a job id.
 
 A suspended client and the run that resumed its job both reported success, although the programs had run once for two commands. A
 job now has an owner, which a resuming run replaces by compare-and-swap, and only the owner can release it. The other run fails.

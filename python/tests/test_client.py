@@ -131,13 +131,13 @@ def test_interrupted_run_resumes_without_repeating_writes(client: Client, tmp_pa
     assert client.get(partition, "counter") == {"count": sum(hop_counts)}
 
 
-def test_run_is_resumed_after_a_crash_during_its_last_result(client: Client, tmp_path: Path) -> None:
+def test_run_is_resumed_if_it_is_closed_during_its_last_result(client: Client, tmp_path: Path) -> None:
     program = write_program(tmp_path, COUNTER_SOURCE)
     results = client.run(program, build_inputs("last", [1]))
     assert next(results).status == "completed"
     # The job would be released meanwhile, if the call did not wait for the reader.
     assert client.get("last", "counter") == {"count": 1}
-    del results
+    results.close()
     assert [result.status for result in client.run(program, build_inputs("last", [1]))] == ["completed"]
     assert client.get("last", "counter") == {"count": 1}
     list(client.run(program, build_inputs("last", [1])))

@@ -12,6 +12,15 @@ class Service(str, Enum):  # noqa: UP042 (unlike `StrEnum`, it is not formatted 
     EXPRESS = "express"
 
 
+class Depot(int, Enum):
+    HAMBURG = 5
+
+
+def test_int_enum_member_names_the_record_that_it_has_imported(client: Client) -> None:
+    client.import_records([{"partition": "depots", "key": Depot.HAMBURG, "value": 1}])
+    assert client.get("depots", Depot.HAMBURG) == 1
+
+
 def test_enum_members_and_ints_name_the_records_that_they_have_imported(client: Client) -> None:
     name = Service.EXPRESS
     client.import_records([{"partition": name, "key": key, "value": 1} for key in (name, 17)])
@@ -25,6 +34,9 @@ def test_empty_filter_is_refused(client: Client) -> None:
         client.delete_jobs(older_than="0s", outcome=[])
     with pytest.raises(ValueError, match="status is empty"):
         client.get_job("a").stream_results(status=())
+    for name in ("prefix", "program", "submitter", "newer_than"):
+        with pytest.raises(ValueError, match=f"{name} is empty"):
+            client.delete_jobs(older_than="30d", **{name: []})
 
 
 def test_client_stays_with_its_cluster_if_the_environment_changes(

@@ -96,11 +96,48 @@ def test_call_after_a_dropped_iterator_is_refused(client: Client, tmp_path: Path
     wait_until(lambda: get_count(client, "dropped") == 1)
 
 
-def test_retry_after_a_dropped_iterator_begins_the_next(client: Client, tmp_path: Path) -> None:
+def test_retry_after_a_dropped_iterator_needs_its_number(client: Client, tmp_path: Path) -> None:
     job = client.launch(write_program(tmp_path, "def main(request):\n    1 / 0"), input=0, job_id="dropped-retry")
-    for _ in range(2):
-        assert job.retry().job == job
-    assert len(job.get_status()["retries"]) == 2
+    assert job.retry().job == job
+    with pytest.raises(MeshvmError, match="(?s)--retry-number 1.*--retry-number 2"):
+        _ = job.retry()
+    job.retry(retry_number=1).wait()
+    assert len(job.get_status()["retries"]) == 1
+    status = next(job.retry()).status
+    with pytest.raises(MeshvmError, match="--retry-number 3"):
+        _ = job.retry()
+    job.retry(retry_number=3).wait()
+    assert (status, len(job.get_status()["retries"])) == ("failed", 3)
+
+
+@pytest.mark.parametrize("statement", ["next(client.run({}))", "results = client.run({}); list(zip([0], results))"])
+def test_call_after_reading_all_results_without_the_end_is_refused(
+    client: Client, address: str, tmp_path: Path, statement: str
+) -> None:
+    program, request = write_program(tmp_path, COUNTER_SOURCE), {"partition": tmp_path.name, "hop_count": 1}
+    assert run_script(address, statement.format(f"{str(program)!r}, input={request}")) == 0
+    with pytest.raises(MeshvmError, match="--new-job"):
+        client.run(program, input=request)
+
+
+@pytest.mark.parametrize(
+    ("statement", "exit_status"),
+    [("for result in client.run({}): 1 / 0", 1), ("results = client.run({}); next(results); results.close()", 0)],
+)
+def test_crash_or_close_after_the_last_result_is_resumed(
+    client: Client, address: str, tmp_path: Path, statement: str, exit_status: int
+) -> None:
+    program, request = write_program(tmp_path, COUNTER_SOURCE), {"partition": tmp_path.name, "hop_count": 1}
+    assert run_script(address, statement.format(f"{str(program)!r}, input={request}")) == exit_status
+    client.run(program, input=request)
+    assert get_count(client, tmp_path.name) == 1
+
+
+def test_retained_frames_do_not_delay_the_release(client: Client, address: str, tmp_path: Path) -> None:
+    program, request = write_program(tmp_path, COUNTER_SOURCE), {"partition": tmp_path.name, "hop_count": 1}
+    hook = "import sys; frames = []; sys.setprofile(lambda frame, *_: frames.append((frame, dict(frame.f_locals))))\n"
+    assert run_script(address, hook + 2 * f"client.run({str(program)!r}, input={request}).wait()\n") == 0
+    assert get_count(client, tmp_path.name) == 2
 
 
 def test_crash_before_the_first_result_is_resumed(client: Client, address: str, tmp_path: Path) -> None:

@@ -148,11 +148,18 @@ impl Client {
         Box::pin(async {
             let program_id = &call.launch.program_id;
             for retry in self.get_retries(&self.get_job(&job_id).await?).await?.into_iter().rev() {
+                let home = self.map().locate_program(retry.number, program_id);
                 if !self.find_launches(retry.number, vec![program_id.clone()]).await?.is_empty() {
                     // That home has the launch, so it needs neither the input nor a definition.
-                    let home = self.map().locate_program(retry.number, program_id);
                     let call = Box::new(Call { job: retry.number, ..*call.clone() });
                     return self.poll_call(job_id, home, call, definition).await;
+                }
+                // After a recovery, the home may have lost the launch of a program that has run.
+                let progress = self.collect_progress(vec![home], ShardRequest::GetJobProgress { job: retry.number });
+                if progress.await?.iter().any(|(_, progress)| progress.is_abandoned)
+                    && self.read_recorded_ids(&retry).await?.contains(program_id)
+                {
+                    return Err(RequestError::JobAbandoned.into());
                 }
             }
             Ok(batch)

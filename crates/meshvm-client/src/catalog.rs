@@ -121,6 +121,16 @@ impl Client {
         }
     }
 
+    /// Shows that a client is preparing launches of `job_id`, until a request fails.
+    pub(crate) async fn send_launch_heartbeats(&self, job_id: &str) -> ClientError {
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            if let Err(error) = self.update_job(job_id, JobEvent::LaunchHeartbeat).await {
+                return error;
+            }
+        }
+    }
+
     /// Shows that a client is working on `job_id`, until the job is deleted, unreachable or taken from `owner`.
     pub(crate) async fn send_heartbeats(&self, job_id: &str, owner: Option<u64>, run: &RunState) -> ClientError {
         loop {

@@ -44,6 +44,8 @@ impl JobResults {
 pub struct MissingResults {
     pub is_launch_interrupted: bool,
     pub abandoned_count: u64,
+    /// The inputs are the failures of a job whose calls a recovery may have lost.
+    pub may_lack_calls: bool,
 }
 
 impl MissingResults {
@@ -51,6 +53,8 @@ impl MissingResults {
     pub fn describe_cause(&self, job_id: &str) -> Option<String> {
         if let count @ 1.. = self.abandoned_count {
             return Some(format!("a recovery has abandoned {count} programs of job {job_id:?} without a result"));
+        } else if self.may_lack_calls {
+            return Some(format!("a recovery may have lost calls of the retried job, which job {job_id:?} then lacks"));
         }
         self.is_launch_interrupted
             .then(|| format!("the launch of job {job_id:?} was interrupted: repeat it to run every program"))
@@ -162,7 +166,7 @@ impl Client {
         let mut results = self.open_results(job.retried_job.as_ref().unwrap_or(&job.name)).await?;
         if job.retried_job.is_some() {
             let (is_launch_interrupted, abandoned_count) = (!results.is_launch_complete, results.unknown_count);
-            missing.get_or_init(|| MissingResults { is_launch_interrupted, abandoned_count });
+            missing.get_or_init(|| MissingResults { is_launch_interrupted, abandoned_count, may_lack_calls: false });
         }
         while let Some(batch) = results.next_batch().await? {
             let batch = batch.select_programs(|program| job.retried_job.is_some() || ids.contains(&program.program_id));

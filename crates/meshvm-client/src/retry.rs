@@ -23,6 +23,7 @@ pub(crate) struct RetrySelection {
     pub(crate) inputs: Inputs,
     /// The programs of the earlier job whose outcome is unknown. They may have run, so they are not retried.
     pub(crate) unknown_count: u64,
+    pub(crate) may_lack_calls: bool,
     pub(crate) claim: RetryClaim,
 }
 
@@ -116,6 +117,7 @@ impl Client {
             }
         }
         let failures = self.find_failures(&job, &retries, true).await?;
+        let may_lack_calls = job.accepts_calls && self.read_job_snapshot(&job).await?.is_abandoned();
         failures.confirm_retry(&job.name, retry.may_repeat_writes)?;
         let inputs = inputs.select_programs(failures.statuses.into_keys().collect())?;
         self.check_retained_inputs(&job, &inputs).await?;
@@ -125,7 +127,7 @@ impl Client {
             replaced_counts: None,
             has_partial_writes: !failures.written_ids.is_empty(),
         };
-        Ok(RetrySelection { inputs, unknown_count: failures.unknown_count, claim })
+        Ok(RetrySelection { inputs, unknown_count: failures.unknown_count, may_lack_calls, claim })
     }
 
     /// Format version 1 did not record its retries. Fails if `job` has one with the default id, unless that is `resumed_id`.
@@ -242,6 +244,20 @@ impl Client {
             }
         }
         let failures = self.find_failures(&job, &retries, !request.options.is_detached).await?;
+        let may_be_repeat = index.is_none() && base.retried_job.is_some() && base.run_phase == RunPhase::Delivered;
+        if may_be_repeat
+            && base.phase == JobPhase::Open
+            && !failures.statuses.is_empty()
+            && self.are_equivalent(base.number, &stored, &definition).await?
+        {
+            return refuse(format!(
+                "the results of retry {0} of job {1} were not read to their end; pass --retry-number {0} to read them, \
+                 or --retry-number {2} to begin the next retry",
+                retries.len(),
+                job.name,
+                retries.len() + 1
+            ));
+        }
         failures.confirm_retry(&job.name, request.may_repeat_writes)?;
         if failures.statuses.is_empty() {
             return Ok(None);

@@ -87,7 +87,7 @@ pub struct RunSummary {
 
 impl RunSummary {
     pub fn is_success(&self) -> bool {
-        self.unknown_count == 0 && !self.missing_results.is_launch_interrupted && self.counts.is_all_completed()
+        self.unknown_count == 0 && self.missing_results == MissingResults::default() && self.counts.is_all_completed()
     }
 }
 
@@ -99,6 +99,7 @@ pub struct JobRun {
     pub program_count: u64,
     is_detached: bool,
     unknown_count: u64,
+    may_lack_calls: bool,
     missing_results: Arc<OnceLock<MissingResults>>,
     ending: RunEnding,
     state: Arc<RunState>,
@@ -133,11 +134,11 @@ impl RunEnding {
         self.client.update_job(&self.job_id, JobEvent::RevokeDelivery { owner }).await.map(drop)
     }
 
-    /// Ends a run whose programs are all launched, and whose caller reads no result. The same run may be its repeat or a
-    /// new job, so it is refused. A retry ends as if it were detached.
+    /// Ends a run or retry whose programs are all launched, and whose caller does not read to its end. The same call may
+    /// be its repeat or a new one, so it is refused.
     pub async fn discard_results(&self) -> Result<()> {
         if self.is_release_irreversible() {
-            self.advance_phase(if self.is_retry { RunPhase::Detached } else { RunPhase::Delivered }).await?;
+            self.advance_phase(RunPhase::Delivered).await?;
         }
         Ok(())
     }
@@ -158,11 +159,11 @@ impl Client {
         if options.is_new_job && (options.job_id.is_some() || options.retry.is_some()) {
             return Err(ClientError::InvalidArgument("a new job can have neither a job id nor a job to retry".into()));
         }
-        let mut unknown_count = 0;
+        let (mut unknown_count, mut may_lack_calls) = (0, false);
         if let Some(retry) = &options.retry {
             options.job_id = Some(retry.derive_job_id(options.job_id)?);
             let selection = Box::pin(self.select_failed_inputs(inputs, retry, options.job_id.clone())).await?;
-            RetrySelection { inputs, unknown_count, .. } = selection;
+            RetrySelection { inputs, unknown_count, may_lack_calls, .. } = selection;
             options.retry_claim = Some(selection.claim).filter(|_| inputs.count_programs() != Some(0));
         }
         let (started_at, run_id) = (Instant::now() - inputs.read_duration, rand::random());
@@ -229,6 +230,7 @@ impl Client {
             program_count: ids.program_count,
             is_detached: options.is_detached,
             unknown_count,
+            may_lack_calls,
             missing_results,
             state,
             batches,
@@ -332,8 +334,8 @@ impl JobRun {
             (Some(job_id), true) => self.ending.client.find_missing_results(job_id).await?,
             (None, true) => MissingResults::default(),
             (_, false) => self.missing_results.get().copied().unwrap_or(MissingResults {
-                is_launch_interrupted: false,
                 abandoned_count: self.program_count.saturating_sub(self.counts.result_count),
+                ..Default::default()
             }),
         };
         let times = *self.state.acknowledgement_times.lock().unwrap();
@@ -343,7 +345,7 @@ impl JobRun {
             latency_p50_ms: find_percentile_ms(&mut self.latencies.latencies, 50),
             latency_p99_ms: find_percentile_ms(&mut self.latencies.latencies, 99),
             job_id: self.get_job_id().to_owned(),
-            missing_results,
+            missing_results: MissingResults { may_lack_calls: self.may_lack_calls, ..missing_results },
             program_count: self.program_count,
             new_count: self.state.new_count.load(Relaxed),
             unknown_count: self.unknown_count + missing_results.abandoned_count,

@@ -66,6 +66,9 @@ pub struct JobRecord {
     /// That of the catalog when `cached_counts` and `heartbeat_count` were stored.
     #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
     pub incarnation: Incarnation,
+    /// The `Submission::index` of the ids of `owner`.
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub owner_submission_index: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -120,6 +120,8 @@ enum State {
     Succeeded,
     /// Reading on is an error, so that truncated output cannot pass for complete.
     Closed,
+    /// Like `Closed`, after `discard_results`. Closing the call makes its run resumable again.
+    Discarded(Box<RunEnding>),
 }
 
 struct Running {
@@ -188,7 +190,7 @@ impl Call {
         let running = match state {
             State::Running(running) => running,
             State::Succeeded => return Ok(None),
-            State::Closed => {
+            State::Closed | State::Discarded(_) => {
                 return Err(MeshvmError::new_err("this iterator was closed before its end; repeat the call"));
             }
         };
@@ -213,13 +215,19 @@ impl Call {
     fn discard_results(&mut self, py: Python<'_>) -> PyResult<()> {
         let Some(run) = self.find_run(RunStage::Working) else { return Ok(()) };
         self.close(py)?;
+        if let Some(state) = self.0.get_mut() {
+            *state = State::Discarded(run.clone().into());
+        }
         let task = Process::get_current(py)?.runtime.spawn(async move { run.discard_results().await });
         wait_for(py, task)?.map_err(convert_error)?.map_err(convert_error)
     }
 
     /// Stops the command and waits for its end. Dropping the call stops it without waiting.
     fn close(&mut self, py: Python<'_>) -> PyResult<()> {
-        let confirmed_run = self.find_run(RunStage::Confirming);
+        let confirmed_run = match self.0.get_mut() {
+            Some(State::Discarded(run)) => Some(RunEnding::clone(run)),
+            _ => self.find_run(RunStage::Confirming),
+        };
         if let Some(state @ State::Running(_)) = self.0.get_mut()
             && let State::Running(Running { task, deliveries, confirmation, .. }) =
                 std::mem::replace(state, State::Closed)

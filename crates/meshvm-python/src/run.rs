@@ -61,7 +61,7 @@ fn check_missing_results(missing: MissingResults, job_id: &str) -> Result<()> {
 
 async fn execute_plan(client: &Client, plan: RunPlan, sink: RowSink<'_>, output: &Output) -> Result<()> {
     let mut run = client.start_run(plan.definition, plan.inputs, plan.options).await?;
-    let summary = deliver_results(&mut run, sink, output).await.map_err(|error| {
+    let summary = deliver_results(client, &mut run, sink, output).await.map_err(|error| {
         match run.describe_interruption(error.downcast_ref()) {
             Some(description) => error.context(description),
             None => error,
@@ -77,9 +77,18 @@ async fn execute_plan(client: &Client, plan: RunPlan, sink: RowSink<'_>, output:
 }
 
 /// Succeeds only if Python has handled every result and the cluster has recorded that.
-async fn deliver_results(run: &mut JobRun, mut sink: RowSink<'_>, output: &Output) -> Result<RunSummary> {
+async fn deliver_results(
+    client: &Client,
+    run: &mut JobRun,
+    mut sink: RowSink<'_>,
+    output: &Output,
+) -> Result<RunSummary> {
     output.set_run_stage(run.get_ending(), RunStage::Working);
-    output.send_summary(json!({"job_id": run.get_job_id()})).await?;
+    let mut expected_count = run.program_count;
+    if let Some(job_id) = &run.job.retried_job {
+        expected_count = expected_count.max(client.get_job(job_id).await?.program_count.unwrap_or(0));
+    }
+    output.send_summary(json!({"job_id": run.get_job_id(), "expected_count": expected_count})).await?;
     let mut is_launch_reported = false;
     loop {
         if let Ok(batch) = tokio::time::timeout(PROGRESS_INTERVAL, run.next_batch()).await {

@@ -402,3 +402,23 @@ fn export_at_the_limit_replaces_only_the_stalled_one() {
         assert_eq!((row_counts[0], &row_counts[1..]), (None, &[Some(50); 16][..]));
     });
 }
+
+#[test]
+fn stalled_export_that_is_not_replaced_returns_all_rows() {
+    let bank = Bank::start();
+    let create_record = |key: u32| json!({"partition": "large", "key": key.to_string(), "value": "x".repeat(100_000)});
+    bank.import_records((0..50).map(create_record));
+    bank.runtime.block_on(async {
+        let cut_timeout = Duration::from_secs(6);
+        let options = ClientOptions { cut_timeout, ..Default::default() };
+        let client = Client::connect(&[bank.test.cluster.nodes()[0].address.clone()], options).await.unwrap();
+        let mut blocks = client.limit_read_ahead(1).export_records("large");
+        let mut text = blocks.next().await.unwrap().unwrap();
+        // The stall is reported after one timeout, and only those reports renew the cut during the second.
+        tokio::time::sleep(cut_timeout * 5 / 2).await;
+        while let Some(block) = blocks.next().await.unwrap() {
+            text.extend(block);
+        }
+        assert_eq!(str::from_utf8(&text).unwrap().lines().count(), 50);
+    });
+}

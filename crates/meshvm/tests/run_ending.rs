@@ -3,7 +3,7 @@
 
 mod support;
 
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 
 use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{Client, DefinitionArguments, Inputs};
@@ -155,4 +155,34 @@ fn run_that_dies_between_its_release_and_its_exit_is_not_executed_again() {
     test.run_client(&RUN);
     let record = test.run_client(&["get", "p", "total"]).assert_success().parse_json();
     assert_eq!(record["count"], 1, "the repeat has executed the program again");
+}
+
+#[test]
+fn catchable_signals_during_the_final_commits_do_not_kill_the_run() {
+    let test = start_cluster();
+    let mut client = test.spawn_client(&RUN);
+    let mut stdout = client.stdout.take().unwrap();
+    stdout.read_exact(&mut [0]).unwrap();
+    wait_until_launch_is_recorded(&test);
+    test.cluster.nodes()[1..].iter().for_each(|node| node.pause().unwrap());
+    BufReader::new(&mut stdout).skip_until(b'\n').unwrap();
+    let signals = [Signal::TERM, Signal::INT, Signal::HUP, Signal::QUIT, Signal::USR1, Signal::ALARM, Signal::XCPU];
+    let has_handlers = || {
+        assert_eq!(client.try_wait()?, None, "the run has ended without handling the signals");
+        let status = std::fs::read_to_string(format!("/proc/{}/status", client.id()))?;
+        let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:")).unwrap();
+        let mask = u64::from_str_radix(mask.trim(), 16).unwrap();
+        Ok(signals.iter().all(|signal| mask & (1 << (signal.as_raw() - 1)) != 0))
+    };
+    wait_until("the run handles the signals", TIMEOUT, has_handlers).unwrap();
+    signals.iter().for_each(|&signal| kill_process(Pid::from_child(&client), signal).unwrap());
+    test.cluster.nodes()[1..].iter().for_each(|node| node.resume().unwrap());
+
+    let finished = wait_for_exit(client);
+    if finished.code != Some(0) {
+        // An election may outlast the time that a signal leaves for the commits.
+        finished.assert_error("has not confirmed the end of the run");
+        test.run_client(&RUN);
+    }
+    assert_eq!(test.run_client(&["get", "p", "total"]).assert_success().parse_json()["count"], 1);
 }

@@ -1,5 +1,6 @@
 """The client of a cluster."""
 
+import atexit
 import dis
 import logging
 import os
@@ -232,7 +233,19 @@ class Run(Stream[Result]):
     def __init__(self, client: Client, reader: CallReader) -> None:
         super().__init__(reader, Result.from_json)
         self.job = Job(client, reader.read_summary("job_id")["job_id"])
-        self._finalizer = weakref.finalize(self, _complete_launch, reader, os.getpid(), _get_exception_ids())
+        self._unread_count: int = reader.summary.pop("expected_count", 0)
+        self._register_finalizer("job %s is launched, but its results were not read")
+
+    def __next__(self) -> Result:
+        result = super().__next__()
+        self._unread_count -= 1
+        if self._unread_count == 0:
+            self._register_finalizer("job %s is not released, because its iterator was neither exhausted nor closed")
+        return result
+
+    def _register_finalizer(self, warning: str) -> None:
+        arguments = (self._reader, warning, os.getpid(), _get_exception_ids())
+        self._finalizer = weakref.finalize(self, _complete_launch, *arguments)
 
     def _begin_reading(self) -> CallReader:
         self._finalizer.detach()
@@ -332,11 +345,20 @@ def _get_exception_ids() -> set[int]:
     return {id(error) for error in (sys.exception(), getattr(sys, "last_value", None)) if error is not None}
 
 
-def _complete_launch(reader: CallReader, process_id: int, earlier_exception_ids: set[int]) -> None:
-    """Runs when an unread `Run` is dropped, or when the interpreter exits."""
+def _complete_launch(reader: CallReader, warning: str, process_id: int, earlier_exception_ids: set[int]) -> None:
+    """Runs when a `Run` that has yielded none or all of its results is dropped, or when the interpreter exits."""
     if os.getpid() == process_id:
         job_id = reader.read_summary("is_launch_complete")["job_id"]
-        logging.getLogger("meshvm").warning("job %s is launched, but its results were not read", job_id)
+        logging.getLogger("meshvm").warning(warning, job_id)
         # After a crash, the same call is a repeat and resumes the job.
         if _get_exception_ids() <= earlier_exception_ids:
             reader.call.discard_results()
+            # A finalizer cannot see an exception that is propagating, as from the body of a loop over the results.
+            atexit.unregister(_close_after_crash)
+            atexit.register(_close_after_crash, reader, process_id, earlier_exception_ids)
+
+
+def _close_after_crash(reader: CallReader, process_id: int, earlier_exception_ids: set[int]) -> None:
+    """Make the most recently dropped run resumable if an uncaught exception ends the interpreter."""
+    if os.getpid() == process_id and not _get_exception_ids() <= earlier_exception_ids:
+        reader.close()

@@ -16,7 +16,7 @@ Duration = str | timedelta
 """Text has a unit, as in `"90s"`, `"12h"` or `"30d"`."""
 JobOutcome = Literal["running", "completed", "failed", "cancelled", "interrupted", "deleting", "unavailable"]
 
-FILTER_OPTIONS = {"outcome", "status"}
+FILTER_OPTIONS = {"newer_than", "older_than", "outcome", "partitions", "prefix", "program", "status", "submitter"}
 RENAMED_OPTIONS = {"column_types": "column_type"}
 
 
@@ -125,7 +125,9 @@ def format_options(options: Mapping[str, Any]) -> list[str]:
 
 
 def format_value(value: object) -> str:
-    """Unlike `str`, return the value of a member of `class Name(str, Enum)`, as an import stores it."""
+    """Unlike `str`, return the value of a member of `(str, Enum)` or `(int, Enum)`, as an import stores it."""
+    if isinstance(value, int) and not isinstance(value, bool):
+        return int.__repr__(value)
     return str.__str__(value) if isinstance(value, str) else str(value)
 
 

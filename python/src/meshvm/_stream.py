@@ -26,7 +26,7 @@ _LOOKAHEAD_LINE_COUNT = 63
 
 
 class _FrameToken:
-    """A local variable whose destruction shows that its function has returned."""
+    """Its deletion wakes a thread without a call, at which CPython could switch threads or run a signal handler."""
 
 
 class CallReader:
@@ -70,14 +70,15 @@ class CallReader:
         switches threads only there, so neither an interruption nor the release can come between the two returns.
         """
         decisions: SimpleQueue[object] = SimpleQueue()
-        token = _FrameToken()
+        # A local variable would live as long as any reference to this frame.
+        self._token: _FrameToken | None = _FrameToken()
         try:
             value = create_value()
             self.read_summary()
             if not self._return_notifier and self.call.awaits_release():
                 if threading.main_thread().is_alive():
                     ReleaseThread(self.call, self._address, decisions).start()
-                    self._return_notifier = weakref.ref(token, decisions.put)
+                    self._return_notifier = weakref.ref(self._token, decisions.put)
                 else:
                     # An interpreter that is exiting may neither start a thread nor wait for it.
                     self.call.read_event()
@@ -85,6 +86,7 @@ class CallReader:
             decisions.put(None)
             self.close()
             raise
+        self._token = None
         return value
 
     def close(self) -> None:

@@ -79,7 +79,11 @@ impl Client {
         let ids = submission.ids.ok_or_else(|| ClientError::unexpected_response("a submission with ids"))?;
         let has_other_owner = options.job_id.is_some() && job.owner.is_some() && job.run_phase < RunPhase::Detached;
         let comparison = Comparison { client: self, opening: &opener.opening, inputs };
-        let is_partial = has_other_owner && !comparison.covers_first_submission(&job).await?;
+        let is_partial = has_other_owner
+            && tokio::select! {
+                is_covered = comparison.covers_owner_submission(&job) => !is_covered?,
+                error = self.send_launch_heartbeats(&job.name) => return Err(error),
+            };
         let (definition, is_resumed) = (opener.opening.definition, opener.interrupted_job.is_some());
         Ok(RecordedSubmission { job, definition, key, ids, is_resumed, is_partial })
     }

@@ -76,29 +76,45 @@ impl Comparison<'_> {
         let comparisons =
             jobs.into_iter().map(|mut job| async move { (self.compare_after_release(&mut job).await, job) });
         let mut comparisons = stream::iter(comparisons.collect::<Vec<_>>()).buffered(CONCURRENT_COMPARISON_COUNT);
-        let mut selection = None;
+        let mut candidates = Vec::new();
         while let Some((overlap, job)) = comparisons.next().await {
             let overlap = match overlap {
                 Err(ClientError::Refused(RequestError::JobDeleted)) => continue,
                 overlap => overlap?,
             };
             if overlap.has_shared_ids {
-                if has_selected_job || selection.is_some() {
-                    return Err(OverlapReason::Ambiguous.into_error(&job));
-                }
-                selection = Some((job, overlap));
+                candidates.push((job, overlap));
             }
         }
-        let Some((job, overlap)) = selection else { return Ok(None) };
+        let mut probable_candidates = Vec::new();
+        for (job, overlap) in &candidates {
+            // A job of format version 1 with another definition counts only if the run can repeat no other job.
+            if job.program.is_some() || self.find_equivalent_definition(job).await?.is_some() {
+                probable_candidates.push((job.clone(), *overlap));
+            }
+        }
+        if has_selected_job || !probable_candidates.is_empty() {
+            candidates = probable_candidates;
+        }
+        let Some((job, overlap)) = candidates.pop() else { return Ok(None) };
+        if has_selected_job || !candidates.is_empty() {
+            return Err(OverlapReason::Ambiguous.into_error(&job));
+        }
         self.check_resumable(&job, overlap).await.map(|definition| Some((job, definition)))
     }
 
-    /// Whether the run has every id of the run that has created `job`.
-    pub(super) async fn covers_first_submission(&self, job: &JobRecord) -> Result<bool> {
+    /// Returns the definition of `job` if it is equivalent to that of the run.
+    async fn find_equivalent_definition(&self, job: &JobRecord) -> Result<Option<JobDefinition>> {
+        let Some(stored) = self.client.find_definition(job.number).await? else { return Ok(None) };
+        Ok(self.client.are_equivalent(job.number, &stored, &self.opening.definition).await?.then_some(stored))
+    }
+
+    /// Whether the run has every id of the run that owns `job`.
+    pub(super) async fn covers_owner_submission(&self, job: &JobRecord) -> Result<bool> {
         let mut overlap = Overlap::default();
         for is_closed in [false, true] {
             for submission in self.client.list_submissions(job, is_closed).await? {
-                if submission.index == 0 {
+                if submission.index == job.owner_submission_index {
                     self.compare_submission(job, &submission, &mut overlap).await?;
                 }
             }
@@ -253,9 +269,8 @@ impl Comparison<'_> {
         } else if overlap.has_other_ids {
             return refuse(OverlapReason::OtherIds);
         }
-        let stored = match self.client.find_definition(job.number).await? {
-            Some(stored) if self.client.are_equivalent(job.number, &stored, &self.opening.definition).await? => stored,
-            _ => return refuse(OverlapReason::OtherDefinition),
+        let Some(stored) = self.find_equivalent_definition(job).await? else {
+            return refuse(OverlapReason::OtherDefinition);
         };
         if self.inputs.partition_prefix().is_none()
             && let Some(id) = self.find_differing_input(job).await?

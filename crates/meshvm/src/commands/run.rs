@@ -1,21 +1,25 @@
 //! `meshvm run`.
 
 use std::io::Write;
+use std::pin::pin;
 use std::process::ExitCode;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use clap::Args;
 use futures_util::FutureExt;
 use futures_util::future::select_all;
 use meshvm_client::{Client, Inputs, JobRun, ResultCounts, RunCommandArguments, RunPlan, RunSummary};
 use meshvm_protocol::JobDefinition;
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::block_on;
 use crate::data_output::{DataOutput, PROGRESS_INTERVAL, create_progress_bar};
 use crate::exit_code;
 use crate::options::GlobalOptions;
 use crate::text::{describe_results, format_count};
+
+/// How long the final commits of a run may delay its exit after a signal.
+const SIGNAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 const EXAMPLES: &str = r#"Examples:
   meshvm run reconcile.py --inputs inputs.jsonl --output results.jsonl    # lines of {"id": "...", "input": ...}
@@ -69,12 +73,29 @@ async fn complete_run(mut run: JobRun, is_detached: bool, options: &GlobalOption
     let summary = run.summarize().await?;
     summary.missing_results.describe_cause(&summary.job_id).inspect(|cause| tracing::warn!("{cause}"));
     print_summary(&summary, is_detached, options)?;
-    run.confirm_delivery().await.map_err(|error| explain_interruption(error.into(), &run))?;
-    let (mut terminations, mut interrupts) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let mut hangups = signal(SignalKind::hangup())?;
-    let signals = [terminations.recv(), interrupts.recv(), hangups.recv()].map(Box::pin);
-    run.release(select_all(signals).map(drop)).await;
+    let mut interruption = pin!(catch_signals()?.then(|()| tokio::time::sleep(SIGNAL_TIMEOUT)));
+    let confirmation = tokio::select! {
+        biased;
+        confirmation = run.confirm_delivery() => confirmation.map_err(Into::into),
+        () = &mut interruption => {
+            Err(anyhow!("the cluster has not confirmed the end of the run within {SIGNAL_TIMEOUT:?} of a signal"))
+        }
+    };
+    confirmation.map_err(|error| explain_interruption(error, &run))?;
+    run.release(interruption).await;
     Ok(exit_code::from_success(summary.is_success()))
+}
+
+/// Handles the signals that would end the process and report no fault of it. The future waits for the first.
+fn catch_signals() -> Result<impl Future<Output = ()>> {
+    use nix::libc::*;
+
+    let numbers = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGABRT, SIGUSR1, SIGUSR2, SIGIO].into_iter();
+    let numbers = numbers.chain([SIGALRM, SIGVTALRM, SIGPROF, SIGXCPU, SIGXFSZ]);
+    #[cfg(target_os = "linux")]
+    let numbers = numbers.chain([SIGPWR]).chain(SIGRTMIN()..=SIGRTMAX());
+    let streams: Vec<_> = numbers.map(|number| tokio::signal::unix::signal(number.into())).collect::<Result<_, _>>()?;
+    Ok(select_all(streams.into_iter().map(|mut stream| Box::pin(async move { stream.recv().await }))).map(drop))
 }
 
 async fn execute_dry_run(

@@ -129,7 +129,7 @@ fn recovery_does_not_make_a_revoked_token_valid() {
     let test = start_secured_cluster(3, directory.path());
     let token = create_token(&test, "former", "admin");
     test.cluster.get_node(NodeId(3)).stop().unwrap();
-    run_with_token(&test, "", "token revoke former");
+    run_with_token(&test, "", "token revoke former").assert_error("the nodes [3] may still accept it");
     run_with_token(&test, &token, "token list").assert_error("revoked");
     test.cluster.kill().unwrap();
     test.cluster.nodes()[..2].iter().for_each(|node| fs::remove_dir_all(&node.data_directory).unwrap());
@@ -140,6 +140,16 @@ fn recovery_does_not_make_a_revoked_token_valid() {
     let recovery = run_with_token(&test, "", "cluster recover --accept-data-loss --forget-jobs").assert_success();
     assert_eq!(run_with_token(&test, "", "token list --json").parse_json()["tokens"], json!([]));
     assert!(recovery.stdout.contains("named token"), "{recovery:?}");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let open_connection = |address: &str, token| {
+        let credentials = Credentials::load_with_token(directory.path(), token).unwrap();
+        runtime.block_on(Connection::connect(address, Some(&credentials))).map(drop)
+    };
+    for node in test.cluster.nodes() {
+        let error = open_connection(&node.address, Some(&*token)).unwrap_err();
+        assert!(error.to_string().contains("token"), "{error}");
+        open_connection(&node.address, None).unwrap();
+    }
 }
 
 #[test]

@@ -77,3 +77,32 @@ fn counts_from_before_a_recovery_are_not_listed() {
         assert_eq!(listing.counts, Some(client.get_job_status("a").await.unwrap().counts));
     });
 }
+
+#[test]
+fn separate_retry_fails_if_calls_may_be_lost() {
+    let test = &start_cluster(3);
+    test.sandbox.write_file("program.py", SOURCE);
+    test.run_client(&["call", "a", "program.py", "--id=0", "--input=false"]);
+    recover_from_one_disk(test);
+    let retry = test.run_client(&["run", "program.py", "--retry-failed=a", "--parameters=1"]);
+    assert_eq!(retry.parse_json()["status"], "completed");
+    assert!(retry.code == Some(1) && retry.stderr.contains("may have lost calls"), "{retry:?}");
+}
+
+#[test]
+fn call_whose_retry_is_lost_does_not_return_the_replaced_result() {
+    let test = &start_cluster(6);
+    test.sandbox.write_file("program.py", SOURCE);
+    let call_program = |id| test.run_client(&["call", "a", "program.py", &format!("--id={id}"), "--input=false"]);
+    (0..30).for_each(|id| assert_eq!(call_program(id).parse_json()["status"], "failed"));
+    test.run_client(&["job", "retry", "a", "--parameters=1"]).assert_success();
+    test.run_client(&["cluster", "wait"]).assert_success();
+    test.cluster.nodes()[3..].iter().for_each(|node| node.wipe().unwrap());
+    start_nodes(test);
+    wait_for_lost_shards(test, 3);
+    test.run_client(&RECOVER).assert_success();
+    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+
+    let failures = Vec::from_iter((0..30).map(call_program).filter(|call| call.code != Some(0)));
+    assert!(!failures.is_empty() && failures.iter().all(|call| call.stderr.contains("abandoned")), "{failures:?}");
+}

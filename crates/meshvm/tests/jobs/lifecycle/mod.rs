@@ -2,6 +2,7 @@
 
 mod code_identity;
 mod expiry;
+mod interrupted_runs;
 mod late_claims;
 mod shared_jobs;
 

@@ -5,10 +5,10 @@ mod retries;
 mod submissions;
 mod unreleased_jobs;
 mod version_1;
+mod version_2;
 
 use std::ops::ControlFlow;
 
-use meshvm_protocol::format::decode_as_version;
 use meshvm_protocol::{
     HistoryState, JobDefinition, JobEvent, JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX, RequestError, Response,
     ShardRequest,
@@ -80,7 +80,7 @@ pub(crate) fn read_last_job(shard: &Shard, reader: &TableReader<'_>) -> Result<J
 pub(crate) fn decode_job(value: &[u8]) -> Result<JobRecord, FatalError> {
     match value {
         [RECORD_MARKER, RECORD_MARKER, record @ ..] => decode(record),
-        [RECORD_MARKER, record @ ..] => decode_as_version(2, || decode(record)),
+        [RECORD_MARKER, record @ ..] => version_2::decode_job(record),
         record => version_1::decode_job(record),
     }
 }

@@ -39,6 +39,10 @@ impl Catalog<'_> {
     /// Records that the results of the job `input_job_name` are inputs of `job`.
     pub(super) fn add_dependency(&mut self, job: &JobRecord, input_job_name: &str) -> Result<(), Failure> {
         let mut input_job = self.get_job(input_job_name.to_owned())?;
+        // A retry is deleted with its job.
+        if let Some(name) = input_job.retried_job.clone() {
+            input_job = self.get_job(name)?;
+        }
         if input_job.phase >= JobPhase::Deleting || input_job.name == job.name {
             return Ok(());
         }

@@ -30,7 +30,7 @@ impl Catalog<'_> {
             SubmissionRequest::Open(opening) => self.open_submission(job_name, &opening),
             SubmissionRequest::RecordIds(key, upload) => {
                 let (mut job, mut submission) = self.get_submission(job_name, key)?;
-                job.apply_event(JobEvent::Heartbeat);
+                job.apply_event(JobEvent::LaunchHeartbeat);
                 self.record_ids(job.number, &mut submission, &upload)?;
                 self.save_submission(job, submission)
             }
@@ -104,6 +104,9 @@ impl Catalog<'_> {
             self.discard_selection(&mut job, opening.retry_claim.as_ref())?;
         }
         let mut submission = submission.unwrap_or_else(|| job.add_submission(opening));
+        if claim.is_some() {
+            job.owner_submission_index = submission.index;
+        }
         if submission.is_closed {
             job.apply_event(JobEvent::Heartbeat);
         } else {

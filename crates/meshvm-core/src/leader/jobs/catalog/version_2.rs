@@ -1,0 +1,52 @@
+//! Jobs of format version 2.
+
+use meshvm_protocol::format::decode_as_version;
+use meshvm_protocol::{JobRecord, RunPhase};
+
+use crate::codec::decode;
+use crate::error::Result;
+
+/// That version released a job although programs of an HTTP launch, a retry or another run were running. Unless its
+/// counts show that they have ended, such a job is `Detached`, so that the next run without a job id asks its homes.
+pub(super) fn decode_job(value: &[u8]) -> Result<JobRecord> {
+    let mut job: JobRecord = decode_as_version(2, || decode(value))?;
+    let has_only_its_owner = job.owner.is_some() && job.retries.is_empty() && job.submission_count <= 1;
+    if !has_only_its_owner && job.cached_counts.is_none() && job.retried_job.is_none() {
+        job.run_phase = job.run_phase.min(RunPhase::Detached);
+    }
+    Ok(job)
+}
+
+#[cfg(test)]
+mod tests {
+    use meshvm_protocol::RetryLink;
+
+    use super::super::{RECORD_MARKER, decode_job};
+    use super::{JobRecord, RunPhase};
+    use crate::codec::encode;
+
+    fn is_unreleased_after_upgrade(job: JobRecord) -> bool {
+        let job = JobRecord { name: "a".to_owned(), run_phase: RunPhase::Released, submission_count: 1, ..job };
+        let later_fields = encode(&(
+            job.launch_heartbeat_count,
+            &job.result_consumers,
+            &job.writing_predecessors,
+            job.incarnation,
+            job.owner_submission_index,
+        ));
+        let value = encode(&(RECORD_MARKER, &job));
+        decode_job(value.strip_suffix(&later_fields[..]).unwrap()).unwrap().is_unreleased()
+    }
+
+    #[test]
+    fn released_job_that_may_be_running_is_unreleased() {
+        let retries = vec![RetryLink { name: "a-retry-1".to_owned(), replaced_counts: Default::default() }];
+        let jobs = [
+            JobRecord::default(),
+            JobRecord { owner: Some(1), retries, ..Default::default() },
+            JobRecord { owner: Some(1), ..Default::default() },
+            JobRecord { cached_counts: Some(Default::default()), ..Default::default() },
+        ];
+        assert_eq!(jobs.map(is_unreleased_after_upgrade), [true, true, false, false]);
+    }
+}
