@@ -1,5 +1,6 @@
 """Named tokens through the Python client and HTTPS."""
 
+import re
 import subprocess
 from contextlib import closing
 from http.client import IncompleteRead
@@ -94,3 +95,14 @@ def test_revocation_ends_an_upload_and_a_download(admin: Client, address: str, c
         with pytest.raises(IncompleteRead) as error:
             results.read()
         assert b"cancelled" not in error.value.partial
+
+
+def test_removed_node_refuses_named_tokens(start_cluster: StartCluster, credentials: Path) -> None:
+    member, *_, removed = (node["address"] for node in start_cluster(f"--credentials={credentials}", node_count=4))
+    named = Api(removed, credentials, Client(member, credentials=credentials).create_token("nightly", role="writer"))
+    named.send_request("POST /v1/records", RECORD_LINE)
+    options = [f"--address={member}", f"--credentials={credentials}"]
+    subprocess.check_output([find_executable(), "node", "remove", "4", *options])
+    operator = Api(removed, credentials, (credentials / "token").read_text().strip())
+    wait_until(lambda: re.search(r"(?m)is_removed\S* 1$", operator.send_request("GET /metrics")) is not None)
+    named.send_request("POST /v1/records", RECORD_LINE, expected_status=503)

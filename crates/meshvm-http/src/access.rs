@@ -13,7 +13,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use http_body::{Frame, SizeHint};
 use meshvm_client::Session;
-use meshvm_protocol::AccessRole;
+use meshvm_protocol::{AccessRole, CLUSTER_TOKEN_NAME};
 
 use crate::ApiState;
 use crate::error::ApiError;
@@ -31,6 +31,10 @@ pub(crate) async fn check_access(State(api): ApiState, request: Request, next: N
         let session = token.and_then(|(_, token)| credentials.get_authenticator().open_session(token.trim()));
         let message = "send `Authorization: Bearer TOKEN` with a token of this cluster that is not revoked";
         let session = session.ok_or_else(|| ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", message))?;
+        if session.name != CLUSTER_TOKEN_NAME && credentials.get_authenticator().is_removed() {
+            let message = "this node is no member of the cluster, so it cannot check named tokens; use another node";
+            return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message));
+        }
         return run_in_session(session, request, next).await;
     } else if !get_header(headers, HOST.as_str()).is_some_and(|host| host == api.node_address || is_loopback(host)) {
         // A foreign name that resolves to a loopback address would make its pages same-origin.

@@ -24,6 +24,7 @@ struct AcceptedTokens {
     named_tokens: HashMap<TokenHash, NamedToken>,
     revoked_hashes: Vec<TokenHash>,
     map_version: u64,
+    is_removed: bool,
 }
 
 impl AcceptedTokens {
@@ -58,6 +59,17 @@ impl Authenticator {
                 tokens.revoked_hashes = table.revoked.iter().map(|token| token.hash).collect();
                 tokens.map_version = table.map_version;
             });
+        }
+    }
+
+    /// Whether the node is no member of its own map. No revocation waits for it, so its named tokens may be outdated.
+    pub fn is_removed(&self) -> bool {
+        self.0.borrow().is_removed
+    }
+
+    pub fn set_removed(&self, is_removed: bool) {
+        if self.is_removed() != is_removed {
+            self.0.send_modify(|tokens| tokens.is_removed = is_removed);
         }
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use meshvm_core::{Config, Effects, FatalError, Identity, Input, LoadSequence, Node, RequestId, Startup, Timestamp};
-use meshvm_protocol::{Request, Response};
+use meshvm_protocol::{NodeId, Request, Response};
 use meshvm_storage::{CopiedDirectory, DataDirectory, LogReplay, PageLoader, SEGMENT_BYTES, Store};
 use rustc_hash::FxHashMap;
 
@@ -42,6 +42,7 @@ pub(crate) struct Driver {
     clock_origin: Instant,
     metrics: Arc<Metrics>,
     memory_monitor: Option<MemoryMonitor>,
+    node_id: NodeId,
     credentials: Option<meshvm_transport::Credentials>,
 }
 
@@ -103,6 +104,7 @@ impl Driver {
             clock_origin,
             metrics,
             memory_monitor: MemoryMonitor::open(options),
+            node_id: options.node,
             credentials: options.credentials.clone(),
         })
     }
@@ -110,7 +112,9 @@ impl Driver {
     /// Passes the tokens of the core's map to the tasks that serve clients.
     pub(crate) fn publish_tokens(&self) {
         if let Some(credentials) = &self.credentials {
-            credentials.get_authenticator().update_named_tokens(&self.node.map().tokens);
+            let (authenticator, map) = (credentials.get_authenticator(), self.node.map());
+            authenticator.update_named_tokens(&map.tokens);
+            authenticator.set_removed(!map.members.contains_key(&self.node_id));
         }
     }
 

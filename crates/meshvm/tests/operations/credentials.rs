@@ -153,6 +153,27 @@ fn recovery_does_not_make_a_revoked_token_valid() {
 }
 
 #[test]
+#[should_panic(expected = "node 4 accepts the revoked token")]
+fn node_that_has_missed_its_removal_refuses_a_revoked_token() {
+    let directory = tempfile::tempdir().unwrap();
+    let test = start_secured_cluster(4, directory.path());
+    let (token, node) = (create_token(&test, "former", "writer"), test.cluster.get_node(NodeId(4)));
+    node.stop().unwrap();
+    run_with_token(&test, "", "node remove 4").assert_success();
+    run_with_token(&test, "", "token revoke former").assert_success();
+    // This extends the time until the node's first contact with a peer.
+    test.cluster.kill().unwrap();
+    test.cluster.start_node(node.id).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let is_accepted = |token| {
+        let credentials = Credentials::load_with_token(directory.path(), token).unwrap();
+        runtime.block_on(Connection::connect(&node.address, Some(&credentials))).is_ok()
+    };
+    wait_until("node 4 listens", TIMEOUT, || Ok(is_accepted(None))).unwrap();
+    assert!(!is_accepted(Some(&*token)), "node 4 accepts the revoked token");
+}
+
+#[test]
 fn credentials_rotate_one_node_at_a_time() {
     let [live, old, new] = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let [live, old, new] = [live.path(), old.path(), new.path()];
