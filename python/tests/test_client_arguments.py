@@ -36,7 +36,7 @@ def test_empty_filter_is_refused(client: Client) -> None:
         client.get_job("a").stream_results(status=())
     for name in ("prefix", "program", "submitter", "newer_than"):
         with pytest.raises(ValueError, match=f"{name} is empty"):
-            client.delete_jobs(older_than="30d", **{name: []})
+            client.delete_jobs(older_than="30d", **{name: []})  # type: ignore[arg-type]
 
 
 def test_client_stays_with_its_cluster_if_the_environment_changes(
