@@ -18,9 +18,16 @@ pub enum FatalError {
     /// The disk has changed or lost bytes that were synced. The node sets its files aside and rebuilds from its peers.
     #[error("stored data is damaged: {0}")]
     Damaged(String),
-    /// Another process runs with this node's id, as the given peer reports.
-    #[error("node {0} has admitted another process in place of this one")]
-    Superseded(NodeId),
+    /// Another process runs with this node's id.
+    #[error("node {} has admitted another process in place of this one", .0.peer)]
+    Superseded(Supersession),
+}
+
+#[derive(Debug)]
+pub struct Supersession {
+    pub peer: NodeId,
+    /// Whether a peer has ever admitted a process on this disk.
+    pub was_admitted: bool,
 }
 
 pub(crate) type Result<T, E = FatalError> = std::result::Result<T, E>;

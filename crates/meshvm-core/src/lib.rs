@@ -51,7 +51,7 @@ mod token;
 mod wire;
 
 pub use self::config::{Config, Identity};
-pub use self::error::FatalError;
+pub use self::error::{FatalError, Supersession};
 pub use self::flow::{CHECKPOINT_STALL_TIMEOUT, MEMORY_PRESSURE_PERCENT};
 pub use self::io::{
     LoadSequence, Log, LogPosition, LogReader, RequestId, StoreCursor, StoreView, StoreWrite, Timestamp,

@@ -2,11 +2,12 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use meshvm_core::{DISK_FORMAT_VERSION, FatalError};
+use meshvm_core::{DISK_FORMAT_VERSION, FatalError, Supersession};
 use meshvm_protocol::{NodeId, extract_host};
 use meshvm_storage::{
     DataDirectory, DataDirectoryError, FaultAction, NodeMetadata, handle_store_faults, is_corruption,
@@ -20,6 +21,8 @@ use crate::inbox::{Event, Inbox};
 use crate::io_runtime::IoRuntime;
 use crate::{NodeOptions, listener};
 
+/// Keeps a service manager from restarting a replaced node until it meets a silence of its replacement.
+const SUPERSEDED_FILE: &str = "superseded";
 const LISTEN_BACKLOG: u32 = 4096;
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -50,10 +53,15 @@ pub enum NodeError {
     #[error("the node stopped because its data is damaged: {0}")]
     Damaged(String),
     #[error(
-        "the node stopped because it is superseded: node {0} has admitted another process with this node's id; if this \
-         machine was replaced, delete its data directory, and otherwise stop the other process first"
+        "the node stopped because it is superseded: node {} has admitted another process with this node's id; if this \
+         machine was replaced, delete its data directory, and otherwise stop the other process first", .0.peer
     )]
-    Superseded(NodeId),
+    Superseded(Supersession),
+    #[error(
+        "the node does not start because it is superseded; if this machine was replaced, delete its data directory, and \
+         otherwise stop the other process and delete {0}"
+    )]
+    SupersededEarlier(PathBuf),
 }
 
 impl From<DataDirectoryError> for NodeError {
@@ -81,7 +89,7 @@ impl From<FatalError> for NodeError {
             FatalError::Io(error) => error.into(),
             FatalError::ViolatedInvariant(cause) => Self::InvariantViolated(cause),
             FatalError::Damaged(cause) => Self::Damaged(cause),
-            FatalError::Superseded(peer) => Self::Superseded(peer),
+            FatalError::Superseded(supersession) => Self::Superseded(supersession),
         }
     }
 }
@@ -130,7 +138,17 @@ fn run_until_stopped(options: &NodeOptions, stop_request: Option<&Arc<Notify>>) 
     let metadata = NodeMetadata { format_version: DISK_FORMAT_VERSION, node: options.node, map: options.map.clone() };
     let directory = DataDirectory::open(&options.data_directory, metadata)?;
 
-    let serve = || serve(options, &directory, address, stop_request);
+    let marker_path = options.data_directory.join(SUPERSEDED_FILE);
+    if marker_path.exists() {
+        return Err(NodeError::SupersededEarlier(marker_path));
+    }
+    let serve = || {
+        let result = serve(options, &directory, address, stop_request);
+        if let Err(NodeError::Superseded(Supersession { was_admitted: true, .. })) = result {
+            std::fs::File::create(&marker_path)?.sync_all()?;
+        }
+        result
+    };
     match serve() {
         // Only once: a disk that damages fresh data too needs an operator.
         Err(NodeError::Damaged(cause)) => {

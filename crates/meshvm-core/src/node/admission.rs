@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use meshvm_protocol::NodeId;
 
 use super::Node;
-use crate::error::{FatalError, Result};
+use crate::error::{FatalError, Result, Supersession};
 use crate::io::Timestamp;
 use crate::wire::{AdmissionMessage, AdmittedState, Body, ProcessId};
 
@@ -119,16 +119,18 @@ impl Node {
 
     fn handle_refusal(&mut self, peer: NodeId, admitted: ProcessId, state: AdmittedState) -> Result<()> {
         self.admission.refusing_peers.insert(peer);
+        let was_admitted = self.context.processes.contains_key(&self.context.node);
+        let error = FatalError::Superseded(Supersession { peer, was_admitted });
         let was_heard = match state {
             AdmittedState::Unknown => return Ok(()),
-            AdmittedState::Running => return Err(FatalError::Superseded(peer)),
+            AdmittedState::Running => return Err(error),
             AdmittedState::Silent { was_heard } => was_heard,
         };
         let Admission { admitting_peers, refusing_peers, .. } = &self.admission;
         let groups = || self.replicas.values().map(|replica| &replica.group).filter(|group| group.has_peer(peer));
         if admitting_peers.contains(&peer) && groups().any(|group| !group.is_rejoining()) {
             if was_heard && groups().any(|group| group.iter_peers().all(|node| refusing_peers.contains(&node))) {
-                return Err(FatalError::Superseded(peer));
+                return Err(error);
             }
             // The admitted process may serve with the peers that this one cannot reach.
             let (liveness, now) = (&self.raft_services.liveness, self.context.now);

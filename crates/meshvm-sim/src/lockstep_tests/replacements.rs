@@ -126,3 +126,15 @@ fn running_process_is_not_displaced_by_an_unknown_old_machine_or_by_an_empty_fou
         assert!(matches!(result, Err(FatalError::Superseded(_))), "{result:?}");
     }
 }
+
+/// A former peer may first hear the node much later, when a takeover would stall the shards of a dead node.
+#[test]
+fn empty_disk_outranks_all_earlier_processes_without_a_takeover() {
+    for (clock_seconds, expected_role) in [(1000, ReplicaRole::Follower), (0, ReplicaRole::Recovering)] {
+        let mut cluster = Cluster::elect_first_leader();
+        cluster.config.clock_origin = Duration::from_secs(clock_seconds);
+        cluster.restart_from_copy(VOTER, &Default::default());
+        cluster.run_for(SETTLING_DURATION, |_, _, message| message.kind() != "admission");
+        assert_eq!(cluster.get_replica(VOTER).role, expected_role);
+    }
+}

@@ -31,6 +31,11 @@ fn replaced_process_that_returns_stops_and_says_why() {
         kill_process(Pid::from_child(&old_process), Signal::CONT).unwrap();
         wait_until("the old process has exited", TIMEOUT, || Ok(old_process.try_wait()?.is_some())).unwrap();
         wait_for_exit(old_process).assert_error("it is superseded");
+        node.kill().unwrap();
+        let mut old_process = test.spawn_client(&["--log=error", "node", "start", "--data-dir", &directory]);
+        wait_until("the restarted old process has exited", TIMEOUT, || Ok(old_process.try_wait()?.is_some())).unwrap();
+        wait_for_exit(old_process).assert_error("it is superseded");
+        test.cluster.start(TIMEOUT).unwrap();
         run_job(test, &directory).assert_success();
         test.cluster.wait_until_healthy(TIMEOUT).unwrap();
         assert_eq!(count_records(test)[&directory], WRITE_COUNT);
