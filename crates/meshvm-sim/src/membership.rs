@@ -60,6 +60,7 @@ impl Simulation<'_> {
         require!(has_machines, NodesStayHealthy, "a late join has added a member without a machine to {map:?}");
         let usable_nodes: Vec<_> = (map.members.keys().copied())
             .filter(|&node| map.get_node_state(node) == NodeState::Active && Some(node) != dead_node)
+            .filter(|node| self.machines.contains_key(node))
             .collect();
         if self.scenario.operations.is_empty() || usable_nodes.len() < REPLICA_COUNT {
             return Ok(());
