@@ -1,0 +1,8 @@
+# B138: a panic of the VM dropped writes of a program that was not reported aborted
+
+- **Found by:** the independent review of the promises.
+- **Symptom:** The result had `aborted: false`, and the writes of the last stop were missing.
+- **Cause:** A panic ended the program as it had arrived at the stop.
+- **Fix:** It ends the program like an exception: the writes before it are applied and counted. An atomic program aborts, as before.
+- **Test:** `panic_of_the_vm_fails_its_program_and_keeps_the_writes_before_it`, which asserted the loss before.
+- **Cost:** None. What that stop printed is still lost.
