@@ -26,8 +26,10 @@ pub struct Config {
     pub heartbeat_interval: Duration,
     /// How long a follower waits for its leader on a machine without scheduling delays.
     pub election_timeout: Duration,
-    /// The gas after which a stop is moved to a worker, and after which a worker checks for its cancellation.
+    /// The gas after which a stop is moved to a worker.
     pub slice_gas: u64,
+    /// The real time after which it is moved whatever its gas. The driver sets it; a simulator has none.
+    pub slice_timeout: Option<Duration>,
     /// The number of long stops that run at once. With one, a small job can wait for another job's long stop.
     pub worker_count: usize,
     /// The limit on the records that a worker gets at once.
@@ -72,6 +74,7 @@ impl Default for Config {
             heartbeat_interval: Duration::from_millis(100),
             election_timeout: Duration::from_millis(250),
             slice_gas: 1_000_000,
+            slice_timeout: None,
             worker_count: 2,
             page_bytes_max: 256 << 10,
             vm_panic_partition: None,

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use meshvm_core::Config;
 use meshvm_protocol::{ClusterMap, NodeId, extract_host};
@@ -43,7 +44,8 @@ impl NodeOptions {
             node,
             map,
             listen_address: None,
-            config: Config::default(),
+            // About 50 times what a slice takes, and well below the election timeout.
+            config: Config { slice_timeout: Some(Duration::from_millis(100)), ..Config::default() },
             credentials: None,
             http_router: None,
             has_io_thread: None,

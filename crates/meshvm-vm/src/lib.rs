@@ -28,6 +28,7 @@ mod subscript;
 mod value;
 
 pub use fingerprint::EXECUTION_FINGERPRINT;
+pub use gas_reserve::Interruption;
 pub use host::{Host, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, RecordVisitor};
 pub use input::{InputPart, MissingInput};
 pub use library::find_unsupported_pattern_feature;

@@ -10,6 +10,8 @@ pub const INPUT_BYTES_MAX: usize = 32 << 20;
 pub const CALL_DEPTH_MAX: usize = 1000;
 /// The maximum sum of the lengths of the keys and values that one stop writes.
 pub const STOP_WRITE_BYTES_MAX: usize = 16 << 20;
+/// The limit on the number of one stop's writes times the length of its partition's name, which each write stores.
+pub const STOP_PARTITION_NAME_BYTES_MAX: usize = 32 << 20;
 /// What each write adds to that sum besides its key and value, so that the number of writes is bounded too.
 pub const WRITE_OVERHEAD_BYTES: usize = 32;
 /// The maximum length of an encoded return value.

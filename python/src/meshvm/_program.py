@@ -16,6 +16,7 @@ PARTITION_BYTES_MAX = 512
 KEY_BYTES_MAX = 1024
 RECORD_BYTES_MAX = 4 << 20
 STOP_WRITE_BYTES_MAX = 16 << 20
+STOP_PARTITION_NAME_BYTES_MAX = 32 << 20
 WRITE_OVERHEAD_BYTES = 32
 INT_RANGE = range(-(2**63), 2**63)
 ATOMIC_ATTRIBUTE = "_meshvm_atomic"
@@ -40,6 +41,8 @@ class Execution:
     write_count: int = 0
     written_bytes: int = 0
     """In the current stop."""
+    written_name_bytes: int = 0
+    """The length of `partition`, once for each write of the current stop."""
     exhaustion: HopsExhausted | None = None
     origins: OriginTracker = field(default_factory=OriginTracker)
 
@@ -53,6 +56,14 @@ class Execution:
         byte_count = sum(len(key.encode()) + size + WRITE_OVERHEAD_BYTES for key, size in value_sizes.items())
         if self.written_bytes + byte_count > STOP_WRITE_BYTES_MAX:
             raise ValueError(f"the writes of one stop exceed the limit of {STOP_WRITE_BYTES_MAX} bytes")
+        name_length = len((self.partition or "").encode())
+        name_bytes = self.written_name_bytes + len(value_sizes) * name_length
+        if name_bytes > STOP_PARTITION_NAME_BYTES_MAX:
+            raise ValueError(
+                f"the writes of one stop exceed the limit of {STOP_PARTITION_NAME_BYTES_MAX // name_length} writes "
+                f"for a partition name of {name_length} bytes"
+            )
+        self.written_name_bytes = name_bytes
         self.written_bytes += byte_count
         self.write_count += len(value_sizes)
 
@@ -134,7 +145,7 @@ def hop(partition: str) -> None:
         execution.exhaustion = HopsExhausted(f"the budget of {execution.max_hops} hops is exhausted")
         raise execution.exhaustion
     execution.hop_count += 1
-    execution.partition, execution.written_bytes = partition, 0
+    execution.partition, execution.written_bytes, execution.written_name_bytes = partition, 0, 0
 
 
 def get(key: str) -> Any:

@@ -85,7 +85,9 @@ fn run_module_with_input_parts(module: &Arc<Module>, request: &str) -> (Outcome,
         (step, *original) = loop {
             let mut copy = original.clone();
             machine.resume_with_parts(module, BUDGET, &state).unwrap();
-            let step = machine.run_until_interrupted(&mut copy, SHORT_SLICE_GAS, Some(Arc::default())).unwrap();
+            let step = machine
+                .run_until_interrupted(&mut copy, SHORT_SLICE_GAS, meshvm_vm::Interruption::Flag(Arc::default()))
+                .unwrap();
             let Some(MissingInput { range, .. }) = machine.get_missing_input() else { break (step, copy) };
             state.input_parts.push(InputPart::new(range.start, input.slice(range)));
         };

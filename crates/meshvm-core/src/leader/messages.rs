@@ -59,7 +59,8 @@ impl Leader {
             CustodyMessage::DropLink(link) => {
                 self.collector.collect_superseded(link, &mut self.tail, shard, context)?
             }
-            CustodyMessage::AttemptQuery { attempt, wounds, reply_to } => {
+            CustodyMessage::AttemptQuery { attempt, wounds, priority, reply_to } => {
+                services.contention.observe_priority(priority);
                 services.contention.record_lock_wait(context.now);
                 self.coordinator.handle_attempt_query(attempt, wounds, reply_to, &mut self.tail, shard, context)?;
             }

@@ -70,6 +70,10 @@ impl Footprint {
         self.reads.is_empty() && self.writes.is_empty() && self.adds.is_empty()
     }
 
+    pub(crate) fn iter_modified_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.writes.iter_from(&[]).map(|(key, _)| key).chain(self.adds.keys().map(|key| &key[..]))
+    }
+
     pub(crate) fn iter_accesses(&self) -> impl Iterator<Item = Access> {
         let writes = self.writes.iter_from(&[]).map(|(key, _)| Access::Write(key.into()));
         self.reads.iter().cloned().chain(writes).chain(self.adds.keys().cloned().map(Access::Add))

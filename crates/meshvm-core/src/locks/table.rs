@@ -20,6 +20,7 @@ use crate::token::{AttemptId, QueueKey};
 pub(crate) struct Holder {
     pub owner: Owner,
     pub job: JobNumber,
+    pub footprint_bytes: usize,
     /// The index and partition of each stop that has a footprint.
     stops: SmallVec<[(u32, QueueKey); 2]>,
     indexed: Option<Box<IndexedLocks>>,
@@ -150,11 +151,13 @@ impl LockTable {
         let holder = self.holders.entry(owner.id).or_insert_with(|| Holder {
             owner,
             job,
+            footprint_bytes: 0,
             stops: SmallVec::new(),
             indexed: None,
             reservation: pool.reserve(size_of::<Holder>() + size_of::<IndexedLocks>()),
         });
         holder.stops.push((stop_index, partition));
+        holder.footprint_bytes += footprint_bytes;
         holder.reservation.grow(footprint_bytes);
         if let Entry::Vacant(entry) = self.partitions.entry(partition) {
             entry.insert(PartitionUse { count: 1, unindexed: Some(encoded.clone()) });

@@ -9,16 +9,15 @@ mod modules;
 mod panics;
 mod predicted_parts;
 mod prepared;
+mod stopwatch;
 mod task;
 mod trace;
 
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
-use meshvm_protocol::{INPUT_BYTES_MAX, unpack};
-use meshvm_vm::{Host, Machine, MissingInput, State, Step, read_summary};
+use meshvm_protocol::{INPUT_BYTES_MAX, Usage, unpack};
+use meshvm_vm::{Host, Interruption, Machine, MissingInput, State, Step, read_summary};
 
 pub(crate) use self::attempt::Attempt;
 use self::host::StopHost;
@@ -30,6 +29,7 @@ pub use self::panics::install_panic_hook;
 use self::panics::{GuardedHost, catch_vm_panic};
 use self::predicted_parts::PredictedParts;
 pub(crate) use self::prepared::Ending;
+pub(crate) use self::stopwatch::Stopwatch;
 pub use self::task::{PageRequest, StopTask, TaskResult};
 pub(crate) use self::task::{RunEnd, StopRun};
 pub(crate) use self::trace::{StopMode, Tracer};
@@ -64,6 +64,7 @@ pub(crate) struct RunningStop {
     /// The gas that the program had used before this stop.
     initial_gas: u64,
     inline_gas_max: u64,
+    /// Only for scheduling; see `Stopwatch::measure_work`.
     pub slice_gas_used: u64,
     pub scanned_bytes: usize,
     /// If the caller sets it, the ranges of record keys that the stop has read.
@@ -127,7 +128,11 @@ impl RunningStop {
             failure: None,
         };
         let slice_gas = self.inline_gas_max.min(context.config.slice_gas);
-        let limits = RunLimits { slice_gas, ..RunLimits::new(&self.partition_prefix, None, &context.config) };
+        let stopwatch = Stopwatch::start(&context.config);
+        let limits = RunLimits {
+            slice_gas,
+            ..RunLimits::new(&self.partition_prefix, stopwatch.get_interruption(), &context.config)
+        };
         let ending = if let Some((locks, tracker)) = locking {
             let mut locking_host = LockingHost { records: host, locks: LockView::Table(locks), earlier, tracker };
             let ending = run_machine(&mut self.machine, &mut locking_host, limits);
@@ -144,7 +149,7 @@ impl RunningStop {
         }
         // A panic fails the program only if it recurs on a worker, whose reads are validated.
         let ending = ending.unwrap_or_default();
-        self.slice_gas_used = self.measure_gas(ending.as_ref());
+        self.slice_gas_used = stopwatch.measure_work(self.measure_gas(ending.as_ref()), &context.config);
         failure.map_or(Ok(ending), Err)
     }
 
@@ -181,34 +186,34 @@ impl RunningStop {
 
 pub(super) struct RunLimits {
     slice_gas: u64,
-    /// Without it, the run ends after one slice.
-    cancellation: Option<Arc<AtomicBool>>,
+    interruption: Interruption,
     injects_panic: bool,
 }
 
 impl RunLimits {
-    fn new(partition_prefix: &[u8], cancellation: Option<Arc<AtomicBool>>, config: &Config) -> Self {
+    fn new(partition_prefix: &[u8], interruption: Interruption, config: &Config) -> Self {
         let injects_panic = config
             .vm_panic_partition
             .as_ref()
             .is_some_and(|name| keys::get_partition_name(partition_prefix) == Some(name.as_bytes()));
-        Self { slice_gas: config.slice_gas, cancellation, injects_panic }
+        Self { slice_gas: config.slice_gas, interruption, injects_panic }
     }
 }
 
-/// Returns `None` if the run was interrupted or lacks input, and the message of a panic as the error.
+/// Returns `None` if the run was interrupted or lacks input, and for a panic its message and the usage up to it.
 #[inline]
 pub(super) fn run_machine(
     machine: &mut Machine,
     host: &mut impl Host,
     limits: RunLimits,
-) -> Result<Option<Ending>, String> {
+) -> Result<Option<Ending>, (String, Usage)> {
     let step = catch_vm_panic(|| {
-        let step = machine.run_until_interrupted(&mut GuardedHost(host), limits.slice_gas, limits.cancellation);
+        let step = machine.run_until_interrupted(&mut GuardedHost(host), limits.slice_gas, limits.interruption);
         assert!(!limits.injects_panic, "injected by vm_panic_partition");
         step
     });
-    Ok(match step.inspect_err(|_| *machine = Machine::new())?.filter(|_| machine.get_missing_input().is_none()) {
+    let step = step.map_err(|message| (message, std::mem::replace(machine, Machine::new()).get_usage()))?;
+    Ok(match step.filter(|_| machine.get_missing_input().is_none()) {
         Some(Step::Hopped(state)) => Some(Ending::Hopped(state)),
         Some(Step::Finished(outcome)) => Some(Ending::Finished(outcome)),
         Some(Step::Yielded) | None => None,

@@ -3,8 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use meshvm_protocol::ShardId;
-use meshvm_vm::{Host, MissingInput, RecordVisitor};
+use meshvm_protocol::{ShardId, Usage};
+use meshvm_vm::{Host, Interruption, MissingInput, RecordVisitor};
 use rangemap::RangeSet;
 
 use super::host::StopHost;
@@ -84,7 +84,7 @@ pub(crate) enum RunEnd {
     Ended(Ending),
     MissingInput(MissingInput),
     Interrupted,
-    Panicked(String),
+    Panicked((String, Usage)),
 }
 
 impl RunEnd {
@@ -124,7 +124,7 @@ impl StopTask {
         if let Some(page) = first_page {
             host.pages.add_page(page);
         }
-        let limits = RunLimits::new(&stop.partition_prefix, Some(cancellation.clone()), &config);
+        let limits = RunLimits::new(&stop.partition_prefix, Interruption::Flag(cancellation.clone()), &config);
         let ending = run_machine(&mut stop.machine, &mut host, limits);
         let gas = stop.measure_gas(ending.as_ref().ok().and_then(Option::as_ref));
         let end = ending.map_or_else(RunEnd::Panicked, |ending| RunEnd::new(ending, &stop));

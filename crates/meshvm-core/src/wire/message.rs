@@ -179,6 +179,8 @@ pub(crate) enum CustodyMessage {
     AttemptQuery {
         attempt: AttemptId,
         wounds: bool,
+        /// The youngest in the conflict. The home's later programs are younger, even if its node has just started.
+        priority: u64,
         reply_to: ShardId,
     },
     /// The home has committed that the attempt will abort.

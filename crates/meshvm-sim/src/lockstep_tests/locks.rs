@@ -1,6 +1,6 @@
 //! Stops and reads that wait for the locks of atomic programs.
 
-use meshvm_protocol::RecordQuery;
+use meshvm_protocol::{RecordQuery, Status};
 
 use super::programs::DATA_SHARD;
 use super::requests::build_record;
@@ -16,6 +16,10 @@ impl Cluster {
         let task_count = self.sum_counter("tasks_started");
         self.launch_job(job, 1, "@atomic", &format!("hop(data)\n{before}\n{LONG_STOP}\n{after}"));
         self.run_until(|cluster| cluster.sum_counter("tasks_started") > task_count, |_, _, _| true);
+    }
+
+    fn sum_gauge(&self, name: &str) -> u64 {
+        self.members.iter().flat_map(|member| &member.node).map(|node| node.get_status().gauges[name]).sum()
     }
 
     fn begin_scan(&mut self) {
@@ -65,10 +69,64 @@ fn read_ends_while_the_locks_of_writers_overlap_without_a_break() {
 }
 
 #[test]
+fn waiting_states_do_not_exclude_their_holder_under_memory_pressure() {
+    let memory_budget_bytes = 16 << 20;
+    let mut cluster = Cluster::initialize(2, Config { memory_budget_bytes, ..Config::default() });
+    cluster.launch_holder(1, "get('key')", "hop(data)");
+    for job in 2..6 {
+        cluster.launch_job(job, 10, "", "text = 'x' * 60_000\nhop(data)\nput('key', len(text))");
+    }
+    cluster.run_until(|cluster| cluster.sum_gauge("blocked_stops") == 40, |_, _, _| true);
+    cluster.pass_input(cluster.find_leader(DATA_SHARD).unwrap(), Input::MemoryMeasured(memory_budget_bytes));
+    cluster.finish_programs(41);
+}
+
+#[test]
 fn bounds_of_scans_count_toward_the_size_of_a_transaction() {
     let mut cluster = Cluster::initialize(2, Config::default());
     let body = "hop(data)\nfor index in range(20_000): scan('', start_after='k' * 1000 + str(index))";
     cluster.launch_job(1, 1, "@atomic", body);
     cluster.finish_programs(1);
     assert_eq!(cluster.read_outcome(1).error.map(|error| error.type_name).as_deref(), Some("TransactionTooLarge"));
+}
+
+#[test]
+fn waiters_claim_only_a_part_of_many_locked_keys() {
+    let mut cluster = Cluster::initialize(2, Config { slice_gas: 1_900_000, ..Config::default() });
+    let write_keys = "for index in range(4000): put(str(index), 1)";
+    cluster.launch_holder(1, write_keys, "");
+    let holder_bytes = cluster.sum_gauge("lock_bytes");
+    (2..10).for_each(|job| cluster.launch_job(job, 1, "@atomic", &format!("hop(data)\n{write_keys}")));
+    cluster.run_until(|cluster| cluster.sum_gauge("blocked_stops") == 8, |_, _, _| true);
+    assert!(cluster.sum_gauge("lock_bytes") < 2 * holder_bytes);
+    cluster.finish_programs(9);
+}
+
+#[test]
+fn home_with_a_lagging_priority_clock_wounds_a_program_only_once() {
+    let (mut cluster, lagging_home) = (Cluster::initialize(3, Config::default()), ShardId(3));
+    cluster.launch_job(1, 50, "@atomic", "hop(data)");
+    cluster.run_until_result_count(50);
+    cluster.launch_holder(2, "get('key')", "");
+    for job in 3..8 {
+        cluster.launch_job_at(lagging_home, job, 1, "@atomic", "hop(data)\nput('key', 1)");
+        cluster.run_for(Duration::from_millis(300), |_, _, _| true);
+        cluster.run_tasks();
+        cluster.run_for(Duration::from_millis(300), |_, _, _| true);
+    }
+    assert_eq!((cluster.sum_counter("attempts_wounded"), cluster.sum_counter("results_committed")), (1, 56));
+}
+
+#[test]
+fn stop_that_waits_for_a_protected_long_stop_can_be_cancelled() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    cluster.launch_job(1, 1, "", "hop(data)\nget('key')\nfor _ in range(2_000_000): pass");
+    cluster.run_until(|cluster| cluster.sum_counter("tasks_started") == 1, |_, _, _| true);
+    cluster.import_record(&cluster.find_partition(DATA_SHARD), "key", 1);
+    cluster.run_tasks();
+    cluster.launch_job(2, 1, "", "hop(data)\nput('key', 2)");
+    cluster.run_until(|cluster| cluster.sum_counter("writers_deferred") == 1, |_, _, _| true);
+    cluster.call_shard(DATA_SHARD, ShardRequest::CancelJob { job: meshvm_protocol::JobNumber(2) });
+    cluster.run_until_result_count(1);
+    assert_eq!(cluster.read_outcome(2).status, Status::Cancelled);
 }

@@ -6,6 +6,7 @@ mod catch_up;
 mod checkpoints;
 mod elections;
 mod locks;
+mod long_stops;
 mod lost_histories;
 mod marks;
 mod moves;

@@ -7,7 +7,7 @@ use crate::fault::{Result, exception, new_overflow_error};
 use crate::heap::Heap;
 use crate::host::{Host, KEY_BYTES_MAX, RECORD_BYTES_MAX, RecordVisitor};
 use crate::library;
-use crate::limits::{OUTPUT_BYTES_MAX, STOP_WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
+use crate::limits::{OUTPUT_BYTES_MAX, STOP_PARTITION_NAME_BYTES_MAX, STOP_WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use crate::native::Arguments;
 use crate::objects::RecordWriter;
 use crate::value::{Kind, Value};
@@ -41,6 +41,8 @@ pub(crate) struct Stop {
     pub write_count: u64,
     /// The lengths of the keys and values that this stop wrote.
     pub written_bytes: usize,
+    /// The length of `partition`, once for each write of this stop.
+    pub written_name_bytes: usize,
     /// What this stop printed.
     pub output: String,
     /// The length of what all stops printed, before truncation.
@@ -66,6 +68,16 @@ impl Stop {
     fn count_writes(&mut self, write_count: usize, byte_count: usize) -> Result<()> {
         let byte_count = byte_count + write_count * WRITE_OVERHEAD_BYTES;
         self.check_written_bytes(byte_count)?;
+        let name_bytes = self.written_name_bytes + write_count * self.partition.len();
+        if name_bytes > STOP_PARTITION_NAME_BYTES_MAX {
+            return Err(exception!(
+                ValueError,
+                "the writes of one stop exceed the limit of {} writes for a partition name of {} bytes",
+                STOP_PARTITION_NAME_BYTES_MAX / self.partition.len(),
+                self.partition.len()
+            ));
+        }
+        self.written_name_bytes = name_bytes;
         self.written_bytes += byte_count;
         self.write_count = self.write_count.saturating_add(write_count as u64);
         Ok(())

@@ -16,7 +16,6 @@ mod unwind;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 
@@ -113,7 +112,7 @@ impl Machine {
         }
         frames.clear();
         stop.output.clear();
-        stop.written_bytes = 0;
+        (stop.written_bytes, stop.written_name_bytes) = (0, 0);
         self.interpreter.packer.reset();
         // The interpreter loop counts gas in an `i64`.
         self.interpreter.budget = Budget { gas: budget.gas.min(i64::MAX as u64), ..budget };
@@ -192,15 +191,15 @@ impl Machine {
         }
     }
 
-    /// Runs the stop to its end. Each time that it has used `slice_gas`, also within a builtin function, it continues only
-    /// if `cancellation` is present and `false`. Otherwise the stop is discarded, and the result is `None`.
+    /// Runs the stop to its end. If `interruption` occurs first, also within a builtin function, the stop is discarded, and
+    /// the result is `None`.
     pub fn run_until_interrupted(
         &mut self,
         host: &mut dyn Host,
         slice_gas: u64,
-        cancellation: Option<Arc<AtomicBool>>,
+        interruption: crate::Interruption,
     ) -> Option<Step> {
-        self.interpreter.heap.reserve_gas(slice_gas, cancellation);
+        self.interpreter.heap.reserve_gas(slice_gas, interruption);
         let step = self.run_interpreter(host, u64::MAX);
         let is_interrupted = self.interpreter.heap.gas_reserve.is_interrupted.get();
         self.end_stop();

@@ -12,12 +12,15 @@ use crate::error::Result;
 use crate::io::Timestamp;
 use crate::leader::custody::{Arrival, Inbox, Origin};
 use crate::leader::services::LeaderServices;
-use crate::leader::tail::{Completion, Inbound, Proposal, Tail, Writer};
+use crate::leader::tail::{Completion, Inbound, Proposal, Tail, WritePrefetch, Writer};
 use crate::locks::{Access, FOOTPRINT_BYTES_MAX, Footprint, FootprintRecord, LockTable, Owner, ReleasedLocks};
 use crate::state::{Command, Shard};
 use crate::stop::{Attempt, Ending};
 use crate::store::{Memtable, UnpackedCommands, keys};
 use crate::token::{AttemptId, FencingToken, ProgramKey};
+
+/// The commit of a smaller footprint reads too few records to delay a heartbeat.
+const PREFETCHED_FOOTPRINT_BYTES_MIN: usize = 16 << 10;
 
 /// The end of an attempt, as a participant learns it.
 pub(crate) struct Release {
@@ -26,6 +29,7 @@ pub(crate) struct Release {
     pub commit_clock: Option<u32>,
     /// The transfer that carried the decision. Without one, the home has answered that the attempt is doomed.
     pub inbound: Option<Inbound>,
+    pub prefetch: WritePrefetch,
 }
 
 /// Rebuilds the lock table from the committed footprints.
@@ -76,6 +80,7 @@ impl Participant {
                 attempt,
                 commit_clock: commits.then_some(token.transfer.clock),
                 inbound,
+                prefetch: WritePrefetch::default(),
             });
         }
     }
@@ -125,11 +130,22 @@ impl Participant {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
+        let mut loading_releases = Vec::new();
         while context.memory.can_run_stop()
-            && let Some(release) = self.releases.pop_front()
+            && let Some(mut release) = self.releases.pop_front()
         {
-            self.propose_release(release, tail, inbox, shard, context)?;
+            let footprint_bytes = self.locks.get_holder(release.attempt).map_or(0, |holder| holder.footprint_bytes);
+            if release.commit_clock.is_some()
+                && footprint_bytes >= PREFETCHED_FOOTPRINT_BYTES_MIN
+                && let Some(footprint) = self.locks.index_modifications(release.attempt)?
+                && !release.prefetch.poll(footprint.iter_modified_keys(), shard, context)
+            {
+                loading_releases.push(release);
+            } else {
+                self.propose_release(release, tail, inbox, shard, context)?;
+            }
         }
+        self.releases.extend(loading_releases);
         Ok(())
     }
 
@@ -142,16 +158,14 @@ impl Participant {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
-        let Release { attempt, commit_clock, inbound } = release;
+        let Release { attempt, commit_clock, inbound, .. } = release;
         if commit_clock.is_some()
             && tail.get_cuts().has_open_cuts()
-            && let Some(Footprint { writes, adds, .. }) = self.locks.index_modifications(attempt)?
+            && let Some(footprint) = self.locks.index_modifications(attempt)?
+            && !tail.preserve_records(footprint.iter_modified_keys(), commit_clock, shard, context)?
         {
-            let keys = writes.iter_from(&[]).map(|(key, _)| key).chain(adds.keys().map(|key| &key[..]));
-            if !tail.preserve_records(keys, commit_clock, shard, context)? {
-                self.releases.push_front(release);
-                return Ok(());
-            }
+            self.releases.push_front(release);
+            return Ok(());
         }
         let writer = self.locks.get_holder(attempt).map_or(Writer::Other, |holder| {
             Writer::Program(ProgramKey { job: holder.job, home: attempt.home, serial: attempt.serial })

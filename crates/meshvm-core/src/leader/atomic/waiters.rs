@@ -202,10 +202,13 @@ impl Participant {
         let Some(waiter) = self.waiters.waiters.get_mut(&id) else { return };
         waiter.queried_holders.retain(|holder, _| self.locks.get_holder(holder.id).is_some());
         let holders = waiter.queried_holders.iter().map(|(holder, &wounds)| (holder.id, wounds));
-        for (attempt, wounds) in waiter.has_locks.then_some((id, false)).into_iter().chain(holders) {
+        let priority = waiter.queried_holders.keys().copied().fold(waiter.owner, Ord::max).priority;
+        let queries_own_home = waiter.has_locks || (id.is_atomic() && priority > waiter.owner.priority);
+        for (attempt, wounds) in queries_own_home.then_some((id, false)).into_iter().chain(holders) {
             if self.waiters.recent_queries.get(&attempt).is_none_or(|&has_wounded| wounds && !has_wounded) {
                 self.waiters.recent_queries.insert(attempt, wounds);
-                context.send_to_leader(attempt.home, CustodyMessage::AttemptQuery { attempt, wounds, reply_to });
+                context
+                    .send_to_leader(attempt.home, CustodyMessage::AttemptQuery { attempt, wounds, priority, reply_to });
             }
         }
     }
@@ -250,7 +253,7 @@ impl Participant {
         tail: &Tail,
         context: &mut Context,
     ) {
-        self.releases.push_back(Release { attempt, commit_clock: None, inbound: None });
+        self.releases.push_back(Release { attempt, commit_clock: None, inbound: None, prefetch: Default::default() });
         if let Some(waiter) = self.waiters.waiters.get_mut(&attempt) {
             waiter.must_abort = true;
             self.examine_waiter(attempt, inbox, tail, context);

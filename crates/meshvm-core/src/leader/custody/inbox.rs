@@ -321,6 +321,16 @@ impl Inbox {
         self.remove_idle_partition(partition);
     }
 
+    /// The other stops of such a partition are parked again when they run.
+    pub(crate) fn unpark_cancelled_stops(&mut self, is_cancelled: impl Fn(JobNumber) -> bool) {
+        let has_cancelled_stop = |parked: &ParkedStops| {
+            !parked.is_acquired && parked.arrivals.iter().any(|arrival| is_cancelled(arrival.get_program().job))
+        };
+        let partitions: Vec<_> =
+            self.parked.iter().filter(|(_, parked)| has_cancelled_stop(parked)).map(|(&key, _)| key).collect();
+        partitions.into_iter().for_each(|partition| self.unpark_partition(partition));
+    }
+
     /// Whether stops that were parked are still to run.
     pub(crate) fn has_resumed_stops(&self, partition: QueueKey) -> bool {
         self.parked.get(&partition).is_some_and(|parked| parked.resumed_count > 0)

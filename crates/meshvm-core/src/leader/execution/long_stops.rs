@@ -18,7 +18,7 @@ use crate::error::Result;
 use crate::flow::{JobQuotas, Reservation, TaskId};
 use crate::io::{NEXT_TICK, Timestamp};
 use crate::leader::custody::{Arrival, Inbox, Origin};
-use crate::leader::tail::Tail;
+use crate::leader::tail::{Tail, WritePrefetch};
 use crate::locks::{Access, Holder, merge_scans};
 use crate::state::{Shard, split_trace};
 use crate::stop::{AccessTracker, Attempt, LoadedJob, RunEnd, StopTask, TaskResult};
@@ -66,11 +66,22 @@ struct RunningTask {
     attempt: Option<Attempt>,
     partition_prefix: Key,
     start_time: Timestamp,
-    /// It waits here while the tail is full.
+    /// It waits here while the tail is full, and for `prefetch`.
     result: Option<TaskResult>,
+    prefetch: WritePrefetch,
     read_keys: Arc<Mutex<RangeSet<Key>>>,
     outdated_since: Option<Timestamp>,
     handle: TaskHandle,
+}
+
+impl RunningTask {
+    /// Returns whether `finish_task` may take the result. An atomic stop reads no old values before its commit.
+    fn poll_result(&mut self, shard: &Shard, context: &mut Context) -> bool {
+        self.result.as_ref().is_some_and(|result| {
+            let keys = result.run.writes.iter_from(&[]).map(|(key, _)| key);
+            self.attempt.is_some() || self.prefetch.poll(keys, shard, context)
+        })
+    }
 }
 
 #[derive(Default)]
@@ -171,6 +182,9 @@ impl LongStops {
         context: &Context,
     ) {
         let job_flags = tail.get_job_flags();
+        if tail.watches.has_protected_keys() {
+            inbox.unpark_cancelled_stops(|job| job_flags.is_cancelled(job));
+        }
         for task in &mut self.running {
             // The core never waits for a worker, whose priority is lower.
             if task.read_keys.try_lock().is_ok_and(|keys| !tail.watches.is_unchanged(task.id, &keys)) {
@@ -257,6 +271,7 @@ impl StopRunner<'_> {
             partition_prefix,
             start_time: context.now,
             result: None,
+            prefetch: WritePrefetch::default(),
             read_keys: Arc::clone(&read_keys),
             outdated_since: None,
             handle,
@@ -283,8 +298,9 @@ impl StopRunner<'_> {
 
     /// Validates the results that workers have delivered, and proposes the valid ones.
     pub(crate) fn finish_tasks(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
-        while let Some(index) = self.executor.long_stops.running.iter().position(|task| task.result.is_some())
-            && context.memory.can_run_stop()
+        while context.memory.can_run_stop()
+            && let Some(index) =
+                self.executor.long_stops.running.iter_mut().position(|task| task.poll_result(shard, context))
         {
             let task = self.executor.long_stops.running.remove(index);
             self.finish_task(task, shard, context)?;

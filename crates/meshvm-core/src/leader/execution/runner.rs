@@ -23,7 +23,7 @@ use crate::placement::{estimate_stop_cost, get_copy_bytes_max};
 use crate::state::{Shard, split_trace, strip_trace};
 use crate::stop::{
     AccessTracker, Attempt, DELEGATED_GAS_MAX, Ending, LoadedJob, RunEnd, RunningStop, STOP_OVERHEAD_GAS, StopMode,
-    StopRun, Tracer,
+    StopRun, Stopwatch, Tracer,
 };
 use crate::store::{LOAD_COUNT_MAX, Memtable, PartitionCopy};
 use crate::token::{FencingToken, InputReference, TransferKind};
@@ -63,6 +63,12 @@ pub(crate) struct StopRunner<'a> {
 impl StopRunner<'_> {
     /// Runs the next queued stop for up to one slice, and returns the work done, in gas; 0 if nothing was queued.
     pub(crate) fn run_next_stop(&mut self, shard: &Shard, context: &mut Context) -> Result<u64> {
+        let stopwatch = Stopwatch::start(&context.config);
+        let gas = self.run_next_arrival(shard, context)?;
+        Ok(if gas == 0 { 0 } else { stopwatch.measure_work(gas, &context.config) })
+    }
+
+    fn run_next_arrival(&mut self, shard: &Shard, context: &mut Context) -> Result<u64> {
         let Some(arrival) = self.inbox.take_next(context) else { return self.run_next_preview(shard, context) };
         let Some(arrival) = self.apply_preview(arrival, context) else { return Ok(STOP_OVERHEAD_GAS) };
         let job = arrival.get_program().job;
@@ -194,10 +200,12 @@ impl StopRunner<'_> {
         job.inline_slice.record_run((!matches!(end, RunEnd::Interrupted)).then_some(gas), context.config.slice_gas);
         let mut ending = match end {
             RunEnd::Ended(ending) => ending,
-            RunEnd::Panicked(message) => {
+            // Like an exception, it keeps the writes before it. The host has only complete ones.
+            RunEnd::Panicked((message, usage)) => {
                 context.counters.vm_panics += 1;
-                let error = create_error("InternalError", message);
-                return self.end_program(arrival, attempt, Status::Failed, Some(error), shard, context).map(|()| 0);
+                let error = Some(create_error("InternalError", message));
+                let output = read_output(&strip_trailers(&arrival)?).unwrap_or_default();
+                Ending::Finished(Outcome { error, output, ..Outcome::new(Status::Failed, usage) })
             }
             RunEnd::Interrupted | RunEnd::MissingInput(_) => {
                 self.queue_for_worker(arrival, context);
@@ -209,6 +217,10 @@ impl StopRunner<'_> {
         let watches = &self.tail.watches;
         if watches.blocks_writes(&footprint.writes) || footprint.adds.keys().any(|key| watches.is_protected(key)) {
             context.counters.writers_deferred += 1;
+            // It may wait for long, so it should not keep other jobs out of the inbox.
+            if context.memory.blocked_states.is_below_limit() {
+                arrival.move_to_pool(&context.memory.blocked_states);
+            }
             self.inbox.park_arrival(arrival);
             return Ok(0);
         }

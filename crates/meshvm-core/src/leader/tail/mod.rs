@@ -14,10 +14,11 @@ mod proposals;
 mod restores;
 mod versions;
 mod watches;
+mod write_prefetch;
 
 use std::time::Duration;
 
-use meshvm_protocol::{Epoch, NodeId, Response, ShardId};
+use meshvm_protocol::{CUT_COPY_BYTES_MAX, Epoch, NodeId, REPLACED_BYTES_MAX, Response, ShardId};
 
 pub(crate) use self::before_images::{CutValue, read_cut_page, scan_cut};
 pub(crate) use self::completion::{Completion, DecisionCompletion, Inbound, StopCompletion, Successor};
@@ -29,17 +30,25 @@ use self::proposals::Proposals;
 pub(crate) use self::restores::{StoredRestore, refuse_during_restore};
 use self::versions::Versions;
 use self::watches::Watches;
+pub(crate) use self::write_prefetch::WritePrefetch;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flow::Reservation;
 use crate::io::{NEXT_TICK, RequestId, Timestamp};
 use crate::leader::failure::Failure;
+use crate::locks::FOOTPRINT_BYTES_MAX;
 use crate::raft::Group;
 use crate::state::{Command, EntryBuilder, JobFlags, Shard};
 use crate::store::{Key, Memtable, Slice, TableReader, encode_writes};
 use crate::wire::Body;
 
-/// Keeps every log entry well below the size limit of a message.
+/// The largest entry commits an atomic program. It has the writes, their copy and the old values in the history, and the
+/// patched before-images. Without compression, a plain stop with a long partition name has a little more.
+const ENTRY_BYTES_MAX: usize = 128 << 20;
+const _: () = assert!(2 * FOOTPRINT_BYTES_MAX + REPLACED_BYTES_MAX + CUT_COPY_BYTES_MAX < ENTRY_BYTES_MAX);
+/// The capacity that `Tail::write_buffer` keeps between steps.
+const WRITE_BUFFER_BYTES_MAX: usize = 1 << 20;
+/// Keeps the entry of a request well below `ENTRY_BYTES_MAX`.
 pub(crate) const REQUEST_BYTES_MAX: usize = 24 << 20;
 /// The memory that a pending request takes beyond its data.
 pub(crate) const REQUEST_OVERHEAD_BYTES: usize = 256;
@@ -265,8 +274,14 @@ impl Tail {
 
     /// Appends the batches that are due to the log.
     pub(crate) fn flush_batches(&mut self, group: &mut Group, context: &mut Context) {
+        self.write_buffer.clear();
+        self.write_buffer.shrink_to(WRITE_BUFFER_BYTES_MAX);
         while context.router.may_propose() && group.can_propose() && self.proposals.is_next_batch_due() {
             self.proposals.propose_next(self.epoch, context.now, |entry| {
+                // Later commands depend on the entry, and every leader would build it again. Peers accept it all the same.
+                if entry.len() > ENTRY_BYTES_MAX {
+                    tracing::error!(shard = %self.shard, "an entry of {} bytes exceeds {ENTRY_BYTES_MAX}", entry.len());
+                }
                 context.counters.entries_proposed += 1;
                 context.counters.entry_bytes_proposed += entry.len() as u64;
                 group.propose(entry)

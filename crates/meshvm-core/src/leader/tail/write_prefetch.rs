@@ -1,0 +1,37 @@
+//! Loads the old values of many writes in the background. Their proposal reads each one on the core's thread.
+
+use crate::context::Context;
+use crate::io::LoadSequence;
+use crate::state::Shard;
+
+/// Each round loads one more level of the tree. The limit applies if the loaded pages are evicted at once.
+const ROUND_COUNT_MAX: u8 = 8;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct WritePrefetch {
+    last_load: LoadSequence,
+    round_count: u8,
+}
+
+impl WritePrefetch {
+    /// Returns whether the writes to `keys` may be proposed. If not, call it again in a later step.
+    pub(crate) fn poll<'a>(
+        &mut self,
+        keys: impl Iterator<Item = &'a [u8]>,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> bool {
+        if self.last_load > context.disk.finished_load {
+            return false;
+        }
+        if self.round_count == ROUND_COUNT_MAX {
+            return true;
+        }
+        let loads = keys.filter_map(|key| shard.table.prefetch_value(key, &context.disk.log));
+        let Some(load) = loads.max() else { return true };
+        context.counters.disk_waits += 1;
+        context.disk.record_load_wait(load);
+        (self.last_load, self.round_count) = (load, self.round_count + 1);
+        false
+    }
+}
