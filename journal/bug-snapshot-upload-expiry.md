@@ -6,4 +6,4 @@
   s. It also dropped the log that a receiver with a slow last checkpoint needed (L14).
 - **Fix:** The receiver sends keepalives until the snapshot is durable.
 - **Test:** `upload_outlasts_the_pauses_of_a_low_rate`, `source_keeps_the_log_but_not_the_store_until_the_snapshot_is_durable`.
-- **Cost:** The source keeps its log for as long as the transfer takes.
+- **Cost:** The source keeps its log for as long as the transfer makes progress (B203).

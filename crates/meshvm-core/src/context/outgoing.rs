@@ -10,7 +10,8 @@ use super::Context;
 use crate::io::{LogPosition, RequestId};
 use crate::token::QueueKey;
 use crate::wire::{
-    Acknowledgement, Body, CustodyMessage, GroupMessage, Lane, PayloadId, PeerMessage, RelayHeader, STALL_TIMEOUT,
+    Acknowledgement, Body, CustodyMessage, GroupMessage, Lane, MembershipMessage, PayloadId, PeerMessage, RelayHeader,
+    STALL_TIMEOUT,
 };
 
 /// The size at which a batch of consensus messages is closed.
@@ -46,7 +47,9 @@ impl Context {
     pub(crate) fn send(&mut self, node: NodeId, body: Body) {
         if node == self.node {
             self.outgoing.local_messages.push_back(body);
-        } else if body.get_lane() == Lane::Consensus || matches!(body, Body::Snapshot(..)) {
+        } else if body.get_lane() == Lane::Consensus
+            || matches!(body, Body::Snapshot(..) | Body::Membership(MembershipMessage::LinkProbe))
+        {
             // Replicas need their direct link anyway, and a detour would reorder the messages of a snapshot.
             self.outgoing.messages.push((node, body.into()));
         } else {

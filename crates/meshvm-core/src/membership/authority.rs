@@ -1,7 +1,8 @@
 //! The metadata shard's leader as the author of the cluster map. One new version is in the log at a time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::mem;
+use std::time::Duration;
 
 use itertools::Itertools;
 use meshvm_protocol::{
@@ -13,9 +14,12 @@ use super::outages::OutageDetector;
 use super::{encode_map, placement};
 use crate::context::Context;
 use crate::error::create_busy_error;
+use crate::io::Timestamp;
 use crate::replica::Replica;
 use crate::state::ControlEntry;
 use crate::wire::{Body, MembershipMessage, Report};
+
+const LINK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Authority {
@@ -23,19 +27,20 @@ pub(crate) struct Authority {
     proposal: (Epoch, u64),
     /// The version in which the planner found nothing to do.
     planned_version: Option<u64>,
-    /// They get no new replicas.
-    outage_nodes: BTreeSet<NodeId>,
+    faults: placement::Faults,
     /// The epoch, and the version of the last requested change or else of the map at that epoch's first request.
     last_change: (Epoch, u64),
     configurations: Vec<(ShardId, Configuration)>,
     /// Whether each reported node is alive.
     liveness: BTreeMap<NodeId, bool>,
-    outage_detector: OutageDetector,
+    pub(super) outage_detector: OutageDetector,
+    next_link_probe: Timestamp,
 }
 
 impl Authority {
     pub(super) fn record_report(&mut self, sender: NodeId, mut report: Report, context: &mut Context) {
         self.outage_detector.record_contact(sender, context.now);
+        self.outage_detector.record_cut_links(sender, &report.silent_nodes);
         report
             .silent_nodes
             .retain(|&node| context.map.members.contains_key(&node) && !self.outage_detector.has_contact(node));
@@ -60,7 +65,7 @@ impl Authority {
 
     /// Plans on top of `map`, and proposes the result unless it equals the node's map.
     fn propose_map(&mut self, mut map: ClusterMap, replica: &mut Replica, context: &mut Context) {
-        placement::plan_moves(&mut map, &self.outage_nodes);
+        placement::plan_moves(&mut map, &self.faults);
         if map == context.map {
             self.planned_version = Some(map.version);
             return;
@@ -76,6 +81,18 @@ impl Authority {
         replica.group.propose(ControlEntry::Map(encode_map(&map)).encode());
     }
 
+    /// No heartbeat shows the repair of a link that no shard uses.
+    fn probe_cut_links(&mut self, context: &mut Context) {
+        if context.now >= self.next_link_probe {
+            self.next_link_probe = context.now + LINK_PROBE_INTERVAL;
+            let links = &mut self.outage_detector.cut_links;
+            links.retain(|(reporter, node)| [reporter, node].iter().all(|id| context.map.members.contains_key(id)));
+            for &(reporter, node) in &*links {
+                context.send(node, Body::Membership(MembershipMessage::LinkProbeRequest(reporter)));
+            }
+        }
+    }
+
     pub(super) fn tick(&mut self, replica: Option<&mut Replica>, context: &mut Context) {
         let rebuild_timeout = context.config.rebuild_timeout;
         self.outage_detector.expire_reports(rebuild_timeout, context.now);
@@ -83,9 +100,11 @@ impl Authority {
             self.configurations.clear();
             return self.liveness.clear();
         };
-        let outage_nodes = self.outage_detector.list_outage_nodes(&context.map);
-        if outage_nodes != self.outage_nodes {
-            (self.outage_nodes, self.planned_version) = (outage_nodes, None);
+        self.probe_cut_links(context);
+        let silent_nodes = self.outage_detector.list_outage_nodes(&context.map);
+        let faults = placement::Faults { silent_nodes, cut_links: self.outage_detector.cut_links.clone() };
+        if faults != self.faults {
+            (self.faults, self.planned_version) = (faults, None);
         }
         if self.planned_version != Some(context.map.version) && has_even_first_placement(&context.map) {
             self.planned_version = Some(context.map.version);
@@ -107,7 +126,7 @@ impl Authority {
                     placement::cancel_rebuilds(&mut map, node);
                 }
             } else if map.members.contains_key(&node)
-                && !self.outage_nodes.contains(&node)
+                && !self.faults.silent_nodes.contains(&node)
                 && !self.outage_detector.is_recent(node, rebuild_timeout, context.now)
                 && map.dead_nodes.insert(node)
             {

@@ -77,6 +77,17 @@ impl Membership {
             MembershipMessage::MapAnnouncement(version) => {
                 self.announcement = self.announcement.max((version, context.now + ANNOUNCEMENT_TIMEOUT))
             }
+            MembershipMessage::LinkProbeRequest(node) => {
+                if context.map.members.contains_key(&node) {
+                    context.send(node, Body::Membership(MembershipMessage::LinkProbe));
+                }
+            }
+            MembershipMessage::LinkProbe => {
+                context.route(ShardId::METADATA, Body::Membership(MembershipMessage::LinkRepaired(sender)))
+            }
+            MembershipMessage::LinkRepaired(node) => {
+                _ = self.authority.outage_detector.cut_links.remove(&(sender, node))
+            }
             MembershipMessage::ReportRequest => self.is_report_requested = true,
             MembershipMessage::Report(report) => {
                 self.compare_versions(sender, report.map_version, context);

@@ -22,6 +22,8 @@ pub(super) struct OutageDetector {
     report_times: BTreeMap<NodeId, (Timestamp, Timestamp)>,
     /// When each node last sent a report itself.
     contact_times: BTreeMap<NodeId, Timestamp>,
+    /// The first node has reported the second as silent, although that one runs, and no probe has passed since.
+    pub cut_links: BTreeSet<(NodeId, NodeId)>,
 }
 
 impl OutageDetector {
@@ -37,6 +39,11 @@ impl OutageDetector {
     /// Whether `node` has just shown that it runs, whatever its peers report.
     pub(super) fn has_contact(&self, node: NodeId) -> bool {
         self.contact_times.contains_key(&node)
+    }
+
+    pub(super) fn record_cut_links(&mut self, reporter: NodeId, silent_nodes: &[NodeId]) {
+        let running_nodes = silent_nodes.iter().filter(|node| self.contact_times.contains_key(node));
+        self.cut_links.extend(running_nodes.map(|&node| (reporter, node)));
     }
 
     pub(super) fn expire_reports(&mut self, rebuild_timeout: Duration, now: Timestamp) {

@@ -22,18 +22,33 @@ struct Load {
     peers: BTreeSet<NodeId>,
 }
 
+/// What would keep a move from ending.
+#[derive(Default, PartialEq)]
+pub(super) struct Faults {
+    /// They keep their replicas, but get no new ones.
+    pub silent_nodes: BTreeSet<NodeId>,
+    pub cut_links: BTreeSet<(NodeId, NodeId)>,
+}
+
+impl Faults {
+    /// Whether `node` is not among `voters`, and has a cut link to one of them.
+    fn is_cut_off(&self, node: NodeId, voters: [NodeId; REPLICA_COUNT]) -> bool {
+        let is_cut = |voter| self.cut_links.contains(&(node, voter)) || self.cut_links.contains(&(voter, node));
+        !voters.contains(&node) && voters.into_iter().any(is_cut)
+    }
+}
+
 struct MovePlanner<'a> {
     map: &'a mut ClusterMap,
     /// Of the nodes that may hold replicas.
     loads: BTreeMap<NodeId, Load>,
-    silent_nodes: &'a BTreeSet<NodeId>,
+    faults: &'a Faults,
 }
 
-/// The `silent_nodes` keep their replicas, but get no new ones.
-pub(super) fn plan_moves(map: &mut ClusterMap, silent_nodes: &BTreeSet<NodeId>) {
+pub(super) fn plan_moves(map: &mut ClusterMap, faults: &Faults) {
     supersede_lost_plans(map);
     remove_empty_nodes(map);
-    let mut planner = MovePlanner::new(map, silent_nodes);
+    let mut planner = MovePlanner::new(map, faults);
     for shard in planner.map.all_shards() {
         planner.repair_shard(shard);
     }
@@ -86,10 +101,10 @@ fn remove_empty_nodes(map: &mut ClusterMap) {
 }
 
 impl<'a> MovePlanner<'a> {
-    fn new(map: &'a mut ClusterMap, silent_nodes: &'a BTreeSet<NodeId>) -> Self {
+    fn new(map: &'a mut ClusterMap, faults: &'a Faults) -> Self {
         let usable_nodes = map.members.keys().copied().filter(|&node| map.may_hold_replicas(node));
         let loads = usable_nodes.map(|node| (node, Load::default())).collect();
-        let mut planner = Self { map, loads, silent_nodes };
+        let mut planner = Self { map, loads, faults };
         planner.map.all_shards().for_each(|shard| planner.count_shard(shard, 1));
         planner
     }
@@ -133,10 +148,16 @@ impl<'a> MovePlanner<'a> {
     fn repair_shard(&mut self, shard: ShardId) {
         let replicas = *self.map.get_replica_set(shard);
         let conflict_count = self.count_conflicts(replicas.target);
-        let is_usable = |node: &NodeId| {
+        let is_available = |node: &NodeId| {
             self.loads.contains_key(node)
-                && (!self.silent_nodes.contains(node) || replicas.configuration.voters.contains(node))
+                && (!self.faults.silent_nodes.contains(node) || replicas.configuration.voters.contains(node))
         };
+        let is_reachable =
+            |node: &NodeId| is_available(node) && !self.faults.is_cut_off(*node, replicas.configuration.voters);
+        // The link may be repaired, so a move that is necessary uses it if there is no other node.
+        let may_use_cut_link = !self.loads.keys().any(|node| !replicas.target.contains(node) && is_reachable(node))
+            && (replicas.is_moving() || !replicas.target.iter().all(is_available));
+        let is_usable = |node: &NodeId| if may_use_cut_link { is_available(node) } else { is_reachable(node) };
         let unusable_nodes = replicas.target.into_iter().filter(|node| !is_usable(node));
         // During a move only the node that has no replica yet, or is dead, is replaced.
         let urgent_node = unusable_nodes
@@ -170,7 +191,7 @@ impl<'a> MovePlanner<'a> {
         let count_max = self.loads.values().map(|load| load.replica_count).max().unwrap_or(0);
         let mut nodes: Vec<_> = (self.loads.iter())
             .filter(|(_, load)| load.replica_count + 2 <= count_max && load.incoming_count < INCOMING_COUNT_MAX)
-            .filter(|(node, _)| !self.silent_nodes.contains(node))
+            .filter(|(node, _)| !self.faults.silent_nodes.contains(node))
             .map(|(&node, load)| (load.replica_count, node))
             .collect();
         nodes.sort_unstable();
@@ -189,6 +210,7 @@ impl<'a> MovePlanner<'a> {
         let shards = self.map.all_shards().map(|shard| (shard, self.map.get_replica_set(shard)));
         let movable_shards = shards.filter(|(_, replicas)| {
             !replicas.is_moving()
+                && !self.faults.is_cut_off(node, replicas.configuration.voters)
                 && replicas.target.iter().all(|other| *other != node && self.loads.contains_key(other))
         });
         let options = movable_shards.flat_map(|(shard, replicas)| {
@@ -243,7 +265,7 @@ mod tests {
         let mut copy_count = 0;
         for _ in 0..1000 {
             let old = map.clone();
-            plan_moves(map, &BTreeSet::new());
+            plan_moves(map, &Faults::default());
             if *map == old {
                 return copy_count;
             }
@@ -312,7 +334,7 @@ mod tests {
         complete_moves(&mut map);
         map.get_replica_set_mut(ShardId(1)).configuration.plan_version = 7;
         let expected_target = map.get_replica_set(ShardId(1)).target;
-        plan_moves(&mut map, &BTreeSet::new());
+        plan_moves(&mut map, &Faults::default());
         let replicas = map.get_replica_set(ShardId(1));
         assert_eq!((replicas.plan_version, replicas.target), (8, expected_target));
     }

@@ -29,6 +29,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const SOURCE_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// It also replaces one that sends heartbeats, but owes a chunk for this long.
 const CHUNK_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(60);
+/// While a receiver waits for its disk, the source's log may grow by this many checkpoint intervals.
+const DISK_WAIT_INTERVAL_COUNT_MAX: u64 = 3;
 
 struct Upload {
     index: u64,
@@ -37,6 +39,17 @@ struct Upload {
     /// Of the last request that was answered with a chunk.
     nonce: Option<u64>,
     last_message: Timestamp,
+    /// Since when the receiver has been waiting for its disk, and the end of the log then.
+    disk_wait: Option<(Timestamp, LogPosition)>,
+}
+
+impl Upload {
+    fn has_expired(&self, context: &Context) -> bool {
+        let growth_max = context.config.checkpoint_log_bytes.saturating_mul(DISK_WAIT_INTERVAL_COUNT_MAX);
+        let is_stalled =
+            |(time, position)| context.now - time >= SILENCE_TIMEOUT && context.disk.log.end() - position > growth_max;
+        context.now - self.last_message >= SILENCE_TIMEOUT || self.disk_wait.is_some_and(is_stalled)
+    }
 }
 
 struct Download {
@@ -98,13 +111,14 @@ impl Snapshots {
     ) -> Result<SnapshotMessage> {
         if index.is_none() && self.get_upload_table(receiver).is_none() {
             let (index, snapshot) = (shard.applied.index, Some(shard.clone()));
-            self.uploads.insert(receiver, Upload { index, snapshot, nonce: None, last_message: context.now });
+            self.uploads
+                .insert(receiver, Upload { index, snapshot, nonce: None, last_message: context.now, disk_wait: None });
         }
         let upload = self.uploads.get_mut(&receiver).filter(|upload| index.is_none_or(|index| index == upload.index));
-        let Some(Upload { snapshot: Some(snapshot), nonce: last_nonce, last_message, .. }) = upload else {
+        let Some(Upload { snapshot: Some(snapshot), nonce: last_nonce, last_message, disk_wait, .. }) = upload else {
             return Ok(SnapshotMessage::Refusal { nonce });
         };
-        *last_message = context.now;
+        (*last_message, *disk_wait) = (context.now, None);
         if last_nonce.replace(nonce) == Some(nonce) {
             return Ok(SnapshotMessage::ChunkSent { nonce });
         }
@@ -128,9 +142,17 @@ impl Snapshots {
         Ok(SnapshotMessage::Chunk(chunk))
     }
 
-    pub(crate) fn keep_upload(&mut self, receiver: NodeId, index: u64, is_complete: bool, now: Timestamp) {
+    pub(crate) fn keep_upload(
+        &mut self,
+        receiver: NodeId,
+        index: u64,
+        is_complete: bool,
+        awaits_disk: bool,
+        context: &Context,
+    ) {
         if let Some(upload) = self.uploads.get_mut(&receiver).filter(|upload| upload.index == index) {
-            upload.last_message = now;
+            upload.last_message = context.now;
+            upload.disk_wait = awaits_disk.then(|| upload.disk_wait.unwrap_or((context.now, context.disk.log.end())));
             upload.snapshot.take_if(|_| is_complete);
         }
     }
@@ -231,8 +253,7 @@ impl Snapshots {
 
     pub(crate) fn tick(&mut self, shard: ShardId, raft_services: &mut RaftServices, context: &mut Context) {
         let now = context.now;
-        for (receiver, upload) in self.uploads.extract_if(.., |_, upload| now - upload.last_message >= SILENCE_TIMEOUT)
-        {
+        for (receiver, upload) in Vec::from_iter(self.uploads.extract_if(.., |_, upload| upload.has_expired(context))) {
             context.send(receiver, Body::Snapshot(shard, SnapshotMessage::Expiry { index: upload.index }));
         }
         if let Some(download) = &mut self.download {
@@ -255,9 +276,12 @@ impl Snapshots {
                 (*source, SnapshotMessage::Request(SnapshotRequest { nonce: *nonce, index, start_after }))
             }
             (Some(Download { source, applied: Some(applied), .. }), _) => {
-                (*source, SnapshotMessage::Keepalive { index: applied.index, is_complete: false })
+                let awaits_disk = context.memory.must_await_checkpoint();
+                (*source, SnapshotMessage::Keepalive { index: applied.index, is_complete: false, awaits_disk })
             }
-            (_, Some((source, index))) => (source, SnapshotMessage::Keepalive { index, is_complete: true }),
+            (_, Some((source, index))) => {
+                (source, SnapshotMessage::Keepalive { index, is_complete: true, awaits_disk: true })
+            }
             _ => return,
         };
         self.next_message = context.now + REQUEST_INTERVAL;

@@ -141,8 +141,8 @@ impl Replica {
                 };
                 context.send(sender, Body::Snapshot(self.shard.id, response));
             }
-            SnapshotMessage::Keepalive { index, is_complete } => {
-                self.snapshots.keep_upload(sender, index, is_complete, context.now)
+            SnapshotMessage::Keepalive { index, is_complete, awaits_disk } => {
+                self.snapshots.keep_upload(sender, index, is_complete, awaits_disk, context)
             }
             SnapshotMessage::Chunk(chunk) => self.handle_snapshot_chunk(sender, chunk, raft_services, context),
             SnapshotMessage::ChunkSent { nonce } => _ = self.snapshots.abandon_request(nonce),
@@ -382,7 +382,7 @@ impl Replica {
                 Some(format!("no sync of the log has finished for over {STALL_TIMEOUT:?}; check the disk"))
             } else if context.disk.is_load_stalled(context.now) {
                 Some(format!("no read has finished for over {LOAD_STALL_TIMEOUT:?}; check the disk"))
-            } else if is_copying {
+            } else if is_copying && !is_checkpoint_stalled {
                 Some("copying a snapshot".to_owned())
             } else if let Some(state) = self.get_reportable_audit_state() {
                 Some(state.to_string())

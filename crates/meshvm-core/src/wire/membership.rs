@@ -15,6 +15,12 @@ pub(crate) enum MembershipMessage {
     MapAnnouncement(u64),
     /// A peer has reported the recipient as silent, but perhaps only their link is cut.
     ReportRequest,
+    /// Asks for a `LinkProbe` to this node, which has reported the recipient as silent.
+    LinkProbeRequest(NodeId),
+    /// Takes no detour.
+    LinkProbe,
+    /// Tells the metadata shard that the `LinkProbe` of this node has reached the sender.
+    LinkRepaired(NodeId),
 }
 
 /// For the leader of the metadata shard. It also shows that its sender is alive.

@@ -174,6 +174,7 @@ pub(crate) enum SnapshotMessage {
     Keepalive {
         index: u64,
         is_complete: bool,
+        awaits_disk: bool,
     },
 }
 

@@ -73,10 +73,10 @@ fn source_keeps_the_log_but_not_the_store_until_the_snapshot_is_durable() {
 
     // Each view of the store refers to the disk, and holds a reader of LMDB in a real node.
     let reference_count = Rc::strong_count(&cluster.get_member(source).disk.0);
-    for index in 0..4 {
-        cluster.import_texts([vec![(index, draw_text(index, VALUE_BYTES))]]);
+    for index in 0..2 {
+        cluster.import_texts([vec![(index, draw_text(index, 11_000))]]);
         assert_eq!(Rc::strong_count(&cluster.get_member(source).disk.0), reference_count);
-        cluster.run_for(Duration::from_secs(5), |_, _, _| true);
+        (0..2).for_each(|_| cluster.run_for(Duration::from_secs(8), |_, _, _| true));
     }
     cluster.get_member(receiver).is_checkpoint_stalled = false;
     complete_rebuild(&mut cluster, receiver, |cluster| cluster.step_nodes(|_, _, _| true));
@@ -96,4 +96,18 @@ fn another_leader_replaces_a_source_that_stops_receiving() {
         })
     });
     assert!(cluster.now - start_time < Duration::from_secs(15));
+}
+
+#[test]
+fn receiver_whose_checkpoint_hangs_does_not_retain_the_log_of_its_source() {
+    let (mut cluster, receiver) = wipe_follower(Config::default());
+    cluster.get_member(receiver).is_checkpoint_stalled = true;
+    (0..2).for_each(|_| cluster.run_for(Duration::from_secs(8), |_, _, _| true));
+    cluster.import_texts((0..20).map(|index| vec![(0, draw_text(index, VALUE_BYTES))]));
+    let source = cluster.find_leader(SHARD).unwrap();
+    let byte_count = cluster.get_member(source).disk.count_log_bytes();
+    assert!(byte_count < 5 * VALUE_BYTES, "the log has {byte_count} bytes");
+
+    cluster.get_member(receiver).is_checkpoint_stalled = false;
+    complete_rebuild(&mut cluster, receiver, |cluster| cluster.step_nodes(|_, _, _| true));
 }

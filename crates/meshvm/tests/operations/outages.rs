@@ -70,3 +70,17 @@ fn a_removed_node_is_not_ready_after_a_restart() {
     .unwrap();
     assert_eq!((send_request(test, 3, "GET /readyz", "").0, count_warnings()), (503, 1));
 }
+
+#[test]
+fn a_drain_avoids_a_target_that_the_leaders_cannot_reach() {
+    let links = Sandbox::new();
+    let node_arguments =
+        vec![format!("--blocked-peers-file={}", links.get_path("{id}").display()), "--rebuild-timeout=3".to_owned()];
+    let test = &TestCluster::start(ClusterOptions { node_arguments, shard_count: Some(1), ..ClusterOptions::new(5) });
+    // Node 2 leads the only shard of node 4, and node 5 has no replica.
+    links.write_file("2", "5");
+    links.write_file("5", "2");
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    test.run_client(&["node", "drain", "4", "--no-wait"]).assert_success();
+    test.wait_for_health("node 4 is drained", |health| health.nodes[3].replica_count == 0);
+}
