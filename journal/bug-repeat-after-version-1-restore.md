@@ -14,3 +14,9 @@ cluster that is upgraded in place keeps its launches, and its next backup has th
 to fail.
 
 **Cost.** None.
+
+**Second reading.** An independent reader agrees that no fix exists, so the bug stays open. On the released 0.1.0, the two backups
+were identical byte for byte, the duplicate showed, and the backup after an upgrade in place had the jobs. The expected failure
+records a limit: it could pass only by suppressing a legitimate first run. The reader also named a mitigation, a required flag
+like `--forget-jobs`. It is not built: a repeat would still write twice, and scripts written for 0.2.0 would fail. The reading
+found [B211](bug-repeated-restore-omits-warning.md).

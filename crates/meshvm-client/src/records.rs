@@ -90,8 +90,11 @@ impl Client {
                 if has_other_shards {
                     client.send_request(shard, ShardRequest::Cut(CutId(0), CutRequest::Renew)).await?;
                 }
-                let _permit = permits.acquire().await;
-                client.send_shard_records(shard, query.clone(), &sender).await
+                let read = async {
+                    let _permit = permits.acquire().await;
+                    client.send_shard_records(shard, query.clone(), &sender).await
+                };
+                client.detect_replacement(shard, read).await
             }));
             let mut errors = outcomes.await.into_iter().filter_map(Result::err);
             let first_error = errors.next();

@@ -55,7 +55,10 @@ impl From<ClientError> for ApiError {
             | ClientError::CutTimeout(_)
             | ClientError::RevocationPending { .. }
             | ClientError::Refused(
-                RequestError::CatalogReplaced | RequestError::CutClosed(_) | RequestError::ImportClosed(_),
+                RequestError::CatalogReplaced
+                | RequestError::RestoreIncomplete
+                | RequestError::CutClosed(_)
+                | RequestError::ImportClosed(_),
             ) => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message),
             ClientError::Refused(RequestError::Forbidden(_)) => Self::new(StatusCode::FORBIDDEN, "forbidden", message),
             ClientError::Refused(RequestError::JobNotFound(_) | RequestError::TokenNotFound(_))

@@ -445,4 +445,6 @@ pub enum RequestError {
          lack what the client has launched or read; repeat the command or the call"
     )]
     CatalogReplaced,
+    #[error("the cluster has an incomplete restore; if `meshvm restore` has ended, repeat it with the same backup")]
+    RestoreIncomplete,
 }

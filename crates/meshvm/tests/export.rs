@@ -10,6 +10,8 @@ mod credits;
 mod history;
 #[path = "export/restore.rs"]
 mod restore;
+#[path = "export/restore_concurrency.rs"]
+mod restore_concurrency;
 mod support;
 
 use std::time::Duration;

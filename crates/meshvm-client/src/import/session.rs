@@ -39,6 +39,10 @@ impl ImportSession {
     }
 
     pub(super) async fn import_shard(self, shard: ShardId, queue: BatchReceiver<Record>, is_merge: bool) -> Result<()> {
+        self.client.detect_replacement(shard, self.send_batches(shard, queue, is_merge)).await
+    }
+
+    async fn send_batches(&self, shard: ShardId, queue: BatchReceiver<Record>, is_merge: bool) -> Result<()> {
         let (client, mut queue) = (&self.client, queue.limit_batch_length(IMPORT_BATCH_LENGTH_MAX));
         let nonce = rand::random();
         let request = match self.restored_backup {

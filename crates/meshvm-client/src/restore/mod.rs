@@ -5,23 +5,26 @@
 mod comparison;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{TryStreamExt, stream};
 use meshvm_protocol::{
-    BackupId, ClusterMap, HistoryBlock, Incarnation, JobEntry, JobNumber, JobPhase, Launch, LaunchedProgram, Outcome,
-    ProgramError, ProgramResult, ProgramState, RecoveryStep, Response, RestorePhase, RestoreRequest, RestoreRun,
-    RestoreStatus, RestoredResult, ShardId, ShardRequest, Status, Usage,
+    BackupId, ClusterMap, HistoryBlock, Incarnation, JobEntry, JobNumber, JobPhase, JobRecord, Launch, LaunchedProgram,
+    Outcome, ProgramError, ProgramResult, ProgramState, RecoveryStep, RequestError, Response, RestorePhase,
+    RestoreRequest, RestoreRun, RestoreStatus, RestoredResult, ShardId, ShardRequest, Status, Usage,
 };
 use tokio::time::sleep;
 
 use crate::batching::{BatchReceiver, ShardQueues, group_by_shard};
 use crate::catalog::JOB_POLL_INTERVAL;
 use crate::records::EXPORT_CONCURRENCY;
+use crate::result_cursor::ResultCursor;
 use crate::window::Window;
 use crate::{Client, ClientError, FileOptions, ImportProgress, Result, Source};
 
-const POLLS_PER_WARNING: u32 = 50;
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What `Client::read_backup` returned, in the same order.
 pub trait StoredBackup {
@@ -59,31 +62,78 @@ impl Client {
     pub async fn restore_records(&self, id: BackupId, run: RestoreRun, records: Source) -> Result<()> {
         let load = async {
             // They would read a mix of two states.
-            let mut poll_count = 0;
-            while let job_count @ 1.. = self.list_running_jobs(id).await?.len() {
-                poll_count += 1;
-                if poll_count % POLLS_PER_WARNING == 0 {
-                    tracing::warn!("waiting for the unfinished programs of {job_count} jobs");
+            let wait = async {
+                while !self.list_running_jobs(id).await?.is_empty() {
+                    sleep(JOB_POLL_INTERVAL).await;
                 }
-                sleep(JOB_POLL_INTERVAL).await;
-            }
+                Ok(())
+            };
+            self.warn_during_wait(id, wait).await?;
             self.load_records(id, records).await
         };
         self.run_phases(id, run, load, async { Ok(()) }).await
     }
 
-    /// Precedes a new `restore_records`, during which no job can be cancelled. That waits for the calls of services.
-    pub async fn refuse_running_jobs(&self, id: BackupId) -> Result<()> {
-        let running_jobs = self.list_running_jobs(id).await?;
-        match self.list_job_records().await?.iter().find(|job| running_jobs.contains(&job.number) && !job.accepts_calls)
-        {
-            None => Ok(()),
+    /// Precedes a new `restore_records`. Waits for the programs that jobs with calls have now, while the cluster still
+    /// accepts all work. Fails if another job has unfinished programs.
+    pub async fn drain_running_jobs(&self, id: BackupId) -> Result<()> {
+        for job in self.list_running_services(id).await? {
+            let wait = async {
+                for (home, progress) in self.get_progress_by_shard(job).await? {
+                    match ResultCursor::new(self, home, job).find_end_index(progress.launched_count).await {
+                        Err(ClientError::Refused(RequestError::JobDeleted | RequestError::JobAbandoned)) => {}
+                        end_index => self.wait_for_result_count(home, job, end_index?).await?,
+                    }
+                }
+                Ok(())
+            };
+            self.warn_during_wait(id, wait).await?;
+        }
+        self.list_running_services(id).await.map(drop)
+    }
+
+    async fn wait_for_result_count(&self, home: ShardId, job: JobNumber, result_count: u64) -> Result<()> {
+        loop {
+            let (_, progress) =
+                self.collect_progress(vec![home], ShardRequest::GetJobProgress { job }).await?.remove(0);
+            if progress.finished_count() >= result_count.min(progress.get_final_result_count()) {
+                return Ok(());
+            }
+            sleep(JOB_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Names the running jobs once per `WARNING_INTERVAL` until `wait` completes.
+    async fn warn_during_wait(&self, id: BackupId, wait: impl Future<Output = Result<()>>) -> Result<()> {
+        let warn = async {
+            loop {
+                sleep(WARNING_INTERVAL).await;
+                let job_ids = Vec::from_iter(self.list_running_job_records(id).await?.into_iter().map(|job| job.name));
+                tracing::warn!("waiting for the unfinished programs of {job_ids:?}; `meshvm job cancel` ends them");
+            }
+        };
+        tokio::select! {
+            outcome = wait => outcome,
+            error = warn => error,
+        }
+    }
+
+    /// Returns the running jobs that have had calls. Fails if another job is running.
+    async fn list_running_services(&self, id: BackupId) -> Result<Vec<JobNumber>> {
+        let jobs = self.list_running_job_records(id).await?;
+        match jobs.iter().find(|job| !job.accepts_calls) {
+            None => Ok(jobs.iter().map(|job| job.number).collect()),
             Some(job) => Err(ClientError::InvalidArgument(format!(
                 "job {:?} has unfinished programs, whose records the restore would replace; wait for them, or use \
                  `meshvm job cancel`",
                 job.name
             ))),
         }
+    }
+
+    async fn list_running_job_records(&self, id: BackupId) -> Result<Vec<JobRecord>> {
+        let running_jobs = self.list_running_jobs(id).await?;
+        Ok(self.list_job_records().await?.into_iter().filter(|job| running_jobs.contains(&job.number)).collect())
     }
 
     async fn list_running_jobs(&self, id: BackupId) -> Result<HashSet<JobNumber>> {
@@ -216,13 +266,28 @@ impl Client {
             });
             stream::iter(batches.collect::<Vec<_>>())
         };
+        let has_abandoned_jobs = AtomicBool::new(false);
         stream::iter(backup.read_job_blocks()?)
             .map_ok(&mut split_block)
             .try_flatten()
             .try_for_each_concurrent(EXPORT_CONCURRENCY, async |(home, job, definition, launches)| {
-                self.launch_batch(home, job, definition, launches, None).await.map(drop)
+                match self.launch_batch(home, job, definition, launches, None).await {
+                    // The home may have lost these launches after they ran.
+                    Err(ClientError::Refused(RequestError::JobAbandoned)) => {
+                        has_abandoned_jobs.store(true, Relaxed);
+                        Ok(())
+                    }
+                    outcome => outcome.map(drop),
+                }
             })
-            .await
+            .await?;
+        if has_abandoned_jobs.into_inner() {
+            tracing::warn!(
+                "`meshvm cluster recover` has abandoned the queued programs of the backup, so they are not launched; \
+                 to run them, restore into a new cluster"
+            );
+        }
+        Ok(())
     }
 }
 

@@ -1,12 +1,16 @@
 //! Ties a handle to one job catalog (see `meshvm_protocol::FencedRequest`).
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use meshvm_protocol::{CatalogId, FencedRequest, RequestError, Response, ShardId, ShardRequest};
+use meshvm_protocol::{CatalogId, FencedRequest, JobNumber, RequestError, Response, ShardId, ShardRequest};
 
-use super::Client;
+use super::{Client, Stopwatch};
 use crate::call::CallTargets;
 use crate::{ClientError, Result};
+
+/// Bounds the wait for a shard that becomes unavailable after an operation has completed.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a client knows of one catalog.
 #[derive(Default)]
@@ -40,6 +44,33 @@ impl Client {
                 (outcome, _) => return outcome,
             }
         }
+    }
+
+    /// Runs `operation`, whose requests to `shard` have no fence, and fails if the catalog is replaced meanwhile.
+    /// Records stay available without the metadata shard, so `operation` does not wait for the first confirmation.
+    pub(crate) async fn detect_replacement(
+        &self,
+        shard: ShardId,
+        operation: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        // Any fenced request without an effect would do.
+        let confirm_shard = || async {
+            match self.send_request(shard, ShardRequest::GetJobDefinition { job: JobNumber(u64::MAX) }).await {
+                Err(error @ ClientError::Refused(RequestError::CatalogReplaced)) => Err(error),
+                outcome => Ok(outcome.is_ok()),
+            }
+        };
+        let mut operation = std::pin::pin!(operation);
+        let is_confirmed = tokio::select! {
+            biased;
+            is_confirmed = Box::pin(confirm_shard()) => is_confirmed?,
+            outcome = &mut operation => return outcome,
+        };
+        operation.await?;
+        if is_confirmed {
+            Stopwatch::start().run_with_timeout(CONFIRMATION_TIMEOUT, Box::pin(confirm_shard())).await.transpose()?;
+        }
+        Ok(())
     }
 
     /// Returns the id of the cluster's catalog, unless this handle has used another.

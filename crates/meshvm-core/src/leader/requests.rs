@@ -56,9 +56,6 @@ impl Leader {
             check_catalog_fence(&fenced, &mut self.tail, shard, context)?;
             return self.decide_request(id, fenced.request, services, shard, context);
         }
-        if matches!(request, ShardRequest::Launch { .. } | ShardRequest::Call(_)) {
-            refuse_during_restore(&self.tail.read(shard), StoredRestore::excludes_launches)?;
-        }
         let is_access = matches!(
             request,
             ShardRequest::Launch { .. }
@@ -101,7 +98,7 @@ impl Leader {
                 self.tail.respond_after_commit(id, response, 0, context);
             }
             request if shard.id == ShardId::METADATA => {
-                refuse_during_restore(&self.tail.read(shard), StoredRestore::is_incomplete)?;
+                StoredRestore::check_catalog_request(&self.tail.read(shard), &request)?;
                 let (writes, response) = decide_catalog_request(request, shard, &self.tail.read(shard))?;
                 self.tail.preserve_catalog(&writes, shard, context)?;
                 self.tail.write_and_respond(writes, id, response, shard, context)?;

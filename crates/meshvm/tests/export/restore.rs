@@ -10,24 +10,24 @@ use crate::Bank;
 use crate::credits::FIRST_SHARD;
 use crate::support::{TIMEOUT, send_request};
 
-const VERSION_1_BACKUP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/export/backup-version-1");
+pub(crate) const VERSION_1_BACKUP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/export/backup-version-1");
 
 impl Bank {
     /// Like `run_credit`, with the client that is as old as the cluster.
-    fn call_credit(&self, job_id: &str, program_id: &str) -> Result<(), String> {
+    pub(crate) fn call_credit(&self, job_id: &str, program_id: &str) -> Result<(), String> {
         let options = CallOptions { job_id: job_id.to_owned(), ..Default::default() };
         let call = self.client.call_program(&options, program_id.to_owned(), br#""ada""#);
         self.runtime.block_on(call).map(drop).map_err(|error| error.to_string())
     }
 
     /// Returns the absolute path.
-    fn create_backup(&self, name: &str) -> String {
+    pub(crate) fn create_backup(&self, name: &str) -> String {
         self.test.run_client(&["backup", name]).assert_success();
         self.test.sandbox.get_path(name).to_str().unwrap().to_owned()
     }
 
     /// Founds an empty cluster with the same id and addresses.
-    fn replace_cluster(&self) {
+    pub(crate) fn replace_cluster(&self) {
         self.test.cluster.kill().unwrap();
         for node in self.test.cluster.nodes() {
             node.wipe().unwrap();
@@ -37,10 +37,14 @@ impl Bank {
     }
 
     /// Kills a restore that has begun, and that cannot load `shard`.
-    fn interrupt_restore(&self, backup: &str, shard: ShardId, is_due: impl Fn() -> bool) {
+    pub(crate) fn interrupt_restore(&self, backup: &str, shard: ShardId, is_due: impl Fn() -> bool) {
         self.defer_accesses(shard);
         let mut restore = self.test.spawn_client(&["restore", backup, "--overwrite"]);
-        let has_begun = || self.run_command("job list").stderr.contains("incomplete restore") && is_due();
+        let has_begun = || {
+            self.send_request(ShardId::METADATA, ShardRequest::GetRetention)
+                .is_err_and(|error| error.to_string().contains("incomplete restore"))
+                && is_due()
+        };
         wait_until("the restore has begun", TIMEOUT, || Ok(has_begun() || restore.try_wait()?.is_some())).unwrap();
         restore.kill().unwrap();
         restore.wait().unwrap();
@@ -49,7 +53,7 @@ impl Bank {
 }
 
 #[track_caller]
-fn assert_refused(outcome: Result<impl Debug, impl ToString>, expected_text: &str) {
+pub(crate) fn assert_refused(outcome: Result<impl Debug, impl ToString>, expected_text: &str) {
     let message = outcome.unwrap_err().to_string();
     assert!(message.contains(expected_text), "{message}");
 }

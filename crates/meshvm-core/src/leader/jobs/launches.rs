@@ -10,7 +10,9 @@ use crate::context::Context;
 use crate::io::RequestId;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure, create_quota_failure};
 use crate::leader::services::LeaderServices;
-use crate::leader::tail::{Completion, Proposal, REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES, Tail};
+use crate::leader::tail::{
+    Completion, Proposal, REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES, StoredRestore, Tail, refuse_during_restore,
+};
 use crate::state::{Command, LaunchRecord, Shard};
 use crate::store::{Memtable, keys};
 
@@ -89,6 +91,10 @@ impl Launcher {
                     new_launches.push(launch);
                 }
             }
+        }
+        // A call repeats its launch with each poll for the result.
+        if !new_launches.is_empty() {
+            refuse_during_restore(&reader, StoredRestore::excludes_launches)?;
         }
         let mut new_count = new_launches.len() as u64;
         if let Some(key) = run_id.map(|run_id| keys::encode_launch_count(job, run_id)) {

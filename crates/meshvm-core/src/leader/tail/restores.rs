@@ -1,6 +1,8 @@
 //! What a shard stores of its last restore, and what it refuses until that is complete.
 
-use meshvm_protocol::{BackupId, RequestError, RestorePhase, RestoreRun, RestoreScope};
+use meshvm_protocol::{
+    BackupId, JobEvent, RequestError, RestorePhase, RestoreRun, RestoreScope, ShardRequest, SubmissionRequest,
+};
 
 use crate::codec::{decode, decode_next, encode};
 use crate::error::Result;
@@ -43,6 +45,26 @@ impl StoredRestore {
     pub(crate) fn excludes_launches(self) -> bool {
         self.is_loading() || (self.is_incomplete() && self.run.scope == RestoreScope::Records)
     }
+
+    /// A restore of only records waits for programs and leaves the catalog intact, so jobs can still be read and ended.
+    pub(crate) fn check_catalog_request(reader: &TableReader<'_>, request: &ShardRequest) -> Result<(), Failure> {
+        let reads_or_ends_job = match request {
+            ShardRequest::GetJob { .. }
+            | ShardRequest::ListJobs { .. }
+            | ShardRequest::GetJobSource { .. }
+            | ShardRequest::GetJobDefinition { .. } => true,
+            ShardRequest::UpdateJob { event, .. } => {
+                !matches!(event, JobEvent::AcceptCalls | JobEvent::AdvanceHistory(_) | JobEvent::Expire { .. })
+            }
+            ShardRequest::Submission { request, .. } => !matches!(request, SubmissionRequest::Open(_)),
+            _ => false,
+        };
+        if reads_or_ends_job {
+            refuse_during_restore(reader, |stored| stored.is_incomplete() && stored.run.scope != RestoreScope::Records)
+        } else {
+            refuse_during_restore(reader, StoredRestore::is_incomplete)
+        }
+    }
 }
 
 pub(crate) fn refuse_during_restore(
@@ -50,9 +72,7 @@ pub(crate) fn refuse_during_restore(
     is_refused: fn(StoredRestore) -> bool,
 ) -> Result<(), Failure> {
     if StoredRestore::read(reader)?.is_some_and(is_refused) {
-        let message =
-            "the cluster has an incomplete restore; if `meshvm restore` has ended, repeat it with the same backup";
-        return Err(Failure::Confirmed(RequestError::Invalid(message.to_owned())));
+        return Err(Failure::Confirmed(RequestError::RestoreIncomplete));
     }
     Ok(())
 }

@@ -108,7 +108,10 @@ pub(crate) fn restore_backup(arguments: RestoreArguments, options: &GlobalOption
 /// Returns the restore that the command continues or begins.
 async fn choose_run(client: &Client, backup: &VerifiedBackup, overwrite: bool) -> Result<RestoreRun> {
     let (id, backup) = match backup {
-        VerifiedBackup::Version1 { id, .. } => (*id, None),
+        VerifiedBackup::Version1 { id, .. } => {
+            eprintln!("warning: a backup of format version 1 has no jobs, so do not repeat jobs that ran before it");
+            (*id, None)
+        }
         VerifiedBackup::Current(backup) => (backup.get_id(), Some(backup)),
     };
     let status = client.get_restore_status(id).await?;
@@ -139,9 +142,7 @@ async fn choose_run(client: &Client, backup: &VerifiedBackup, overwrite: bool) -
                 backup.directory.join(RECORDS_FILE).display()
             );
         }
-    } else {
-        eprintln!("warning: a backup of format version 1 has no jobs, so do not repeat jobs that ran before it");
     }
-    client.refuse_running_jobs(id).await?;
+    client.drain_running_jobs(id).await?;
     Ok(RestoreRun { number: status.next_number, scope: RestoreScope::Records })
 }

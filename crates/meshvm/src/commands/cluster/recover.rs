@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use meshvm_client::{Client, RecoveryClient};
-use meshvm_protocol::{JobPhase, NodeId, RecoveryError, RecoveryPlan, ShardId};
+use meshvm_client::{Client, ClientError, RecoveryClient};
+use meshvm_protocol::{JobPhase, NodeId, RecoveryError, RecoveryPlan, RequestError, ShardId};
 use meshvm_transport::hash_token;
 use serde::Serialize;
 use tokio::time::sleep;
@@ -142,7 +142,13 @@ async fn create_plan(transport: &RecoveryClient) -> Result<RecoveryPlan> {
 
 async fn list_affected_jobs(client: &Client) -> Result<Vec<JobReport>> {
     let mut reports = Vec::new();
-    let jobs = client.list_job_records().await?;
+    let jobs = match client.list_job_records().await {
+        Err(error @ ClientError::Refused(RequestError::RestoreIncomplete)) => {
+            eprintln!("warning: the report lists no jobs, because {error}");
+            Vec::new()
+        }
+        jobs => jobs?,
+    };
     for job in jobs.into_iter().filter(|job| job.phase < JobPhase::Deleting && job.retried_job.is_none()) {
         let status = client.get_job_status(&job.name).await?.counts;
         let (finished_count, unknown_count, is_launch_complete) =
