@@ -128,6 +128,7 @@ def test_pandas_index_is_stored_unless_it_only_numbers_the_rows(import_values, c
         return import_values(convert(pandas.DataFrame({"key": ["a", "b"]}, index=index)))
 
     assert import_index(pandas.RangeIndex(1003, 999, -2, name="invoice")) == [{"invoice": 1003}, {"invoice": 1001}]
+    assert import_index(pandas.RangeIndex(2, name="Key")) == [{}, {}]
     assert import_index(["JD1", "JD2"]) == [{"__index_level_0__": "JD1"}, {"__index_level_0__": "JD2"}]
     for index in (None, [7, 3], pandas.Index(["a", "b"], name="key")):
         assert import_index(index) == [{}, {}]

@@ -33,7 +33,8 @@ def prepare_table(table: Any) -> Any:
 def _prepare_pandas_frame(frame: Any) -> Any:
     """Convert dicts with different keys to JSON. As one struct, each would get the keys of all others as nulls."""
     # Arrow would have a range only in its metadata.
-    if frame.index.name is not None and isinstance(frame.index, sys.modules["pandas"].RangeIndex):
+    has_own_name = str(frame.index.name).lower() not in {str(title).lower() for title in frame.columns}
+    if frame.index.name is not None and has_own_name and isinstance(frame.index, sys.modules["pandas"].RangeIndex):
         frame = frame.set_axis(sys.modules["pandas"].Index(frame.index.to_numpy(), name=frame.index.name))
     columns = [column for _, column in frame.items()]
     indexes = [index for index, column in enumerate(columns) if column.dtype == object and _has_mixed_keys(column)]

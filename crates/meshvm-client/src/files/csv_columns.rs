@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::fmt;
-use std::net::Ipv4Addr;
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 
@@ -157,7 +156,7 @@ impl CellFormat {
                 if declared_separator.is_none()
                     && !is_declared
                     && (is_comma_delimited
-                        || cells.iter().all(|cell| !cell.contains(['.', ',']) || cell.parse::<Ipv4Addr>().is_ok())) =>
+                        || cells.iter().all(|cell| !cell.contains(['.', ',']) || is_address(cell))) =>
             {
                 return Err(find_comma().or(cells.iter().position(|cell| cell.contains('.'))).unwrap_or(0));
             }
@@ -213,6 +212,11 @@ impl CellFormat {
         }
         Some(())
     }
+}
+
+/// Unlike `Ipv4Addr`, it accepts leading zeros.
+fn is_address(cell: &str) -> bool {
+    cell.split('.').count() == 4 && cell.split('.').all(|group| group.parse::<u8>().is_ok())
 }
 
 fn find_currency(cell: &str) -> Option<&str> {

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 
 use super::CsvOptions;
 use super::csv_delimiter::{DELIMITERS, choose_delimiter};
+use super::csv_numbers::is_digits;
 use super::csv_rows::{Row, RowBlock, RowParser, count_line_breaks, truncate_text};
 use super::rows::RowLayout;
 use super::template::{find_column, is_same_title};
@@ -71,18 +72,19 @@ impl Header {
 
     /// Fails if the rows directly above the header, with which `text` ends, look like data, as in a sorted file.
     fn check_title_rows(&self, text: &str, options: &CsvOptions) -> Result<(), String> {
-        let is_blank = |line: &str| {
-            line.chars()
-                .all(|character| character.is_whitespace() || [self.delimiter as char, '"'].contains(&character))
-        };
         let text = text.replace("\r\n", "\n").replace('\r', "\n");
-        let block_length: usize =
-            text.split_inclusive('\n').rev().take_while(|line| !is_blank(line)).map(str::len).sum();
-        let (mut rest, mut cell_counts) = (&text[text.len() - block_length..], Vec::new());
+        let (mut rest, mut cell_counts) = (&text[..], Vec::new());
         while !rest.is_empty() {
             let row = RowParser::new(self.delimiter, options.quote_style).parse_first_row(rest);
+            let (line, later_lines) = rest.split_once('\n').unwrap_or((rest, ""));
             let cells;
-            (cells, rest) = row.unwrap_or((Vec::new(), rest.split_once('\n').map_or("", |(_, tail)| tail)));
+            (cells, rest) = row.unwrap_or((Vec::new(), later_lines));
+            if line
+                .chars()
+                .all(|character| character.is_whitespace() || [self.delimiter as char, '"'].contains(&character))
+            {
+                cell_counts.clear();
+            }
             let has_names =
                 self.name_indexes.iter().flatten().all(|&index| cells.get(index).is_some_and(|cell| !cell.is_empty()));
             if has_names && !rest.is_empty() && cells.iter().skip(self.titles.len()).all(String::is_empty) {
@@ -147,7 +149,10 @@ impl Header {
                 }
                 _ => true,
             };
-            if has_key_titles || 2 * row.iter_cells().filter(is_title).count() > self.titles.len().max(2) {
+            let has_number = || row.iter_cells().any(|cell| is_digits(&cell.replace(['.', ',', '-'], "")));
+            if has_key_titles && !has_number()
+                || 2 * row.iter_cells().filter(is_title).count() > self.titles.len().max(2)
+            {
                 return Err("the row is a second header with other columns; import each file by itself".to_owned());
             }
             if has_header_row && row.iter_cells().skip(self.get_titled_length()).any(|cell| !cell.is_empty()) {

@@ -7,6 +7,7 @@ use arrow_schema::{ArrowError, DataType, Field, Schema, SchemaBuilder};
 use serde_json::Value;
 
 use super::RecordBatches;
+use super::template::is_same_title;
 
 /// The columns in which pandas saves the levels of an index that have no name, or the name of another column.
 const LEVEL_COLUMNS: [&str; 2] = ["__index_level_0__", "__index_level_1__"];
@@ -42,7 +43,12 @@ fn find_named_range(schema: &Schema) -> Option<RangeIndex> {
     let (start, stop) = (index["start"].as_i64()?, index["stop"].as_i64()?);
     let step = index["step"].as_i64().filter(|&step| step != 0)?;
     let length = start.abs_diff(stop).div_ceil(step.unsigned_abs()) as usize;
-    schema.index_of(&name).is_err().then_some(RangeIndex { name, start, step, length })
+    schema.fields().iter().all(|field| !is_same_title(field.name(), &name)).then_some(RangeIndex {
+        name,
+        start,
+        step,
+        length,
+    })
 }
 
 /// Appends a named range index as a column. Like pyarrow, it ignores one whose length is not the table's: the metadata

@@ -1,22 +1,27 @@
-//! Checks the pages of delta-encoded byte arrays. The `parquet` crate allocates memory for as many lengths as a page
-//! claims, and a failed allocation ends the process.
+//! Checks the counts in pages. The `parquet` crate allocates memory for as many values as a page claims, and a failed
+//! allocation ends the process.
 
 use std::fs::File;
 use std::sync::Arc;
 
-use parquet::basic::Encoding;
+use parquet::basic::{Encoding, Type};
 use parquet::column::page::Page;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
 use parquet::file::serialized_reader::SerializedPageReader;
 
-pub(super) fn check_delta_pages(file: &File, metadata: &ParquetMetaData) -> Result<()> {
+pub(super) fn check_pages(file: &File, metadata: &ParquetMetaData) -> Result<()> {
     let file = Arc::new(file.try_clone()?);
     for group in metadata.row_groups() {
-        for chunk in
-            group.columns().iter().filter(|chunk| chunk.encodings().any(|encoding| count_length_lists(encoding) > 0))
-        {
-            for page in SerializedPageReader::new(file.clone(), chunk, group.num_rows() as usize, None)? {
+        for chunk in group.columns() {
+            let has_unchecked_counts = chunk.encodings().any(|encoding| count_length_lists(encoding) > 0);
+            let has_dictionary = chunk
+                .encodings()
+                .any(|encoding| matches!(encoding, Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY));
+            let page_count = if has_unchecked_counts { usize::MAX } else { has_dictionary.into() };
+            for page in
+                SerializedPageReader::new(file.clone(), chunk, group.num_rows() as usize, None)?.take(page_count)
+            {
                 let create_error =
                     || ParquetError::General(format!("a page of the column {} is corrupt", chunk.column_path()));
                 check_page(&page?, chunk).ok_or_else(create_error)?;
@@ -35,6 +40,12 @@ fn count_length_lists(encoding: Encoding) -> usize {
 }
 
 fn check_page(page: &Page, chunk: &ColumnChunkMetaData) -> Option<()> {
+    let fixed_length =
+        if chunk.column_type() == Type::FIXED_LEN_BYTE_ARRAY { chunk.column_descr().type_length() as usize } else { 0 };
+    if page.is_dictionary_page() {
+        return ((page.num_values() as usize).saturating_mul((8 * fixed_length).max(1)) <= 8 * page.buffer().len())
+            .then_some(());
+    }
     let (mut data, list_count) = (&page.buffer()[..], count_length_lists(page.encoding()));
     if let Page::DataPageV2 { def_levels_byte_len, rep_levels_byte_len, .. } = *page {
         data = data.get(def_levels_byte_len as usize + rep_levels_byte_len as usize..)?;

@@ -14,10 +14,11 @@ use parquet::file::metadata::ParquetMetaData;
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::Type;
 
+use super::LINE_BYTES_MAX;
 use super::arrow_to_json::{BLOCK_ROW_COUNT_MAX, RecordBatches};
 use super::chunks::CHUNK_BYTES;
 use super::parquet_footer::read_metadata;
-use super::parquet_pages::check_delta_pages;
+use super::parquet_pages::check_pages;
 use crate::import::QuotaShare;
 
 /// A file whose pages have more bytes needs a permit of the quota.
@@ -29,12 +30,23 @@ pub(super) fn open_parquet(file: File, quota_share: Option<&QuotaShare>) -> Resu
     check_logical_types(metadata.file_metadata().schema())?;
     let byte_count = metadata.row_groups().iter().map(|group| group.total_byte_size()).fold(0, i64::saturating_add);
     let permit = quota_share.filter(|_| byte_count > UNCHARGED_BYTES_MAX).map(QuotaShare::admit_parquet_reader);
-    check_delta_pages(&file, &metadata)?;
+    check_pages(&file, &metadata)?;
     let default_schema = ArrowReaderMetadata::try_new(metadata.clone(), ArrowReaderOptions::new())?.schema().clone();
     let mut converter = SchemaConverter { file: &file, metadata: &metadata, leaf_index: 0 };
     let fields = converter.convert_fields(default_schema.fields())?;
     let schema = Arc::new(Schema::new_with_metadata(fields, default_schema.metadata().clone()));
-    let (mut row_count, mut batch_length) = (0, BLOCK_ROW_COUNT_MAX);
+    // The reader allocates the declared length for each row, whatever the pages have.
+    let fixed_bytes: usize = metadata
+        .file_metadata()
+        .schema_descr()
+        .columns()
+        .iter()
+        .map(|column| column.type_length().max(0) as usize)
+        .sum();
+    if fixed_bytes > LINE_BYTES_MAX {
+        return Err(ParquetError::General(format!("a row has over {LINE_BYTES_MAX} bytes, or the footer is corrupt")));
+    }
+    let (mut row_count, mut batch_length) = (0, BLOCK_ROW_COUNT_MAX.min(CHUNK_BYTES / fixed_bytes.max(1)));
     for group in metadata.row_groups().iter().filter(|group| group.num_rows() > 0) {
         row_count += group.num_rows() as usize;
         batch_length = batch_length.min(CHUNK_BYTES / (group.total_byte_size() / group.num_rows()).max(1) as usize);

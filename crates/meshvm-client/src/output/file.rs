@@ -6,7 +6,8 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags, access, getxattr, statx};
+use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags, access, listxattr, statx};
+use rustix::io::Errno;
 
 use super::{OutputEncoder, OutputFormat, TableKind};
 
@@ -165,7 +166,7 @@ impl OutputFile {
         };
         let mut copy = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
         self.file.rewind()?;
-        if self.kind == TableKind::Records && !is_replaceable(path, &copy.as_file().metadata()?) {
+        if self.kind == TableKind::Records && !is_replaceable(path, copy.path(), &copy.as_file().metadata()?) {
             let mut file = open_file(path)?;
             file.set_len(0)?;
             io::copy(&mut self.file, &mut file)?;
@@ -186,12 +187,12 @@ fn is_descriptor(path: &Path) -> bool {
     ["/dev/stdout", "/dev/fd", "/proc"].iter().any(|prefix| path.starts_with(prefix))
 }
 
-/// A rename fails on a mounted file, and would lose an owner, a hard link or an ACL.
-fn is_replaceable(path: &Path, replacement: &Metadata) -> bool {
+/// A rename fails on a mounted file, and would change an owner, a hard link or an extended attribute such as an ACL.
+fn is_replaceable(path: &Path, replacement_path: &Path, replacement: &Metadata) -> bool {
     let Ok(status) = statx(CWD, path, AtFlags::empty(), StatxFlags::BASIC_STATS) else { return true };
     (status.stx_uid, status.stx_gid, status.stx_nlink) == (replacement.uid(), replacement.gid(), 1)
         && !status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
-        && getxattr(path, "system.posix_acl_access", &mut [0_u8; 0]).is_err()
+        && [path, replacement_path].iter().all(|&path| listxattr(path, &mut [0_u8; 1]) != Err(Errno::RANGE))
 }
 
 /// Makes the name of a new or renamed `path` durable, which a sync of `path` itself does not (fsync(2)). Does nothing if

@@ -44,7 +44,9 @@ async fn late_cells_cannot_mix_currencies() {
 #[tokio::test]
 async fn dotted_code_is_not_read_as_an_integer() {
     let options = CsvOptions::default();
-    for (delimiter, cell) in [(',', "10.120.130.140"), (',', "123.456.789"), (';', "10.120.130.140")] {
+    for (delimiter, cell) in
+        [(',', "10.120.130.140"), (',', "123.456.789"), (';', "10.120.130.140"), (';', "192.168.001.001")]
+    {
         let error = convert_column(delimiter, &["0", cell], &options).await.unwrap_err();
         assert!(error.contains("--column-type 'x=str'"), "{error}");
     }
@@ -100,6 +102,7 @@ async fn data_rows_above_the_header_are_not_skipped_as_titles() {
         "1,2,3\nb,,\nkey,x,y\n",
         "1,2,\"3\n4\"\nkey,x,y\n",
         "1,2,3,\nkey,x,y\n",
+        "1,2,\"3\n\n4\"\nkey,x,y\n",
         "1,2,,4\nkey,x,y,z\n",
         "1,2,3\nkey,x,y\nz,2,3\n",
         "1,2\n2,2\nkey,x\nz,2\n",
@@ -126,6 +129,7 @@ async fn second_header_that_shares_only_the_key_columns_is_refused() {
 
 #[tokio::test]
 async fn second_header_with_the_key_title_in_another_case_is_refused() {
+    assert_eq!(import_values("key,x\nKey,3\n", &create_options(&[])).await.as_deref(), Ok(r#"{"x":3}"#));
     let error = import_values("key,city\na,Oslo\nKey,Status\n", &create_options(&[])).await.unwrap_err();
     assert!(error.contains("line 3: the row is a second header"), "{error}");
 }

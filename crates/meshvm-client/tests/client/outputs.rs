@@ -32,3 +32,11 @@ fn shared_path_has_the_output_of_the_command_that_ends_last() {
         assert_eq!(fs::read_to_string(&path).unwrap(), expected);
     }
 }
+
+#[test]
+fn export_keeps_the_extended_attributes_of_its_file() {
+    let path = tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap().into_temp_path();
+    rustix::fs::setxattr(&*path, "user.origin", b"audit", rustix::fs::XattrFlags::empty()).unwrap();
+    OutputFile::open(Some(&path)).unwrap().for_records().finish().unwrap();
+    assert_eq!(rustix::fs::getxattr(&*path, "user.origin", &mut [0_u8; 8]), Ok(5));
+}

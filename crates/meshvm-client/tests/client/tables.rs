@@ -246,3 +246,19 @@ async fn parquet_footer_without_the_rows_of_its_row_groups_is_refused() {
     let error = import_bytes(&file, &FileOptions::default()).await.1.unwrap();
     assert!(error.contains("the footer counts no rows"), "{error}");
 }
+
+#[tokio::test]
+async fn parquet_page_that_is_shorter_than_its_values_is_refused() {
+    let (names, bytes) =
+        (StringArray::from(vec!["a"]), FixedSizeBinaryArray::try_from_iter([[0; 37]].into_iter()).unwrap());
+    let file =
+        encode_parquet(vec![("partition", Arc::new(names.clone())), ("key", Arc::new(names)), ("x", Arc::new(bytes))]);
+    // In Thrift's compact encoding: the column's `type_length`, and the `num_values` of a dictionary page.
+    for pattern in [b"\x0e\x15\x4a", b"\x4c\x15\x02"] {
+        let mut file = file.clone();
+        let offset = file.windows(3).position(|bytes| bytes == pattern).unwrap();
+        file[offset + 2] = 0x7e;
+        let error = import_bytes(&file, &FileOptions::default()).await.1.unwrap();
+        assert!(error.contains("is corrupt"), "{error}");
+    }
+}

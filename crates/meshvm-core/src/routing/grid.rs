@@ -155,6 +155,8 @@ mod tests {
         let grid = Grid::new((1..=16).map(NodeId).collect(), 2);
         assert_eq!(Vec::from_iter(grid.iter_detours(NodeId(2), NodeId(10), 0).take(2)), [NodeId(6), NodeId(14)]);
         assert_eq!(Vec::from_iter(grid.iter_detours(NodeId(2), NodeId(3), 1).take(2)), [NodeId(4), NodeId(1)]);
+        let later_detours = grid.iter_detours(NodeId(2), NodeId(10), 0).skip(2).map(|node| node.0);
+        assert!(later_detours.eq((1..=16).filter(|id| ![2, 10].contains(id))));
         assert_eq!(grid.iter_next_nodes(NodeId(1), NodeId(17)).count(), 0);
     }
 }
