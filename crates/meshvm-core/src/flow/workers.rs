@@ -1,7 +1,8 @@
 //! Shares a node's workers among the jobs that have long stops (journal/workers.md).
 //!
-//! One worker serves the jobs in turn and is never preempted, so every stop ends. The others serve the job that has had
+//! One worker serves the jobs in turn and is not preempted, so every stop ends. The others serve the job that has had
 //! the least time, and preempt a job that has had much more, so a small job waits for no endless loop.
+//! A job that keeps being preempted swaps roles with that one worker, whose job then keeps its next turn twice as long.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,6 +17,9 @@ use crate::io::Timestamp;
 /// A job is preempted once it has had this many times the time of a waiting one, plus `PREEMPTION_TIME_MIN`.
 const PREEMPTION_FACTOR: u32 = 4;
 const PREEMPTION_TIME_MIN: Duration = Duration::from_millis(20);
+/// After this many preemptions in a row, a job may end another job's turn.
+const PREEMPTION_COUNT_MAX: u32 = 3;
+const TURN_DURATION_MIN: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct TaskId(pub u64);
@@ -28,11 +32,16 @@ struct Slot {
     cancellation: Arc<AtomicBool>,
 }
 
+#[derive(Default)]
 struct JobShare {
     /// Of the tasks that have ended.
     used_time: Duration,
     /// When the job arrived, or last got the worker that is not preempted.
     turn_time: Timestamp,
+    /// Twice the duration of the job's last turn that another job has ended.
+    turn_duration: Duration,
+    /// Since the job's last task that was not interrupted.
+    preemption_count: u32,
 }
 
 #[derive(Default)]
@@ -57,7 +66,7 @@ impl WorkerScheduler {
         now: Timestamp,
     ) -> Option<JobNumber> {
         for &job in waiting_jobs {
-            self.shares.entry(job).or_insert(JobShare { used_time: Duration::ZERO, turn_time: now });
+            self.shares.entry(job).or_insert(JobShare { turn_time: now, ..JobShare::default() });
         }
         if self.slots.len() < worker_count && self.slots.iter().all(|slot| slot.is_preemptible) {
             return waiting_jobs
@@ -69,13 +78,35 @@ impl WorkerScheduler {
         if self.slots.len() < worker_count {
             return Some(job);
         }
-        let victims = self.slots.iter().filter(|slot| slot.is_preemptible);
-        if let Some(victim) = victims.max_by_key(|slot| (self.get_used_time(slot.job, now), slot.start_time))
+        let victims = self.slots.iter().enumerate().filter(|(_, slot)| slot.is_preemptible);
+        if let Some((index, victim)) =
+            victims.max_by_key(|(_, slot)| (self.get_used_time(slot.job, now), slot.start_time))
             && self.get_used_time(victim.job, now) > PREEMPTION_FACTOR * used_time + PREEMPTION_TIME_MIN
+            && !victim.cancellation.load(Ordering::Relaxed)
         {
-            victim.cancellation.store(true, Ordering::Relaxed);
+            self.preempt_task(index, now);
         }
         None
+    }
+
+    /// Interrupts the task in slot `index`, or the one whose turn it takes over.
+    fn preempt_task(&mut self, mut index: usize, now: Timestamp) {
+        let job = self.slots[index].job;
+        let has_expired_turn = |slot: &Slot| {
+            let turn_duration = self.shares.get(&slot.job).map_or(Duration::ZERO, |share| share.turn_duration);
+            !slot.is_preemptible && slot.job != job && now - slot.start_time > turn_duration.max(TURN_DURATION_MIN)
+        };
+        if self.shares.get(&job).is_some_and(|share| share.preemption_count >= PREEMPTION_COUNT_MAX)
+            && let Some(turn_index) = self.slots.iter().position(has_expired_turn)
+        {
+            self.slots[index].is_preemptible = false;
+            index = turn_index;
+            let slot = &mut self.slots[index];
+            slot.is_preemptible = true;
+            self.shares.entry(slot.job).and_modify(|share| share.turn_duration = 2 * (now - slot.start_time));
+        }
+        self.slots[index].cancellation.store(true, Ordering::Relaxed);
+        self.shares.entry(self.slots[index].job).and_modify(|share| share.preemption_count += 1);
     }
 
     /// Returns the id of the new task, and the flag that interrupts it.
@@ -97,7 +128,12 @@ impl WorkerScheduler {
 
     pub(crate) fn end_task(&mut self, task: TaskId, now: Timestamp) {
         for slot in self.slots.extract_if(.., |slot| slot.task == task) {
-            self.shares.entry(slot.job).and_modify(|share| share.used_time += now - slot.start_time);
+            self.shares.entry(slot.job).and_modify(|share| {
+                share.used_time += now - slot.start_time;
+                if !slot.cancellation.load(Ordering::Relaxed) {
+                    share.preemption_count = 0;
+                }
+            });
         }
     }
 
@@ -113,6 +149,31 @@ impl WorkerScheduler {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn repeatedly_preempted_job_takes_over_the_protection_of_an_endless_stop() {
+        let (at_second, [endless, medium, small]) =
+            (|seconds| Timestamp(Duration::from_secs(seconds)), [1, 2, 3].map(JobNumber));
+        let mut scheduler = WorkerScheduler::default();
+        let start_task = |scheduler: &mut WorkerScheduler, job, second| {
+            assert_eq!(scheduler.choose_job(&[job], 2, at_second(second)), Some(job));
+            scheduler.begin_task(job, at_second(second))
+        };
+        let mut tasks = [endless, medium].map(|job| (job, start_task(&mut scheduler, job, 0)));
+        let mut victims = Vec::new();
+        for second in 1..=100 {
+            assert_eq!(scheduler.choose_job(&[small], 2, at_second(second)), None);
+            let (job, task) = tasks.iter_mut().find(|(_, task)| task.1.load(Ordering::Relaxed)).unwrap();
+            scheduler.end_task(task.0, at_second(second));
+            let small_task = start_task(&mut scheduler, small, second).0;
+            scheduler.end_task(small_task, at_second(second));
+            *task = start_task(&mut scheduler, *job, second);
+            victims.push(*job);
+        }
+        for job in [endless, medium] {
+            assert!(victims.windows(10).any(|window| !window.contains(&job)), "{job} never runs for 10 s");
+        }
+    }
 
     #[test]
     fn small_job_preempts_one_worker_and_large_job_keeps_its_turn_on_the_other() {
