@@ -74,7 +74,12 @@ fn waiting_states_do_not_exclude_their_holder_under_memory_pressure() {
     let mut cluster = Cluster::initialize(2, Config { memory_budget_bytes, ..Config::default() });
     cluster.launch_holder(1, "get('key')", "hop(data)");
     for job in 2..6 {
-        cluster.launch_job(job, 10, "", "text = (data * 60_000)[:60_000]\nhop(data)\nput('key', len(text))");
+        cluster.launch_job(
+            job,
+            10,
+            "",
+            "items = [index ** 0.37 for index in range(8000)]\nhop(data)\nput('key', len(items))",
+        );
     }
     cluster.run_until(|cluster| cluster.sum_gauge("blocked_stops") == 40, |_, _, _| true);
     cluster.pass_input(cluster.find_leader(DATA_SHARD).unwrap(), Input::MemoryMeasured(memory_budget_bytes));
