@@ -28,7 +28,7 @@ peers. The clock affects only which process stops.
 The model refuted my first design. A rejoining peer answered, lost its disk before any other node knew its process, and came back with a lower
 generation, so nothing showed that its answer was void. Such an answer now counts only in a second round. I had expected to need three rounds,
 and the table in the queries; the model showed that two are enough. A search with three restarts then showed that a round
-with a void answer must not count as the first.
+with a void answer must not count as the first. With that rule, the same search ran for 20 minutes without finishing.
 
 The simulator has the fault (`--replacements`). Two of its first 500 seeds stalled because a third node restarted while the old machine still led,
 and the old disk was then lost. That is the [known stall](lost-shards.md#two-stalls-that-stay) after two failures, and now counts as such.

@@ -147,7 +147,7 @@ fn one_process_of_a_node_counts_towards_quorums() {
 #[ignore = "takes minutes and gigabytes; run it with --release after a change to the protocol"]
 fn one_process_of_a_node_counts_towards_quorums_within_larger_bounds() {
     for model in [
-        ReplacementModel { peer_restart_count_max: 3, ..REPLACEMENT_MODEL },
+        ReplacementModel { peer_restart_count_max: 2, ..REPLACEMENT_MODEL },
         ReplacementModel { peer_restart_count_max: 1, ..RACING_MODEL },
     ] {
         let checker = model.checker().threads(6).spawn_dfs().join();
