@@ -29,6 +29,7 @@ The model refuted my first design. A rejoining peer answered, lost its disk befo
 generation, so nothing showed that its answer was void. Such an answer now counts only in a second round. I had expected to need three rounds,
 and the table in the queries; the model showed that two are enough. A search with three restarts then showed that a round
 with a void answer must not count as the first. With that rule, the same search ran for 20 minutes without finishing.
+It passes with two restarts (18.8 million states), and with two racing replacements and one restart (56.3 million).
 
 The simulator has the fault (`--replacements`). Two of its first 500 seeds stalled because a third node restarted while the old machine still led,
 and the old disk was then lost. That is the [known stall](lost-shards.md#two-stalls-that-stay) after two failures, and now counts as such.

@@ -11,7 +11,10 @@ a log file that was created after its last modification counts too. Beside anoth
 
 **What stays open.** A block-level snapshot, or a copy over the existing files, restores all that a node can read. The nodes are then in the state that a
 power cut at the time of the copy leaves, and a new client sends the same requests in both cases. So any rule that stalls one stalls the other.
-A witness on other disks also confirms a copy if the lost entries never reached another shard.
+A second reader agreed: no fix exists without giving up the unattended restart after a power cut, or adding state outside the disks.
+
+A witness on other disks also confirms a detected copy if the lost entries never reached another shard. That is open by choice: always requiring
+`accept-disks` would close it.
 
 **Tests.** `copied_directories_need_a_witness_or_the_operator`, `replaced_log_files_need_a_witness_or_the_operator`. The open case is the expected failure
 `disks_that_are_restored_in_place_need_a_witness_or_the_operator`.
