@@ -257,3 +257,18 @@ fn surviving_clients_reach_a_job_that_was_forgotten_and_created_again() {
     // The first request is the one that learns of the loss.
     assert!(matches!([get_http_status(), get_http_status()], [200 | 503, 200]));
 }
+
+#[test]
+fn records_are_not_restored_where_the_cluster_lacks_a_recovery_of_the_backup() {
+    let primary = Bank::start_empty(ClusterOptions { shard_count: Some(6), ..ClusterOptions::new(6) });
+    let standby = Bank::start_with_shards(1);
+    primary.write_program("credit.py", "def main(_):\n pass");
+    primary.run_credit("credits", "0").assert_success();
+    standby.test.run_client(&["restore", &primary.create_backup("first")]).assert_success();
+    primary.lose_nodes(3);
+    let backup = primary.create_backup("second");
+    standby.test.run_client(&["restore", &backup, "--overwrite"]).assert_error("follows a `cluster recover`");
+    standby.run_credit("other", "0").assert_success();
+    primary.run_credit("other", "0").assert_success();
+    primary.run_command("restore second --overwrite").assert_success();
+}

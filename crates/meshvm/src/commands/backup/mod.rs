@@ -142,6 +142,14 @@ async fn choose_run(client: &Client, backup: &VerifiedBackup, overwrite: bool) -
                 backup.directory.join(RECORDS_FILE).display()
             );
         }
+        // The backup may have the writes of launches that the recovery has lost, which no comparison shows.
+        ensure!(
+            backup.get_incarnation() <= status.incarnation,
+            "the backup follows a `cluster recover` that this cluster has not had, so its abandoned programs could run \
+             again here; restore into a new cluster, or load only the records with `meshvm import {}` and repeat no \
+             job from before the recovery",
+            backup.directory.join(RECORDS_FILE).display()
+        );
     }
     client.drain_running_jobs(id).await?;
     Ok(RestoreRun { number: status.next_number, scope: RestoreScope::Records })
