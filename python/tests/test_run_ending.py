@@ -24,6 +24,7 @@ def read_event_and_raise_signal(reader):
     return has_event
 CallReader.read_event = read_event_and_raise_signal
 """
+DELEGATING_GENERATOR = "def generate_results(): yield from client.run({})\n"
 
 
 def run_script(address: str, statements: str) -> int:
@@ -110,7 +111,18 @@ def test_retry_after_a_dropped_iterator_needs_its_number(client: Client, tmp_pat
     assert (status, len(job.get_status()["retries"])) == ("failed", 3)
 
 
-@pytest.mark.parametrize("statement", ["next(client.run({}))", "results = client.run({}); list(zip([0], results))"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "next(client.run({}))",
+        "results = client.run({}); list(zip([0], results))",
+        DELEGATING_GENERATOR + "next(generate_results())",
+        DELEGATING_GENERATOR + "results = generate_results(); list(zip([0], results))",
+        "def read_result(): global results; results = client.run({}); next(results)\n"
+        "import multiprocessing; child = multiprocessing.get_context('fork').Process(target=read_result)\n"
+        "child.start(); child.join()",
+    ],
+)
 def test_call_after_reading_all_results_without_the_end_is_refused(
     client: Client, address: str, tmp_path: Path, statement: str
 ) -> None:
@@ -122,7 +134,11 @@ def test_call_after_reading_all_results_without_the_end_is_refused(
 
 @pytest.mark.parametrize(
     ("statement", "exit_status"),
-    [("for result in client.run({}): 1 / 0", 1), ("results = client.run({}); next(results); results.close()", 0)],
+    [
+        ("for result in client.run({}): 1 / 0", 1),
+        (DELEGATING_GENERATOR + "for result in generate_results(): 1 / 0", 1),
+        ("results = client.run({}); next(results); results.close()", 0),
+    ],
 )
 def test_crash_or_close_after_the_last_result_is_resumed(
     client: Client, address: str, tmp_path: Path, statement: str, exit_status: int

@@ -9,6 +9,7 @@ from _conversions import convert_to_index
 from _native import (
     MISSING,
     bind_arguments,
+    clear_origins,
     merge_operand_origins,
     move_to_front,
     new_instance,
@@ -276,7 +277,10 @@ class deque:
         if not near and not far:
             raise IndexError("pop from an empty deque")
         self._version += 1
-        return near.pop() if near else far.pop(0)
+        item = near.pop() if near else far.pop(0)
+        if not far and not near:
+            clear_origins(self)
+        return item
 
     def append(self, item: Any, /) -> None:
         self._back.append(item)
@@ -314,6 +318,7 @@ class deque:
 
     def clear(self) -> None:
         self._replace_items([])
+        clear_origins(self)
 
     def copy(self) -> Any:
         return type(self)(self) if self._limit is None else type(self)(self, self._limit)
@@ -365,6 +370,8 @@ class deque:
         items, position = self._locate(index)
         del items[position]
         self._version += 1
+        if not self._back and not self._front:
+            clear_origins(self)
 
     def _generate_items(self, first: list[Any], second: list[Any], version: int) -> Iterator[Any]:
         for items in reversed(first), second:

@@ -95,8 +95,7 @@ pub(crate) fn apply_builtin_operator(
         (Add, kind @ Kind::List, Kind::List) | (Add, kind @ Kind::Tuple, Kind::Tuple) => {
             let parts = [heap.get_item_block(left)?, heap.get_item_block(right)?];
             let concatenation = heap.concatenate_blocks(kind, &parts, 1)?;
-            let concatenation = heap.inherit_list_origin(concatenation, &heap.get_origins(left)?)?;
-            heap.add_item_origins(concatenation, left, right).map(|()| concatenation)
+            heap.inherit_operand_origins(concatenation, left, right)
         }
         (Add, Kind::Bytes, _) => Err(exception!(TypeError, "can't concat {} to bytes", heap.get_type_name(right))),
         (Add, _, _) if is_sequence(left) => {

@@ -196,6 +196,11 @@ pub(crate) fn set_slice(heap: &mut Heap, list: Value, bounds: SliceBounds, sourc
     }
     let replaces_list = length == items.length && (length > 0 || bounds.iter().all(|bound| bound.is_missing_or_none()));
     if replaces_list && !container.has_tag(Kind::Dict) {
+        if replacement.is_empty() {
+            // Emptying `list` can drop its origins, so those of `container` are added afterwards.
+            heap.replace_items(list, 0..length, &[])?;
+            return heap.add_origins(list, container, Precedence::Source);
+        }
         heap.add_origins(list, container, Precedence::Source)?;
     } else {
         heap.add_item_origins(list, list, container)?;

@@ -3,6 +3,7 @@
 import atexit
 import dis
 import logging
+import multiprocessing.util
 import os
 import sys
 import weakref
@@ -236,6 +237,9 @@ class Run(Stream[Result]):
         self._unread_count: int = reader.summary.pop("expected_count", 0)
         self._register_finalizer("job %s is launched, but its results were not read")
 
+    def __iter__(self) -> Iterator[Result]:
+        return _RunIterator(self)
+
     def __next__(self) -> Result:
         result = super().__next__()
         self._unread_count -= 1
@@ -246,10 +250,31 @@ class Run(Stream[Result]):
     def _register_finalizer(self, warning: str) -> None:
         arguments = (self._reader, warning, os.getpid(), _get_exception_ids())
         self._finalizer = weakref.finalize(self, _complete_launch, *arguments)
+        if multiprocessing.parent_process():
+            # A forked child exits without calling the functions of `atexit`.
+            multiprocessing.util.Finalize(self, self._finalizer, exitpriority=0)
 
     def _begin_reading(self) -> CallReader:
         self._finalizer.detach()
         return self._reader
+
+
+class _RunIterator(Iterator[Result]):
+    """Separates `Run.close` from the `close` that `yield from` calls when its generator is dropped."""
+
+    def __init__(self, run: Run) -> None:
+        self._run = run
+
+    def __next__(self) -> Result:
+        return self._run.__next__()
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(object.__getattribute__(self, "_run"), name)
+
+    def close(self) -> None:
+        """Stop the run unless it has yielded every result, in which case its finalizer ends it."""
+        if self._run._unread_count != 0:
+            self._run.close()
 
 
 @dataclass(frozen=True)

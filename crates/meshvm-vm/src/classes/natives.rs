@@ -9,7 +9,7 @@ use crate::fault::{Fault, Result, exception, new_corruption_error, unsupported};
 use crate::heap::Heap;
 use crate::limits::NAME_BYTES_MAX;
 use crate::native::{Arguments, Native, get_builtin_value};
-use crate::objects::{ExceptionClass, Precedence, is_set_like};
+use crate::objects::{ExceptionClass, is_set_like};
 use crate::registry::REGISTRY;
 use crate::signature::Signature;
 use crate::value::{Kind, Value};
@@ -52,12 +52,11 @@ pub(crate) const NATIVES: &[Native] = &[
     Native::new("_native.merge_origins", "target, source, /", |heap, &[target, source, ..]| {
         heap.merge_origins(target, source).map(|()| Value::NONE)
     }),
-    // An aggregate can be computed from any number of records, so it keeps the origins of only two operands.
     Native::new("_native.merge_operand_origins", "target, operand, /", |heap, &[target, operand, ..]| {
-        if heap.get_origins(target)?.len() < 2 {
-            heap.add_origins(target, operand, Precedence::Target)?;
-        }
-        Ok(Value::NONE)
+        heap.merge_operand_origins(target, operand).map(|()| Value::NONE)
+    }),
+    Native::new("_native.clear_origins", "container, /", |heap, &[container, ..]| {
+        heap.clear_origins(container).map(|()| Value::NONE)
     }),
     Native::new("_native.check_identity", "left, right, /", |heap, &[left, right, ..]| {
         crate::library::extension::check_identity(heap, left, right).map(|()| Value::NONE)

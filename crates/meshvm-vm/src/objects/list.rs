@@ -1,7 +1,8 @@
 //! Lists and tuples.
 //!
 //! A list that is created without origins has no field for them. If it gets some later, its storage field refers to its
-//! *body*: a list with the storage and the origins, whose length is an upper bound.
+//! *body*: a list with the storage and the origins, whose length is an upper bound. Removing the last item drops
+//! the body, so that a reused work list starts without origins.
 
 use std::ops::Range;
 
@@ -101,6 +102,9 @@ impl Heap {
     #[inline]
     pub(crate) fn remove_last_item(&mut self, list: Value, items: Block) -> Result<()> {
         self.store(items.offset + items.length - 1, Value::ZERO)?;
+        if items.length == 1 && self.find_list_body(list).is_some() {
+            self.release_list_storage(list)?;
+        }
         self.store_field(list, LENGTH_FIELD, Value::from_usize(items.length - 1))
     }
 
@@ -131,7 +135,11 @@ impl Heap {
         }
         self.modify(Block { offset: storage.offset + range.start, length: replacement.len() })?
             .copy_from_slice(replacement);
-        self.set_list_storage(list, new_length, storage)
+        self.set_list_storage(list, new_length, storage)?;
+        if new_length == 0 && items.length > 0 && self.find_list_body(list).is_some() {
+            self.release_list_storage(list)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn set_list_storage(&mut self, list: Value, length: usize, storage: Block) -> Result<()> {

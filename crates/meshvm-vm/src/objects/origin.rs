@@ -186,12 +186,20 @@ impl Heap {
             Precedence::Target => false,
             _ if self.is_from_earlier_stop(target) && !self.is_from_earlier_stop(source) => true,
             Precedence::CurrentStop | Precedence::CurrentStopExceptFirst => false,
-            Precedence::EmptyTarget => {
-                self.charge_bytes(target.to_span().length)?;
-                !self.read_origin(target)?.has_content(EMPTY_LIST_DOCUMENT)
-            }
+            Precedence::EmptyTarget => !self.is_empty_record(target)?,
         };
         Ok(if selects_source { source } else { target })
+    }
+
+    fn is_empty_record(&self, origin: Value) -> Result<bool> {
+        self.charge_bytes(origin.to_span().length)?;
+        Ok(self.read_origin(origin)?.has_content(EMPTY_LIST_DOCUMENT))
+    }
+
+    /// Whether `iterable` has no items although the record of its first origin had some, like an empty slice.
+    fn omits_all_items(&self, iterable: Value) -> Result<bool> {
+        let Some(&first) = self.get_origins(iterable)?.first() else { return Ok(false) };
+        Ok(self.count_source_items(iterable)? == 0 && !self.is_empty_record(first)?)
     }
 
     /// Adds the origins of `source` to those of `target`. Beyond the limit, `target` keeps its first origin, the
@@ -248,6 +256,8 @@ impl Heap {
         let source = self.get_item_source(iterable);
         let precedence = if self.count_source_items(base)? == 0 {
             if self.count_source_items(source)? == 0 { Precedence::CurrentStop } else { Precedence::EmptyTarget }
+        } else if self.omits_all_items(source)? {
+            Precedence::Target
         } else if self.has_dict_entries(base) && self.has_dict_entries(source) {
             Precedence::Source
         } else if self.find_list_body(base).is_some() {
@@ -256,6 +266,38 @@ impl Heap {
             Precedence::CurrentStopExceptFirst
         };
         self.add_origins(target, source, precedence)
+    }
+
+    /// Returns the new `sequence`, which is `left + right`, with the origins of both. Its first origin is that of the
+    /// first operand that was created as a copy of a record.
+    pub(crate) fn inherit_operand_origins(&mut self, sequence: Value, left: Value, right: Value) -> Result<Value> {
+        let is_copy = |list: Value| list.has_tag(Kind::List) && list.to_block().length > METADATA_FIELD;
+        if is_copy(left) || !is_copy(right) {
+            let sequence = self.inherit_list_origin(sequence, &self.get_origins(left)?)?;
+            return self.add_item_origins(sequence, left, right).map(|()| sequence);
+        }
+        let sequence = self.inherit_list_origin(sequence, &self.get_origins(right)?)?;
+        let prefers_left = self.find_list_body(left).is_some() && self.omits_all_items(right)?;
+        let precedence = if prefers_left { Precedence::Source } else { Precedence::Target };
+        self.add_origins(sequence, left, precedence).map(|()| sequence)
+    }
+
+    /// Adds the origins of `operand` to a `Counter` or `deque`. It can aggregate any number of records, so it keeps
+    /// the origins of only two operands.
+    pub(crate) fn merge_operand_origins(&mut self, target: Value, operand: Value) -> Result<()> {
+        let origins = self.get_origins(target)?;
+        if origins.len() >= 2 {
+            let [added] = self.get_origins(operand)?[..] else { return Ok(()) };
+            if self.find_origin(&origins, self.read_location_hash(added)?)?.is_none() {
+                return Ok(());
+            }
+        }
+        let adds_items = self.get_item_source(operand).has_tag(Kind::List) && !self.omits_all_items(operand)?;
+        self.add_origins(target, operand, if adds_items { Precedence::CurrentStop } else { Precedence::Target })
+    }
+
+    pub(crate) fn clear_origins(&mut self, container: Value) -> Result<()> {
+        if self.get_origins(container)?.is_empty() { Ok(()) } else { self.set_origins(container, &[]) }
     }
 
     /// Whether `container` ends with the `items()` of a dict. A list record contains no tuples.

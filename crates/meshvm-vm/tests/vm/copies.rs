@@ -257,6 +257,59 @@ fn value_that_receives_the_current_items_does_not_conflict() {
 }
 
 #[test]
+fn stale_list_behind_a_prefix_conflicts() {
+    let statements = [
+        "value = [9] + stale + get('key')[len(stale):]",
+        "value = [] + stale + get('key')",
+        "value = [9] + stale; value += get('key')",
+        "value = [9] + stale; value.clear()",
+        "value = [] + stale; value.append(value.pop())",
+        "value = [*get('other')] + stale + get('key')",
+        "value = [9, *get('key')[1:]] + stale",
+        "value = [9, *stale, *get('key')[1:]]",
+        "value = [9, *stale] + get('key')[1:]",
+        "value = get('other') + stale + get('key')[1:]",
+        "value = deque(stale); value += get('key')[1:]; value = list(value)",
+    ];
+    check_copies("[1]", "[2]", &statements);
+    check_copies("[]", "[2]", &["value = []; value += stale; value.append(9)", "value = [9]; value[:] = stale"]);
+}
+
+#[test]
+fn emptied_work_queue_has_no_origins() {
+    let shared_removals = ["work.pop()", "work.clear()", "work.remove(1)", "del work[0]"];
+    let mut conflicts = Vec::new();
+    for (empty, removals) in [("[]", &["del work[:]", "work[:] = []"][..]), ("deque()", &["work.popleft()"])] {
+        for removal in shared_removals.iter().chain(removals) {
+            for items in ["get('key')", "[item for item in get('key')]"] {
+                let statement =
+                    format!("work = {empty}; work += stale; {removal}; work += {items}; value = list(work)");
+                conflicts.extend(has_conflict("[1]", "[2]", &statement).then_some(statement));
+            }
+        }
+    }
+    assert_eq!(conflicts, [""; 0]);
+}
+
+#[test]
+fn nonempty_work_queue_is_stale_until_it_receives_the_current_record() {
+    for initial in ["[]", "deque()", "deque(get('other'))"] {
+        for (current, addition) in [("[3]", "[]"), ("[3]", "get('key')"), ("[]", "get('key')")] {
+            let statement =
+                format!("work = {initial}; work += stale; work.pop(); work += {addition}; value = list(work)");
+            assert_eq!(has_conflict("[1, 2]", current, &statement), addition == "[]", "{current}: {statement}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "false conflict")]
+fn comprehension_of_the_current_record_stays_current_when_it_is_extended() {
+    let statement = "value = [item for item in get('key') if item]; value.extend(stale)";
+    assert!(!has_conflict("[1]", "[2]", statement), "false conflict");
+}
+
+#[test]
 fn value_of_constant_size_has_a_bounded_state_and_is_checked_against_its_first_and_last_records() {
     let top_three = ("[]", "[0]", "merged = sorted(merged + record)[-3:]");
     for (empty, record, merge) in MERGES.into_iter().chain([top_three]) {
