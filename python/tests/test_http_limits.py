@@ -12,7 +12,7 @@ import signal
 import socket
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing
 from http.client import HTTPConnection
 from pathlib import Path
@@ -152,6 +152,69 @@ def test_slow_feeds_block_no_import(node: Node) -> None:
     send_chunk(feeds[0], b"")
     assert json.loads(feeds[0].getresponse().read())["record_count"] == 2
     assert json.loads(node.send_request("GET /v1/records?partition=long")) == json.loads(long_row)
+
+
+def encode_rows(partition: str, row_count: int, value_bytes: int) -> bytes:
+    rows = ({"partition": partition, "key": f"{index:05}", "value": "x" * value_bytes} for index in range(row_count))
+    return "".join(json.dumps(row, separators=(",", ":")) + "\n" for row in rows).encode()
+
+
+def test_feeds_that_pause_within_large_blocks_block_no_import(node: Node) -> None:
+    feeds = [node.begin_feed(b"") for _ in range(80)]
+    with ThreadPoolExecutor(1) as executor:
+        response = None
+        for _ in range(12):
+            for feed in feeds:
+                send_chunk(feed, encode_rows("feeds", 3, 50_000))
+            response = response or executor.submit(node.send_request, "POST /v1/records", encode_rows("p", 400, 50_000))
+            if wait([response], timeout=4).done:
+                break
+        assert response and response.done(), "the import did not finish while the feeds were active"
+        assert json.loads(response.result())["record_count"] == 400
+
+
+def begin_blocked_imports(node: Node, bodies: list[bytes]) -> list[HTTPConnection]:
+    """Import `bodies` while the job "lock" locks the first row of `encode_rows("locked", ...)`."""
+    source = ENDLESS_JOB["source"].replace(
+        "def main(_):", "from meshvm import atomic, put\n@atomic\ndef main(_):\n    hop('locked')\n    put('00000', 1)"
+    )
+    job = {**ENDLESS_JOB, "job_id": "lock", "source": source, "inputs": [{"id": "a", "input": 1}]}
+    node.send_request("POST /v1/jobs", job)
+    time.sleep(1)
+    imports = [node.begin_request("POST /v1/records", gzip.compress(body)) for body in bodies]
+    # No response shows that the imports have filled the window.
+    time.sleep(4)
+    return imports
+
+
+@pytest.mark.parametrize(("import_count", "row_count", "value_bytes"), [(5, 10, 3_500_000), (40, 300, 10_000)])
+def test_imports_that_wait_for_a_lock_block_no_import(
+    node: Node, import_count: int, row_count: int, value_bytes: int
+) -> None:
+    rows = encode_rows("locked", row_count, value_bytes)
+    imports = begin_blocked_imports(node, import_count * [rows])
+    node.send_request("POST /v1/records", encode_rows("free", 200, 1000))
+    node.send_request("POST /v1/records", encode_rows("free", 1, 3_500_000))
+    node.send_request("POST /v1/jobs/lock/cancel")
+    assert [json.load(request.getresponse())["record_count"] for request in imports] == import_count * [row_count]
+    assert node.send_request("GET /v1/records?partition=locked") == rows
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="blocked rows of megabytes keep the quota for long rows")
+def test_many_long_rows_that_wait_for_a_lock_block_no_long_row(node: Node) -> None:
+    begin_blocked_imports(node, 12 * [encode_rows("locked", 10, 3_500_000)])
+    for _ in range(30):
+        request = node.begin_request("POST /v1/records", gzip.compress(encode_rows("free", 1, 3_500_000)))
+        request.sock.settimeout(5)
+        assert request.getresponse().status == 200
+
+
+def test_csv_sample_with_short_and_long_lines_imports_unchanged(node: Node) -> None:
+    notes = [f"n{index}" * (100_000 if index % 100 == 99 else 500) for index in range(500)]
+    rows = "".join(f"p,k{index:03},{note}\n" for index, note in enumerate(notes))
+    node.send_request("POST /v1/records?format=csv", f"partition,key,note\n{rows}")
+    records = node.send_request("GET /v1/records?partition=p").splitlines()
+    assert [json.loads(record)["value"]["note"] for record in records] == notes
 
 
 def test_waiting_compressed_downloads_block_no_request(node: Node) -> None:

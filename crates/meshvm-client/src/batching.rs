@@ -22,8 +22,8 @@ pub(crate) const IMPORT_BATCH_LENGTH_MAX: usize = 1024;
 /// Consecutive items for one shard.
 pub(crate) struct Group<T> {
     shard: ShardId,
-    items: Vec<T>,
-    byte_count: usize,
+    pub(crate) items: Vec<T>,
+    pub(crate) byte_count: usize,
 }
 
 /// Splits `(shard, byte_count, item)` triples by shard, keeping their order within each shard.
@@ -153,6 +153,12 @@ where
     /// Queues `group` after `acquire_bytes`.
     pub(crate) async fn push_group(&mut self, group: Group<T>) -> Result<()> {
         let permit = self.acquire_bytes(group.byte_count).await?;
+        self.push_admitted_group(group, permit);
+        Ok(())
+    }
+
+    /// Queues `group`, whose bytes `permit` covers.
+    pub(crate) fn push_admitted_group(&mut self, group: Group<T>, permit: Permit) {
         let sender = self.senders.entry(group.shard).or_insert_with(|| {
             let (sender, receiver) = mpsc::unbounded_channel();
             self.tasks.spawn((self.create_task)(group.shard, BatchReceiver::new(receiver)));
@@ -160,7 +166,6 @@ where
         });
         // The receiver is gone only if its task failed, which the next call reports.
         let _ = sender.send(Batch { items: group.items, permit });
-        Ok(())
     }
 
     /// Returns the error of the first task that fails. Cancel-safe.

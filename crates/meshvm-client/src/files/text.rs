@@ -1,7 +1,7 @@
 //! Turns a stream of bytes into blocks of whole lines of UTF-8, on a thread of its own.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Seek};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
@@ -11,8 +11,9 @@ use encoding_rs::{Decoder, DecoderResult, Encoding, UTF_8};
 use memchr::{memchr, memchr_iter, memrchr, memrchr2};
 use tokio::sync::watch;
 
+use super::chunks::CHUNK_BYTES;
 use super::{LINE_BYTES_MAX, Stream, convert_read_error, peek_prefix};
-use crate::import::{BlockPermit, QuotaShare};
+use crate::import::QuotaShare;
 use crate::task_stream::run_conversion;
 use crate::{ClientError, Result};
 
@@ -36,13 +37,15 @@ struct Lines {
     spool: Option<File>,
     spooled_bytes: usize,
     text: Vec<u8>,
+    /// The first byte of the whole stream that is not white space.
+    first_byte: Option<u8>,
 }
 
 impl Lines {
-    fn spool_text(&mut self, text: &[u8], share: &QuotaShare) -> io::Result<()> {
+    fn spool_text(&mut self, mut text: impl Read, share: &QuotaShare) -> io::Result<()> {
         let spool = self.spool.take().map_or_else(|| tempfile::tempfile_in(&share.quota.spool_directory), Ok)?;
-        self.spooled_bytes += text.len();
-        self.spool.insert(spool).write_all(text)
+        self.spooled_bytes += io::copy(&mut text, self.spool.insert(spool))? as usize;
+        Ok(())
     }
 
     fn append_to(self, output: &mut Vec<u8>) -> io::Result<()> {
@@ -60,10 +63,7 @@ impl Lines {
 pub(super) struct TextReader {
     file_name: String,
     quota_share: Option<Arc<QuotaShare>>,
-    /// Covers `pending_text`.
-    permit: Option<BlockPermit>,
-    /// When a feed passes `pending_text` on.
-    flush_deadline: Option<Instant>,
+    first_byte: Option<u8>,
     /// `None` marks the end of the text.
     receiver: Receiver<Result<Option<Lines>>>,
     /// Lines that were received and not yet returned, and the outcome that follows them.
@@ -98,8 +98,7 @@ impl TextReader {
         Self {
             file_name,
             quota_share,
-            permit: None,
-            flush_deadline: None,
+            first_byte: None,
             receiver,
             pending_text: Vec::new(),
             unjoined_lines: Vec::new(),
@@ -111,23 +110,28 @@ impl TextReader {
 
     /// Returns the first byte that is not white space, without consuming it.
     pub(super) fn peek_first_byte(&mut self) -> Option<u8> {
-        while self.pending_text.trim_ascii_start().is_empty()
-            && self.pending_text.len() < READ_BYTES
-            && self.outcome.is_none()
-        {
+        while self.first_byte.is_none() && self.unjoined_bytes < READ_BYTES && self.outcome.is_none() {
             self.receive_lines(POLL_INTERVAL);
-            self.join_lines();
         }
-        self.pending_text.trim_ascii_start().first().copied()
+        self.first_byte
     }
 
     /// Returns the lines that start within the next `byte_count` bytes, or those that a feed delivers within
     /// `FLUSH_DELAY`. The last block comes with the outcome of the stream.
     pub(super) fn read_block(&mut self, byte_count: usize) -> (Vec<u8>, Option<Result<()>>) {
-        self.flush_deadline = None;
+        // No permit is held during the wait for the stream.
+        drop(self.quota_share.as_ref().and_then(|share| share.take_permit()));
+        let mut flush_deadline: Option<Instant> = None;
         while self.pending_text.len() + self.unjoined_bytes < byte_count && self.outcome.is_none() {
+            let spool_start = Instant::now();
+            if let Err(error) = self.spool_lines() {
+                self.outcome = Some(Err(convert_read_error(&self.file_name, error)));
+                break;
+            }
+            // A slow disk must not shorten the sample of a CSV file.
+            flush_deadline = flush_deadline.map(|deadline| deadline + spool_start.elapsed());
             if self.stop_signal.is_some() && self.pending_text.len() + self.unjoined_bytes > 0 {
-                let deadline = *self.flush_deadline.get_or_insert_with(|| Instant::now() + FLUSH_DELAY);
+                let deadline = *flush_deadline.get_or_insert_with(|| Instant::now() + FLUSH_DELAY);
                 if !self.receive_lines(deadline.saturating_duration_since(Instant::now())) {
                     break;
                 }
@@ -135,11 +139,16 @@ impl TextReader {
                 self.receive_lines(POLL_INTERVAL);
             }
         }
+        let received_bytes = self.pending_text.len() + self.unjoined_bytes;
+        let permit = self.quota_share.as_ref().map(|share| match received_bytes > UNCHARGED_BYTES_MAX {
+            true => share.admit_block(received_bytes),
+            false => share.admit_uncharged_block(),
+        });
         self.join_lines();
         let excess = self.pending_text.get(byte_count - 1..).and_then(|excess| memchr(b'\n', excess));
         let rest = self.pending_text.split_off(excess.map_or(self.pending_text.len(), |index| byte_count + index));
         let block = std::mem::replace(&mut self.pending_text, rest);
-        if let Some((share, permit)) = self.quota_share.as_ref().zip(self.permit.take()) {
+        if let Some((share, permit)) = self.quota_share.as_ref().zip(permit) {
             share.finish_block(permit, block.len());
         }
         (block, self.outcome.take_if(|_| self.pending_text.is_empty()))
@@ -147,22 +156,35 @@ impl TextReader {
 
     fn add_lines(&mut self, lines: Lines) {
         self.unjoined_bytes += lines.spooled_bytes + lines.text.len();
+        self.first_byte = lines.first_byte;
         self.unjoined_lines.push(lines);
-        let byte_count = self.pending_text.len() + self.unjoined_bytes;
-        if let Some(share) = &self.quota_share
-            && byte_count > UNCHARGED_BYTES_MAX
-            && self.permit.is_none()
-        {
-            // The wait must not shorten the sample of a CSV file.
-            (self.permit, self.flush_deadline) = (Some(share.admit_block(byte_count)), None);
-        }
-        if self.quota_share.is_none() || self.permit.is_some() {
+        if self.quota_share.is_none() {
             self.join_lines();
         }
     }
 
+    /// Moves `unjoined_lines` into one file once they exceed `CHUNK_BYTES`, as the sample of a CSV file does. An error
+    /// discards them.
+    fn spool_lines(&mut self) -> io::Result<()> {
+        let Some(share) = self.quota_share.as_ref().filter(|_| self.unjoined_bytes > CHUNK_BYTES) else {
+            return Ok(());
+        };
+        let mut spooled = Lines::default();
+        for lines in self.unjoined_lines.drain(..) {
+            if spooled.spool.is_none() {
+                (spooled.spool, spooled.spooled_bytes) = (lines.spool, lines.spooled_bytes);
+            } else if let Some(mut file) = lines.spool {
+                file.rewind()?;
+                spooled.spool_text(file, share)?;
+            }
+            spooled.spool_text(lines.text.as_slice(), share)?;
+        }
+        self.unjoined_lines.push(spooled);
+        Ok(())
+    }
+
     fn join_lines(&mut self) {
-        self.unjoined_bytes = 0;
+        self.pending_text.reserve(std::mem::take(&mut self.unjoined_bytes));
         if let Err(error) = self.unjoined_lines.drain(..).try_for_each(|lines| lines.append_to(&mut self.pending_text))
         {
             self.outcome = Some(Err(convert_read_error(&self.file_name, error)));
@@ -224,6 +246,7 @@ impl LineProducer {
                 let rest = text.split_off(end);
                 line_number += memchr_iter(b'\n', &text).count() as u64;
                 lines.text = std::mem::replace(&mut text, rest);
+                lines.first_byte = first_byte;
                 if self.sender.send(Ok(Some(std::mem::take(&mut lines)))).is_err() {
                     return Ok(());
                 }

@@ -1,6 +1,7 @@
 //! Loading records from a file.
 
 mod duplicates;
+mod pending_block;
 mod quota;
 mod session;
 
@@ -14,6 +15,7 @@ use serde::Serialize;
 use tokio::sync::watch;
 
 use self::duplicates::{DuplicateCounter, hash_name};
+use self::pending_block::PendingBlock;
 pub use self::quota::ImportQuota;
 pub(crate) use self::quota::{BlockPermit, QuotaShare};
 use self::session::{FenceGuard, ImportSession};
@@ -161,12 +163,12 @@ impl Client {
                 outcome => break outcome.map(|_| record_count),
             };
             let (groups, name_hashes) = chunk.output;
-            for group in groups {
-                queues.push_group(group).await?;
-            }
-            if let Some(_permit) = chunk.permit {
-                // The last group may have exceeded the window.
-                queues.acquire_bytes(0).await?;
+            if let Some(permit) = chunk.permit {
+                PendingBlock::new(groups, permit).push_groups(&mut queues).await?;
+            } else {
+                for group in groups {
+                    queues.push_group(group).await?;
+                }
             }
             record_count += name_hashes.len() as u64;
             for (line_index, name_hash) in name_hashes.into_iter().filter(|_| !options.is_merge) {

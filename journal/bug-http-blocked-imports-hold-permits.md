@@ -1,0 +1,21 @@
+# B218: HTTP imports that wait for a lock block the imports of other partitions
+
+**Found by** the independent review of the fix of B124, which widened it.
+
+**Symptom.** While 5 imports with rows of 3.5 MB, or 40 with small rows, waited for a locked record, an import of 200 KB into
+another partition got no response from that node.
+
+**Cause.** A parsed block kept its permit while it waited for its import's stalled part of the window.
+
+**Fix.** After 100 ms the block moves to a file and returns its bytes. An import parses no further block meanwhile. A row
+above 1 MiB may exceed the window, and stays in memory until its shard accepts it, so such rows have a quota of their own,
+32 MiB.
+
+**Still open.** Once waiting rows fill that quota, another import with a row above 1 MiB waits for the lock too. The expected
+failure is `test_many_long_rows_that_wait_for_a_lock_block_no_long_row`. By the code, a waiting import of a large Parquet
+file also keeps one of the four readers.
+
+**Test.** `test_imports_that_wait_for_a_lock_block_no_import` in `python/tests/test_http_limits.py`.
+
+**Cost.** Blocks of a busy node pass through an unnamed file in the data directory. Each import may exceed the window by one
+batch of up to 1 MiB.
