@@ -7,6 +7,6 @@
   campaign. A replay keeps only the last write of each record once its memtables are full, as a leader does, and stops applying at
   twice that size.
 - **Result:** After 3.8 GB of missed writes the peak is 523 MiB instead of about 1,900, which is still just above the budget of 512.
-  Stopping a backlog a third earlier did not lower it (536 MiB).
+  Stopping a backlog a third earlier did not lower it (536 MiB). No test shows that excess: the peak memory of a process is not deterministic.
 - **Test:** `follower_applies_compressible_writes_within_its_budget`, `replay_applies_compressible_writes_within_the_budget`.
 - **Cost:** Catching up runs at the speed of checkpoints, and each of them logs the backlog again.

@@ -18,6 +18,7 @@ its last segment, is damaged, so the node moves its files aside and counts as em
 | A flag on the first record of each group commit | It misses a truncation, and damage to the last group, which is confirmed too. |
 
 The file is synced about once per second. So if the power fails, and a record of the last second is damaged too, that still looks like a torn end.
+The expected failure `damage_to_a_synced_record_is_reported_although_the_sync_marker_lags` shows that.
 
 ## Test and cost
 

@@ -22,6 +22,7 @@ A disk recorded a commit only with the next entry. The override applied no stop 
 Hops do not wait for that sync, which would add one to every hop. So a leader's disk can still lack the commits of its last instant, if their results left
 from other nodes. A follower marks nothing while the voters change. A marked entry can still be replaced if its leader loses it in a power cut, and
 then rejoins without the follower's disk. A later recovery from that disk applies it.
+The expected failure `recovery_keeps_a_write_whose_result_left_from_another_node` shows the first of these three cases. The others have no test.
 
 ## Test and cost
 

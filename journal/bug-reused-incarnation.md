@@ -18,7 +18,7 @@ If neither of two lists continues the other, the earlier one's messages are igno
 the two recoveries, so only the nodes' clocks can order them: they must not have gone back by the time between the two. An id is
 the start time of the last node, so that the repeat of an interrupted attempt usually has the same one.
 
-Job numbers are still reused after a total loss.
+Job numbers are still reused after a total loss. The expected failure `job_number_is_not_reused_after_the_loss_of_all_disks` shows that.
 
 ## Test and cost
 

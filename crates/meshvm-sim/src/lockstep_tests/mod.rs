@@ -7,6 +7,7 @@ mod checkpoints;
 mod elections;
 mod locks;
 mod long_stops;
+mod lost_disks;
 mod lost_histories;
 mod marks;
 mod moves;

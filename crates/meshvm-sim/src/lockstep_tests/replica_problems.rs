@@ -79,3 +79,21 @@ fn node_that_receives_no_large_messages_leads_nothing_until_it_does() {
     assert_eq!(cluster.get_replica(CANDIDATE).epoch, epoch);
     cluster.run_until(|cluster| cluster.is_leader(FIRST_LEADER), |_, _, _| true);
 }
+
+/// Of the shards that the node follows, only the program's home has a large entry.
+#[test]
+#[should_panic(expected = "the program hangs until large messages arrive")]
+fn node_that_receives_no_large_messages_is_replaced_although_most_shards_have_small_entries() {
+    let mut cluster = Cluster::initialize(6, Config::default());
+    let leader = cluster.find_leader(programs::DATA_SHARD).unwrap();
+    let is_delivered = |_, recipient, message: &PeerMessage| recipient != leader || message.estimate_bytes() < 1400;
+    let source = "from meshvm import hop, put\ndef main(request):\n    hop(request[0])\n    put('key', request[1])\n";
+    let input = serde_json::json!([cluster.find_partition(programs::DATA_SHARD), draw_text(0, 3000)]);
+    let launch = cluster.build_launch(programs::HOME, source, &input);
+    assert!(matches!(cluster.call_shard_with_filter(programs::HOME, launch, is_delivered), Response::Launched { .. }));
+    (0..5).for_each(|_| cluster.run_for(Duration::from_secs(8), is_delivered));
+    let result_count = cluster.sum_counter("results_committed");
+
+    cluster.run_until_result_count(1);
+    assert_eq!(result_count, 1, "the program hangs until large messages arrive");
+}

@@ -1,0 +1,135 @@
+//! The operator's whole recovery procedure, after the loss of two or three disks.
+
+use std::cell::RefCell;
+
+use futures::FutureExt;
+use meshvm_protocol::{JobNumber, RecordQuery, RecoveryPlan, RecoveryTransport, Status};
+
+use super::programs::{DATA_SHARD, HOME};
+use super::*;
+
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+
+struct LockstepTransport<'a> {
+    cluster: RefCell<&'a mut Cluster>,
+    deadline: Duration,
+}
+
+impl LockstepTransport<'_> {
+    fn advance_cluster(&self) {
+        let mut cluster = self.cluster.borrow_mut();
+        assert!(cluster.now < self.deadline, "the recovery has exceeded {RECOVERY_TIMEOUT:?}");
+        cluster.run_for(Duration::from_millis(50), |_, _, _| true);
+        cluster.write_checkpoints(&ALL_NODES);
+    }
+
+    fn call_node(&self, node: NodeId, request: Request) -> Response {
+        let id = RequestId(self.cluster.borrow().now.as_micros() as u64);
+        self.cluster.borrow_mut().pass_input(node, Input::Request { id, request });
+        loop {
+            self.advance_cluster();
+            if let Some(response) = self.cluster.borrow_mut().responses.remove(&id) {
+                return response;
+            }
+        }
+    }
+
+    fn call_leader(&self, shard: ShardId, request: &ShardRequest) -> Response {
+        loop {
+            let leader = self.cluster.borrow().find_leader(shard);
+            match leader.map(|leader| self.call_node(leader, Request::Shard(shard, request.clone()))) {
+                None | Some(Response::Error(_)) => self.advance_cluster(),
+                Some(response) => return response,
+            }
+        }
+    }
+}
+
+impl RecoveryTransport for LockstepTransport<'_> {
+    async fn call_nodes(
+        &self,
+        _: &ClusterMap,
+        requests: Vec<(NodeId, Request)>,
+    ) -> BTreeMap<NodeId, Result<Response, String>> {
+        requests.into_iter().map(|(node, request)| (node, Ok(self.call_node(node, request)))).collect()
+    }
+
+    async fn call_shards(
+        &self,
+        shards: Vec<ShardId>,
+        request: ShardRequest,
+    ) -> Result<Vec<(ShardId, Response)>, String> {
+        Ok(shards.into_iter().map(|shard| (shard, self.call_leader(shard, &request))).collect())
+    }
+
+    async fn wait_before_retry(&self) -> Result<(), String> {
+        self.advance_cluster();
+        Ok(())
+    }
+}
+
+/// Restarts all nodes from `images`, and does what `meshvm cluster recover --forget-jobs` does.
+fn recover_cluster(cluster: &mut Cluster, images: &[DiskImage; 3]) {
+    cluster.members = Default::default();
+    ALL_NODES.into_iter().for_each(|id| cluster.restart_from_copy(id, images));
+    cluster.run_for(Duration::from_secs(5), |_, _, _| true);
+    let (map, deadline) = (cluster.build_map(), cluster.now + RECOVERY_TIMEOUT);
+    let transport = LockstepTransport { cluster: RefCell::new(cluster), deadline };
+    let plan = RecoveryPlan::create(&transport, map).now_or_never().unwrap().unwrap();
+    plan.execute(&transport, true).now_or_never().unwrap().unwrap();
+    (0..60).for_each(|_| transport.advance_cluster());
+}
+
+fn create_job(cluster: &mut Cluster, name: &str) -> JobNumber {
+    let launch = cluster.build_launch(DATA_SHARD, "def main(value): pass", &1.into());
+    let ShardRequest::Launch { definition: Some(definition), .. } = launch else { unreachable!() };
+    let request = ShardRequest::CreateJob { name: name.to_owned(), definition, created_at_ms: 0 };
+    let response = cluster.call_shard(ShardId::METADATA, request);
+    let Response::Job(job) = response else { panic!("CreateJob returned {response:?}") };
+    job.number
+}
+
+/// Requests to data shards have only the number, so a client of the first job would address the second.
+#[test]
+#[should_panic(expected = "two jobs have the same number")]
+fn job_number_is_not_reused_after_the_loss_of_all_disks() {
+    let mut cluster = Cluster::elect_first_leader();
+    let [first_number, second_number] = ["first", "second"].map(|name| {
+        recover_cluster(&mut cluster, &Default::default());
+        create_job(&mut cluster, name)
+    });
+    assert_ne!(first_number, second_number, "two jobs have the same number");
+}
+
+/// The leader of `DATA_SHARD` loses power just after it has sent a result to `HOME`. Only its disk survives.
+#[test]
+#[should_panic(expected = "the confirmed write is lost with is_commit_synced=false")]
+fn recovery_keeps_a_write_whose_result_left_from_another_node() {
+    for is_commit_synced in [true, false] {
+        let mut cluster = Cluster::initialize(2, Config::default());
+        let leader = cluster.find_leader(DATA_SHARD).unwrap();
+        assert_ne!(cluster.find_leader(HOME), Some(leader));
+        cluster.launch_job(1, 1, "", "hop(data)\nput('key', 1)\nreturn 1");
+        let is_offer = |message: &PeerMessage| format!("{message:?}").contains(&format!("Custody({HOME:?}, Offer"));
+        let unsynced_images = (0..STEP_COUNT_MAX).find_map(|_| {
+            let images = cluster.copy_disks();
+            cluster.step_nodes(|sender, _, message| sender != leader || !is_offer(message));
+            (!cluster.undelivered.is_empty()).then_some(images)
+        });
+        let mut images = if is_commit_synced { cluster.copy_disks() } else { unsynced_images.unwrap() };
+        cluster.get_member(leader).node = None;
+        for (sender, recipient, message) in std::mem::take(&mut cluster.undelivered) {
+            cluster.pass_input(recipient, Input::Message { sender, message });
+        }
+        assert_eq!(cluster.read_outcome(1).status, Status::Completed);
+
+        for (_, image) in ALL_NODES.into_iter().zip(&mut images).filter(|&(id, _)| id != leader) {
+            *image = DiskImage::default();
+        }
+        recover_cluster(&mut cluster, &images);
+        let query = RecordQuery::for_partition(&cluster.find_partition(DATA_SHARD), "", None, None);
+        let response = cluster.call_shard(DATA_SHARD, ShardRequest::ReadRecords(query));
+        let Response::Records { records, .. } = response else { panic!("ReadRecords returned {response:?}") };
+        assert_eq!(records.len(), 1, "the confirmed write is lost with is_commit_synced={is_commit_synced}");
+    }
+}
