@@ -296,7 +296,8 @@ impl Checkpointer {
                 let record = LogRecord::Snapshot { shard: replica.shard.id, applied: replica.shard.applied };
                 record.append_to(&context.disk.log, Bytes::new());
             }
-            let pinned_index = replica.snapshots.get_pinned_index().unwrap_or(u64::MAX);
+            let pinned_index =
+                replica.snapshots.get_pinned_index(|node| replica.group.get_match_index(node)).unwrap_or(u64::MAX);
             let match_index = replica.group.find_slowest_match(raft_services, context.now).unwrap_or(u64::MAX);
             replica.group.compact(pinned_index.min(match_index), retained_position);
             replica.group.compact(pinned_index, follower_position);

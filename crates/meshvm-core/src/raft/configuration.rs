@@ -209,7 +209,7 @@ impl Group {
             && (keeps_pace || matched + PROMOTION_LAG_MAX >= self.raw.raft.raft_log.committed)
     }
 
-    pub(super) fn get_match_index(&self, node: NodeId) -> u64 {
+    pub(crate) fn get_match_index(&self, node: NodeId) -> u64 {
         self.raw.raft.prs().get(node.0.into()).map_or(0, |progress| progress.matched)
     }
 

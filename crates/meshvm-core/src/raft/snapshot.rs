@@ -89,8 +89,8 @@ impl Snapshots {
     }
 
     /// The entries after this index must be kept for the receivers.
-    pub(crate) fn get_pinned_index(&self) -> Option<u64> {
-        self.uploads.values().map(|upload| upload.index).min()
+    pub(crate) fn get_pinned_index(&self, get_match_index: impl Fn(NodeId) -> u64) -> Option<u64> {
+        self.uploads.iter().map(|(&receiver, upload)| upload.index.max(get_match_index(receiver))).min()
     }
 
     pub(crate) fn get_pinned_position(&self) -> Option<LogPosition> {

@@ -111,3 +111,13 @@ fn receiver_whose_checkpoint_hangs_does_not_retain_the_log_of_its_source() {
     cluster.get_member(receiver).is_checkpoint_stalled = false;
     complete_rebuild(&mut cluster, receiver, |cluster| cluster.step_nodes(|_, _, _| true));
 }
+
+#[test]
+fn source_releases_the_log_that_the_receiver_has_acknowledged() {
+    let (mut cluster, receiver) = wipe_follower(Config::default());
+    complete_rebuild(&mut cluster, receiver, |cluster| cluster.step_nodes(|_, _, _| true));
+    let source = cluster.find_leader(SHARD).unwrap();
+    cluster.import_texts((0..20).map(|index| vec![(0, draw_text(index, VALUE_BYTES))]));
+    let byte_count = cluster.get_member(source).disk.count_log_bytes();
+    assert!(byte_count < 5 * VALUE_BYTES, "the log has {byte_count} bytes");
+}
