@@ -36,6 +36,12 @@ impl<'a> RecordVisitor<'a> {
         Self { writer: RecordWriter::new(heap), records, limit, end_before, result: Ok(()) }
     }
 
+    /// Whether `key` ends the scan, so that its record is not read.
+    #[inline]
+    pub fn is_past_end(&self, key: &[u8]) -> bool {
+        self.end_before.is_some_and(|end| key >= end.as_bytes())
+    }
+
     /// Takes the UTF-8 key and the encoded value of the next record.
     pub fn visit_record(&mut self, key: &[u8], value: &[u8]) -> ControlFlow<()> {
         self.visit_indexed_record(key, value, &KeyOffsets::default())
@@ -45,7 +51,7 @@ impl<'a> RecordVisitor<'a> {
     /// the same results and gas.
     #[inline(always)]
     pub fn visit_indexed_record(&mut self, key: &[u8], value: &[u8], key_offsets: &KeyOffsets) -> ControlFlow<()> {
-        if self.end_before.is_some_and(|end| key >= end.as_bytes()) {
+        if self.is_past_end(key) {
             return ControlFlow::Break(());
         }
         match self.writer.write_record(key, value, key_offsets) {
