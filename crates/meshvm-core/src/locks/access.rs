@@ -241,6 +241,14 @@ mod tests {
         }
     }
 
+    #[test]
+    #[should_panic(expected = "the scan has visited every lock")]
+    fn scan_finds_the_owner_of_many_write_locks_once() {
+        let mut index = AccessIndex::default();
+        (0..1000_u16).for_each(|key| _ = index.insert(Access::Write(key.to_be_bytes()[..].into()), OWNER));
+        assert_eq!(index.find_conflicts(&Access::from_prefix(&[])).len(), 1, "the scan has visited every lock");
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
