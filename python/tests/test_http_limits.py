@@ -175,7 +175,7 @@ def test_feeds_that_pause_within_large_blocks_block_no_import(node: Node) -> Non
 
 def begin_blocked_imports(node: Node, bodies: list[bytes]) -> list[HTTPConnection]:
     """Import `bodies` while the job "lock" locks the first row of `encode_rows("locked", ...)`."""
-    source = ENDLESS_JOB["source"].replace(
+    source = ENDLESS_JOB["source"].replace(  # type: ignore[attr-defined]
         "def main(_):", "from meshvm import atomic, put\n@atomic\ndef main(_):\n    hop('locked')\n    put('00000', 1)"
     )
     job = {**ENDLESS_JOB, "job_id": "lock", "source": source, "inputs": [{"id": "a", "input": 1}]}
