@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::ops::RangeBounds;
 
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use meshvm_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::modification_index::ModificationIndex;
 use super::owner_set::OwnerSet;
 use super::scan_index::ScanIndex;
 use crate::store::{Key, keys};
@@ -15,6 +17,8 @@ use crate::token::AttemptId;
 
 /// The tree nodes of an index entry and of its set of owners.
 pub(super) const INDEX_ENTRY_BYTES: usize = 128;
+/// Visiting this many locks in key order takes about as long as testing one owner for a lock in a range.
+const LOCK_COUNT_PER_OWNER_TEST: usize = 32;
 
 /// Who holds or requests a lock. The lesser owner is the older one, and wins a conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -113,11 +117,14 @@ pub(crate) struct AccessIndex {
     /// Has no scans.
     owners: BTreeMap<Access, OwnerSet>,
     scans: ScanIndex,
+    /// The adds and writes of `owners`, by owner.
+    modifications: ModificationIndex,
 }
 
 impl AccessIndex {
     /// Returns whether `owner` lacked `access`.
     pub(crate) fn insert(&mut self, access: Access, owner: Owner) -> bool {
+        self.modifications.insert(&access, owner);
         match access {
             Access::Scan(_) => self.scans.insert(access.to_key_range(), owner),
             _ => self.owners.entry(access).or_default().insert(owner),
@@ -130,6 +137,7 @@ impl AccessIndex {
             self.scans.remove_owner(owner);
             return true;
         }
+        self.modifications.remove(&access, owner);
         let Entry::Occupied(mut entry) = self.owners.entry(access) else { return false };
         let was_present = entry.get_mut().remove(owner);
         if entry.get().is_empty() {
@@ -138,33 +146,53 @@ impl AccessIndex {
         was_present
     }
 
-    /// Returns the owners of each access that conflicts with `access`.
-    pub(crate) fn find_conflicts(&self, access: &Access) -> OwnerSets<'_> {
-        let mut sets = OwnerSets::new();
-        if self.owners.is_empty() && self.scans.is_empty() {
-            return sets;
-        }
+    /// Iterates over owners within `ages` whose accesses conflict with `access`. The `count_max` youngest are among them,
+    /// in any order, and an owner may repeat.
+    pub(crate) fn iter_conflicts(
+        &self,
+        access: &Access,
+        ages: impl RangeBounds<Owner> + Clone,
+        count_max: usize,
+    ) -> impl Iterator<Item = Owner> {
         let modes: &[fn(Key) -> Access] = match access {
+            _ if self.owners.is_empty() => &[],
             Access::Read(_) | Access::Scan(_) => &[Access::Add, Access::Write],
             Access::Add(_) => &[Access::Read, Access::Write],
             Access::Write(_) => &[Access::Read, Access::Add, Access::Write],
         };
-        for mode in modes {
-            if let Access::Scan(range) = access {
-                let first = mode(range.first.clone().max(range.prefix.clone()));
-                let is_in_range = |other: &Access| {
-                    std::mem::discriminant(other) == std::mem::discriminant(&first) && range.contains(other.get_key())
-                };
-                let entries = self.owners.range(&first..).take_while(|(other, _)| is_in_range(other));
-                sets.extend(entries.map(|(_, owners)| owners));
-            } else {
-                sets.extend(self.owners.get(&mode(access.get_key().clone())));
+        let mut sets = OwnerSets::new();
+        if let Access::Scan(range) = access {
+            // A search by key and a search by owner take turns, and the first to end has the result. So a scan is fast
+            // over many locks of few owners, and also beside many owners that have few locks in `range`.
+            let (mut candidates, mut matches) = (self.modifications.iter_owners(ages.clone()), Vec::new());
+            for owners in modes.iter().flat_map(|&mode| self.iter_sets_in_range(mode, range)) {
+                sets.push(owners);
+                if sets.len().is_multiple_of(LOCK_COUNT_PER_OWNER_TEST) {
+                    let Some(owner) = candidates.next().filter(|_| matches.len() < count_max) else {
+                        return Either::Left(matches.into_iter());
+                    };
+                    matches.extend(self.modifications.modifies_range(owner, &access.to_key_range()).then_some(owner));
+                }
             }
+        } else {
+            sets.extend(modes.iter().filter_map(|mode| self.owners.get(&mode(access.get_key().clone()))));
         }
         if let Access::Add(key) | Access::Write(key) = access {
             self.find_scans(key, &mut sets);
         }
-        sets
+        Either::Right(sets.into_iter().flat_map(move |owners| owners.iter_range(ages.clone()).rev().take(count_max)))
+    }
+
+    fn iter_sets_in_range<'a>(
+        &'a self,
+        mode: fn(Key) -> Access,
+        range: &KeyRange,
+    ) -> impl Iterator<Item = &'a OwnerSet> {
+        let first = mode(range.first.clone().max(range.prefix.clone()));
+        let discriminant = std::mem::discriminant(&first);
+        self.owners.range(first..).map_while(move |(other, owners)| {
+            (std::mem::discriminant(other) == discriminant && range.contains(other.get_key())).then_some(owners)
+        })
     }
 
     fn find_scans<'a>(&'a self, key: &Key, sets: &mut OwnerSets<'a>) {
@@ -176,14 +204,14 @@ impl AccessIndex {
         if let Access::Scan(_) = access {
             return self.scans.covers_range(&access.to_key_range(), owner);
         }
-        let sets = self.find_conflicts(&Access::Write(access.get_key().clone()));
-        sets.iter().any(|owners| owners.iter_range(owner..=owner).next().is_some())
+        self.iter_conflicts(&Access::Write(access.get_key().clone()), owner..=owner, 1).next().is_some()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
+    use std::ops::Bound::{Excluded, Unbounded};
 
     use meshvm_protocol::ShardId;
     use proptest::collection::vec;
@@ -220,13 +248,21 @@ mod tests {
         Access::Scan(Box::new(KeyRange { prefix: Key::new(), first, last: Some(last) }))
     }
 
+    fn build_write(index: u32) -> Access {
+        Access::Write(Key::from_slice(format!("{index:06}").as_bytes()))
+    }
+
+    fn create_owner(serial: u64) -> Owner {
+        Owner { priority: serial, id: AttemptId { serial, ..OWNER.id } }
+    }
+
     const OWNER: Owner = Owner { priority: 0, id: AttemptId { home: ShardId(1), serial: 0, number: 1 } };
 
     #[test]
     fn overlapping_scans_of_one_owner_are_one_conflict() {
         let mut index = AccessIndex::default();
         (0..1000).for_each(|last_index| _ = index.insert(build_scan(0, last_index), OWNER));
-        assert_eq!(index.find_conflicts(&Access::Write(Key::from_slice(b"000001"))).len(), 1);
+        assert_eq!(index.iter_conflicts(&build_write(1), .., usize::MAX).count(), 1);
     }
 
     /// A search that visits every scan makes 9e10 comparisons.
@@ -236,17 +272,26 @@ mod tests {
         let mut index = AccessIndex::default();
         (0..SCAN_COUNT).for_each(|key_index| _ = index.insert(build_scan(key_index, key_index), OWNER));
         for key_index in 0..SCAN_COUNT {
-            let write = Access::Write(Key::from_slice(format!("{key_index:06}").as_bytes()));
-            assert_eq!(index.find_conflicts(&write).len(), 1);
+            assert_eq!(index.iter_conflicts(&build_write(key_index), .., usize::MAX).count(), 1);
         }
     }
 
     #[test]
-    #[should_panic(expected = "the scan has visited every lock")]
-    fn scan_finds_the_owner_of_many_write_locks_once() {
+    fn scan_finds_each_owner_of_many_interleaved_write_locks_once() {
         let mut index = AccessIndex::default();
-        (0..1000_u16).for_each(|key| _ = index.insert(Access::Write(key.to_be_bytes()[..].into()), OWNER));
-        assert_eq!(index.find_conflicts(&Access::from_prefix(&[])).len(), 1, "the scan has visited every lock");
+        (0..1000)
+            .for_each(|key_index| _ = index.insert(build_write(key_index), create_owner(u64::from(key_index % 3))));
+        assert_eq!(index.iter_conflicts(&build_scan(0, 1000), .., usize::MAX).count(), 3);
+    }
+
+    #[test]
+    fn scan_visits_only_the_youngest_of_many_owners() {
+        let mut index = AccessIndex::default();
+        (0..1000).for_each(|key_index| _ = index.insert(build_write(key_index), create_owner(key_index.into())));
+        assert_eq!(
+            Vec::from_iter(index.iter_conflicts(&build_scan(0, 1000), ..create_owner(500), 1)),
+            [create_owner(499)]
+        );
     }
 
     proptest! {
@@ -257,7 +302,6 @@ mod tests {
             entries in vec((vec(generate_access(), 1..6), any::<bool>()), 0..40),
             access in generate_access(),
         ) {
-            let create_owner = |serial| Owner { priority: serial, id: AttemptId { serial, ..OWNER.id } };
             let entries: Vec<_> = (0..).map(create_owner).zip(entries).collect();
             let (mut index, mut expected) = (AccessIndex::default(), BTreeSet::new());
             for (owner, (others, _)) in &entries {
@@ -273,8 +317,33 @@ mod tests {
                     expected.insert(owner);
                 }
             }
-            let sets = index.find_conflicts(&access);
-            prop_assert_eq!(sets.iter().flat_map(|owners| owners.iter_range(..)).collect::<BTreeSet<_>>(), expected);
+            prop_assert_eq!(index.iter_conflicts(&access, .., usize::MAX).collect::<BTreeSet<_>>(), expected);
+        }
+
+        #[test]
+        fn scan_over_many_locks_finds_the_youngest_owners(
+            locks in vec((0..12u64, 0..300u32, any::<bool>(), proptest::bool::weighted(0.8)), 0..2000),
+            (first_index, last_index) in (0..600u32, 0..900u32),
+            (serial, count_max) in (0..13u64, 1..14usize),
+        ) {
+            let (mut index, mut entries) = (AccessIndex::default(), BTreeSet::new());
+            for (serial, offset, is_write, is_inserted) in locks {
+                let (owner, write) = (create_owner(serial), build_write(serial as u32 * 50 + offset));
+                let access = if is_write { write } else { Access::Add(write.get_key().clone()) };
+                if is_inserted {
+                    prop_assert_eq!(index.insert(access.clone(), owner), entries.insert((owner, access)));
+                } else {
+                    prop_assert_eq!(index.remove(access.clone(), owner), entries.remove(&(owner, access)));
+                }
+            }
+            let (scan, bound) = (build_scan(first_index, last_index), Excluded(create_owner(serial)));
+            for ages in [(Unbounded, Unbounded), (Unbounded, bound), (bound, Unbounded)] {
+                let conflicts = entries.iter().filter(|(owner, other)| ages.contains(owner) && are_conflicting(&scan, other));
+                let expected: BTreeSet<_> = conflicts.map(|(owner, _)| *owner).collect();
+                let actual: BTreeSet<_> = index.iter_conflicts(&scan, ages, count_max).collect();
+                prop_assert!(actual.is_subset(&expected));
+                prop_assert!(expected.iter().rev().take(count_max).all(|owner| actual.contains(owner)));
+            }
         }
     }
 }

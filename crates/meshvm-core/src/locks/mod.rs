@@ -7,6 +7,7 @@ mod access;
 mod contention;
 mod footprint;
 mod interval_tree;
+mod modification_index;
 mod owner_set;
 mod scan_index;
 mod table;

@@ -50,10 +50,6 @@ impl ScanIndex {
         range.is_empty() || scanned.is_some_and(|scanned| range.end <= scanned.end)
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.ranges.is_empty()
-    }
-
     pub(super) fn find_owners(&self, key: &Key) -> OwnerSets<'_> {
         self.owners.find_owners(key)
     }

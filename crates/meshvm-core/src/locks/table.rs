@@ -4,6 +4,7 @@
 //! something else comes to that partition (`journal/atomic.md`).
 
 use std::collections::hash_map::Entry;
+use std::ops::Bound;
 
 use bytes::Bytes;
 use meshvm_protocol::JobNumber;
@@ -109,19 +110,23 @@ impl LockTable {
         self.added_magnitudes.get(key).copied().unwrap_or(0)
     }
 
-    /// Iterates over the holders of locks that conflict with `access`, the youngest of each lock first.
-    pub(crate) fn iter_conflicting_holders(&self, access: &Access) -> impl Iterator<Item = Owner> {
-        self.held.find_conflicts(access).into_iter().flat_map(|owners| owners.iter_range(..).rev())
+    /// Iterates over holders of locks that conflict with `access`, among which are the `count_max` youngest.
+    pub(crate) fn iter_conflicting_holders(&self, access: &Access, count_max: usize) -> impl Iterator<Item = Owner> {
+        self.held.iter_conflicts(access, .., count_max)
     }
 
     pub(crate) fn find_youngest_holder(&self, access: &Access) -> Option<Owner> {
-        self.held.find_conflicts(access).into_iter().filter_map(|owners| owners.iter_range(..).next_back()).max()
+        self.iter_conflicting_holders(access, 1).max()
+    }
+
+    /// Returns a conflicting holder other than `owner`.
+    pub(crate) fn find_other_holder(&self, access: &Access, owner: Owner) -> Option<Owner> {
+        self.iter_conflicting_holders(access, 2).find(|&holder| holder != owner)
     }
 
     /// Iterates over the conflicting holders that are younger than `owner`.
     pub(crate) fn iter_younger_holders(&self, access: &Access, owner: Owner) -> impl Iterator<Item = Owner> {
-        let sets = self.held.find_conflicts(access).into_iter();
-        sets.flat_map(move |owners| owners.iter_range(owner..).filter(move |&other| other != owner))
+        self.held.iter_conflicts(access, (Bound::Excluded(owner), Bound::Unbounded), usize::MAX)
     }
 
     fn get_claims(&mut self, owner: Owner) -> &mut AccessIndex {
@@ -133,16 +138,14 @@ impl LockTable {
         if !owner.id.is_atomic() {
             return None;
         }
-        let mut claims = self.atomic_claims.find_conflicts(access);
-        claims.extend(self.plain_claims.find_conflicts(access));
-        let claimant = claims.iter().filter_map(|owners| owners.iter_range(..owner).next_back()).max();
+        let claims = [&self.atomic_claims, &self.plain_claims];
+        let claimant = claims.iter().flat_map(|claims| claims.iter_conflicts(access, ..owner, 1)).max();
         // A holder that queued behind a stop that waits for it would only delay that stop.
         claimant.filter(|_| !self.held.has_overlap(access, owner))
     }
 
     pub(crate) fn is_blocked(&self, access: &Access, owner: Owner) -> bool {
-        self.iter_conflicting_holders(access).any(|holder| holder != owner)
-            || self.find_older_claimant(access, owner).is_some()
+        self.find_other_holder(access, owner).is_some() || self.find_older_claimant(access, owner).is_some()
     }
 
     /// Grants the locks of a stop that has met no conflict. The partition must be indexed. `encoded` is `record`.

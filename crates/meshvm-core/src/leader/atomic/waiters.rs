@@ -174,7 +174,7 @@ impl Participant {
         let Phase::Blocked { blocker, arrival } = &mut waiter.phase else { return };
         let (owner, claims, locks) = (waiter.owner, &waiter.claims, &self.locks);
         let claimant = claims.iter().filter_map(|access| locks.find_older_claimant(access, owner)).max();
-        let find_holder = |access| locks.iter_conflicting_holders(access).find(|&holder| holder != owner);
+        let find_holder = |access| locks.find_other_holder(access, owner);
         let Some(next_blocker) = claimant.or_else(|| claims.iter().find_map(find_holder)).filter(|_| !must_end) else {
             match arrival.take().map(|arrival| *arrival) {
                 Some((origin, state, _)) => inbox.enqueue(Arrival::new(origin, state, context)),
@@ -313,7 +313,8 @@ impl Participant {
 
     fn describe_lock(&self, access: &Access, waiting_count: u64) -> Option<LockWait> {
         let (partition, key) = describe_access(access)?;
-        let holders = self.locks.iter_conflicting_holders(access).take(REPORTED_HOLDER_COUNT_MAX);
+        let holders =
+            self.locks.iter_conflicting_holders(access, REPORTED_HOLDER_COUNT_MAX).take(REPORTED_HOLDER_COUNT_MAX);
         let holder_jobs = holders.filter_map(|owner| Some(self.locks.get_holder(owner.id)?.job)).collect();
         Some(LockWait { partition, key, is_prefix: matches!(access, Access::Scan(_)), waiting_count, holder_jobs })
     }
