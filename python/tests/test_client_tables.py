@@ -163,6 +163,7 @@ def test_dicts_in_a_data_frame_keep_their_own_keys(client):
 def test_dicts_with_different_keys_are_converted_like_those_with_equal_keys(import_values):
     time = pandas.Timestamp("2026-03-04 05:06:07.5", tz="Europe/Berlin")
     values = [time, time.date(), time.time(), datetime.timedelta(1), b"\xff", pandas.NA, pandas.NaT]
+    values.append(bytearray(b"\xfe"))
     values += [decimal.Decimal("1.50"), decimal.Decimal(7), numpy.int64(1), numpy.array([True]), float("nan")]
     values += [numpy.datetime64("2026-03-04T05:06:07", "ns")]
     first = {str(index): value for index, value in enumerate(values)}

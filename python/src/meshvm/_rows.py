@@ -71,7 +71,7 @@ def _convert_cell(value: Any) -> Any:
             return pandas.Timedelta(value).total_seconds()
         case Decimal():
             return f"{value:f}" if "." in f"{value:f}" else int(value)
-        case bytes():
+        case bytes() | bytearray():
             return value.hex()
         case UUID():
             return str(value)

@@ -18,6 +18,19 @@ pub(super) fn choose_delimiter(text: &str, name_indexes: &[usize], options: &Csv
     candidates.retain(|(_, block)| block.iter_rows().any(|row| (row.len() > 1) == (column_count > 1)));
     // A syntax error ends the rows of a candidate, and must not make another one win.
     let row_count = candidates.iter().map(|(_, block)| block.iter_rows().count()).min().unwrap_or(0);
+    // If `options.columns` omits a column, decimal commas can give the rows the expected length by chance.
+    let count_unexplained =
+        |block, delimiter: u8| count_unexplained_delimiters(block, row_count, &[delimiter.into()], name_indexes);
+    if let [(b',', comma_block), others @ ..] = &candidates[..]
+        && others.iter().any(|(delimiter, block)| {
+            b";\t".contains(delimiter)
+                && block.iter_rows().take(row_count).all(|row| row.len() > column_count)
+                && count_unexplained(block, b',') == 0
+                && count_unexplained(comma_block, *delimiter) > 0
+        })
+    {
+        candidates.remove(0);
+    }
     let get_score = |block: &RowBlock| {
         let iter_rows = || block.iter_rows().take(row_count);
         (
@@ -35,17 +48,8 @@ pub(super) fn choose_delimiter(text: &str, name_indexes: &[usize], options: &Csv
     } else if delimiters.contains(&'\t') {
         return Ok(b'\t');
     }
-    // Another candidate within a cell may be punctuation, as in `fragile; keep dry`, or part of a number, as in `a;1,5`.
-    let is_plausible = |(index, cell): (usize, &str)| {
-        let is_number = |separator| normalize_number(cell, separator, Notation::Declared).is_some();
-        cell.split(&delimiters[..]).skip(1).all(|part| part.starts_with(' '))
-            || !name_indexes.contains(&index)
-                && (is_number(DecimalSeparator::Comma) || is_number(DecimalSeparator::Point))
-    };
-    let count_unexplained = |block: &RowBlock| -> usize {
-        let cells = block.iter_rows().take(row_count).flat_map(|row| row.iter_cells().enumerate());
-        cells.filter(|&cell| !is_plausible(cell)).map(|(_, cell)| cell.matches(&delimiters[..]).count()).sum()
-    };
+    let count_unexplained =
+        |block: &RowBlock| count_unexplained_delimiters(block, row_count, &delimiters, name_indexes);
     let unexplained_count_min = candidates.iter().map(|(_, block)| count_unexplained(block)).min();
     candidates.retain(|(_, block)| Some(count_unexplained(block)) == unexplained_count_min);
     match candidates[..] {
@@ -54,4 +58,22 @@ pub(super) fn choose_delimiter(text: &str, name_indexes: &[usize], options: &Csv
             Err(format!("the delimiter could be any of {delimiters:?}; add a header row instead of passing --columns"))
         }
     }
+}
+
+/// Counts the `delimiters` within the cells of the first `row_count` rows that are neither punctuation, as in
+/// `fragile; keep dry`, nor part of a number, as in `a;1,5`.
+fn count_unexplained_delimiters(
+    block: &RowBlock,
+    row_count: usize,
+    delimiters: &[char],
+    name_indexes: &[usize],
+) -> usize {
+    let is_plausible = |(index, cell): (usize, &str)| {
+        let is_number = |separator| normalize_number(cell, separator, Notation::Declared).is_some();
+        cell.split(delimiters).skip(1).all(|part| part.starts_with(' '))
+            || !name_indexes.contains(&index)
+                && (is_number(DecimalSeparator::Comma) || is_number(DecimalSeparator::Point))
+    };
+    let cells = block.iter_rows().take(row_count).flat_map(|row| row.iter_cells().enumerate());
+    cells.filter(|&cell| !is_plausible(cell)).map(|(_, cell)| cell.matches(delimiters).count()).sum()
 }

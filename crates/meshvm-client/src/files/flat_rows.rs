@@ -49,8 +49,17 @@ impl RowLayout {
         Ok(())
     }
 
+    /// Compares a number by its JSON text, that of a whole float also without `.0`.
     fn is_null(&self, value: &[u8]) -> bool {
-        !self.null_markers.is_empty() && read_str(value).is_ok_and(|text| self.is_null_marker(text))
+        if self.null_markers.is_empty() {
+            return false;
+        }
+        let mut json = Vec::new();
+        if matches!(read_item(value), Ok(Item::Int(_) | Item::Float(_))) && write_json(value, &mut json).is_ok() {
+            let text = str::from_utf8(&json).expect("JSON is UTF-8");
+            return self.is_null_marker(text) || text.strip_suffix(".0").is_some_and(|text| self.is_null_marker(text));
+        }
+        read_str(value).is_ok_and(|text| self.is_null_marker(text))
     }
 
     fn append_name(&self, value: &[u8], name: &mut String) -> Result<(), String> {

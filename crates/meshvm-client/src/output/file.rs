@@ -183,8 +183,11 @@ fn is_same_file(path: &Path, metadata: &Metadata) -> bool {
     path.metadata().is_ok_and(|other| (other.dev(), other.ino()) == (metadata.dev(), metadata.ino()))
 }
 
+/// `path` has been opened, so its links have no cycle.
 fn is_descriptor(path: &Path) -> bool {
-    ["/dev/stdout", "/dev/fd", "/proc"].iter().any(|prefix| path.starts_with(prefix))
+    let directory = Path::new(".").join(path.parent().unwrap_or(path));
+    directory.canonicalize().is_ok_and(|directory| directory.starts_with("/proc"))
+        || path.read_link().is_ok_and(|target| is_descriptor(&directory.join(target)))
 }
 
 /// A rename fails on a mounted file, and would change an owner, a hard link or an extended attribute such as an ACL.

@@ -78,6 +78,17 @@ async fn delimiter_of_a_file_without_a_header_follows_from_all_rows() {
 }
 
 #[tokio::test]
+async fn decimal_commas_are_not_the_delimiter_if_too_few_columns_are_listed() {
+    for text in ["a;1,5;2\nb;3,5;4\n", "a\t1,5\t2\nb\t3,5\t4\n"] {
+        let error = import_values(text, &create_options(&["key", "x"])).await.unwrap_err();
+        assert!(error.contains("the row has 3 cells"), "{text:?}: {error}");
+    }
+    for (text, expected) in [("a,b;c;d\n", r#"{"x":"b;c;d"}"#), ("DHL|HAM|1,5\n", r#"{"x":5}"#)] {
+        assert_eq!(import_values(text, &create_options(&["key", "x"])).await.as_deref(), Ok(expected), "{text:?}");
+    }
+}
+
+#[tokio::test]
 async fn cell_that_resembles_the_only_title_is_not_dropped() {
     for (text, columns) in [("key\nDE\nKEY\n", &[][..]), ("DE\nKEY\n", &["key"])] {
         assert_eq!(import_values(text, &create_options(columns)).await.as_deref(), Ok("{}{}"), "{text:?}");

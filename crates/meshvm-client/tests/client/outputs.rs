@@ -40,3 +40,15 @@ fn export_keeps_the_extended_attributes_of_its_file() {
     OutputFile::open(Some(&path)).unwrap().for_records().finish().unwrap();
     assert_eq!(rustix::fs::getxattr(&*path, "user.origin", &mut [0_u8; 8]), Ok(5));
 }
+
+#[test]
+fn export_through_a_link_to_a_descriptor_writes_the_open_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, link_path) = (directory.path().join("stdout"), directory.path().join("link"));
+    let file = std::fs::File::create_new(&path).unwrap();
+    std::os::unix::fs::symlink(format!("/dev/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file)), &link_path).unwrap();
+    let mut output = OutputFile::open(Some(&link_path)).unwrap().for_records();
+    output.write_block(b"1\n").unwrap();
+    output.finish().unwrap();
+    assert_eq!(std::io::read_to_string(file).unwrap(), "1\n");
+}

@@ -62,6 +62,29 @@ async fn every_format_gives_the_same_records() {
 }
 
 #[tokio::test]
+async fn numeric_null_marker_applies_to_every_format() {
+    let expected = concat!(
+        r#"{"partition":"p","key":"a","value":{"count":null,"weight":null}}"#,
+        "\n",
+        r#"{"partition":"p","key":"b","value":{"count":0,"weight":-999.5}}"#,
+        "\n"
+    );
+    let parquet = encode_parquet(vec![
+        ("key", Arc::new(StringArray::from(vec!["a", "b"]))),
+        ("count", Arc::new(Int32Array::from(vec![-999, 0]))),
+        ("weight", Arc::new(Float64Array::from(vec![-999.0, -999.5]))),
+    ]);
+    let csv = "key,count,weight\na,-999,-999\nb,0,-999.5\n";
+    let json = "{\"key\":\"a\",\"count\":-999,\"weight\":NaN}\n{\"key\":\"b\",\"count\":0,\"weight\":-999.5}\n";
+    let mut options = FileOptions::default();
+    options.csv.partition_template = "p".parse().ok();
+    options.csv.null_markers = ["-999", "NaN", "0000"].map(str::to_owned).into();
+    for (index, file) in [csv.as_bytes(), json.as_bytes(), &parquet].into_iter().enumerate() {
+        assert_eq!(import_bytes(file, &options).await, (expected.to_owned(), None), "file {index}");
+    }
+}
+
+#[tokio::test]
 async fn arrow_types_keep_their_values() {
     let mut maps = MapBuilder::new(None, Int64Builder::new(), StringBuilder::new());
     maps.keys().append_value(1);
