@@ -200,7 +200,6 @@ def test_imports_that_wait_for_a_lock_block_no_import(
     assert node.send_request("GET /v1/records?partition=locked") == rows
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="blocked rows of megabytes keep the quota for long rows")
 def test_many_long_rows_that_wait_for_a_lock_block_no_long_row(node: Node) -> None:
     begin_blocked_imports(node, 12 * [encode_rows("locked", 10, 3_500_000)])
     for _ in range(30):
@@ -263,7 +262,6 @@ def test_compressed_imports_stay_within_the_memory_budget(node: Node) -> None:
     assert node.measure_peak_mib(import_body, 24) < BUDGET_MIB
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryError, reason="the window of a Zstandard decoder is not charged")
 def test_imports_with_large_zstandard_windows_stay_within_the_memory_budget(node: Node) -> None:
     def encode_block(block_type: int, length: int, content: bytes) -> bytes:
         return (length << 3 | block_type << 1).to_bytes(3, "little") + content
@@ -275,8 +273,7 @@ def test_imports_with_large_zstandard_windows_stay_within_the_memory_budget(node
             b"\x28\xb5\x2f\xfd\x00\x88" + 2048 * blank_line + encode_block(0, len(row), ROW % index) + blank_line
         )
     wait_until(lambda: node.send_request("GET /v1/records").count(b"\n") == 5)
-    if node.measure_peak_mib(lambda _: None, 1) >= BUDGET_MIB:
-        raise MemoryError("the node exceeds its memory budget")
+    assert node.measure_peak_mib(lambda _: None, 1) < BUDGET_MIB
 
 
 def test_launches_of_many_small_inputs_stay_within_the_memory_budget(node: Node) -> None:

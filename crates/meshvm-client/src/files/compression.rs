@@ -4,23 +4,31 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek};
 
 use super::Stream;
+use super::zstandard_upload::UploadDecoder;
+use crate::import::ImportQuota;
 
 const GZIP_SIGNATURE: &[u8] = b"\x1f\x8b";
 /// `pzstd` starts its files with a skippable frame.
 pub(super) const COMPRESSION_SIGNATURES: [&[u8]; 3] = [GZIP_SIGNATURE, b"\x28\xb5\x2f\xfd", b"\x50\x2a\x4d\x18"];
 
 /// `stream` starts with `signature`. If it reads the regular `file`, the checksums are verified first.
-pub(super) fn open_compressed(signature: &[u8], stream: Stream, file: Option<File>) -> io::Result<Stream> {
-    let mut decoder = create_decoder(signature, stream)?;
+pub(super) fn open_compressed(
+    signature: &[u8],
+    stream: Stream,
+    file: Option<File>,
+    quota: Option<&ImportQuota>,
+) -> io::Result<Stream> {
+    let mut decoder = create_decoder(signature, stream, quota)?;
     let Some(mut file) = file else { return Ok(Box::new(UnverifiedDecoder(decoder))) };
     io::copy(&mut decoder, &mut io::sink())?;
     file.rewind()?;
-    create_decoder(signature, Box::new(file))
+    create_decoder(signature, Box::new(file), quota)
 }
 
-fn create_decoder(signature: &[u8], stream: Stream) -> io::Result<Stream> {
-    Ok(match signature {
-        GZIP_SIGNATURE => Box::new(flate2::read::MultiGzDecoder::new(stream)),
+fn create_decoder(signature: &[u8], stream: Stream, quota: Option<&ImportQuota>) -> io::Result<Stream> {
+    Ok(match (signature, quota) {
+        (GZIP_SIGNATURE, _) => Box::new(flate2::read::MultiGzDecoder::new(stream)),
+        (_, Some(quota)) => Box::new(UploadDecoder::new(stream, quota.spool_directory.clone())?),
         _ => Box::new(zstd::Decoder::new(stream)?),
     })
 }

@@ -20,8 +20,10 @@ mod parquet_footer;
 mod parquet_pages;
 mod parquet_reader;
 mod rows;
+mod spool_memory;
 mod template;
 mod text;
+mod zstandard_upload;
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
@@ -45,6 +47,7 @@ pub use self::options::{CsvOptions, FileFormat, FileOptions, QuoteStyle};
 use self::parquet_reader::open_parquet;
 use self::rows::RowLayout;
 pub(crate) use self::rows::{RowShape, check_length};
+pub(crate) use self::spool_memory::map_spool_file;
 pub use self::template::Template;
 use self::text::{BYTE_ORDER_MARKS, StopSignal, TextReader};
 use crate::import::{ImportQuota, QuotaShare};
@@ -189,7 +192,8 @@ impl Source {
         let (prefix, stream) = peek_prefix(stream, &signatures).map_err(convert_error)?;
         let (mut stream, file): (Stream, _) = match &prefix[..] {
             prefix if COMPRESSION_SIGNATURES.contains(&prefix) => {
-                (open_compressed(prefix, stream, file.map(|(file, _)| file)).map_err(convert_error)?, None)
+                let quota = quota_share.as_ref().map(|share| &*share.quota);
+                (open_compressed(prefix, stream, file.map(|(file, _)| file), quota).map_err(convert_error)?, None)
             }
             prefix => (stream, file.filter(|_| !BYTE_ORDER_MARKS.contains(&prefix))),
         };

@@ -4,15 +4,18 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
+use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use meshvm_protocol::{BATCH_BYTES, Record, ShardId};
 use tokio::time::{Instant, timeout_at};
 
 use super::BlockPermit;
 use crate::batching::{BatchReceiver, Group, ShardQueues};
+use crate::files::map_spool_file;
 use crate::task_stream::run_blocking;
 use crate::{ClientError, Result};
 
@@ -39,22 +42,15 @@ impl PendingBlock {
     {
         let quota = self.permit.quota.clone();
         while let Some(byte_count) = self.groups.front().map(|group| group.byte_count) {
-            let admission = async {
-                let long_row_permit = match byte_count > BATCH_BYTES {
-                    true => tokio::select! {
-                        permit = quota.admit_long_row(byte_count) => Some(permit),
-                        error = queues.wait_for_failure() => return Err(error),
-                    },
-                    false => None,
-                };
-                Ok((long_row_permit, queues.acquire_bytes(byte_count).await?))
+            let window_permit = self.wait_for_room(queues.acquire_bytes(byte_count)).await?;
+            let group = if byte_count > BATCH_BYTES {
+                let _permit = quota.admit_long_row(byte_count).await;
+                let (group, quota) = (self.take_group().await?, quota.clone());
+                access_spool(move || map_values(group, &quota.spool_directory)).await?
+            } else {
+                self.take_group().await?
             };
-            let (long_row_permit, window_permit) = self.wait_for_room(admission).await?;
-            queues.push_admitted_group(self.take_group().await?, window_permit);
-            if let Some(_permit) = long_row_permit {
-                // The row may have exceeded the window.
-                self.wait_for_room(queues.acquire_bytes(0)).await?;
-            }
+            queues.push_admitted_group(group, window_permit);
         }
         Ok(())
     }
@@ -104,6 +100,16 @@ impl PendingBlock {
         }
         Ok(group)
     }
+}
+
+/// Moves the value of a long row to a file, because the row may exceed the window and then wait for a lock.
+fn map_values(mut group: Group<Record>, spool_directory: &Path) -> io::Result<Group<Record>> {
+    for record in &mut group.items {
+        let mut mapping = map_spool_file(spool_directory, record.value.len())?;
+        mapping.copy_from_slice(&record.value);
+        record.value = Bytes::from_owner(mapping);
+    }
+    Ok(group)
 }
 
 async fn access_spool<T: Send + 'static>(operation: impl FnOnce() -> io::Result<T> + Send + 'static) -> Result<T> {

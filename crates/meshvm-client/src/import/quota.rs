@@ -13,7 +13,7 @@ use crate::window::Window;
 const BLOCK_BYTES_MAX: usize = 24 << 20;
 /// What a block is charged until its length is known: the sample of a CSV file.
 const RESERVED_BLOCK_BYTES: usize = 8 << 20;
-/// The rows above `BATCH_BYTES` by which imports may exceed their parts of the window.
+/// The rows above `BATCH_BYTES` that are being copied to their files.
 const LONG_ROW_BYTES_MAX: usize = 32 << 20;
 /// A reader holds a page of each column.
 const PARQUET_READER_COUNT_MAX: usize = 4;
