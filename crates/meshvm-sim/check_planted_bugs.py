@@ -310,8 +310,8 @@ BUGS = {
         test_name="override_keeps_a_result_that_a_client_has_received",
     ),
     "result-before-commit-record": Bug(
-        (Edit("raft/salvage.rs", "context.hold_results_until_sync();", ""),),
-        test_name="override_keeps_a_result_that_a_client_has_received",
+        (Edit("raft/salvage.rs", "index <= next_index && position > synced_position", "false"),),
+        test_name="recovery_keeps_a_write_whose_result_left_from_another_node",
     ),
     "unrelated-recovery-counts": Bug(
         (Edit("recovery/history.rs", "history.conflicts_with(&context.recovery_history)", "false"),),

@@ -7,11 +7,10 @@ use std::time::Duration;
 use meshvm_protocol::{NodeId, RequestError, Response, ShardId};
 
 use super::Context;
-use crate::io::{LogPosition, RequestId};
+use crate::io::RequestId;
 use crate::token::QueueKey;
 use crate::wire::{
     Acknowledgement, Body, CustodyMessage, GroupMessage, Lane, MembershipMessage, PayloadId, PeerMessage, RelayHeader,
-    STALL_TIMEOUT,
 };
 
 /// The size at which a batch of consensus messages is closed.
@@ -27,9 +26,6 @@ struct Receipts {
 pub(super) struct Outgoing {
     messages: Vec<(NodeId, PeerMessage)>,
     responses: Vec<(RequestId, Response)>,
-    /// The end of the last `LogRecord::Commit`, and the results that wait for the sync of such a position.
-    commit_position: LogPosition,
-    held_results: VecDeque<(LogPosition, (RequestId, Response))>,
     /// By peer, the messages and their size.
     consensus_batches: BTreeMap<NodeId, (Vec<(ShardId, GroupMessage)>, usize)>,
     /// By custodian node. They are sent together, in one message each.
@@ -170,15 +166,6 @@ impl Context {
         self.outgoing.responses.push((id, response));
     }
 
-    /// Makes all later results wait until the present end of the log is durable (see `raft::salvage`).
-    pub(crate) fn hold_results_until_sync(&mut self) {
-        self.outgoing.commit_position = self.disk.log.end();
-    }
-
-    pub(crate) fn send_results(&mut self, id: RequestId, response: Response) {
-        self.outgoing.held_results.push_back((self.outgoing.commit_position, (id, response)));
-    }
-
     pub(crate) fn refuse(&mut self, id: RequestId, error: RequestError) {
         self.counters.requests_refused_busy += u64::from(matches!(error, RequestError::Busy { .. }));
         self.respond(id, Response::Error(error));
@@ -186,15 +173,6 @@ impl Context {
 
     pub(crate) fn drain_responses(&mut self, responses: &mut Vec<(RequestId, Response)>) {
         responses.append(&mut self.outgoing.responses);
-        // The results are committed, so a hung disk must not keep them.
-        let is_stalled = self.disk.get_sync_delay(self.now) > STALL_TIMEOUT;
-        while let Some((_, response)) = self
-            .outgoing
-            .held_results
-            .pop_front_if(|(position, _)| is_stalled || *position <= self.disk.synced_position)
-        {
-            responses.push(response);
-        }
     }
 
     /// Appends the buffered messages that are due, consensus first.

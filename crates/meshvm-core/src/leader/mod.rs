@@ -243,6 +243,7 @@ impl Leader {
 
     /// Uses the memory that this step has freed, and appends the batches that are due to the log.
     pub(crate) fn finish_step(&mut self, group: &mut Group, context: &mut Context) {
+        self.tail.set_committed_index(group.entries().salvageable_index);
         self.participant.request_states(&mut self.custody.inbox, &self.tail, context);
         self.custody.finish_step(&mut self.tail, &mut self.payloads, context);
         self.tail.flush_batches(group, context);

@@ -225,7 +225,7 @@ impl Startup {
                 id,
                 Replica::new(
                     Group::new(id, entries, vote, &mut context).with_saved_mark(mark),
-                    Shard { stop_count: 0, last_effect_index: 0, ..shard },
+                    Shard { stop_count: 0, ..shard },
                 ),
             )
         });

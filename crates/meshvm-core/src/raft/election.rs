@@ -250,7 +250,8 @@ impl Group {
             |&node: &NodeId| node == context.node || raft_services.liveness.get_silence(node, context.now) <= timeout;
         let has_quorum = self.configurations.get_effective().has_quorum(is_heard);
         let log = &self.raw.raft.raft_log;
-        let is_disk_stalled = log.committed > log.persisted && context.disk.get_sync_delay(context.now) > STALL_TIMEOUT;
+        let is_disk_stalled = (log.committed > log.persisted || self.awaits_commit_sync(context))
+            && context.disk.get_sync_delay(context.now) > STALL_TIMEOUT;
         // The leader proposes an entry every second meanwhile, which followers that wait for a checkpoint drop.
         let is_checkpoint_stalled =
             log.committed == log.last_index() && context.memory.is_checkpoint_stalled(context.now);

@@ -75,6 +75,8 @@ pub(crate) struct Group {
     /// The end of the record that made a blank disk a member of the shard, if this process logged it.
     pub(super) first_vote_position: LogPosition,
     unsynced: VecDeque<Unsynced>,
+    /// Of each recent `LogRecord::Commit`, the first index that it adds, and its end.
+    pub(super) unsynced_commits: Vec<(u64, LogPosition)>,
     /// The index and the position of each entry that the checkpoint in progress has logged again.
     entry_copies: Vec<(u64, LogPosition)>,
     /// Up to here, entries are both committed and durable on this node.
@@ -109,6 +111,7 @@ impl Group {
             written_position: 0,
             first_vote_position: 0,
             unsynced: VecDeque::new(),
+            unsynced_commits: Vec::new(),
             entry_copies: Vec::new(),
             has_apply_backlog: false,
             lag: LagDetector::default(),

@@ -236,14 +236,7 @@ impl Snapshots {
         let table = self.end_download(raft_services)?;
         self.installation = Some((sender, chunk.applied.index));
         self.send_message(shard.id, context);
-        Some(Shard {
-            id: shard.id,
-            applied: chunk.applied,
-            ledger: *ledger,
-            table,
-            stop_count: shard.stop_count,
-            last_effect_index: 0,
-        })
+        Some(Shard { id: shard.id, applied: chunk.applied, ledger: *ledger, table, stop_count: shard.stop_count })
     }
 
     /// Call once the copied shard is durable or discarded.

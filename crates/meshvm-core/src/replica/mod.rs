@@ -311,13 +311,16 @@ impl Replica {
         let applicable_index = self.group.flush(context)?;
         self.check_leadership(raft_services, context);
         while self.shard.applied.index < applicable_index {
+            self.group.log_commit(applicable_index, context)?;
+            if self.group.awaits_commit_sync(context) {
+                break;
+            }
             let (memory, old_bytes) = (&mut context.memory, self.shard.table.active_bytes());
             if self.leader.is_none() && memory.memtable_bytes > memory.get_apply_limit() {
                 break;
             }
             let outcomes = self.group.entries_mut().apply_next(&mut self.shard)?;
             memory.memtable_bytes += self.shard.table.active_bytes().saturating_sub(old_bytes);
-            self.group.log_commit(self.shard.last_effect_index, context);
             context.counters.fenced_commands +=
                 outcomes.iter().filter(|&outcome| *outcome == Applied::Fenced).count() as u64;
             if outcomes.is_empty() {
@@ -333,7 +336,8 @@ impl Replica {
                 None => {}
             }
         }
-        self.group.has_apply_backlog = self.shard.applied.index < applicable_index;
+        self.group.has_apply_backlog =
+            self.shard.applied.index < applicable_index && !self.group.awaits_commit_sync(context);
         if self.leader.is_none()
             && self.is_caught_up_leader()
             && self.get_audit_state().is_none()

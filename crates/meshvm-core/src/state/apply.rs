@@ -61,9 +61,6 @@ impl Shard {
             let mut commands = &block.commands[..];
             while !commands.is_empty() {
                 let command: Command<'_> = decode_next(&mut commands)?;
-                if command.has_program_effects() {
-                    self.last_effect_index = id.index;
-                }
                 outcomes.push(if block.epoch == id.epoch {
                     self.apply_command(command, &block)?
                 } else {

@@ -195,7 +195,7 @@ impl EntryBuilder {
 
 impl Command<'_> {
     /// Whether the command runs or ends a program. Another leader could have done that with another outcome.
-    pub(super) fn has_program_effects(&self) -> bool {
+    fn has_program_effects(&self) -> bool {
         matches!(self, Self::Stop(_) | Self::Result { .. } | Self::Decide { .. })
     }
 }

@@ -43,13 +43,11 @@ pub(crate) struct Shard {
     pub table: Table,
     /// The stops applied since this process started.
     pub stop_count: u64,
-    /// The last entry with program effects that this process has applied.
-    pub last_effect_index: u64,
 }
 
 impl Shard {
     pub(crate) fn create_empty(id: ShardId, table: Table) -> Self {
-        Self { id, applied: EntryId::default(), ledger: Ledger::default(), table, stop_count: 0, last_effect_index: 0 }
+        Self { id, applied: EntryId::default(), ledger: Ledger::default(), table, stop_count: 0 }
     }
 }
 

@@ -103,7 +103,6 @@ fn job_number_is_not_reused_after_the_loss_of_all_disks() {
 
 /// The leader of `DATA_SHARD` loses power just after it has sent a result to `HOME`. Only its disk survives.
 #[test]
-#[should_panic(expected = "the confirmed write is lost with is_commit_synced=false")]
 fn recovery_keeps_a_write_whose_result_left_from_another_node() {
     for is_commit_synced in [true, false] {
         let mut cluster = Cluster::initialize(2, Config::default());

@@ -24,6 +24,19 @@ fn follower_whose_log_hangs_is_no_part_of_a_quorum() {
     cluster.run_until(|cluster| get_problem(cluster, follower).is_empty(), |_, _, _| true);
 }
 
+/// In one of the runs, the log hangs between the sync of a stop and that of its commit record.
+#[test]
+fn program_finishes_at_whichever_step_the_log_of_its_leader_hangs() {
+    for step_count in 0..16 {
+        let mut cluster = Cluster::initialize(2, Config::default());
+        let leader = cluster.find_leader(programs::DATA_SHARD).unwrap();
+        cluster.launch_job(1, 1, "", "hop(data)\nput('key', 1)");
+        (0..step_count).for_each(|_| cluster.step_nodes(|_, _, _| true));
+        cluster.get_member(leader).is_disk_stalled = true;
+        cluster.run_until_result_count(1);
+    }
+}
+
 #[test]
 fn leader_whose_reads_hang_is_replaced_until_they_return() {
     let mut cluster = Cluster::elect_first_leader();

@@ -12,7 +12,7 @@ const STATE_BYTES: usize = 512 << 10;
 /// The traffic of one run in which no large state moves: replication, fetches, inputs and the small programs.
 const OTHER_BYTES_MAX: u64 = 6 << 20;
 /// Longer than the large programs take.
-const CONTENTION_DURATION_MS: u32 = 1600;
+const CONTENTION_DURATION_MS: u32 = 2000;
 const BATCH_INTERVAL_MS: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq)]

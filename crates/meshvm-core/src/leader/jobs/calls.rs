@@ -50,7 +50,7 @@ impl Calls {
         for indexes in [old.end..searched_indexes.end, searched_indexes.start..old.start] {
             let results = find_results(job, indexes, |id| id == program_id, shard, context)?;
             if !results.is_empty() {
-                context.send_results(request, Response::Results(results, None));
+                context.respond(request, Response::Results(results, None));
                 return Ok(());
             }
         }
@@ -71,7 +71,7 @@ impl Calls {
             let indexes = std::mem::replace(&mut calls.next_index, shard.count_results(job)?)..calls.next_index;
             for result in find_results(job, indexes, |id| calls.requests.contains_key(id), shard, context)? {
                 for request in calls.requests.remove(&result.program_id).unwrap_or_default() {
-                    context.send_results(request, Response::Results(vec![result.clone()], None));
+                    context.respond(request, Response::Results(vec![result.clone()], None));
                 }
             }
             if context.now >= calls.deadline {

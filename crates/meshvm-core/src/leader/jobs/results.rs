@@ -84,10 +84,7 @@ impl Reader {
             context.refuse(self.request, RequestError::JobAbandoned);
         } else {
             // A process never loses what it has applied, and a shard that loses entries is marked.
-            context.send_results(
-                self.request,
-                Response::Results(results, context.has_seen_mark.then_some(context.boot_id)),
-            );
+            context.respond(self.request, Response::Results(results, context.has_seen_mark.then_some(context.boot_id)));
         }
         Ok(())
     }

@@ -268,6 +268,10 @@ impl Tail {
         self.proposals.open_batch().add(command, completion);
     }
 
+    pub(crate) fn set_committed_index(&mut self, index: u64) {
+        self.proposals.committed_index = index;
+    }
+
     pub(crate) fn is_next_batch_due(&self) -> bool {
         self.proposals.is_next_batch_due()
     }

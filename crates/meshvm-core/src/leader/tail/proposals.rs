@@ -69,6 +69,8 @@ pub(super) struct Proposals {
     /// In log order; the first `proposed_count` are in the log.
     batches: VecDeque<Batch>,
     proposed_count: usize,
+    /// The batches up to this index wait only for the sync of their commit record, which the next entry can share.
+    pub committed_index: u64,
     cache: PartitionCache,
 }
 
@@ -123,8 +125,8 @@ impl Proposals {
 
     /// A small batch waits while an entry is uncommitted, so batches grow with the commit latency.
     pub(super) fn is_next_batch_due(&self) -> bool {
-        let next = self.batches.get(self.proposed_count);
-        next.is_some_and(|batch| self.proposed_count == 0 || batch.len() >= BATCH_BYTES)
+        let is_committed = self.batches.range(..self.proposed_count).all(|batch| batch.index <= self.committed_index);
+        self.batches.get(self.proposed_count).is_some_and(|batch| is_committed || batch.len() >= BATCH_BYTES)
     }
 
     /// Passes the next batch to `append`, which returns the index of its entry.
