@@ -78,6 +78,24 @@ fn nothing_commits_while_two_logs_fail_and_the_job_then_runs_once() {
     }
 }
 
+/// After a power cut, a marker that lags would make damage to a confirmed record look like a torn write.
+#[test]
+fn nothing_commits_before_the_sync_marker_is_durable() {
+    let test = &start_cluster();
+    test.sandbox.write_file("record.jsonl", r#"{"partition": "p", "key": "k", "value": 1}"#);
+    let mut nodes = [1, 2].map(|id| restart_with_fault(test, id, "sync", "wal/synced"));
+    test.sandbox.write_file("trigger", "");
+    let mut client = test.spawn_client(&["import", "record.jsonl"]);
+    let has_exited = |process: &mut Child| process.try_wait().unwrap().is_some();
+    wait_until("a process has exited", TIMEOUT, || Ok(has_exited(&mut client) || nodes.iter_mut().all(has_exited)))
+        .unwrap();
+    assert!(!has_exited(&mut client), "the import has ended without a durable sync marker");
+    client.kill().unwrap();
+    wait_for_exit(client);
+    nodes.into_iter().for_each(|node| assert_exit(node, "Input/output error"));
+    repair_cluster(test);
+}
+
 #[test]
 fn node_whose_checkpoint_fails_exits_and_loses_nothing() {
     let test = &start_cluster();
