@@ -17,14 +17,27 @@ A disk recorded a commit only with the next entry. The override applied no stop 
 | Log the commit index at once. | Not enough: a follower learns it up to a heartbeat later. |
 | A follower marks the entries that it receives from the leader of their epoch. | Chosen. Any later quorum has one of the two, and a restarted leader learns of the entry in its rejoin. |
 | A leader logs the commit, and answers at once. | A crash loses a result that a client has. |
-| A leader logs the commit, and results wait for that sync. | Chosen. |
+| A leader logs the commit, and only results wait for that sync. | The first fix. A hop left earlier, so another node could return the result of a stop that the disk lacked. |
+| A leader logs the commit, and applies the entry after that sync. | Chosen. Nothing can depend on an entry before it is applied, which is the model's rule. |
 
-Hops do not wait for that sync, which would add one to every hop. So a leader's disk can still lack the commits of its last instant, if their results left
-from other nodes. A follower marks nothing while the voters change. A marked entry can still be replaced if its leader loses it in a power cut, and
-then rejoins without the follower's disk. A later recovery from that disk applies it.
-The expected failure `recovery_keeps_a_write_whose_result_left_from_another_node` shows the first of these three cases. The others have no test.
+A recovery still follows the loss of two disks, and the survivor may be the replica that lagged. Two rare cases equal that one, and have no test.
+A follower marks nothing while the voters change. And a marked entry can be replaced if its leader loses it in a power cut, and
+then rejoins without the follower's disk; a later recovery from that disk applies it.
 
-## Test and cost
+## Tests
 
-`override_keeps_a_result_that_a_client_has_received` in the lockstep tests, and `directory_that_is_put_back_proves_the_loss`.
-A result arrives one local sync later. A leader that has nothing else to log makes one more small sync per commit of stops.
+`override_keeps_a_result_that_a_client_has_received`, `recovery_keeps_a_write_whose_result_left_from_another_node` and
+`program_finishes_at_whichever_step_the_log_of_its_leader_hangs` in the lockstep tests, and `directory_that_is_put_back_proves_the_loss`.
+
+## Cost
+
+Each hop takes one more local sync, which the shard's next entry shares. In the simulator's placement tests, 200 hops under contention took under 1.6 s, then
+up to 1.8 s without that sharing, and up to 1.7 s with it. Their contention must outlast the programs, so it now lasts 2 s.
+
+Debug builds on 4 nodes, alternately, at a load average of about 80 on 32 cores, with an `fdatasync` of 0.12 to 0.21 ms:
+
+| Build | `bench lone --programs 60`, median hop in ms | `bench main --programs 2000`, s |
+|---|---|---|
+| Before | 2.32, 2.07, 1.36 | 1.53, 1.30, 1.10 |
+| With this fix | 3.75, 1.58, 1.64 | 1.33, 1.15, 1.13 |
+| Also with that of [B164](bug-corrupt-log-is-cut.md) | 2.95, 2.39, 2.59 | 1.47, 1.09, 1.16 |
