@@ -64,9 +64,11 @@ impl Client {
         }
         let mut snapshot = self.read_job_snapshot(&job).await?;
         let mut counts = self.count_programs(&job, &snapshot).await?;
-        for (link, retry) in job.retries.iter().zip(self.get_retries(&job).await?) {
-            let retry_snapshot = self.read_job_snapshot(&retry).await?;
-            counts.apply_retry(link, &self.count_programs(&retry, &retry_snapshot).await?);
+        let retries = self.get_retries(&job).await?;
+        for (index, retry) in retries.iter().enumerate() {
+            let retry_snapshot = self.read_job_snapshot(retry).await?;
+            let retry_counts = self.count_programs(retry, &retry_snapshot).await?;
+            counts.apply_retry(&self.read_retry_link(&job, &retries, index, &retry_counts).await?, &retry_counts);
             snapshot.shards.extend(retry_snapshot.shards);
         }
         let lock_waits = self.describe_lock_waits(&job, &snapshot.shards).await?;

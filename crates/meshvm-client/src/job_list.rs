@@ -199,8 +199,8 @@ impl Lister<'_> {
         let retries = self.client.get_retries(job).await?;
         let (mut counts, mut is_launching) = self.read_counts(job).await?;
         let retry_counts = try_join_all(retries.iter().map(|retry| self.read_counts(retry))).await?;
-        for (link, (retry_counts, is_retry_launching)) in job.retries.iter().zip(retry_counts) {
-            counts.apply_retry(link, &retry_counts);
+        for (index, (retry_counts, is_retry_launching)) in retry_counts.into_iter().enumerate() {
+            counts.apply_retry(&self.client.read_retry_link(job, &retries, index, &retry_counts).await?, &retry_counts);
             is_launching |= is_retry_launching;
         }
         let is_cancelled = retries.last().unwrap_or(job).phase == JobPhase::Cancelled;

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::PathBuf;
 
 use meshvm_protocol::{
-    JobDefinition, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX, RequestError, RetryClaim, RunPhase, Status,
+    JobCounts, JobDefinition, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX, RequestError, RetryClaim, RetryLink,
+    RunPhase, Status,
 };
 
 use crate::catalog::{generate_job_id, refuse_deleted, refuse_retry};
@@ -197,6 +198,31 @@ impl Client {
             }
         }
         Ok(failures)
+    }
+
+    /// Returns the link to `retries[index]`, whose programs `counts` has. After an undo of `job`, an interrupted retry
+    /// cannot be resumed, so it replaces only the results of the programs that it has launched.
+    pub(crate) async fn read_retry_link(
+        &self,
+        job: &JobRecord,
+        retries: &[JobRecord],
+        index: usize,
+        counts: &JobCounts,
+    ) -> Result<RetryLink> {
+        let mut link = job.retries[index].clone();
+        if !job.is_closed_by_undo() || counts.is_launch_complete || counts.unknown_count > 0 {
+            return Ok(link);
+        }
+        if link.replaced_counts.len() == 1 {
+            link.replaced_counts.values_mut().for_each(|count| *count = counts.launched_count);
+        } else {
+            let mut failures = self.read_failures(job, &retries[..index], false).await?;
+            let ids = failures.statuses.keys().cloned().collect();
+            let launches = self.find_launches(retries[index].number, ids).await?;
+            failures.statuses.retain(|id, _| launches.contains_key(id));
+            link.replaced_counts = failures.count_statuses();
+        }
+        Ok(link)
     }
 
     /// Plans the run that resumes the job's interrupted retry, or else begins the next. Returns `None` if no program

@@ -1,7 +1,7 @@
 //! Turns the end of a stop into its link and its outbound transfer.
 
 use meshvm_protocol::{AttemptSummary, Outcome, ProgramResult, StopExit, Usage};
-use meshvm_vm::{State, Summary, read_summary};
+use meshvm_vm::{State, Summary, read_output, read_summary};
 
 use super::{Attempt, StopMode, Tracer};
 use crate::state::link::{Predecessor, build_link};
@@ -29,6 +29,13 @@ impl Ending {
         match self {
             Self::Hopped(state) => summarize(state).usage,
             Self::Finished(outcome) => outcome.usage,
+        }
+    }
+
+    pub(crate) fn read_output(&self) -> String {
+        match self {
+            Self::Hopped(state) => read_output(&state.image).unwrap_or_default(),
+            Self::Finished(outcome) => outcome.output.clone(),
         }
     }
 }

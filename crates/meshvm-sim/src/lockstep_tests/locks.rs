@@ -1,8 +1,10 @@
 //! Stops and reads that wait for the locks of atomic programs.
 
-use meshvm_protocol::{RecordQuery, Status};
+use std::num::NonZeroU32;
 
-use super::programs::DATA_SHARD;
+use meshvm_protocol::{Budget, RecordQuery, Status};
+
+use super::programs::{DATA_SHARD, HOME};
 use super::requests::build_record;
 use super::*;
 
@@ -93,6 +95,42 @@ fn bounds_of_scans_count_toward_the_size_of_a_transaction() {
     cluster.launch_job(1, 1, "@atomic", body);
     cluster.finish_programs(1);
     assert_eq!(cluster.read_outcome(1).error.map(|error| error.type_name).as_deref(), Some("TransactionTooLarge"));
+}
+
+#[test]
+fn transaction_with_too_many_writes_keeps_its_output() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let body = "for stop in range(2):\n hop(data)\n print(stop)\n for key in 'abc': put(key, 'x' * 3_000_000)";
+    for (job, last_line) in [(1, ""), (2, "hop(home)")] {
+        cluster.launch_job(job, 1, "@atomic", &format!("{body}\n{last_line}"));
+        cluster.finish_programs(job);
+        let outcome = cluster.read_outcome(job);
+        assert_eq!([outcome.error.unwrap().type_name, outcome.output], ["TransactionTooLarge", "0\n1\n"]);
+    }
+}
+
+#[test]
+fn lost_attempt_takes_nothing_from_the_budgets_and_the_last_attempt_keeps_its_output() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let body = "print('started')\nhop(data)\nget('second')\nhop(data)\nget('first')";
+    let write_keys = ["put('first', 1)", "hop(data)\nput('second', 1)"];
+    cluster.launch_holder(1, write_keys[0], write_keys[1]);
+    cluster.finish_programs(1);
+    cluster.launch_job(2, 1, "@atomic", body);
+    cluster.finish_programs(2);
+    let expected = cluster.read_outcome(2);
+    let budget = Budget { gas: expected.usage.gas_used, hops: expected.usage.hop_count };
+
+    cluster.launch_holder(3, write_keys[0], write_keys[1]);
+    let limits = [(budget, None), (Budget { gas: budget.gas - 1, ..budget }, None), (budget, NonZeroU32::new(1))];
+    (4..).zip(limits).for_each(|(job, limits)| cluster.launch_job_with_limits(HOME, job, 1, "@atomic", body, limits));
+    cluster.run_until(|cluster| cluster.sum_gauge("blocked_stops") == 3, |_, _, _| true);
+    cluster.finish_programs(6);
+    let [completed, exhausted, lost] = [4, 5, 6].map(|job| cluster.read_outcome(job));
+    assert_eq!([&completed, &exhausted].map(|outcome| outcome.attempts.unwrap().attempt_count), [2, 2]);
+    assert_eq!((completed.status, completed.usage), (Status::Completed, expected.usage));
+    assert_eq!((exhausted.status, exhausted.usage.gas_used), (Status::GasExhausted, budget.gas - 1));
+    assert_eq!((lost.status, lost.output), (Status::Conflict, expected.output));
 }
 
 #[test]

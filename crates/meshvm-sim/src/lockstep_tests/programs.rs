@@ -1,6 +1,7 @@
 //! Programs of several jobs in the lockstep cluster, and the workers that run their long stops.
 
 use std::cell::RefCell;
+use std::num::NonZeroU32;
 
 use meshvm_protocol::{Budget, JobDefinition, JobNumber, Launch, Outcome, Placement};
 use serde_json::{Value, json};
@@ -20,6 +21,18 @@ impl Cluster {
 
     /// `header` is the code before `def main`.
     pub(super) fn launch_job_at(&mut self, home: ShardId, job: u64, program_count: usize, header: &str, body: &str) {
+        self.launch_job_with_limits(home, job, program_count, header, body, (Budget::default(), None));
+    }
+
+    pub(super) fn launch_job_with_limits(
+        &mut self,
+        home: ShardId,
+        job: u64,
+        program_count: usize,
+        header: &str,
+        body: &str,
+        (budget, max_attempts): (Budget, Option<NonZeroU32>),
+    ) {
         let source = format!(
             "from meshvm import add, atomic, delete, get, hop, put, scan\n{header}\ndef main(request):\n    \
              data, home = request\n    {}\n",
@@ -31,8 +44,8 @@ impl Cluster {
         let mut request = self.build_launch(home, "def main(request): pass", &Value::Null);
         if let ShardRequest::Launch { job, definition, launches, .. } = &mut request {
             let module = meshvm_compiler::compile(&source).unwrap().into();
-            let (budget, placement) = (Budget::default(), Placement::Move);
-            (*job, *definition) = (number, Some(JobDefinition { module, budget, placement, max_attempts: None }));
+            let placement = Placement::Move;
+            (*job, *definition) = (number, Some(JobDefinition { module, budget, placement, max_attempts }));
             *launches = ids.take(program_count).map(|id| Launch::new(id, &input)).collect();
         }
         let response = self.call_shard(home, request);

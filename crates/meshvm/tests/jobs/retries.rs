@@ -30,6 +30,25 @@ fn interrupt_retry(cluster: &TestCluster, arguments: &str) {
 }
 
 #[test]
+fn undone_job_counts_the_results_that_its_interrupted_retry_has_not_replaced() {
+    for stop_counts in [[1, 2, 1, 2], [1, 2, 1, ENDLESS_STOP_COUNT]] {
+        let cluster = start_cluster(&stop_counts.repeat(250));
+        cluster.sandbox.write_file("corrected.py", COUNTER_SOURCE.replace("request['stop_count']", "1"));
+        assert_eq!(run_job(&cluster, "--job-id a --max-hops 3").code, Some(1));
+        interrupt_retry(&cluster, "corrected.py");
+        run_command(&cluster, "job results a");
+        run_command(&cluster, "job undo a --yes").assert_success();
+        let mut expected = json!({});
+        for result in sort_results(&run_command(&cluster, "job results a"), 1000) {
+            let count = &mut expected[result["status"].as_str().unwrap()];
+            *count = json!(count.as_u64().unwrap_or(0) + 1);
+        }
+        assert_eq!(get_status(&cluster, "a")["status_counts"], expected);
+        assert_eq!(list_fields(&cluster, "", "finished_count status_counts"), json!([[1000, expected]]));
+    }
+}
+
+#[test]
 fn interrupted_retry_is_resumed_after_a_restart_and_replaces_the_results() {
     let cluster = start_failed_job(1000);
     run_command(&cluster, "job retry a corrected.py").assert_error("--repeat-writes");

@@ -246,7 +246,7 @@ impl Coordinator {
 /// Returns the outcome of a doomed attempt that is not repeated. Its value and error may rest on inconsistent reads.
 fn create_final_outcome(status: Status, attempt: &Attempt, packed_outcome: Bytes) -> Result<Bytes> {
     let outcome = ProgramResult { program_id: String::new(), packed_outcome }.unpack_outcome();
-    let usage = outcome.map_err(|error| FatalError::ViolatedInvariant(error.to_string()))?.usage;
+    let Outcome { usage, output, .. } = outcome.map_err(|error| FatalError::ViolatedInvariant(error.to_string()))?;
     let error = (status == Status::Conflict).then(|| ProgramError {
         type_name: "Conflict".to_owned(),
         message: format!("the program lost a lock conflict in each of its {} allowed attempts", attempt.number),
@@ -255,5 +255,5 @@ fn create_final_outcome(status: Status, attempt: &Attempt, packed_outcome: Bytes
         partition: None,
     });
     let attempts = Some(AttemptSummary { attempt_count: attempt.number, total_gas_used: attempt.total_gas });
-    Ok(ProgramResult::pack_outcome(&Outcome { error, attempts, ..Outcome::new(status, usage) }))
+    Ok(ProgramResult::pack_outcome(&Outcome { error, output, attempts, ..Outcome::new(status, usage) }))
 }

@@ -104,7 +104,8 @@ impl Participant {
         attempt.footprint_bytes += footprint_bytes;
         if attempt.footprint_bytes > FOOTPRINT_BYTES_MAX {
             let error = Some(create_size_error(&footprint, attempt.footprint_bytes));
-            *ending = Ending::Finished(Outcome { error, ..Outcome::new(Status::Failed, ending.get_usage()) });
+            let output = ending.read_output();
+            *ending = Ending::Finished(Outcome { error, output, ..Outcome::new(Status::Failed, ending.get_usage()) });
             return None;
         }
         if !attempt.participants.contains(&tail.shard) {
