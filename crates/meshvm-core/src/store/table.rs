@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::memtable::SLOT_OVERHEAD_BYTES;
 use super::non_blocking::NonBlockingStore;
-use super::writes::{encode_write, sort_writes, visit_writes};
+use super::writes::{DeferredWrites, encode_write, visit_writes};
 use super::{GapCache, LinkId, Memtable, Slice, TableReader, Value, ValueRef, keys};
 use crate::error::Result;
 use crate::io::{LoadSequence, LogPosition, LogReader, StoreView};
@@ -37,14 +37,14 @@ pub(crate) struct FrozenTable {
     pub id: TableId,
     memtable: Memtable,
     /// Newer than `memtable`.
-    deferred_writes: Vec<u8>,
+    deferred_writes: DeferredWrites,
 }
 
 impl FrozenTable {
     /// Returns the last write of each record, in key order.
     pub(crate) fn iter_record_writes(&self) -> Result<impl Iterator<Item = (&[u8], Option<ValueRef<'_>>)>> {
         let older = self.memtable.iter_from(&[]).take_while(|(key, _)| keys::is_record(key));
-        let newer = sort_writes(&self.deferred_writes)?;
+        let newer = self.deferred_writes.sort_writes()?;
         Ok(older.merge_join_by(newer, |older, newer| older.0.cmp(newer.0)).map(EitherOrBoth::into_right))
     }
 
@@ -61,7 +61,7 @@ pub(crate) struct Table {
     pub active: Memtable,
     /// Only a leader reads records. Other replicas just append their writes here, which is several times cheaper,
     /// and sort them in the checkpoint's thread, or in `index_records`.
-    deferred_writes: Option<Vec<u8>>,
+    deferred_writes: Option<DeferredWrites>,
     deferred_write_count: usize,
     /// The same for links, which enter `active` in `index_links`.
     deferred_links: Vec<(LinkId, Value)>,
@@ -85,7 +85,7 @@ impl Table {
         Self {
             id,
             active: Memtable::default(),
-            deferred_writes: Some(Vec::new()),
+            deferred_writes: Some(DeferredWrites::default()),
             deferred_write_count: 0,
             deferred_links: Vec::new(),
             deferred_footprints: FxHashMap::default(),
@@ -104,7 +104,7 @@ impl Table {
             }
             match &mut self.deferred_writes {
                 Some(deferred_writes) if keys::is_record(key) => {
-                    encode_write(key, value, deferred_writes);
+                    deferred_writes.append_writes(|buffer| encode_write(key, value, buffer));
                     self.deferred_write_count += 1;
                 }
                 _ => self.active.write(key, value),
@@ -115,7 +115,7 @@ impl Table {
     /// Like `apply_writes`, for `writes` that has only records.
     pub(crate) fn apply_record_writes(&mut self, writes: Slice<'_>) -> Result<()> {
         let Some(deferred_writes) = &mut self.deferred_writes else { return self.apply_writes(writes) };
-        deferred_writes.extend_from_slice(writes.0);
+        deferred_writes.append_writes(|buffer| buffer.extend_from_slice(writes.0));
         visit_writes(writes.0, |_, _| self.deferred_write_count += 1)
     }
 
@@ -161,10 +161,10 @@ impl Table {
         self.index_links();
         let was_indexed = mem::replace(&mut self.is_frozen_indexed, true);
         if let Some(frozen) = self.frozen.as_ref().filter(|_| !was_indexed) {
-            visit_writes(&frozen.deferred_writes, |key, value| self.active.write(key, value))?;
+            frozen.deferred_writes.visit_writes(|key, value| self.active.write(key, value))?;
         }
         self.deferred_write_count = 0;
-        visit_writes(&self.deferred_writes.take().unwrap_or_default(), |key, value| self.active.write(key, value))
+        self.deferred_writes.take().unwrap_or_default().visit_writes(|key, value| self.active.write(key, value))
     }
 
     pub(crate) fn defer_records(&mut self) {
@@ -176,8 +176,8 @@ impl Table {
     pub(crate) fn active_bytes(&self) -> usize {
         let footprint_bytes = self.deferred_footprints.len() * 2 * size_of::<((AttemptId, u32), Value)>();
         let link_bytes = self.deferred_links.len() * 2 * size_of::<(LinkId, Value)>();
-        let write_bytes =
-            self.deferred_writes.as_ref().map_or(0, Vec::len) + self.deferred_write_count * SLOT_OVERHEAD_BYTES;
+        let write_bytes = self.deferred_writes.as_ref().map_or(0, |writes| writes.byte_count)
+            + self.deferred_write_count * SLOT_OVERHEAD_BYTES;
         self.active.memory_bytes() + footprint_bytes + link_bytes + write_bytes
     }
 
@@ -185,9 +185,9 @@ impl Table {
     pub(crate) fn count_tombstones(&self) -> usize {
         let mut count = self.active.iter_from(&[]).filter(|(_, value)| value.is_none()).count();
         // A checkpoint reports malformed writes.
-        let _ = visit_writes(self.deferred_writes.as_deref().unwrap_or_default(), |_, value| {
-            count += usize::from(value.is_none())
-        });
+        if let Some(writes) = &self.deferred_writes {
+            let _ = writes.visit_writes(|_, value| count += usize::from(value.is_none()));
+        }
         count
     }
 

@@ -1,12 +1,12 @@
 //! The encoding of a sequence of writes, as log entries and the messages of delegates carry it.
 
-use std::cmp::Reverse;
-
 use serde::{Deserialize, Serialize};
 
 use super::{Key, Memtable, ValueRef};
 use crate::codec::{decode_next, encode_into};
 use crate::error::Result;
+
+const CHUNK_BYTES: usize = 256 << 10;
 
 /// A borrowed byte string that serializes with one copy, not byte by byte.
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -69,14 +69,41 @@ pub(crate) fn visit_writes<'a>(mut writes: &'a [u8], mut visit: impl FnMut(&'a [
     Ok(())
 }
 
-/// Returns the last write of each key, in key order. Unlike `decode_writes`, it copies no key or value.
-pub(super) fn sort_writes(writes: &[u8]) -> Result<impl Iterator<Item = (&[u8], Option<ValueRef<'_>>)>> {
-    let mut sorted = Vec::new();
-    visit_writes(writes, |key, value| sorted.push((key, value)))?;
-    // A later write has a higher address.
-    sorted.sort_unstable_by_key(|&(key, _)| (key, Reverse(key.as_ptr())));
-    sorted.dedup_by_key(|(key, _)| *key);
-    Ok(sorted.into_iter().map(|(key, value)| (key, value.map(ValueRef::Inline))))
+/// Encoded writes in the order of their entries. They are in chunks, because one buffer would take up to three times
+/// their size while it grows.
+#[derive(Clone, Default)]
+pub(super) struct DeferredWrites {
+    full_chunks: Vec<Box<[u8]>>,
+    open_chunk: Vec<u8>,
+    pub byte_count: usize,
+}
+
+impl DeferredWrites {
+    /// `encode` must append whole writes.
+    pub(super) fn append_writes(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+        let old_length = self.open_chunk.len();
+        encode(&mut self.open_chunk);
+        self.byte_count += self.open_chunk.len() - old_length;
+        if self.open_chunk.len() >= CHUNK_BYTES {
+            // The allocator would not shrink the buffer in place.
+            self.full_chunks.push(std::mem::take(&mut self.open_chunk)[..].into());
+        }
+    }
+
+    pub(super) fn visit_writes<'a>(&'a self, mut visit: impl FnMut(&'a [u8], Option<&'a [u8]>)) -> Result<()> {
+        self.full_chunks.iter().try_for_each(|chunk| visit_writes(chunk, &mut visit))?;
+        visit_writes(&self.open_chunk, visit)
+    }
+
+    /// Returns the last write of each key, in key order. Unlike `decode_writes`, it copies no key or value.
+    pub(super) fn sort_writes(&self) -> Result<impl Iterator<Item = (&[u8], Option<ValueRef<'_>>)>> {
+        let mut sorted = Vec::new();
+        self.visit_writes(|key, value| sorted.push((key, value)))?;
+        sorted.reverse();
+        sorted.sort_by_key(|&(key, _)| key);
+        sorted.dedup_by_key(|(key, _)| *key);
+        Ok(sorted.into_iter().map(|(key, value)| (key, value.map(ValueRef::Inline))))
+    }
 }
 
 pub(crate) fn decode_writes(mut writes: &[u8]) -> Result<Memtable> {
@@ -88,4 +115,20 @@ pub(crate) fn decode_writes(mut writes: &[u8]) -> Result<Memtable> {
         }
     }
     Ok(memtable)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deferred_writes_have_little_spare_capacity_and_the_last_one_counts() {
+        let mut writes = DeferredWrites::default();
+        for version in 0..=u8::MAX {
+            writes.append_writes(|buffer| encode_write(&[version % 2], Some(&[version; 10_000]), buffer));
+            assert!(writes.open_chunk.capacity() <= 2 * CHUNK_BYTES, "after version {version}");
+        }
+        let versions = writes.sort_writes().unwrap().map(|(key, value)| (key[0], value.unwrap().expect_inline()[0]));
+        assert_eq!(Vec::from_iter(versions), [(0, 254), (1, 255)]);
+    }
 }
