@@ -344,6 +344,20 @@ BUGS = {
     "founding-takes-a-delayed-request": plant_in_recovery(
         "node/requests.rs", "boot_id == self.context.boot_id", "true"
     ),
+    "other-founding-counts": Bug(
+        (
+            Edit(
+                "node/messages.rs",
+                "!self.admit_founding(peer, &message)?",
+                "self.admit_founding(peer, &message)? && false",
+            ),
+        ),
+        test_name="only_the_node_with_the_disk_of_an_earlier_or_later_founding_stops",
+    ),
+    "founding-reuses-an-observed-id": Bug(
+        (Edit("node/founding.rs", "self.requested_founding) {", "self.context.founding) {"),),
+        test_name="initialization_does_not_reuse_the_id_of_a_cluster_that_has_lost_all_disks",
+    ),
     "founding-ignores-entries": plant_in_recovery(
         "raft/rejoin.rs", "(rejoin.may_initialize && !has_entries)", "rejoin.may_initialize"
     ),

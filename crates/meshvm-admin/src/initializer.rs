@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
-use meshvm_protocol::{ClusterMap, Initialization, NodeId, Request, Response};
+use meshvm_protocol::{ClusterMap, Initialization, NodeId, Request, Response, select_founding};
 
 use crate::{Monitor, QUERY_TIMEOUT};
 
@@ -31,9 +31,11 @@ impl Initializer {
         let has_all_answers = self.answers.len() == map.members.len();
         // A node that restarts after clients have written data is not told again, because it may have lost that data.
         let may_initialize = has_all_answers && self.answers.values().all(|answer| !answer.has_data);
-        let requests = map.members.keys().filter_map(|&node| match self.answers.get(&node) {
-            Some(answer) if answer.is_complete || !has_all_answers => None,
-            Some(answer) if may_initialize => Some((node, Request::Initialize { boot_id: answer.boot_id })),
+        let states = self.answers.iter().map(|(&node, answer)| (node, answer.founding));
+        let founding = if may_initialize { select_founding(states)? } else { None };
+        let requests = map.members.keys().filter_map(|&node| match (self.answers.get(&node), founding) {
+            (Some(answer), _) if answer.is_complete || !has_all_answers => None,
+            (Some(answer), Some(founding)) => Some((node, Request::Initialize { boot_id: answer.boot_id, founding })),
             _ => Some((node, Request::GetInitialization)),
         });
         let mut errors = Vec::new();

@@ -82,7 +82,7 @@ impl Client {
     /// Fails only after it has read all other `shards`.
     fn stream_records(&self, shards: Vec<ShardId>, query: RecordQuery) -> TaskStream<Vec<u8>> {
         let (sender, mut blocks) = self.create_page_stream();
-        let client = self.clone();
+        let client = self.pin_founding();
         blocks.spawn(async move {
             let (permits, has_other_shards) = (Semaphore::new(EXPORT_CONCURRENCY), shards.len() > 1);
             let outcomes = join_all(shards.into_iter().map(async |shard| {
@@ -90,11 +90,8 @@ impl Client {
                 if has_other_shards {
                     client.send_request(shard, ShardRequest::Cut(CutId(0), CutRequest::Renew)).await?;
                 }
-                let read = async {
-                    let _permit = permits.acquire().await;
-                    client.send_shard_records(shard, query.clone(), &sender).await
-                };
-                client.detect_replacement(shard, read).await
+                let _permit = permits.acquire().await;
+                client.send_shard_records(shard, query.clone(), &sender).await
             }));
             let mut errors = outcomes.await.into_iter().filter_map(Result::err);
             let first_error = errors.next();

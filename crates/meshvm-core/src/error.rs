@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshvm_protocol::{NodeId, RequestError};
+use meshvm_protocol::{FoundingConflict, NodeId, RequestError};
 
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(20);
 
@@ -21,6 +21,9 @@ pub enum FatalError {
     /// Another process runs with this node's id.
     #[error("node {} has admitted another process in place of this one", .0.peer)]
     Superseded(Supersession),
+    /// The disk belongs to another cluster than that of a peer. The node leaves its files alone.
+    #[error(transparent)]
+    ForeignFounding(#[from] FoundingConflict),
 }
 
 #[derive(Debug)]

@@ -22,6 +22,10 @@ pub enum FoundingDefect {
     ObservedIdIsReused,
     /// An empty node keeps its answers when it changes its founding.
     NoRepeatedRejoin,
+    /// It keeps the permission of `cluster init`.
+    PermissionIsKept,
+    /// A founder counts the answers that it had before `cluster init`.
+    EarlierAnswersCount,
     /// `cluster init` changes the founding of a node that has a log.
     BoundNodeChanges,
 }
@@ -77,8 +81,11 @@ impl FoundingModel {
     }
 
     fn adopt_founding(&self, node: &mut Node, founding: Option<u8>) {
-        if node.founding.is_some() && node.founding != founding && !self.has_defect(FoundingDefect::NoRepeatedRejoin) {
-            node.answers = Default::default();
+        if node.founding.is_some() && node.founding != founding {
+            node.may_initialize &= self.has_defect(FoundingDefect::PermissionIsKept);
+            if !self.has_defect(FoundingDefect::NoRepeatedRejoin) {
+                node.answers = Default::default();
+            }
         }
         node.founding = founding;
     }
@@ -145,6 +152,9 @@ impl Model for FoundingModel {
                 (node.boot_id == boot_ids[index]).then_some(())?;
                 if node.logs == 0 || self.has_defect(FoundingDefect::BoundNodeChanges) {
                     self.adopt_founding(node, Some(founding));
+                }
+                if !node.may_initialize && node.logs == 0 && !self.has_defect(FoundingDefect::EarlierAnswersCount) {
+                    node.answers = Default::default();
                 }
                 node.may_initialize |= node.founding == Some(founding);
             }

@@ -12,11 +12,13 @@
 //! or is marked. [`ConfirmationModel`] checks when a marked shard serves again, [`delegates`] the stops that run on copies,
 //! and [`ReadCacheModel`] those that run on caches. [`ReplacementModel`] checks two processes of one node, and [`MoveModel`]
 //! the loss of disks during a move. [`SalvageModel`] checks which entries of the last disk a recovery applies.
+//! [`FoundingModel`] checks that the disks of two foundings stay apart.
 
 mod atomic;
 mod confirmation;
 pub mod delegates;
 mod fetch;
+mod founding;
 mod moves;
 mod properties;
 mod reachability;
@@ -32,6 +34,7 @@ pub use atomic::{AtomicAction, AtomicCluster, AtomicDefect, AtomicModel, HISTORY
 pub use confirmation::{
     ConfirmationAction, ConfirmationCluster, ConfirmationDefect, ConfirmationModel, EVIDENT_ROLLBACK_STALLS,
 };
+pub use founding::{FOUNDERS_AGREE, FOUNDINGS_STAY_SEPARATE, FoundingDefect, FoundingModel};
 pub use moves::{MOVE_TOLERATES_ITS_HOST, MoveDefect, MoveModel, REJOIN_KEEPS_COMMITS};
 pub use properties::{
     EACH_STOP_COMMITS_ONCE, GHOSTS_ARE_REBUILDABLE, RESULT_IS_REPORTED_ONCE, STATE_MATCHES_UNINTERRUPTED_RUN,

@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use meshvm_core::{DISK_FORMAT_VERSION, FatalError, Supersession};
-use meshvm_protocol::{NodeId, extract_host};
+use meshvm_protocol::{FoundingConflict, NodeId, extract_host};
 use meshvm_storage::{
     DataDirectory, DataDirectoryError, FaultAction, NodeMetadata, handle_store_faults, is_corruption,
 };
@@ -62,6 +62,8 @@ pub enum NodeError {
          otherwise stop the other process and delete {0}"
     )]
     SupersededEarlier(PathBuf),
+    #[error("the node stopped and kept its data, because {0}")]
+    ForeignFounding(FoundingConflict),
 }
 
 impl From<DataDirectoryError> for NodeError {
@@ -90,6 +92,7 @@ impl From<FatalError> for NodeError {
             FatalError::ViolatedInvariant(cause) => Self::InvariantViolated(cause),
             FatalError::Damaged(cause) => Self::Damaged(cause),
             FatalError::Superseded(supersession) => Self::Superseded(supersession),
+            FatalError::ForeignFounding(conflict) => Self::ForeignFounding(conflict),
         }
     }
 }

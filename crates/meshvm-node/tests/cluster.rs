@@ -10,8 +10,8 @@ use axum::routing::any;
 use meshvm_admin::find_private_addresses;
 use meshvm_node::{NodeError, NodeHandle, NodeOptions};
 use meshvm_protocol::{
-    ClusterId, ClusterMap, JobDefinition, JobNumber, Launch, Member, NodeId, NodeStatus, Record, RecordQuery,
-    ReplicaRole, Request, RequestError, Response, ShardId, ShardRequest,
+    ClusterId, ClusterMap, FoundingId, JobDefinition, JobNumber, Launch, Member, NodeId, NodeStatus, Record,
+    RecordQuery, ReplicaRole, Request, RequestError, Response, ShardId, ShardRequest,
 };
 use meshvm_transport::{CallId, Connection, Credentials, PeerHello, Role, connect, create_credentials};
 use rand::distr::{Alphanumeric, SampleString};
@@ -60,7 +60,10 @@ impl Cluster {
         for node in NODES {
             let response = retry(async || cluster.call_node(node, Request::GetInitialization).await).await;
             let Response::Initialization(state) = response else { panic!("{response:?}") };
-            cluster.call_node(node, Request::Initialize { boot_id: state.boot_id }).await.unwrap();
+            cluster
+                .call_node(node, Request::Initialize { boot_id: state.boot_id, founding: FoundingId(1) })
+                .await
+                .unwrap();
         }
         cluster
     }

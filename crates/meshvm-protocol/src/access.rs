@@ -54,7 +54,9 @@ impl ShardRequest {
             Self::Submission { request, .. } => request.get_required_role(),
             Self::History(request) => request.get_required_role(),
             Self::Fenced(fenced) => fenced.request.get_required_role(),
+            Self::InFounding(_, request) => request.get_required_role(),
             Self::GetJob { .. }
+            | Self::GetFoundingId
             | Self::GetCatalogId
             | Self::ListJobs { .. }
             | Self::GetJobSource { .. }

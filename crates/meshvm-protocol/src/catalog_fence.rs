@@ -25,12 +25,14 @@ pub struct FencedRequest {
 }
 
 /// Bounds the recursion, which a malformed frame could otherwise use to overflow the stack.
-fn deserialize_unnested<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ShardRequest, D::Error> {
+pub(crate) fn deserialize_unnested<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
     thread_local!(static IS_NESTED: Cell<bool> = const { Cell::new(false) });
     if IS_NESTED.replace(true) {
         return Err(D::Error::custom("a fenced request contains another one"));
     }
-    let request = ShardRequest::deserialize(deserializer);
+    let request = T::deserialize(deserializer);
     IS_NESTED.set(false);
     request
 }
@@ -42,6 +44,8 @@ impl ShardRequest {
             self,
             Self::GetCatalogId
                 | Self::Fenced(_)
+                | Self::GetFoundingId
+                | Self::InFounding(..)
                 | Self::GetRetention
                 | Self::OpenImport { .. }
                 | Self::Import { .. }
@@ -55,13 +59,21 @@ impl ShardRequest {
         )
     }
 
-    /// Returns the request without its `FencedRequest`.
+    /// Returns the request without its `Fenced` or `InFounding`.
     pub fn strip_fence(&self) -> &Self {
-        if let Self::Fenced(fenced) = self { &fenced.request } else { self }
+        match self {
+            Self::Fenced(fenced) => &fenced.request,
+            Self::InFounding(_, request) => request,
+            _ => self,
+        }
     }
 
     pub fn strip_fence_mut(&mut self) -> &mut Self {
-        if let Self::Fenced(fenced) = self { &mut fenced.request } else { self }
+        match self {
+            Self::Fenced(fenced) => &mut fenced.request,
+            Self::InFounding(_, request) => request,
+            _ => self,
+        }
     }
 }
 

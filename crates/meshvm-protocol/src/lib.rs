@@ -10,6 +10,7 @@ mod cluster_map;
 mod cut;
 mod disk_acceptance;
 pub mod format;
+mod founding;
 mod histogram;
 mod history;
 mod ids;
@@ -41,6 +42,7 @@ pub use cut::{
     CutStatus,
 };
 pub use disk_acceptance::{AcceptanceError, AuditState, DiskAcceptance, accept_disks};
+pub use founding::{FoundingConflict, FoundingId, FoundingState, select_founding};
 pub use histogram::Histogram;
 pub use history::{
     Author, HistoryBlock, HistoryPosition, HistoryRequest, HistoryResponse, ProgramIdBlock, ProgramReference,

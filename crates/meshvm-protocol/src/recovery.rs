@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AuditState, Configuration, Epoch, JobNumber, NodeId, REPLICA_COUNT, ShardId};
+use crate::{AuditState, Configuration, Epoch, FoundingId, FoundingState, JobNumber, NodeId, REPLICA_COUNT, ShardId};
 
 /// The number of recoveries that a cluster has begun.
 ///
@@ -62,6 +62,7 @@ pub struct NodeRecoveryState {
     pub boot_id: u64,
     /// Of the process, since the Unix epoch.
     pub start_time: Duration,
+    pub founding: FoundingState,
     pub history: RecoveryHistory,
     pub map_version: u64,
     /// The highest id that a message has named, whether or not the map has it.
@@ -103,6 +104,8 @@ pub struct ShardOverride {
     /// The process that has described the replica.
     pub boot_id: u64,
     pub shard: ShardId,
+    /// A new one if all disks are empty.
+    pub founding: FoundingId,
     /// Ends with this recovery.
     pub history: RecoveryHistory,
     pub voters: [NodeId; REPLICA_COUNT],

@@ -9,8 +9,9 @@ use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 
 use crate::{
-    AuditState, ClusterMap, Incarnation, JobNumber, NodeId, NodeRecoveryState, RecoveryHistory, RecoveryProgress,
-    RecoveryStep, ReplicaRecoveryState, Request, RequestError, Response, ShardId, ShardOverride, ShardRequest,
+    AuditState, ClusterMap, FoundingConflict, FoundingId, Incarnation, JobNumber, NodeId, NodeRecoveryState,
+    RecoveryHistory, RecoveryProgress, RecoveryStep, ReplicaRecoveryState, Request, RequestError, Response, ShardId,
+    ShardOverride, ShardRequest, select_founding,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -32,6 +33,8 @@ pub enum RecoveryError {
          changed; pass the address of that node instead"
     )]
     UnknownNode(NodeId),
+    #[error("nothing was changed, because {0}")]
+    MixedFoundings(#[from] FoundingConflict),
     #[error("the recovery is unfinished, so run it again: {0}")]
     Interrupted(String),
 }
@@ -81,6 +84,7 @@ impl RecoveryPlan {
     /// Asks all members of `map`, or of the latest map that one of them has, and changes nothing.
     pub async fn create(transport: &impl RecoveryTransport, map: ClusterMap) -> Result<Self, RecoveryError> {
         let (map, states) = fetch_states(transport, map).await;
+        find_founding(&states)?;
         // Such a node may hold the only copies of the map and of some shards.
         if let Some(node) = states.values().map(|state| state.last_observed_node).find(|&node| node > map.last_node) {
             return Err(RecoveryError::UnknownNode(node));
@@ -235,6 +239,10 @@ pub(crate) async fn fetch_states(
     }
 }
 
+fn find_founding(states: &BTreeMap<NodeId, NodeRecoveryState>) -> Result<Option<FoundingId>, FoundingConflict> {
+    select_founding(states.iter().map(|(&node, state)| (node, state.founding)))
+}
+
 /// Returns the latest history of `states`, with a new recovery that follows `last_incarnation`.
 fn extend_history(states: &BTreeMap<NodeId, NodeRecoveryState>, last_incarnation: Incarnation) -> RecoveryHistory {
     let histories = states.values().map(|state| &state.history);
@@ -314,6 +322,7 @@ fn find_survivor(
     let request = ShardOverride {
         boot_id: states[&node].boot_id,
         shard,
+        founding: find_founding(states)?.expect("the survivor has answered"),
         history: history.clone(),
         voters,
         map_version: map.version,
@@ -353,6 +362,7 @@ mod tests {
         let (start_time, history) = Default::default();
         NodeRecoveryState {
             boot_id: 1,
+            founding: crate::FoundingState::Bound(FoundingId(1)),
             start_time,
             history,
             map_version: 0,

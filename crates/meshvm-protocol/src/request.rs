@@ -8,10 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BackupId, CUT_COPY_BYTES_MAX, CatalogId, ClusterMap, CutId, CutRequest, CutStatus, DiskAcceptance, FencedRequest,
-    HistoryBlock, HistoryRequest, HistoryResponse, IdBlock, Incarnation, Initialization, JobDefinition, JobEvent,
-    JobNumber, JobPage, JobProgress, JobRecord, JobSource, Launch, LaunchSelection, Member, NodeId, NodeRecoveryState,
-    NodeState, NodeStatus, ProgramResult, RecoveryProgress, RecoveryStep, RestoreRequest, RestoreStatus, ShardId,
-    ShardOverride, Submission, SubmissionRequest, TokenRequest, TokenTable, TraceRequest, TraceResponse,
+    FoundingId, HistoryBlock, HistoryRequest, HistoryResponse, IdBlock, Incarnation, Initialization, JobDefinition,
+    JobEvent, JobNumber, JobPage, JobProgress, JobRecord, JobSource, Launch, LaunchSelection, Member, NodeId,
+    NodeRecoveryState, NodeState, NodeStatus, ProgramResult, RecoveryProgress, RecoveryStep, RestoreRequest,
+    RestoreStatus, ShardId, ShardOverride, Submission, SubmissionRequest, TokenRequest, TokenTable, TraceRequest,
+    TraceResponse,
 };
 
 /// The version of the requests in this crate and of the messages between nodes.
@@ -38,7 +39,7 @@ pub enum Request {
     GetInitialization,
     /// Lets the node start those of its shards that have no entry, if its process is still `boot_id`. Returns
     /// `Initialization`. Send it only if every member has answered `GetInitialization`, and none has data.
-    Initialize { boot_id: u64 },
+    Initialize { boot_id: u64, founding: FoundingId },
     /// Any node answers with its `RecoveryState`.
     GetRecoveryState,
     /// Returns `Done`. The shard then elects a leader, unless the node stops before its next checkpoint.
@@ -199,6 +200,10 @@ pub enum ShardRequest {
     /// Metadata shard. Returns `CatalogId`, confirmed by a quorum.
     GetCatalogId,
     Fenced(Box<FencedRequest>),
+    /// Returns `FoundingId`.
+    GetFoundingId,
+    /// A cluster of another founding returns `CatalogReplaced`. Unlike `Fenced`, this needs no metadata shard.
+    InFounding(FoundingId, #[serde(deserialize_with = "crate::catalog_fence::deserialize_unnested")] Box<ShardRequest>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -367,6 +372,7 @@ pub enum Response {
         pending_serials: Range<u64>,
     },
     CatalogId(CatalogId),
+    FoundingId(FoundingId),
 }
 
 impl Response {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Epoch, Histogram, Incarnation, NodeId, ShardId};
+use crate::{ClusterId, Epoch, FoundingState, Histogram, Incarnation, NodeId, ShardId};
 
 pub const HOT_PARTITION_COUNT_MAX: usize = 10;
 
@@ -106,6 +106,7 @@ pub enum ReplicaRole {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Initialization {
     pub cluster_id: ClusterId,
+    pub founding: FoundingState,
     /// Random for each start of the process.
     pub boot_id: u64,
     /// The disk records, for each replica of the node, that its shard has started.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshvm_core::{Checkpoint, Effects, FatalError, Identity, Input, Log, Node, RequestId, Startup, Timestamp};
-use meshvm_protocol::{ClusterMap, Configuration, NodeId, NodeStatus, ReplicaRole, Request, ShardId};
+use meshvm_protocol::{ClusterMap, Configuration, FoundingId, NodeId, NodeStatus, ReplicaRole, Request, ShardId};
 use rand::Rng;
 
 use crate::Scenario;
@@ -194,7 +194,7 @@ impl Machine {
         let first_boot_id = *self.first_boot_id.get_or_insert(boot_id);
         let boot_id = if self.has_lost_data { first_boot_id } else { boot_id };
         let (call_id, _) = scheduler.open_call(Duration::ZERO);
-        self.enqueue_request(scheduler, call_id, Request::Initialize { boot_id });
+        self.enqueue_request(scheduler, call_id, Request::Initialize { boot_id, founding: FoundingId(1) });
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 mod support;
 
 use meshvm_admin::{ClusterOptions, LocalCluster, wait_until};
-use meshvm_protocol::{NodeId, Request, Response};
+use meshvm_protocol::{FoundingId, NodeId, Request, Response};
 
 use self::support::{TIMEOUT, TestCluster, wait_for_exit};
 
@@ -55,8 +55,8 @@ fn init_waits_for_every_node_and_completes_an_interrupted_init() {
 
     // Only node 1 acts on its request: that of node 2 was meant for an earlier process.
     let boot_id = request_initialization(cluster, NodeId(1), Request::GetInitialization).boot_id;
-    request_initialization(cluster, NodeId(2), Request::Initialize { boot_id: old_boot_id });
-    request_initialization(cluster, NodeId(1), Request::Initialize { boot_id });
+    request_initialization(cluster, NodeId(2), Request::Initialize { boot_id: old_boot_id, founding: FoundingId(1) });
+    request_initialization(cluster, NodeId(1), Request::Initialize { boot_id, founding: FoundingId(1) });
     let is_complete = |node| request_initialization(cluster, NodeId(node), Request::GetInitialization).is_complete;
     wait_until("node 1 is initialized", TIMEOUT, || Ok(is_complete(1))).unwrap();
 

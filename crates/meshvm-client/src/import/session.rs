@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesOrdered;
-use meshvm_protocol::{BackupId, Record, Response, RestoreRequest, ShardId, ShardRequest};
+use meshvm_protocol::{BackupId, Record, RequestError, Response, RestoreRequest, ShardId, ShardRequest};
 
 use super::ImportProgress;
 use crate::batching::{BatchReceiver, IMPORT_BATCH_LENGTH_MAX, PIPELINE_DEPTH};
@@ -35,14 +35,15 @@ pub(super) struct ImportSession {
 
 impl ImportSession {
     pub(super) fn new(client: Client, progress: ImportProgress, restored_backup: Option<BackupId>) -> Self {
-        Self { client, progress, restored_backup, open_imports: Arc::new(Mutex::new(Some(BTreeMap::new()))) }
+        Self {
+            client: client.pin_founding(),
+            progress,
+            restored_backup,
+            open_imports: Arc::new(Mutex::new(Some(BTreeMap::new()))),
+        }
     }
 
     pub(super) async fn import_shard(self, shard: ShardId, queue: BatchReceiver<Record>, is_merge: bool) -> Result<()> {
-        self.client.detect_replacement(shard, self.send_batches(shard, queue, is_merge)).await
-    }
-
-    async fn send_batches(&self, shard: ShardId, queue: BatchReceiver<Record>, is_merge: bool) -> Result<()> {
         let (client, mut queue) = (&self.client, queue.limit_batch_length(IMPORT_BATCH_LENGTH_MAX));
         let nonce = rand::random();
         let request = match self.restored_backup {
@@ -85,8 +86,12 @@ impl ImportSession {
                 else => break,
             }
         }
-        // Every record is stored. If this fails, later imports displace this one.
-        let _ = client.send_request(shard, ShardRequest::CloseImport { import_id }).await;
+        // Every record is stored, unless the cluster is lost. After another failure, later imports displace this one.
+        if let Err(error @ ClientError::Refused(RequestError::CatalogReplaced)) =
+            client.send_request(shard, ShardRequest::CloseImport { import_id }).await
+        {
+            return Err(error);
+        }
         self.update_imports(|imports| imports.remove(&shard))
     }
 

@@ -1,16 +1,12 @@
 //! Ties a handle to one job catalog (see `meshvm_protocol::FencedRequest`).
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
-use meshvm_protocol::{CatalogId, FencedRequest, JobNumber, RequestError, Response, ShardId, ShardRequest};
+use meshvm_protocol::{CatalogId, FencedRequest, FoundingId, RequestError, Response, ShardId, ShardRequest};
 
-use super::{Client, Stopwatch};
+use super::Client;
 use crate::call::CallTargets;
 use crate::{ClientError, Result};
-
-/// Bounds the wait for a shard that becomes unavailable after an operation has completed.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a client knows of one catalog.
 #[derive(Default)]
@@ -33,6 +29,8 @@ impl Client {
                 None => Box::pin(self.confirm_catalog()).await?,
             };
             request = ShardRequest::Fenced(Box::new(FencedRequest { catalog, nonce: None, request }));
+        } else if let Some(founding) = &self.pinned_founding {
+            request = ShardRequest::InFounding(self.resolve_founding(founding, shard).await?, Box::new(request));
         }
         loop {
             match (self.send_to_leader(shard, &request).await, &mut request) {
@@ -46,31 +44,19 @@ impl Client {
         }
     }
 
-    /// Runs `operation`, whose requests to `shard` have no fence, and fails if the catalog is replaced meanwhile.
-    /// Records stay available without the metadata shard, so `operation` does not wait for the first confirmation.
-    pub(crate) async fn detect_replacement(
-        &self,
-        shard: ShardId,
-        operation: impl Future<Output = Result<()>>,
-    ) -> Result<()> {
-        // Any fenced request without an effect would do.
-        let confirm_shard = || async {
-            match self.send_request(shard, ShardRequest::GetJobDefinition { job: JobNumber(u64::MAX) }).await {
-                Err(error @ ClientError::Refused(RequestError::CatalogReplaced)) => Err(error),
-                outcome => Ok(outcome.is_ok()),
-            }
-        };
-        let mut operation = std::pin::pin!(operation);
-        let is_confirmed = tokio::select! {
-            biased;
-            is_confirmed = Box::pin(confirm_shard()) => is_confirmed?,
-            outcome = &mut operation => return outcome,
-        };
-        operation.await?;
-        if is_confirmed {
-            Stopwatch::start().run_with_timeout(CONFIRMATION_TIMEOUT, Box::pin(confirm_shard())).await.transpose()?;
+    /// Returns a handle for one import or scan, whose requests fail once the cluster is founded again.
+    pub(crate) fn pin_founding(&self) -> Self {
+        Self { pinned_founding: Some(Arc::default()), ..self.clone() }
+    }
+
+    async fn resolve_founding(&self, founding: &OnceLock<FoundingId>, shard: ShardId) -> Result<FoundingId> {
+        if let Some(&id) = founding.get() {
+            return Ok(id);
         }
-        Ok(())
+        match Box::pin(self.send_to_leader(shard, &ShardRequest::GetFoundingId)).await? {
+            Response::FoundingId(id) => Ok(*founding.get_or_init(|| id)),
+            _ => Err(ClientError::unexpected_response("the id of the founding")),
+        }
     }
 
     /// Returns the id of the cluster's catalog, unless this handle has used another.

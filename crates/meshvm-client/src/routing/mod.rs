@@ -10,10 +10,10 @@ mod stopwatch;
 mod topology;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterMap, NodeId, NodeStatus, Request, Response};
+use meshvm_protocol::{ClusterMap, FoundingId, NodeId, NodeStatus, Request, Response};
 use meshvm_transport::Credentials;
 use tokio::time::Instant;
 
@@ -67,6 +67,8 @@ impl Default for ClientOptions {
 pub struct Client {
     shared: Arc<Shared>,
     catalog: Arc<CatalogView>,
+    /// See `Client::pin_founding`.
+    pinned_founding: Option<Arc<OnceLock<FoundingId>>>,
     pub(crate) uses_gateways: bool,
     /// See [`Client::limit_read_ahead`].
     pub(crate) page_count_max: Option<usize>,
@@ -116,7 +118,7 @@ impl Client {
             current_catalog: Mutex::new(catalog.clone()),
             last_warning_at: Mutex::default(),
         });
-        Ok(Self { shared, catalog, uses_gateways: false, page_count_max: None, page_gate: None })
+        Ok(Self { shared, catalog, pinned_founding: None, uses_gateways: false, page_count_max: None, page_gate: None })
     }
 
     /// Returns a handle whose streams hold at most `page_count` pages of about 1 MiB each.

@@ -133,6 +133,9 @@ impl State {
         if let Request::Shard(shard, ShardRequest::Fenced(fenced)) = request {
             return self.answer_request(map, node, Request::Shard(shard, fenced.request));
         }
+        if let Request::Shard(shard, ShardRequest::InFounding(_, request)) = request {
+            return self.answer_request(map, node, Request::Shard(shard, *request));
+        }
         let mut delay = Duration::ZERO;
         if let Request::Shard(_, ShardRequest::Launch { launches, definition, .. }) = &request {
             self.received_definition_count += usize::from(definition.is_some() && self.leader == Some(node));
@@ -191,6 +194,7 @@ impl State {
     fn apply_request(&mut self, map: &ClusterMap, shard: ShardId, request: ShardRequest) -> Response {
         match request {
             ShardRequest::Submission { job_name, request } => self.apply_submission_request(job_name, request),
+            ShardRequest::GetFoundingId => Response::FoundingId(meshvm_protocol::FoundingId(1)),
             ShardRequest::GetCatalogId => Response::CatalogId(meshvm_protocol::CatalogId(1)),
             ShardRequest::GetJob { name } => {
                 Response::Job(self.jobs.iter().find(|job| job.name == name).unwrap().clone().into())

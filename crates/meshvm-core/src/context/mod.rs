@@ -5,7 +5,7 @@ mod outgoing;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterMap, NodeId, RecoveryHistory, ShardId};
+use meshvm_protocol::{ClusterMap, FoundingId, NodeId, RecoveryHistory, ShardId};
 use twox_hash::XxHash3_64;
 
 use self::outgoing::Outgoing;
@@ -29,6 +29,8 @@ pub(crate) struct Context {
     pub processes_position: LogPosition,
     /// This process has led a shard that was once unconfirmed (see `raft::mark`).
     pub has_seen_mark: bool,
+    /// See `node::founding`.
+    pub founding: Option<FoundingId>,
     /// See `recovery::history`.
     pub recovery_history: RecoveryHistory,
     /// This process has learned of a recovery.
@@ -62,6 +64,7 @@ impl Context {
             processes_position: 0,
             recovery_history: RecoveryHistory::default(),
             has_seen_recovery: false,
+            founding: None,
             start_time: now,
             routes: Routes::new(&identity.map),
             router: Router::new(identity.node, &identity.map, &config),

@@ -56,6 +56,16 @@ impl Leader {
             check_catalog_fence(&fenced, &mut self.tail, shard, context)?;
             return self.decide_request(id, fenced.request, services, shard, context);
         }
+        if let ShardRequest::InFounding(founding, request) = request {
+            if Some(founding) != context.founding {
+                return Err(Failure::Confirmed(meshvm_protocol::RequestError::CatalogReplaced));
+            }
+            return self.decide_request(id, *request, services, shard, context);
+        }
+        if let (ShardRequest::GetFoundingId, Some(founding)) = (&request, context.founding) {
+            context.respond(id, Response::FoundingId(founding));
+            return Ok(());
+        }
         let is_access = matches!(
             request,
             ShardRequest::Launch { .. }

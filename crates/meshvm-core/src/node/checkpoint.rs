@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use bytes::Bytes;
-use meshvm_protocol::{ClusterMap, NodeId, RecoveryHistory, Response, ShardId};
+use meshvm_protocol::{ClusterMap, FoundingId, NodeId, RecoveryHistory, Response, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::encode;
@@ -63,6 +63,8 @@ pub(crate) struct Manifest {
     pub processes: BTreeMap<NodeId, ProcessId>,
     #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<3, _, _>")]
     pub recovery_history: RecoveryHistory,
+    #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<3, _, _>")]
+    pub founding: Option<FoundingId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -345,6 +347,7 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition,
         map: (context.map.version > 0).then(|| context.map.clone()),
         processes: context.processes.clone(),
         recovery_history: context.recovery_history.clone(),
+        founding: context.founding,
         ..Manifest::default()
     };
     let mut tables = Vec::new();

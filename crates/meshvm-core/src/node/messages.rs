@@ -16,7 +16,10 @@ use crate::wire::{
 impl Node {
     /// Takes a message from the connection to `peer`, which is its source or a relay.
     pub(super) fn receive_message(&mut self, peer: NodeId, message: PeerMessage) -> Result<(), FatalError> {
-        let (PeerMessage { mut body, mut relay }, context) = (message, &mut self.context);
+        if !self.admit_founding(peer, &message)? {
+            return Ok(());
+        }
+        let (PeerMessage { mut body, mut relay, .. }, context) = (message, &mut self.context);
         if let Some(header) = relay.as_mut().filter(|header| header.destination != context.node) {
             body = divert_offer(header, body, context);
         }
@@ -95,6 +98,7 @@ impl Node {
             Body::Membership(message) => {
                 self.membership.handle_message(sender, message, replicas, &mut self.raft_services, context)?
             }
+            Body::FoundingRefusal(_) => {}
             Body::Admission(message) => self.handle_admission_message(sender, message)?,
             Body::Consensus {
                 process, recipient, map_version, is_stopping, is_idle, is_lagging, mut messages, ..

@@ -4,6 +4,7 @@ mod admission;
 mod checkpoint;
 mod driver_interface;
 mod forwarding;
+mod founding;
 mod idle;
 mod inspection;
 mod messages;
@@ -19,7 +20,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterMap, Configuration, ShardId};
+use meshvm_protocol::{ClusterMap, Configuration, FoundingId, ShardId};
 
 use self::admission::Admission;
 pub use self::checkpoint::{Checkpoint, DISK_FORMAT_VERSION};
@@ -51,6 +52,10 @@ pub struct Node {
     membership: Membership,
     auditor: Auditor,
     admission: Admission,
+    /// For a new founding.
+    suggested_founding: FoundingId,
+    /// From the last `Request::Initialize`.
+    requested_founding: Option<FoundingId>,
     gateway: Gateway,
     idle_detector: IdleDetector,
     /// Each with the number of its loads so far.
@@ -82,6 +87,8 @@ impl Node {
             membership: Membership::default(),
             auditor: Auditor::default(),
             admission: Admission::default(),
+            suggested_founding: FoundingId::from_process(context.config.clock_origin + now.0, context.boot_id),
+            requested_founding: None,
             gateway: Gateway::new(context.boot_id),
             idle_detector: IdleDetector::default(),
             context,
@@ -138,7 +145,9 @@ impl Node {
         }
         let has_lag_ended = self.checkpointer.update_lag(&mut self.replicas, context);
         self.return_responses(effects);
+        let first_index = effects.messages.len();
         self.context.drain_messages(&mut effects.messages);
+        effects.messages[first_index..].iter_mut().for_each(|(_, message)| message.founding = self.context.founding);
 
         let work_deadline = (has_more_work || has_lag_ended || self.context.has_local_messages()).then_some(now);
         self.schedule_timers();

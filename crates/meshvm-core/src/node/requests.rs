@@ -28,14 +28,22 @@ impl Node {
             Request::GetClusterMap => Response::ClusterMap(self.context.map.clone()),
             Request::GetNodeStatus => Response::NodeStatus(self.get_status()),
             Request::GetInitialization => Response::Initialization(self.get_initialization()),
-            Request::Initialize { boot_id } => {
+            Request::Initialize { boot_id, founding } => {
                 // A delayed request must not reach a later process, whose disk may have been emptied.
                 if boot_id == self.context.boot_id {
-                    self.replicas.values_mut().for_each(|replica| replica.group.permit_initialization());
+                    self.initialize_founding(founding);
                 }
                 Response::Initialization(self.get_initialization())
             }
             Request::GetRecoveryState => Response::RecoveryState(self.get_recovery_state()?),
+            Request::OverrideShard(request)
+                if self.context.boot_id == request.boot_id && !self.adopt_founding(request.founding) =>
+            {
+                Response::Error(RequestError::Invalid(format!(
+                    "node {} has joined another founding",
+                    self.context.node
+                )))
+            }
             Request::OverrideShard(request) => match self.replicas.get_mut(&request.shard) {
                 Some(replica) => replica.override_shard(request, &mut self.raft_services, &mut self.context)?,
                 None => Response::Error(RequestError::Invalid(format!("the node has no shard {}", request.shard))),
@@ -110,6 +118,7 @@ impl Node {
         let (replicas, context) = (self.replicas.values(), &self.context);
         Ok(NodeRecoveryState {
             boot_id: context.boot_id,
+            founding: self.get_founding_state(),
             map_version: context.map.version,
             history: context.recovery_history.clone(),
             start_time: context.config.clock_origin + context.start_time.0,
@@ -189,6 +198,7 @@ impl Node {
         Initialization {
             cluster_id: context.map.cluster_id,
             boot_id: context.boot_id,
+            founding: self.get_founding_state(),
             is_complete: self.replicas.values().all(|replica| replica.group.has_durable_vote(context)),
             has_data: context.map.version > 0 || self.replicas.values().any(has_data),
         }

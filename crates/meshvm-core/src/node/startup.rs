@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use meshvm_protocol::format::decode_as_version;
-use meshvm_protocol::{ClusterMap, Incarnation, NodeId, RecoveryHistory, ShardId};
+use meshvm_protocol::{ClusterMap, FoundingId, Incarnation, NodeId, RecoveryHistory, ShardId};
 
 use super::Node;
 use super::checkpoint::{
@@ -61,6 +61,7 @@ pub struct Startup {
     replicas: BTreeMap<ShardId, ReplayedReplica>,
     processes: BTreeMap<NodeId, ProcessId>,
     recovery_history: RecoveryHistory,
+    founding: Option<FoundingId>,
     /// See [`Memory::get_apply_limit`].
     apply_limit: usize,
     /// What replay has added to the memtables.
@@ -98,6 +99,7 @@ impl Startup {
             replicas,
             processes: manifest.processes,
             recovery_history: manifest.recovery_history,
+            founding: manifest.founding.or(matches!(manifest.format_version, 1 | 2).then_some(FoundingId::UPGRADED)),
         })
     }
 
@@ -153,6 +155,7 @@ impl Startup {
                 }
                 self.apply_entries(shard, index)?;
             }
+            LogRecord::Founding(id) => (self.founding, self.recovery_history) = (Some(id), Default::default()),
             LogRecord::RecoveryHistory => self.recovery_history = decode(data)?,
             LogRecord::Entry { shard, id, committed_index } | LogRecord::QuorumEntry { shard, id, committed_index } => {
                 let replica = self.open_replica(shard);
@@ -219,6 +222,8 @@ impl Startup {
             self.recovery_history.pad_to(Incarnation::from_number(replica.shard.applied.index));
         }
         context.recovery_history = self.recovery_history;
+        let has_vote = self.replicas.values().any(|replica| replica.vote.is_some());
+        context.founding = self.founding.or(has_vote.then_some(FoundingId::UPGRADED));
         let mut raft_services = RaftServices::new(&context);
         let replicas = self.replicas.into_iter().map(|(id, ReplayedReplica { shard, entries, vote, mark })| {
             (

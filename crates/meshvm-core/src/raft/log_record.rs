@@ -1,7 +1,7 @@
 //! The records of the write-ahead log.
 
 use bytes::Bytes;
-use meshvm_protocol::{Configuration, Epoch, NodeId, ShardId};
+use meshvm_protocol::{Configuration, Epoch, FoundingId, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::encode;
@@ -68,6 +68,8 @@ pub(crate) enum LogRecord {
     },
     /// A later `RecoveryHistory` follows.
     RecoveryHistory,
+    /// Precedes all votes, maps and recoveries of this founding.
+    Founding(FoundingId),
 }
 
 impl LogRecord {

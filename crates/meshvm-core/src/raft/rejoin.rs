@@ -339,6 +339,11 @@ impl Group {
         rejoin.record_obstacle(if has_entries { Obstacle::LostQuorum } else { Obstacle::NoEntries });
     }
 
+    /// Whether a rejoin has ended on this disk.
+    pub(crate) fn has_ever_joined(&self) -> bool {
+        self.saved_vote.is_some() || self.rejoin.is_none()
+    }
+
     pub(crate) fn is_rejoining(&self) -> bool {
         self.rejoin.is_some()
     }
@@ -367,6 +372,13 @@ impl Group {
 
     pub(crate) fn distrust_disk(&mut self) {
         self.rejoin.iter_mut().for_each(|rejoin| rejoin.is_copy = true);
+    }
+
+    /// Voids the answers that a rejoining replica has received or requested, and `permit_initialization`.
+    pub(crate) fn reset_rejoin(&mut self) {
+        if let Some(rejoin) = &mut self.rejoin {
+            *rejoin = Rejoin { round: rejoin.round + 1, is_copy: rejoin.is_copy, ..Rejoin::new(rejoin.nonce) };
+        }
     }
 
     /// Lets the shard start empty if no replica has an entry.

@@ -34,11 +34,15 @@ pub(crate) fn admit_history(
         }
         // Otherwise the node has run throughout, and its last recovery is an interrupted attempt at the sender's.
         if !context.has_seen_recovery && replicas.values().all(|replica| replica.group.is_rejoining()) {
-            return Err(FatalError::Damaged(format!(
-                "node {sender} reports that the cluster was recovered after the loss of this data directory"
-            )));
+            return Err(report_lost_directory(sender));
         }
     }
     merge_history(history, context);
     Ok(true)
+}
+
+pub(crate) fn report_lost_directory(sender: NodeId) -> FatalError {
+    FatalError::Damaged(format!(
+        "node {sender} reports that the cluster was recovered after the loss of this data directory"
+    ))
 }

@@ -7,4 +7,4 @@ mod round;
 mod shard_override;
 
 pub(crate) use self::audit::{Auditor, accept_disks};
-pub(crate) use self::history::admit_history;
+pub(crate) use self::history::{admit_history, report_lost_directory};

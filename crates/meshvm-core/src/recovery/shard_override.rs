@@ -50,7 +50,7 @@ impl Replica {
         raft_services: &mut RaftServices,
         context: &mut Context,
     ) -> Result<Response> {
-        let ShardOverride { boot_id, shard, history, voters, map_version } = request;
+        let ShardOverride { boot_id, shard, history, voters, map_version, .. } = request;
         let incarnation = history.get_incarnation();
         let number = incarnation.get_first_number();
         if boot_id != context.boot_id {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{Epoch, JobNumber, NodeId, RecoveryHistory, ShardId};
+use meshvm_protocol::{Epoch, FoundingId, JobNumber, NodeId, RecoveryHistory, ShardId};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ use super::delegation::{DelegateMessage, DelegateRequest, UpdateCause};
 use super::gateway::GatewayMessage;
 use super::membership::MembershipMessage;
 use super::offered_state::OfferedState;
-use super::process::{AdmissionMessage, ProcessId};
+use super::process::{AdmissionMessage, FoundingRefusal, ProcessId};
 use super::raft::{Mark, RaftMessage, RejoinAnswer, RejoinQuery, SnapshotMessage};
 use super::run_ahead::RunAheadMessage;
 use crate::state::EntryId;
@@ -41,6 +41,8 @@ pub struct PeerMessage {
     pub(crate) body: Body,
     /// `None` if the two ends of the connection are the message's source and destination.
     pub(crate) relay: Option<RelayHeader>,
+    /// Of the sending end of the connection. `None` in a keepalive, and if that node is empty and has heard no other.
+    pub(crate) founding: Option<FoundingId>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -53,7 +55,7 @@ pub(crate) struct RelayHeader {
 
 impl From<Body> for PeerMessage {
     fn from(body: Body) -> Self {
-        Self { body, relay: None }
+        Self { body, relay: None, founding: None }
     }
 }
 
@@ -130,6 +132,7 @@ pub(crate) enum Body {
     Gateway(GatewayMessage),
     RunAhead(RunAheadMessage),
     Admission(AdmissionMessage),
+    FoundingRefusal(FoundingRefusal),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -253,9 +256,10 @@ impl CustodyMessage {
 impl Body {
     pub(crate) fn get_lane(&self) -> Lane {
         match self {
-            Body::Consensus { .. } | Body::Admission(_) | Body::Membership(MembershipMessage::Map(..)) => {
-                Lane::Consensus
-            }
+            Body::Consensus { .. }
+            | Body::Admission(_)
+            | Body::FoundingRefusal(_)
+            | Body::Membership(MembershipMessage::Map(..)) => Lane::Consensus,
             Body::Keepalive => Lane::Keepalive,
             _ => Lane::Transfer,
         }
@@ -365,7 +369,7 @@ impl PeerMessage {
         match &self.body {
             Body::Consensus { .. } => "consensus",
             Body::Keepalive => "keepalive",
-            Body::Admission(_) => "admission",
+            Body::Admission(_) | Body::FoundingRefusal(_) => "admission",
             Body::Ping(_) | Body::Pong => "ping",
             Body::Custody(_, CustodyMessage::Offer { .. }) => "offer",
             Body::Custody(_, CustodyMessage::Preview { .. }) => "preview",

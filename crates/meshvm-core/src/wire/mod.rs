@@ -24,7 +24,7 @@ pub(crate) use self::message::{
 };
 pub use self::message::{Lane, PeerMessage, STALL_TIMEOUT};
 pub(crate) use self::offered_state::OfferedState;
-pub(crate) use self::process::{AdmissionMessage, AdmittedState, ProcessId, ProcessList};
+pub(crate) use self::process::{AdmissionMessage, AdmittedState, FoundingRefusal, ProcessId, ProcessList};
 pub(crate) use self::raft::{
     LogSummary, Mark, RaftKind, RaftMessage, RejoinAnswer, RejoinQuery, SnapshotChunk, SnapshotMessage, SnapshotRequest,
 };

@@ -1,4 +1,4 @@
-//! The messages that leave one process per node (see `node::admission`).
+//! The messages that leave one process per node (see `node::admission`), and one founding per cluster.
 
 use meshvm_protocol::NodeId;
 use serde::{Deserialize, Serialize};
@@ -30,4 +30,13 @@ pub(crate) enum AdmittedState {
     Silent {
         was_heard: bool,
     },
+}
+
+/// The sender is bound to another founding than that of a message of the recipient (see `node::founding`).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct FoundingRefusal {
+    /// One of the sender's shards has a leader.
+    pub has_leader: bool,
+    /// The sender's cluster has had a `cluster recover`.
+    pub has_recovered: bool,
 }

@@ -1,6 +1,7 @@
 //! The protocol passes an exhaustive search, and fails it when a mechanism is removed.
 
 mod delegates;
+mod founding;
 mod read_cache;
 mod salvage;
 

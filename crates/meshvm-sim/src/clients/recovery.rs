@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures::future::{Either, join_all, select, try_join_all};
 use meshvm_protocol::{
-    ClusterMap, NodeId, RecoveryError, RecoveryPlan, RecoveryTransport, Request, Response, ShardId, ShardRequest,
+    ClusterMap, FoundingId, NodeId, RecoveryError, RecoveryPlan, RecoveryTransport, Request, Response, ShardId,
+    ShardRequest,
 };
 
 use super::Context;
@@ -61,7 +62,7 @@ impl Context {
                 let shards =
                     state.replicas.iter().filter(|replica| replica.last_entry.1 > 0).map(|replica| replica.shard);
                 shards_with_entries.extend(shards.filter(|&shard| self.map.get_replicas(shard).contains(&node)));
-                initializations.push((node, Request::Initialize { boot_id: state.boot_id }));
+                initializations.push((node, Request::Initialize { boot_id: state.boot_id, founding: FoundingId(1) }));
             }
         }
         if self.map.all_shards().all(|shard| shards_with_entries.contains(&shard)) {

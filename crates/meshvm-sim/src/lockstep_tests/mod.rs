@@ -5,6 +5,7 @@ mod cached_cuts;
 mod catch_up;
 mod checkpoints;
 mod elections;
+mod foundings;
 mod locks;
 mod long_stops;
 mod lost_disks;
@@ -31,8 +32,8 @@ use meshvm_core::{
     StoreWrite, Timestamp,
 };
 use meshvm_protocol::{
-    ClusterId, ClusterMap, MembershipChange, NodeId, ReplicaRecoveryState, ReplicaStatus, Request, Response, ShardId,
-    ShardRequest,
+    ClusterId, ClusterMap, FoundingId, MembershipChange, NodeId, ReplicaRecoveryState, ReplicaStatus, Request,
+    Response, ShardId, ShardRequest,
 };
 
 use crate::disk::{Disk, DiskImage};
@@ -218,7 +219,7 @@ impl Cluster {
         let mut cluster = Self { data_shard_count, config, ..Self::default() };
         for id in [FIRST_LEADER, CANDIDATE, VOTER] {
             cluster.start_node(id);
-            let request = Request::Initialize { boot_id: cluster.start_count };
+            let request = Request::Initialize { boot_id: cluster.start_count, founding: FoundingId(1) };
             cluster.pass_input(id, Input::Request { id: RequestId(1), request });
         }
         cluster.run_until(|cluster| cluster.now >= Duration::from_secs(3), |_, _, _| true);

@@ -34,7 +34,7 @@ fn first_placement_on_unequal_hosts_is_balanced() {
     let mut cluster = Cluster { data_shard_count: 60, other_founders: other_founders.collect(), ..Cluster::default() };
     for id in ALL_NODES {
         cluster.start_node(id);
-        let request = Request::Initialize { boot_id: cluster.start_count };
+        let request = Request::Initialize { boot_id: cluster.start_count, founding: FoundingId(1) };
         cluster.pass_input(id, Input::Request { id: RequestId(1), request });
     }
     let count_targets = |cluster: &Cluster| {

@@ -34,7 +34,7 @@ impl Cluster {
         let mut history = RecoveryHistory::default();
         history.add_recovery(self.now);
         let boot_id = self.get_first_node().get_recovery_state().unwrap().boot_id;
-        let request = ShardOverride { boot_id, shard, history, voters, map_version: 0 };
+        let request = ShardOverride { boot_id, shard, founding: FoundingId(1), history, voters, map_version: 0 };
         let id = RequestId(self.now.as_millis() as u64);
         self.pass_input(FIRST_LEADER, Input::Request { id, request: Request::OverrideShard(request) });
         self.run_until(|cluster| cluster.members[0].unwritten_checkpoint.is_some(), |_, _, _| false);

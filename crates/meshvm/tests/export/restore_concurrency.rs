@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 
-use meshvm_admin::wait_until;
+use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_protocol::{BackupId, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, ShardId, ShardRequest};
 
 use crate::Bank;
@@ -96,27 +96,39 @@ fn repeated_restore_of_format_version_1_warns_about_earlier_jobs() {
 
 #[test]
 fn import_and_scan_fail_if_their_cluster_is_replaced() {
-    let bank = Bank::start_with_shards(1);
+    assert_replacement_is_detected(&Bank::start_with_shards(1), FIRST_SHARD, 0);
+}
+
+#[test]
+fn import_and_scan_detect_a_replacement_without_the_metadata_shard() {
+    let bank = Bank::start_empty(ClusterOptions { shard_count: Some(2), ..ClusterOptions::new(5) });
+    assert_replacement_is_detected(&bank, ShardId(2), 2);
+}
+
+fn assert_replacement_is_detected(bank: &Bank, shard: ShardId, stopped_node_count: usize) {
+    let mut partitions = (0..).map(|index: u32| format!("large{index}"));
+    let partition = &*partitions.find(|name| bank.test.cluster.map().locate_partition(name) == shard).unwrap();
     let create_record =
-        |key: u32| serde_json::json!({"partition": "large", "key": key.to_string(), "value": "x".repeat(100_000)});
+        |key: u32| serde_json::json!({"partition": partition, "key": key.to_string(), "value": "x".repeat(100_000)});
     bank.import_records((0..1000).map(create_record));
-    let [mut import, mut scan] = [["import", "-"], ["scan", "large"]].map(|arguments| {
+    bank.test.cluster.nodes()[..stopped_node_count].iter().for_each(|node| node.kill().unwrap());
+    let [mut import, mut scan] = [["import", "-"], ["scan", partition]].map(|arguments| {
         let mut command = bank.test.cluster.build_client_command();
         command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
     });
     BufReader::new(scan.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
-    let row = serde_json::json!({"partition": "ada", "key": "balance", "value": {"cents": 1}});
+    let row = serde_json::json!({"partition": partition, "key": "balance", "value": {"cents": 1}});
     writeln!(import.stdin.as_mut().unwrap(), "{row}").unwrap();
-    wait_until("the row is stored", TIMEOUT, || Ok(bank.get_cents().is_some())).unwrap();
-    // Both commands need the metadata shard for their first confirmation.
-    bank.run_command("job list").assert_success();
+    wait_until("the row is stored", TIMEOUT, || {
+        Ok(bank.test.run_client(&["get", partition, "balance"]).stdout.contains("cents"))
+    })
+    .unwrap();
     bank.replace_cluster();
     let outcomes = [import, scan].map(wait_for_exit).map(|finished| (finished.code, finished.stderr));
     assert!(outcomes.iter().all(|(code, stderr)| *code != Some(0) && stderr.contains("was replaced")), "{outcomes:?}");
 }
 
 #[test]
-#[should_panic(expected = "the old directory has stalled the restored cluster")]
 fn directory_of_the_replaced_cluster_does_not_stall_the_restored_one() {
     let bank = Bank::start_with_shards(1);
     let (cluster, saved_directory) = (&bank.test.cluster, bank.test.sandbox.get_path("saved"));
@@ -127,14 +139,22 @@ fn directory_of_the_replaced_cluster_does_not_stall_the_restored_one() {
     std::fs::rename(&node.data_directory, &saved_directory).unwrap();
     bank.replace_cluster();
     bank.run_command("restore backup").assert_success();
+    bank.run_credit("later", "0").assert_success();
     cluster.wait_until_healthy(TIMEOUT).unwrap();
     node.wipe().unwrap();
     std::fs::rename(&saved_directory, &node.data_directory).unwrap();
     cluster.start_node(node.id).unwrap();
-    wait_until("the cluster is healthy", TIMEOUT, || {
+    wait_until("the node has stopped", TIMEOUT, || {
         let status = bank.run_command("cluster status");
         assert!(!status.stdout.contains("cluster recover"), "the old directory has stalled the restored cluster");
-        Ok(cluster.get_health().is_healthy)
+        Ok(node.get_pid()?.is_none())
     })
     .unwrap();
+    assert!(node.read_log_tail().contains("node 1 is from an earlier `cluster init`"), "{}", node.read_log_tail());
+    bank.run_credit("later", "1").assert_success();
+    bank.run_command("cluster recover --accept-data-loss --forget-jobs").assert_error("nothing was changed");
+    node.wipe().unwrap();
+    cluster.start_node(node.id).unwrap();
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
+    assert_eq!(bank.get_cents(), Some(32));
 }

@@ -1,0 +1,101 @@
+//! Keeps the disks of a lost cluster apart from the cluster that was founded at its addresses.
+//!
+//! Both use the same epochs, indexes and map versions, so every message carries its sender's `FoundingId`, and a node
+//! drops those of another founding. An empty node takes the id of a peer or of a command, and may change it until it has
+//! a vote or a map. Safety does not depend on the rule that stops one of two conflicting nodes.
+
+use meshvm_protocol::{FoundingConflict, FoundingId, FoundingState, NodeId};
+
+use super::Node;
+use crate::error::Result;
+use crate::raft::LogRecord;
+use crate::routing::Routes;
+use crate::wire::{Body, FoundingRefusal, PeerMessage};
+
+impl Node {
+    fn get_bound_founding(&self) -> Option<FoundingId> {
+        let has_vote = self.replicas.values().any(|replica| replica.group.has_ever_joined());
+        self.context.founding.filter(|_| has_vote || self.context.map.version > 0)
+    }
+
+    /// An id that an empty node has only heard may be that of the lost cluster, so it is not reported.
+    pub(super) fn get_founding_state(&self) -> FoundingState {
+        match (self.get_bound_founding(), self.requested_founding) {
+            (Some(id), _) => FoundingState::Bound(id),
+            (None, Some(id)) if !self.replicas.is_empty() => FoundingState::Initializing(id),
+            (None, _) => FoundingState::Empty(self.suggested_founding),
+        }
+    }
+
+    /// Returns `false` if the node is bound to another founding.
+    pub(super) fn adopt_founding(&mut self, id: FoundingId) -> bool {
+        if self.context.founding != Some(id) && self.get_bound_founding().is_none() {
+            LogRecord::Founding(id).append_to(&self.context.disk.log, Default::default());
+            if self.context.founding.replace(id).is_some() {
+                // Their unsent answers may report positions of the previous founding.
+                self.replicas.values_mut().for_each(|replica| replica.group.restart_rejoin(&mut self.context));
+                self.context.discard_group_messages();
+                self.reset_rejoins(None);
+                self.context.routes = Routes::new(&self.context.map);
+                self.context.recovery_history = Default::default();
+            }
+        }
+        self.context.founding == Some(id)
+    }
+
+    /// Lets the shards without entries start, unless the node is bound to another founding.
+    pub(super) fn initialize_founding(&mut self, id: FoundingId) {
+        if !self.adopt_founding(id) {
+            return;
+        }
+        if self.get_bound_founding().is_none() && self.requested_founding != Some(id) {
+            self.reset_rejoins(Some(id));
+        }
+        self.replicas.values_mut().for_each(|replica| replica.group.permit_initialization());
+    }
+
+    /// Answers and the permission of `cluster init` are valid in one founding only.
+    fn reset_rejoins(&mut self, requested_founding: Option<FoundingId>) {
+        self.requested_founding = requested_founding;
+        self.replicas.values_mut().for_each(|replica| replica.group.reset_rejoin());
+    }
+
+    /// Returns whether `message`, from the connection to `peer`, counts.
+    pub(super) fn admit_founding(&mut self, peer: NodeId, message: &PeerMessage) -> Result<bool> {
+        let Some(id) = message.founding.filter(|&id| Some(id) != self.context.founding) else { return Ok(true) };
+        let Some(own_id) = self.get_bound_founding() else {
+            let may_adopt = self.context.founding.is_none() || matches!(message.body, Body::FoundingRefusal(_));
+            return Ok(may_adopt && self.adopt_founding(id));
+        };
+        if let Body::FoundingRefusal(refusal) = message.body {
+            self.check_founding_refusal(peer, id > own_id, refusal)?;
+            // Only one side answers a refusal. The other may not know this node, and then sends nothing else.
+            if id > own_id {
+                return Ok(false);
+            }
+        }
+        let has_recovered = self.context.recovery_history != Default::default();
+        let refusal = FoundingRefusal { has_leader: self.has_any_leader(), has_recovered };
+        self.context.send(peer, Body::FoundingRefusal(refusal));
+        Ok(false)
+    }
+
+    fn has_any_leader(&self) -> bool {
+        self.replicas.values().any(|replica| replica.group.get_leader(&self.raft_services, &self.context).is_some())
+    }
+
+    /// Fails if this node must stop. A `cluster init` may have been a mistake, so only a recovery sets its files aside.
+    fn check_founding_refusal(&self, peer: NodeId, is_peer_later: bool, refusal: FoundingRefusal) -> Result<()> {
+        let is_starting = self.replicas.values().all(|replica| replica.group.is_rejoining());
+        let node = self.context.node;
+        if is_peer_later && is_starting && refusal.has_recovered {
+            Err(crate::recovery::report_lost_directory(peer))
+        } else if is_peer_later && (is_starting || refusal.has_leader) {
+            Err(FoundingConflict { earlier_node: node, later_node: peer }.into())
+        } else if is_starting && refusal.has_leader {
+            Err(FoundingConflict { earlier_node: peer, later_node: node }.into())
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! A cluster is founded again with the same members.
+
+use meshvm_core::FatalError;
+use meshvm_protocol::{FoundingState, NodeRecoveryState, ReplicaRole, select_founding};
+
+use super::*;
+
+const SETTLING_DURATION: Duration = Duration::from_secs(3);
+
+fn get_node_state(cluster: &mut Cluster, id: NodeId) -> NodeRecoveryState {
+    cluster.get_member(id).node.as_ref().unwrap().get_recovery_state().unwrap()
+}
+
+/// The disks are emptied one at a time, so the empty nodes hear the id of the lost founding.
+fn replace_cluster(cluster: &mut Cluster) {
+    cluster.get_member(CANDIDATE).node = None;
+    for id in ALL_NODES {
+        cluster.restart_from_copy(id, &Default::default());
+        cluster.run_for(SETTLING_DURATION, |_, _, _| true);
+    }
+    let founding = select_founding(ALL_NODES.map(|id| (id, get_node_state(cluster, id).founding))).unwrap().unwrap();
+    for id in ALL_NODES {
+        let request = Request::Initialize { boot_id: get_node_state(cluster, id).boot_id, founding };
+        cluster.pass_input(id, Input::Request { id: RequestId(1), request });
+    }
+    cluster.run_for(SETTLING_DURATION, |_, _, _| true);
+    assert_eq!(cluster.get_replica(FIRST_LEADER).role, ReplicaRole::Leader);
+}
+
+#[test]
+fn initialization_does_not_reuse_the_id_of_a_cluster_that_has_lost_all_disks() {
+    let mut cluster = Cluster::elect_first_leader();
+    let old_state = get_node_state(&mut cluster, VOTER).founding;
+    replace_cluster(&mut cluster);
+    let states = ALL_NODES.map(|id| get_node_state(&mut cluster, id).founding);
+    assert!(matches!(states[0], FoundingState::Bound(_)) && states[0] != old_state, "{states:?}");
+    assert_eq!(states, [states[0]; 3]);
+}
+
+#[test]
+fn only_the_node_with_the_disk_of_an_earlier_or_later_founding_stops() {
+    for is_earlier in [true, false] {
+        let mut cluster = Cluster::elect_first_leader();
+        let mut foreign_images = cluster.copy_disks();
+        replace_cluster(&mut cluster);
+        if !is_earlier {
+            let images = std::mem::replace(&mut foreign_images, cluster.copy_disks());
+            ALL_NODES.into_iter().for_each(|id| cluster.restart_from_copy(id, &images));
+            cluster.run_for(SETTLING_DURATION, |_, _, _| true);
+        }
+        cluster.restart_from_copy(VOTER, &foreign_images);
+        let is_delivered = |_, recipient, message: &PeerMessage| recipient != VOTER || message.kind() != "admission";
+        cluster.run_for(SETTLING_DURATION, is_delivered);
+        assert_eq!(cluster.get_replica(VOTER).role, ReplicaRole::Recovering);
+        let response = cluster.call_shard_with_filter(ShardId::METADATA, ShardRequest::GetRetention, is_delivered);
+        assert!(matches!(response, Response::Retention(_)), "{response:?}");
+
+        let ((sender, _, message), now) = (cluster.undelivered.pop().unwrap(), Timestamp(cluster.now));
+        let result = cluster.get_member(VOTER).node.as_mut().unwrap().handle(now, Input::Message { sender, message });
+        let Err(FatalError::ForeignFounding(conflict)) = result else { panic!("{result:?}") };
+        assert_eq!(conflict.earlier_node == VOTER, is_earlier);
+    }
+}
+
+#[test]
+fn empty_node_that_has_heard_the_lost_founding_rejoins_the_current_one() {
+    let mut cluster = Cluster::elect_first_leader();
+    let message = cluster.last_batches[&(FIRST_LEADER, VOTER)].clone();
+    replace_cluster(&mut cluster);
+    cluster.restart_from_copy(VOTER, &Default::default());
+    cluster.pass_input(VOTER, Input::Message { sender: FIRST_LEADER, message });
+    cluster.run_until(|cluster| cluster.get_replica(VOTER).role == ReplicaRole::Follower, |_, _, _| true);
+}
