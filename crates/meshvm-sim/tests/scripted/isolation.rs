@@ -44,17 +44,15 @@ fn small_job_overtakes_long_stops_and_stops_just_within_a_slice_without_an_elect
 #[test]
 fn long_stops_and_short_writers_of_their_records_take_turns() {
     let writer = ProgramInput { stop_count: 300, ..Default::default() };
-    let reports = [1, 2, 3, 4].map(|seed| run_jobs(seed, 16, 2_000_000, writer.clone()));
+    let reports = [1, 2, 3, 4, 5, 6, 7, 8].map(|seed| run_jobs(seed, 16, 2_000_000, writer.clone()));
     for Report { counters, .. } in &reports {
         assert_eq!(counters["result Completed"], 36);
         assert!(counters["tasks_outdated"] <= 2 * 16);
     }
     // Whether a writer arrives during the repeat of an outdated stop depends on the seed.
-    assert!(
-        reports
-            .iter()
-            .any(|Report { counters, .. }| counters["tasks_outdated"] > 0 && counters["writers_deferred"] > 0)
-    );
+    let has_deferral =
+        |Report { counters, .. }: &&Report| counters["tasks_outdated"] > 0 && counters["writers_deferred"] > 0;
+    assert!(reports.iter().filter(has_deferral).count() >= 2);
 }
 
 #[test]
