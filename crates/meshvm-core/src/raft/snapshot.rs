@@ -31,6 +31,8 @@ const SOURCE_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 const CHUNK_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// While a receiver waits for its disk, the source's log may grow by this many checkpoint intervals.
 const DISK_WAIT_INTERVAL_COUNT_MAX: u64 = 3;
+/// During a whole transfer, it may grow by that much, and by this multiple of the bytes that the receiver has got.
+const LOG_BYTES_PER_RECEIVED_BYTE: u64 = 4;
 
 struct Upload {
     index: u64,
@@ -41,14 +43,36 @@ struct Upload {
     last_message: Timestamp,
     /// Since when the receiver has been waiting for its disk, and the end of the log then.
     disk_wait: Option<(Timestamp, LogPosition)>,
+    /// The same for the start of the transfer.
+    start: (Timestamp, LogPosition),
+    /// The `start_after` and the size of the furthest chunk that was sent.
+    last_chunk: (Vec<u8>, u64),
+    /// The size of the chunks before it.
+    received_bytes: u64,
 }
 
 impl Upload {
+    fn new(shard: &Shard, context: &Context) -> Self {
+        Self {
+            index: shard.applied.index,
+            snapshot: Some(shard.clone()),
+            nonce: None,
+            last_message: context.now,
+            disk_wait: None,
+            start: (context.now, context.disk.log.end()),
+            last_chunk: Default::default(),
+            received_bytes: 0,
+        }
+    }
+
     fn has_expired(&self, context: &Context) -> bool {
         let growth_max = context.config.checkpoint_log_bytes.saturating_mul(DISK_WAIT_INTERVAL_COUNT_MAX);
-        let is_stalled =
-            |(time, position)| context.now - time >= SILENCE_TIMEOUT && context.disk.log.end() - position > growth_max;
-        context.now - self.last_message >= SILENCE_TIMEOUT || self.disk_wait.is_some_and(is_stalled)
+        let has_log_grown = |(time, position), bytes_max| {
+            context.now - time >= SILENCE_TIMEOUT && context.disk.log.end() - position > bytes_max
+        };
+        context.now - self.last_message >= SILENCE_TIMEOUT
+            || self.disk_wait.is_some_and(|start| has_log_grown(start, growth_max))
+            || has_log_grown(self.start, growth_max.saturating_add(self.received_bytes * LOG_BYTES_PER_RECEIVED_BYTE))
     }
 }
 
@@ -110,12 +134,19 @@ impl Snapshots {
         context: &mut Context,
     ) -> Result<SnapshotMessage> {
         if index.is_none() && self.get_upload_table(receiver).is_none() {
-            let (index, snapshot) = (shard.applied.index, Some(shard.clone()));
-            self.uploads
-                .insert(receiver, Upload { index, snapshot, nonce: None, last_message: context.now, disk_wait: None });
+            self.uploads.insert(receiver, Upload::new(shard, context));
         }
         let upload = self.uploads.get_mut(&receiver).filter(|upload| index.is_none_or(|index| index == upload.index));
-        let Some(Upload { snapshot: Some(snapshot), nonce: last_nonce, last_message, disk_wait, .. }) = upload else {
+        let Some(Upload {
+            snapshot: Some(snapshot),
+            nonce: last_nonce,
+            last_message,
+            disk_wait,
+            last_chunk,
+            received_bytes,
+            ..
+        }) = upload
+        else {
             return Ok(SnapshotMessage::Refusal { nonce });
         };
         (*last_message, *disk_wait) = (context.now, None);
@@ -135,6 +166,12 @@ impl Snapshots {
                 ControlFlow::Break(())
             })
         })?;
+        if start_after > last_chunk.0 {
+            *received_bytes += last_chunk.1;
+        }
+        if start_after >= last_chunk.0 {
+            *last_chunk = (start_after.clone(), bytes as u64);
+        }
         let ledger = (bytes < context.config.snapshot_chunk_bytes).then(|| Box::new(snapshot.ledger.clone()));
         let configuration = ledger.as_ref().and_then(|ledger| ledger.configuration);
         let processes = context.list_processes(configuration.iter().flat_map(Configuration::iter_members));

@@ -121,3 +121,15 @@ fn source_releases_the_log_that_the_receiver_has_acknowledged() {
     let byte_count = cluster.get_member(source).disk.count_log_bytes();
     assert!(byte_count < 5 * VALUE_BYTES, "the log has {byte_count} bytes");
 }
+
+#[test]
+fn receiver_that_is_far_slower_than_the_writes_does_not_retain_the_log_of_its_source() {
+    let snapshot_bytes_per_second = (VALUE_BYTES as u64 / 12).try_into().unwrap();
+    let (mut cluster, receiver) = wipe_follower(Config { snapshot_bytes_per_second, ..Config::default() });
+    (0..2).for_each(|_| cluster.run_for(Duration::from_secs(8), |_, _, _| true));
+    cluster.import_texts((0..20).map(|index| vec![(0, draw_text(index, VALUE_BYTES))]));
+    let source = cluster.find_leader(SHARD).unwrap();
+    let byte_count = cluster.get_member(source).disk.count_log_bytes();
+    assert!(byte_count < 5 * VALUE_BYTES, "the log has {byte_count} bytes");
+    complete_rebuild(&mut cluster, receiver, |cluster| cluster.step_nodes(|_, _, _| true));
+}

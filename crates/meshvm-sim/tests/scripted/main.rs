@@ -11,6 +11,7 @@ mod placement;
 mod remote_input;
 mod replacements;
 mod routing;
+mod snapshots;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
