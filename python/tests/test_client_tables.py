@@ -134,6 +134,22 @@ def test_pandas_index_is_stored_unless_it_only_numbers_the_rows(import_values, c
         assert import_index(index) == [{}, {}]
 
 
+@pytest.mark.parametrize("convert", [pandas.DataFrame, pandas.DataFrame.to_parquet], ids=["frame", "file"])
+def test_every_range_level_of_a_pandas_index_is_stored(import_values, convert):
+    frame = pandas.DataFrame({"key": ["a", "b"]}, index=pandas.RangeIndex(7, 9, name="invoice"))
+    expected = [{"depot": "north", "invoice": number} for number in (7, 8)]
+    assert import_values(convert(pandas.concat({"north": frame}, names=["depot"]))) == expected
+
+
+@pytest.mark.parametrize("convert", [pandas.DataFrame, pandas.DataFrame.to_parquet], ids=["frame", "file"])
+@pytest.mark.parametrize("index", [pandas.Index(["north", "south"]), pandas.RangeIndex(1, 3)], ids=["text", "range"])
+def test_pandas_index_with_the_name_of_a_column_must_repeat_it(import_values, convert, index):
+    index = index.rename("key")
+    assert import_values(convert(pandas.DataFrame({"key": index}, index=index))) == [{}, {}]
+    with pytest.raises(MeshvmError, match='the pandas index and the column "key" differ'):
+        import_values(convert(pandas.DataFrame({"key": [3, 2]}, index=index)))
+
+
 def test_range_index_of_a_filtered_table_is_ignored_as_by_pyarrow(import_values):
     table = pyarrow.table(pandas.DataFrame({"key": ["a", "b"]}, index=pandas.RangeIndex(5, 7, name="invoice")))[1:]
     assert import_values(table) == import_values(encode_parquet(table)) == [{}]

@@ -1,6 +1,8 @@
 """A call that has not returned is resumed or refused, and one that executes nothing is never silent."""
 
 import signal
+from functools import partial
+from itertools import chain
 from pathlib import Path
 
 import pytest
@@ -8,7 +10,7 @@ from conftest import TIMEOUT_SECONDS, wait_until
 from test_client import COUNTER_SOURCE, build_inputs, write_program
 from test_client_lifecycle import get_count, list_job_ids, spawn_script
 
-from meshvm import Client, MeshvmError
+from meshvm import Client, MeshvmError, Result, Run
 
 # Raises a signal when the extension module has ended the run, before the package returns to its caller.
 SIGNAL_HOOK = """
@@ -167,3 +169,15 @@ def test_parameters_of_none_are_those_of_the_job(client: Client, tmp_path: Path)
     job = client.launch(write_program(tmp_path, source), input=0, job_id="parameters", parameters=5)
     assert [result.output for result in job.retry(parameters=None)] == ["5\n"]
     assert client.call(job.id, id="call", input=None, parameters=None).output == "5\n"
+
+
+def test_run_that_a_builtin_calls_within_a_statement_keeps_its_results(client: Client, tmp_path: Path) -> None:
+    run_batch = partial(client.run, write_program(tmp_path, "def main(number): return number"), new_job=True)
+    batches = [[{"id": str(number), "input": number}] for number in range(2)]
+    results: list[Result] = []
+    results.extend(chain.from_iterable(map(run_batch, batches)))
+    assert [result.value for result in results] == [0, 1]
+    runs: list[Run] = []
+    runs.extend(map(run_batch, batches))
+    assert (runs[0].wait()["result_count"], list(runs[0])) == (1, [])
+    assert runs[1].to_arrow()["value"].to_pylist() == [1]

@@ -235,6 +235,7 @@ class Run(Stream[Result]):
         super().__init__(reader, Result.from_json)
         self.job = Job(client, reader.read_summary("job_id")["job_id"])
         self._unread_count: int = reader.summary.pop("expected_count", 0)
+        self._has_discarded_results = False
         self._register_finalizer("job %s is launched, but its results were not read")
 
     def __iter__(self) -> Iterator[Result]:
@@ -247,6 +248,11 @@ class Run(Stream[Result]):
             self._register_finalizer("job %s is not released, because its iterator was neither exhausted nor closed")
         return result
 
+    def wait(self) -> dict[str, Any]:
+        """Discard the unread results, wait for the end of the run, and return its summary."""
+        self._has_discarded_results = False
+        return super().wait()
+
     def _register_finalizer(self, warning: str) -> None:
         arguments = (self._reader, warning, os.getpid(), _get_exception_ids())
         self._finalizer = weakref.finalize(self, _complete_launch, *arguments)
@@ -256,6 +262,9 @@ class Run(Stream[Result]):
 
     def _begin_reading(self) -> CallReader:
         self._finalizer.detach()
+        if self._has_discarded_results:
+            self._reader = self.job.stream_results()._reader
+            self._has_discarded_results, self._unread_count = False, -1
         return self._reader
 
 
@@ -354,8 +363,11 @@ def _create_run(client: Client, reader: CallReader, is_discarded: bool) -> Run:
     run = Run(client, reader)
     if not is_discarded:
         return run._begin_reading().finish(lambda: run) if "result_count" in reader.summary else run
+    has_output_file = "result_count" in reader.summary
     if error := run._begin_reading().finish(lambda: _find_failures(reader.read_summary())):
         raise error
+    # The discarded value may be that of a builtin which has called the method, as in `runs.extend(map(...))`.
+    run._has_discarded_results = not has_output_file
     return run
 
 

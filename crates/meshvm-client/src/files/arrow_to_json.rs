@@ -11,7 +11,7 @@ use meshvm_protocol::RECORD_BYTES_MAX;
 
 use super::arrow_values::{ObjectEncoder, create_encoder};
 use super::chunks::{Block, CHUNK_BYTES, JsonLines};
-use super::pandas_index::{append_range_index, is_redundant_index};
+use super::pandas_index::{append_range_levels, find_redundant_level, list_shadowed_levels};
 use super::rows::RowLayout;
 use super::template::find_column;
 use crate::import::QuotaShare;
@@ -79,7 +79,7 @@ pub(super) fn convert_batches(
     layout
         .locate_columns(&Vec::from_iter(batches.schema().fields().iter().map(|field| field.name())))
         .map_err(&refuse)?;
-    let mut batches = append_range_index(batches, row_count).map_err(|error| refuse(error.to_string()))?;
+    let mut batches = append_range_levels(batches, row_count).map_err(|error| refuse(error.to_string()))?;
     let columns: Arc<[Column]> = select_columns(&batches.schema(), &layout).map_err(&refuse)?.into();
     layout.detect_payload_column(&Vec::from_iter(columns.iter().map(|column| column.field.name().as_str())));
     let is_decimal = |column: &&Column| match column.field.data_type() {
@@ -87,30 +87,33 @@ pub(super) fn convert_batches(
         data_type => data_type.is_decimal(),
     };
     layout.decimal_titles = columns.iter().filter(is_decimal).map(|column| column.field.name().clone()).collect();
+    let shadowed_levels = list_shadowed_levels(&batches.schema());
     let has_options = layout.is_explicit || layout.converts_values();
     let (name, mut rest, mut line_number) = (file_name.clone(), Some(RecordBatch::new_empty(batches.schema())), 1);
-    let blocks =
-        std::iter::from_fn(move || -> Option<Block> {
-            let mut batch = rest.take()?;
-            if let Some(share) = &quota_share {
-                share.finish_block(share.admit_block(0), RECORD_BYTES_MAX);
-            }
-            while batch.num_rows() == 0 {
-                batch = match batches.next()?.map_err(|error| refuse(error.to_string())) {
-                    Ok(batch) => batch,
-                    Err(error) => return Some(Box::new(|_| Err(error))),
-                };
-            }
-            let length = choose_block_length(&batch);
-            rest = Some(batch.slice(length, batch.num_rows() - length));
-            let (file_name, columns, first_line_number) = (name.clone(), columns.clone(), line_number);
-            line_number += length as u64;
-            Some(Box::new(move |output| {
-                write_rows(&batch.slice(0, length), &columns, output).map_err(|(index, message)| {
-                    ClientError::InvalidLine { file_name, line_number: first_line_number + index as u64, message }
-                })
-            }))
-        });
+    let blocks = std::iter::from_fn(move || -> Option<Block> {
+        let mut batch = rest.take()?;
+        if let Some(share) = &quota_share {
+            share.finish_block(share.admit_block(0), RECORD_BYTES_MAX);
+        }
+        while batch.num_rows() == 0 {
+            let next_batch = batches.next()?.map_err(|error| error.to_string());
+            batch = match next_batch.and_then(|batch| check_shadowed_levels(batch, &shadowed_levels)).map_err(&refuse) {
+                Ok(batch) => batch,
+                Err(error) => return Some(Box::new(|_| Err(error))),
+            };
+        }
+        let length = choose_block_length(&batch);
+        rest = Some(batch.slice(length, batch.num_rows() - length));
+        let (file_name, columns, first_line_number) = (name.clone(), columns.clone(), line_number);
+        line_number += length as u64;
+        Some(Box::new(move |output| {
+            write_rows(&batch.slice(0, length), &columns, output).map_err(|(index, message)| ClientError::InvalidLine {
+                file_name,
+                line_number: first_line_number + index as u64,
+                message,
+            })
+        }))
+    });
     Ok(JsonLines::from_blocks(file_name, blocks)
         .with_flat_layout((!layout.has_payload_column || has_options).then_some(layout)))
 }
@@ -124,6 +127,7 @@ fn select_columns(schema: &Schema, layout: &RowLayout) -> Result<Vec<Column>, St
             .ok_or(format!("--column-type names the column {name:?}, which the table does not have"))
     });
     let declared_indexes: Vec<_> = declared_indexes.collect::<Result<_, _>>()?;
+    let redundant_index = find_redundant_level(schema);
     let (mut columns, mut used_titles) = (Vec::new(), HashSet::new());
     for (index, field) in schema.fields().iter().enumerate() {
         let has_declared_type = declared_indexes.contains(&index);
@@ -131,11 +135,33 @@ fn select_columns(schema: &Schema, layout: &RowLayout) -> Result<Vec<Column>, St
         if !used_titles.insert(field.name()) {
             return Err(format!("the table has the column {:?} more than once", field.name()));
         }
-        if !is_redundant_index(schema, field) || name_indexes.contains(&index) {
+        if Some(index) != redundant_index || name_indexes.contains(&index) {
             columns.push(Column { index, field: field.clone(), has_declared_type });
         }
     }
     Ok(columns)
+}
+
+/// A name that a pandas index and a column share must have one meaning. `7` and `"7"` are the same key.
+fn check_shadowed_levels(batch: RecordBatch, shadowed_levels: &[[usize; 2]]) -> Result<RecordBatch, String> {
+    for indexes in shadowed_levels {
+        let name = batch.schema_ref().field(indexes[1]).name();
+        let fields = indexes.map(|index| Arc::new(batch.schema_ref().field(index).clone().with_name(name)));
+        let encode_column =
+            |side: usize| ObjectEncoder::new([(&fields[side], batch.column(indexes[side]), false)].into_iter());
+        let encoders = [encode_column(0)?, encode_column(1)?];
+        for row_index in 0..batch.num_rows() {
+            let mut cells = [Vec::new(), Vec::new()];
+            for (encoder, cell) in encoders.iter().zip(&mut cells) {
+                encoder.write_object(row_index, cell)?;
+                cell.retain(|&byte| byte != b'"');
+            }
+            if cells[0] != cells[1] {
+                return Err(format!("the pandas index and the column {name:?} differ; rename one, or drop the index"));
+            }
+        }
+    }
+    Ok(batch)
 }
 
 /// The error has the index of its row.

@@ -9,22 +9,42 @@ use serde_json::Value;
 use super::RecordBatches;
 use super::template::is_same_title;
 
-/// The columns in which pandas saves the levels of an index that have no name, or the name of another column.
-const LEVEL_COLUMNS: [&str; 2] = ["__index_level_0__", "__index_level_1__"];
+/// Each nests one more iterator.
+const RANGE_LEVEL_COUNT_MAX: usize = 64;
+
+/// Names the column in which pandas saves a level of an index that has no name, or the name of another column.
+fn format_level_title(level: usize) -> String {
+    format!("__index_level_{level}__")
+}
 
 fn parse_metadata(schema: &Schema) -> Value {
     schema.metadata().get("pandas").and_then(|text| serde_json::from_str(text).ok()).unwrap_or_default()
 }
 
-/// Whether `field` is an index that only numbers the rows, as a filtered DataFrame has, or that repeats a column.
-pub(super) fn is_redundant_index(schema: &Schema, field: &Field) -> bool {
-    if field.name() != LEVEL_COLUMNS[0] {
-        return false;
-    }
+/// Returns the column indexes of each level that has the name of another column, and of that column.
+pub(super) fn list_shadowed_levels(schema: &Schema) -> Vec<[usize; 2]> {
     let metadata = parse_metadata(schema);
-    let mut columns = metadata["columns"].as_array().into_iter().flatten();
-    let has_name = columns.any(|column| column["field_name"] == LEVEL_COLUMNS[0] && !column["name"].is_null());
-    has_name || field.data_type().is_integer() && schema.index_of(LEVEL_COLUMNS[1]).is_err()
+    let levels = metadata["index_columns"].as_array().into_iter().flatten();
+    let locate_columns = |(level, index): (usize, &Value)| {
+        let title = format_level_title(level);
+        let mut columns = metadata["columns"].as_array().into_iter().flatten();
+        let name = get_name(columns.find(|column| column["field_name"] == title).unwrap_or(index))?;
+        Some([schema.index_of(&title).ok()?, schema.index_of(&name).ok()?]).filter(|_| name != title)
+    };
+    levels.enumerate().filter_map(locate_columns).collect()
+}
+
+/// Returns the column index of a first level that only numbers the rows, as in a filtered DataFrame, or that must repeat
+/// another column.
+pub(super) fn find_redundant_level(schema: &Schema) -> Option<usize> {
+    let (index, field) = schema.column_with_name(&format_level_title(0))?;
+    let is_row_number = field.data_type().is_integer() && schema.index_of(&format_level_title(1)).is_err();
+    (is_row_number || list_shadowed_levels(schema).iter().any(|indexes| indexes[0] == index)).then_some(index)
+}
+
+fn get_name(description: &Value) -> Option<String> {
+    let name = description.get("name").filter(|name| !name.is_null())?;
+    Some(name.as_str().map_or_else(|| name.to_string(), str::to_owned))
 }
 
 /// Evenly spaced integers, for which pandas saves no column.
@@ -35,30 +55,38 @@ struct RangeIndex {
     length: usize,
 }
 
-fn find_named_range(schema: &Schema) -> Option<RangeIndex> {
-    let metadata = parse_metadata(schema);
-    let index =
-        metadata["index_columns"].get(0).filter(|index| index["kind"] == "range" && !index["name"].is_null())?;
-    let name = index["name"].as_str().map_or_else(|| index["name"].to_string(), str::to_owned);
+fn parse_named_range(schema: &Schema, level: usize, index: &Value) -> Option<RangeIndex> {
+    let name = get_name(index).filter(|_| index["kind"] == "range")?;
+    let name = if schema.index_of(&name).is_ok() { format_level_title(level) } else { name };
     let (start, stop) = (index["start"].as_i64()?, index["stop"].as_i64()?);
     let step = index["step"].as_i64().filter(|&step| step != 0)?;
     let length = start.abs_diff(stop).div_ceil(step.unsigned_abs()) as usize;
-    schema.fields().iter().all(|field| !is_same_title(field.name(), &name)).then_some(RangeIndex {
-        name,
-        start,
-        step,
-        length,
-    })
+    let is_name_unique = schema.fields().iter().all(|field| !is_same_title(field.name(), &name));
+    is_name_unique.then_some(RangeIndex { name, start, step, length })
+}
+
+pub(super) fn append_range_levels(
+    batches: RecordBatches,
+    row_count: Option<usize>,
+) -> Result<RecordBatches, ArrowError> {
+    let schema = batches.schema();
+    let metadata = parse_metadata(&schema);
+    let levels = metadata["index_columns"].as_array().into_iter().flatten().enumerate();
+    let ranges = Vec::from_iter(levels.filter_map(|(level, index)| parse_named_range(&schema, level, index)));
+    if ranges.len() > RANGE_LEVEL_COUNT_MAX {
+        return Err(ArrowError::SchemaError(format!("the pandas index has over {RANGE_LEVEL_COUNT_MAX} ranges")));
+    }
+    ranges.into_iter().try_fold(batches, |batches, range| append_range_index(batches, range, row_count))
 }
 
 /// Appends a named range index as a column. Like pyarrow, it ignores one whose length is not the table's: the metadata
 /// of a filtered table is out of date.
-pub(super) fn append_range_index(
+fn append_range_index(
     mut batches: RecordBatches,
+    RangeIndex { name, start, step, length }: RangeIndex,
     row_count: Option<usize>,
 ) -> Result<RecordBatches, ArrowError> {
     let schema = batches.schema();
-    let Some(RangeIndex { name, start, step, length }) = find_named_range(&schema) else { return Ok(batches) };
     let (mut counted_batches, mut counted_length) = (Vec::new(), 0);
     while row_count.is_none()
         && counted_length <= length

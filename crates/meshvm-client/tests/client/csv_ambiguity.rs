@@ -146,6 +146,17 @@ async fn second_header_with_the_key_title_in_another_case_is_refused() {
 }
 
 #[tokio::test]
+async fn second_header_with_numeric_titles_is_refused() {
+    for (text, options) in [
+        ("key,202401,202402\na,1,2\nkey,202403,202404\n", create_options(&[])),
+        ("partition,key,total\np,a,1\npartition,key,2024\n", CsvOptions::default()),
+    ] {
+        let error = import_values(text, &options).await.unwrap_err();
+        assert!(error.contains("line 3: the row is a second header"), "{error}");
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "the second header was stored")]
 async fn second_header_with_the_key_title_in_another_column_is_refused() {
     let outcome = import_values("key,city,zone\na,Oslo,N\nstatus,key,owner\n", &create_options(&[])).await;
