@@ -9,6 +9,7 @@ mod modules;
 mod panics;
 mod predicted_parts;
 mod prepared;
+mod reloads;
 mod stopwatch;
 mod task;
 mod trace;

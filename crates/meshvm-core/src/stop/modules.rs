@@ -1,7 +1,9 @@
 //! A bounded cache of verified modules, by job. The home shards hold the durable copies.
+//!
+//! If the modules of running jobs do not fit, every node keeps the same ones, the smallest, so that their jobs run at full
+//! speed. The other jobs are deferred: they take turns to load their modules, at a limited rate.
 
 use std::cell::Cell;
-use std::cmp::Reverse;
 use std::num::NonZeroU32;
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
@@ -10,21 +12,22 @@ use bytes::Bytes;
 use itertools::Itertools;
 use meshvm_protocol::{Budget, JobDefinition, JobNumber, Placement};
 use meshvm_vm::{LoadError, Module};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::inline_slice::InlineSlice;
 use super::predicted_parts::PredictionScore;
+use super::reloads::Reloads;
 use crate::codec::{decode, encode};
 use crate::error::FatalError;
 use crate::state::Shard;
 use crate::store::keys;
 
-const JOB_COUNT_MAX: usize = 1024;
-/// Modules and their idle heaps may take this part of the memory budget.
-const BUDGET_DIVISOR: usize = 3;
-/// `JOB_COUNT_MAX` suffices for the modules up to this size, so larger ones do not evict them.
+/// Modules, each with a heap, are kept until they reach this part of the memory budget.
+const BUDGET_DIVISOR: usize = 2;
+/// The modules up to this size of the `RECENT_IDLE_JOB_COUNT` idle jobs that were used last are kept beyond that.
 const SMALL_MODULE_BYTES_MAX: usize = 64 << 10;
-/// The calls of `remove_unused`, one per heartbeat, after which an unused module loses its idle heaps.
+const RECENT_IDLE_JOB_COUNT: usize = 1024;
+/// The calls of `remove_unused`, one per heartbeat, after which an unused job is idle, and its module loses its heaps.
 const HEAP_SWEEP_COUNT: u64 = 10;
 /// The same, after which an unused job is removed.
 const JOB_SWEEP_COUNT: u64 = 600;
@@ -60,6 +63,7 @@ pub(crate) struct ModuleCache {
     jobs: FxHashMap<JobNumber, CachedJob>,
     /// By hash, every module on this node, also if only a running stop has it. Jobs with equal modules share one.
     modules: FxHashMap<[u8; 32], Weak<Module>>,
+    reloads: Reloads,
     sweep_count: u64,
 }
 
@@ -68,6 +72,11 @@ impl ModuleCache {
         let cached = self.jobs.get_mut(&number)?;
         cached.last_use_sweep = self.sweep_count;
         Some(cached.job.clone())
+    }
+
+    /// Returns whether the job's stops may call `find_job`. If not, they must wait and ask again.
+    pub(crate) fn request_turn(&mut self, number: JobNumber) -> bool {
+        self.reloads.request_turn(number)
     }
 
     /// Looks in the cache, then in `shard`.
@@ -112,48 +121,62 @@ impl ModuleCache {
             inline_slice: Rc::default(),
             max_attempts: definition.max_attempts,
         };
-        if self.jobs.len() >= JOB_COUNT_MAX
-            && let Some((&least_recent, _)) = self.jobs.iter().min_by_key(|(_, cached)| cached.last_use_sweep)
-        {
-            self.jobs.remove(&least_recent);
-        }
         let forwarding =
             (definition.module.len() <= FORWARDED_BYTES_MAX).then(|| (encode(definition).into(), FORWARD_COUNT));
         let sweep = self.sweep_count;
+        self.reloads.record_load(number);
         self.jobs.insert(number, CachedJob { job: job.clone(), forwarding, load_sweep: sweep, last_use_sweep: sweep });
         Ok(job)
     }
 
+    #[cfg(test)]
     fn memory_bytes(&self) -> usize {
         self.modules.values().filter_map(Weak::upgrade).map(|module| module.memory_bytes()).sum()
     }
 
-    /// Frees what has not been used for long. Above the share of `budget_bytes`, it frees idle heaps and then modules, the
-    /// least recently used first.
+    /// Frees what has not been used for long. Above the share of `budget_bytes`, it evicts the modules
+    /// of idle jobs, the least recently used first, and then the largest.
     pub(crate) fn remove_unused(&mut self, budget_bytes: usize) {
         let (sweep, bytes_max) = (self.sweep_count, budget_bytes / BUDGET_DIVISOR);
         self.sweep_count += 1;
         self.jobs.retain(|_, cached| sweep - cached.last_use_sweep < JOB_SWEEP_COUNT);
         self.modules.retain(|_, module| module.strong_count() > 0);
 
-        let jobs = self.jobs.values().sorted_by_key(|cached| Reverse(cached.last_use_sweep));
-        let uses = jobs.map(|cached| (cached.last_use_sweep, cached.job.module.clone()));
-        let uses: Vec<_> = uses.unique_by(|(_, module)| Arc::as_ptr(module)).collect();
-        let mut bytes = self.memory_bytes();
-        for (last_use_sweep, module) in uses.iter().rev() {
-            if bytes > bytes_max || sweep - last_use_sweep >= HEAP_SWEEP_COUNT {
-                bytes = bytes.saturating_sub(module.memory_bytes());
+        let jobs = self.jobs.iter().map(|(&number, cached)| {
+            let idle_sweep_count = Some(sweep - cached.last_use_sweep).filter(|&count| count >= HEAP_SWEEP_COUNT);
+            (idle_sweep_count, cached.job.module.get_running_bytes(), number)
+        });
+        let (mut kept_hashes, mut kept_modules, mut kept_bytes) = (FxHashSet::default(), Vec::new(), 0);
+        let mut idle_job_count = 0;
+        for (idle_sweep_count, module_bytes, number) in jobs.sorted_unstable() {
+            let (cached, is_idle) =
+                (self.jobs.get_mut(&number).expect("the job was listed"), idle_sweep_count.is_some());
+            cached.forwarding.take_if(|_| idle_job_count > RECENT_IDLE_JOB_COUNT);
+            let module = &cached.job.module;
+            idle_job_count += usize::from(is_idle);
+            let fits = kept_bytes < bytes_max
+                || kept_hashes.contains(&module.hash())
+                || (is_idle && idle_job_count <= RECENT_IDLE_JOB_COUNT && module_bytes <= SMALL_MODULE_BYTES_MAX);
+            // The stops that have waited for a module run before it is evicted.
+            if fits || cached.load_sweep == sweep {
+                if kept_hashes.insert(module.hash()) {
+                    kept_modules.push((module.clone(), is_idle));
+                    kept_bytes += module_bytes;
+                }
+            } else {
+                self.reloads.record_eviction(number, module, is_idle, sweep);
+                self.jobs.remove(&number);
+            }
+        }
+        for (module, is_idle) in kept_modules {
+            let extra_heap_bytes = module.memory_bytes().saturating_sub(module.get_running_bytes());
+            kept_bytes += extra_heap_bytes;
+            // One heap can have twice the capacity that it uses.
+            if is_idle || (kept_bytes > bytes_max && extra_heap_bytes > module.get_shared_bytes() * 3 / 2) {
                 module.free_idle_heaps();
-                bytes += module.memory_bytes();
             }
         }
-        for (_, module) in uses.iter().skip(1).rev() {
-            if bytes > bytes_max && module.memory_bytes() > SMALL_MODULE_BYTES_MAX {
-                bytes = bytes.saturating_sub(module.memory_bytes());
-                // The stops that have waited for a module run before it is evicted.
-                self.jobs.retain(|_, cached| !Arc::ptr_eq(&cached.job.module, module) || cached.load_sweep == sweep);
-            }
-        }
+        self.reloads.grant_turns(sweep.saturating_sub(JOB_SWEEP_COUNT));
     }
 }
 
@@ -164,12 +187,14 @@ mod tests {
     const BUDGET_BYTES: usize = 512 << 20;
     const TEXT_BYTES: usize = 8_000_000;
 
+    fn compile_job(source: &str) -> JobDefinition {
+        let module = meshvm_compiler::compile(source).unwrap().into();
+        JobDefinition { module, budget: Budget::default(), placement: Placement::Auto, max_attempts: None }
+    }
+
     fn load_job(cache: &mut ModuleCache, number: u64, variant: u64) -> Arc<Module> {
         let source = format!("TEXT = '{variant}' * {TEXT_BYTES}\ndef main(request): return TEXT[0]");
-        let module = meshvm_compiler::compile(&source).unwrap().into();
-        let definition =
-            JobDefinition { module, budget: Budget::default(), placement: Placement::Auto, max_attempts: None };
-        cache.load(JobNumber(number), &definition).unwrap().module
+        cache.load(JobNumber(number), &compile_job(&source)).unwrap().module
     }
 
     fn count_jobs(cache: &ModuleCache) -> usize {
@@ -185,6 +210,36 @@ mod tests {
         cache.remove_unused(TEXT_BYTES);
         assert_eq!(count_jobs(&cache), 1);
         assert!((0..).zip(modules).all(|(variant, module)| Arc::ptr_eq(&module, &load_job(&mut cache, 10, variant))));
+    }
+
+    #[test]
+    fn jobs_that_do_not_fit_take_turns_and_do_not_evict_the_others() {
+        const SWEEP_COUNT: usize = 22;
+        let (mut cache, mut load_counts) = (ModuleCache::default(), [0; 8]);
+        for _ in 0..SWEEP_COUNT {
+            for number in (0..8).rev() {
+                if cache.request_turn(JobNumber(number)) && cache.get(JobNumber(number)).is_none() {
+                    load_job(&mut cache, number, number);
+                    load_counts[number as usize] += 1;
+                }
+            }
+            cache.remove_unused(3 * 2 * TEXT_BYTES * BUDGET_DIVISOR);
+        }
+        assert_eq!(load_counts[..3], [1; 3]);
+        assert!(load_counts[3..].iter().all(|count| (4..=6).contains(count)), "{load_counts:?}");
+    }
+
+    #[test]
+    fn thousands_of_small_jobs_stay_if_they_fit_and_otherwise_reload_in_turn() {
+        let mut cache = ModuleCache::default();
+        let numbers = (0..3 * RECENT_IDLE_JOB_COUNT as u64).map(JobNumber);
+        for number in numbers.clone() {
+            cache.load(number, &compile_job(&format!("def main(request): return {number}"))).unwrap();
+        }
+        (0..=HEAP_SWEEP_COUNT).for_each(|_| cache.remove_unused(BUDGET_BYTES));
+        assert_eq!(cache.jobs.len(), 3 * RECENT_IDLE_JOB_COUNT);
+        cache.remove_unused(BUDGET_DIVISOR);
+        assert_eq!(numbers.filter(|&number| cache.request_turn(number)).count(), RECENT_IDLE_JOB_COUNT);
     }
 
     #[test]

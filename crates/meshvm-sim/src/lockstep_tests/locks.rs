@@ -20,7 +20,7 @@ impl Cluster {
         self.run_until(|cluster| cluster.sum_counter("tasks_started") > task_count, |_, _, _| true);
     }
 
-    fn sum_gauge(&self, name: &str) -> u64 {
+    pub(super) fn sum_gauge(&self, name: &str) -> u64 {
         self.members.iter().flat_map(|member| &member.node).map(|node| node.get_status().gauges[name]).sum()
     }
 

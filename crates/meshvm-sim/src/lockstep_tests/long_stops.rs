@@ -55,3 +55,14 @@ fn long_partition_name_limits_the_number_of_writes() {
     let outcome = cluster.read_outcome(1);
     assert_eq!((outcome.usage.write_count, &outcome.error.unwrap().type_name[..]), (65_536, "ValueError"));
 }
+
+#[test]
+fn stops_wait_while_their_module_does_not_fit_and_then_run_without_a_worker() {
+    let mut cluster = Cluster::initialize(2, Config { memory_budget_bytes: 32 << 20, ..Config::default() });
+    let body = "hop(data)\nwhile get('key') is None: hop(data)\nreturn TEXT[0]";
+    (1..=2).for_each(|job| cluster.launch_job_at(programs::HOME, job, 1, &format!("TEXT = '{job}' * 8_400_000"), body));
+    cluster.run_until(|cluster| cluster.sum_gauge("suspended_stop_bytes") > 0, |_, _, _| true);
+    cluster.import_record(&cluster.find_partition(programs::DATA_SHARD), "key", 1);
+    cluster.run_until_result_count(2);
+    assert_eq!(cluster.sum_counter("tasks_started"), 0);
+}

@@ -218,6 +218,11 @@ impl Module {
         self.code_bytes + self.get_shared_bytes() + idle_bytes
     }
 
+    /// The same with exactly one heap, which a module needs while its stops run.
+    pub fn get_running_bytes(&self) -> usize {
+        self.code_bytes + 2 * self.get_shared_bytes()
+    }
+
     /// The next stop then copies the shared words again.
     pub fn free_idle_heaps(&self) {
         self.idle_heaps.lock().unwrap_or_else(PoisonError::into_inner).clear();

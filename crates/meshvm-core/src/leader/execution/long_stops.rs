@@ -21,7 +21,7 @@ use crate::leader::custody::{Arrival, Inbox, Origin};
 use crate::leader::tail::{Tail, WritePrefetch};
 use crate::locks::{Access, Holder, merge_scans};
 use crate::state::{Shard, split_trace};
-use crate::stop::{AccessTracker, Attempt, LoadedJob, RunEnd, StopTask, TaskResult};
+use crate::stop::{AccessTracker, Attempt, LoadedJob, ModuleCache, RunEnd, StopTask, TaskResult};
 use crate::store::{Key, RecordPage};
 use crate::token::TransferId;
 
@@ -38,6 +38,8 @@ const ASSUMED_MAGNITUDE: u64 = i64::MAX as u64 / 2;
 struct LongStop {
     arrival: Arrival,
     has_claims: bool,
+    /// Its job is deferred by the module cache. It has not run, and returns to the inbox afterwards.
+    is_deferred: bool,
     /// What its outdated run has accessed.
     protected_accesses: Vec<Access>,
     quota: Reservation,
@@ -112,6 +114,7 @@ impl LongStops {
         &mut self,
         mut arrival: Arrival,
         has_claims: bool,
+        is_deferred: bool,
         quotas: &mut JobQuotas,
         context: &Context,
     ) {
@@ -129,7 +132,7 @@ impl LongStops {
         let quota = quotas.get_usage(number).long_stops.reserve(arrival.memory_bytes());
         let index =
             if has_claims { queue.stops.iter().take_while(|stop| stop.has_claims).count() } else { queue.stops.len() };
-        queue.stops.insert(index, LongStop { arrival, has_claims, protected_accesses: Vec::new(), quota });
+        queue.stops.insert(index, LongStop { arrival, has_claims, is_deferred, protected_accesses: Vec::new(), quota });
     }
 
     /// The stops of one job on one partition would usually outdate each other, so they run in turn.
@@ -138,7 +141,10 @@ impl LongStops {
             let (job, partition) = (stop.arrival.get_program().job, stop.arrival.get_queue_key());
             let mut others =
                 self.running.iter().map(|task| &task.stop).filter(|other| other.arrival.get_queue_key() == partition);
-            others.all(|other| other.arrival.get_program().job != job && !(other.is_protected() && stop.is_protected()))
+            !stop.is_deferred
+                && others.all(|other| {
+                    other.arrival.get_program().job != job && !(other.is_protected() && stop.is_protected())
+                })
                 && (!stop.is_protected() || (may_protect && !inbox.has_resumed_stops(partition)))
         })
     }
@@ -172,11 +178,12 @@ impl LongStops {
         (!self.queues.is_empty() || !self.running.is_empty()).then_some(NEXT_TICK)
     }
 
-    /// Interrupts cancelled and outdated runs, returns the stops of cancelled jobs to `inbox`, and requests evicted states
-    /// for which there is memory.
+    /// Interrupts cancelled and outdated runs, returns the stops of cancelled and resumed jobs to `inbox`, and requests
+    /// evicted states for which there is memory.
     pub(super) fn handle_timeouts(
         &mut self,
         tail: &Tail,
+        modules: &mut ModuleCache,
         quotas: &mut JobQuotas,
         inbox: &mut Inbox,
         context: &Context,
@@ -197,6 +204,11 @@ impl LongStops {
             }
         }
         self.queues.retain(|&job, queue| {
+            if queue.stops.iter().any(|stop| stop.is_deferred) && modules.request_turn(job) {
+                let (resumed, long): (VecDeque<_>, _) = queue.stops.drain(..).partition(|stop| stop.is_deferred);
+                resumed.into_iter().for_each(|stop| inbox.enqueue(stop.into_arrival(context)));
+                queue.stops = long;
+            }
             let recall_count = if job_flags.is_cancelled(job) {
                 queue.stops.drain(..).for_each(|stop| inbox.enqueue(stop.into_arrival(context)));
                 usize::MAX

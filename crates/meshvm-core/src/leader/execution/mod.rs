@@ -63,7 +63,7 @@ impl Executor {
         shard: &Shard,
         context: &Context,
     ) {
-        self.long_stops.handle_timeouts(tail, &mut services.quotas, inbox, context);
+        self.long_stops.handle_timeouts(tail, &mut services.runtime.modules, &mut services.quotas, inbox, context);
         self.previews.remove_expired(context.now);
         self.remote_inputs.sweep_cache(shard, context.now);
     }

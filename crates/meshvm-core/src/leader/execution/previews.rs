@@ -126,6 +126,7 @@ impl StopRunner<'_> {
         let mut gas = 0;
         if let Some(preview) = self.executor.previews.programs.get_mut(&(home, serial))
             && matches!(preview.progress, Progress::Queued)
+            && runtime.modules.request_turn(job)
             && let Some(job) = runtime.modules.find_job(job, shard)?
             && let state = (State { image: strip_trace(&preview.state.image), ..preview.state.clone() })
             && let Ok(mut stop) = RunningStop::resume(&job, &state, runtime)

@@ -108,6 +108,10 @@ impl StopRunner<'_> {
             let status = if is_cancelled { Status::Cancelled } else { Status::Conflict };
             return self.end_program(arrival, attempt, status, None, shard, context).map(|()| 0);
         }
+        if !self.services.runtime.modules.request_turn(program.job) {
+            self.queue_for_worker(arrival, true, context);
+            return Ok(0);
+        }
         let Some(job) = self.services.runtime.modules.find_job(program.job, shard)? else {
             self.executor.module_waits.add_arrival(arrival, self.payloads, context);
             return Ok(0);
@@ -208,7 +212,7 @@ impl StopRunner<'_> {
                 Ending::Finished(Outcome { error, output, ..Outcome::new(Status::Failed, usage) })
             }
             RunEnd::Interrupted | RunEnd::MissingInput(_) => {
-                self.queue_for_worker(arrival, context);
+                self.queue_for_worker(arrival, false, context);
                 return Ok(0);
             }
         };
@@ -246,9 +250,9 @@ impl StopRunner<'_> {
         self.propose_ending(arrival, attempt, footprint, (ending, StopMode::Direct { running_us }), shard, context)
     }
 
-    fn queue_for_worker(&mut self, arrival: Arrival, context: &Context) {
+    fn queue_for_worker(&mut self, arrival: Arrival, is_deferred: bool, context: &Context) {
         let has_claims = self.participant.has_claims(arrival.get_attempt_id());
-        self.executor.long_stops.add_arrival(arrival, has_claims, &mut self.services.quotas, context);
+        self.executor.long_stops.add_arrival(arrival, has_claims, is_deferred, &mut self.services.quotas, context);
     }
 
     pub(super) fn block_stop(
