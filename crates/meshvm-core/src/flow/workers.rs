@@ -3,6 +3,7 @@
 //! One worker serves the jobs in turn and is not preempted, so every stop ends. The others serve the job that has had
 //! the least time, and preempt a job that has had much more, so a small job waits for no endless loop.
 //! A job that keeps being preempted swaps roles with that one worker, whose job then keeps its next turn twice as long.
+//! To swap back, that job must wait for twice the duration of the run that it lost, so the shorter stop ends first.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -38,8 +39,10 @@ struct JobShare {
     used_time: Duration,
     /// When the job arrived, or last got the worker that is not preempted.
     turn_time: Timestamp,
-    /// Twice the duration of the job's last turn that another job has ended.
+    /// No other job ends a shorter turn of this one. It doubles whenever one is ended.
     turn_duration: Duration,
+    /// The duration of the longest turn that another job has ended, until a task of this job runs to its end.
+    lost_duration: Duration,
     /// Since the job's last task that was not interrupted.
     preemption_count: u32,
 }
@@ -92,9 +95,11 @@ impl WorkerScheduler {
     /// Interrupts the task in slot `index`, or the one whose turn it takes over.
     fn preempt_task(&mut self, mut index: usize, now: Timestamp) {
         let job = self.slots[index].job;
+        let lost_duration = self.shares.get(&job).map_or(Duration::ZERO, |share| share.lost_duration);
+        let duration_min = TURN_DURATION_MIN.max(2 * lost_duration);
         let has_expired_turn = |slot: &Slot| {
             let turn_duration = self.shares.get(&slot.job).map_or(Duration::ZERO, |share| share.turn_duration);
-            !slot.is_preemptible && slot.job != job && now - slot.start_time > turn_duration.max(TURN_DURATION_MIN)
+            !slot.is_preemptible && slot.job != job && now - slot.start_time > turn_duration.max(duration_min)
         };
         if self.shares.get(&job).is_some_and(|share| share.preemption_count >= PREEMPTION_COUNT_MAX)
             && let Some(turn_index) = self.slots.iter().position(has_expired_turn)
@@ -103,7 +108,10 @@ impl WorkerScheduler {
             index = turn_index;
             let slot = &mut self.slots[index];
             slot.is_preemptible = true;
-            self.shares.entry(slot.job).and_modify(|share| share.turn_duration = 2 * (now - slot.start_time));
+            self.shares.entry(slot.job).and_modify(|share| {
+                share.turn_duration = 2 * share.turn_duration.max(TURN_DURATION_MIN);
+                share.lost_duration = share.lost_duration.max(now - slot.start_time);
+            });
         }
         self.slots[index].cancellation.store(true, Ordering::Relaxed);
         self.shares.entry(self.slots[index].job).and_modify(|share| share.preemption_count += 1);
@@ -131,7 +139,7 @@ impl WorkerScheduler {
             self.shares.entry(slot.job).and_modify(|share| {
                 share.used_time += now - slot.start_time;
                 if !slot.cancellation.load(Ordering::Relaxed) {
-                    share.preemption_count = 0;
+                    (share.preemption_count, share.lost_duration) = (0, Duration::ZERO);
                 }
             });
         }
@@ -172,6 +180,32 @@ mod tests {
         }
         for job in [endless, medium] {
             assert!(victims.windows(10).any(|window| !window.contains(&job)), "{job} never runs for 10 s");
+        }
+    }
+
+    #[test]
+    fn old_endless_stop_delays_later_stops_independently_of_its_age() {
+        const FIRST_SECOND: u64 = 3600;
+        const STOP_SECONDS: u64 = 30;
+        let (at_second, [endless, small]) = (|seconds| Timestamp(Duration::from_secs(seconds)), [1, 2].map(JobNumber));
+        let (mut scheduler, mut second) = (WorkerScheduler::default(), FIRST_SECOND);
+        let start_task = |scheduler: &mut WorkerScheduler, job, second| {
+            assert_eq!(scheduler.choose_job(&[job], 2, at_second(second)), Some(job));
+            (job, second, scheduler.begin_task(job, at_second(second)))
+        };
+        let mut tasks = vec![start_task(&mut scheduler, endless, 0)];
+        for medium in (3..6).map(JobNumber) {
+            let deadline = second + 2 * STOP_SECONDS;
+            tasks.push(start_task(&mut scheduler, medium, second));
+            while second < tasks[1].1 + STOP_SECONDS {
+                second += 1;
+                assert!(second < deadline, "the stop of job {medium} has not ended");
+                assert_eq!(scheduler.choose_job(&[small], 2, at_second(second)), None);
+                let victim = tasks.iter_mut().find(|(_, _, task)| task.1.load(Ordering::Relaxed)).unwrap();
+                scheduler.end_task(victim.2.0, at_second(second));
+                *victim = start_task(&mut scheduler, victim.0, second);
+            }
+            scheduler.end_task(tasks.pop().unwrap().2.0, at_second(second));
         }
     }
 
