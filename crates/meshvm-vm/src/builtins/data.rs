@@ -2,6 +2,7 @@
 
 use meshvm_document::KeyOffsets;
 
+use super::counter::add_to_counter;
 use crate::bytecode::Conversion;
 use crate::fault::{Result, exception, new_overflow_error};
 use crate::heap::Heap;
@@ -262,9 +263,22 @@ fn add_to_field(
     let record = if field.kind() == Kind::Str && amount.kind() == Kind::Int {
         heap.get_str(field)?.clone_into(&mut stop.field_buffer);
         let amount = heap.get_int(amount)?;
-        decode_record(heap, stop, key, |stop, visit| {
-            host.begin_add(&stop.key_buffer, &stop.field_buffer, amount, visit)
-        })
+        let (mut counter_gas, mut buffer) = (None, std::mem::take(&mut stop.document_buffer));
+        let record = decode_record(heap, stop, key, |stop, visit| {
+            host.begin_add(&stop.key_buffer, &stop.field_buffer, amount, &mut |document| {
+                counter_gas = add_to_counter(document, &stop.field_buffer, amount, &mut buffer);
+                if counter_gas.is_none() {
+                    visit(document);
+                }
+            });
+        });
+        stop.document_buffer = buffer;
+        if let Some(gas) = counter_gas {
+            heap.charge(ACCESS_GAS + gas)?;
+            heap.charge_bytes(stop.key_buffer.len())?;
+            return finish_add(stop, host, amount);
+        }
+        record
     } else {
         read_record(heap, stop, host, key)
     };
@@ -289,8 +303,12 @@ fn add_to_field(
         heap.new_int(heap.get_int(current)?.checked_add(heap.get_int(amount)?).ok_or_else(new_overflow_error)?)?;
     heap.set_dict_item(record, field, sum)?;
     encode_record(heap, stop, key, record)?;
+    finish_add(stop, host, heap.get_int(amount)?)
+}
+
+fn finish_add(stop: &mut Stop, host: &mut dyn Host, amount: i64) -> Result<Value> {
     stop.count_writes(1, stop.key_buffer.len() + stop.document_buffer.len())?;
-    host.finish_add(&stop.key_buffer, &stop.field_buffer, heap.get_int(amount)?, &stop.document_buffer);
+    host.finish_add(&stop.key_buffer, &stop.field_buffer, amount, &stop.document_buffer);
     Ok(Value::NONE)
 }
 

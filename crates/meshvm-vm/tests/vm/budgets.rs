@@ -142,3 +142,30 @@ fn long_stop_yields_after_each_slice() {
     assert_eq!(format_result(&outcome), "4999950000");
     assert!(outcome.usage.gas_used / 1000 - yield_count <= 1, "{yield_count} yields for {:?}", outcome.usage);
 }
+
+/// Under a shared lock, the adds of other programs can change the ints before this program commits.
+#[test]
+fn gas_of_add_does_not_depend_on_the_ints_of_its_record() {
+    let mut runner = new_runner("hop('a'); add('key', 'count', 100); add('key', 'count', 100); hop('b')");
+    let gas_counts = [0, 127, -40_000, 1 << 32, i64::MIN].map(|value| {
+        let record = parse_json(&format!(r#"{{"other": {value}, "items": [1], "count": {value}}}"#));
+        runner.partitions.entry("a".to_owned()).or_default().insert("key".to_owned(), record.to_vec());
+        let gas_used = runner.run("null").usage.gas_used;
+        let expected = parse_json(&format!(r#"{{"other": {value}, "items": [1], "count": {}}}"#, value + 200));
+        assert_eq!(runner.partitions["a"]["key"], expected);
+        gas_used
+    });
+    assert_eq!(gas_counts, [gas_counts[0]; 5]);
+}
+
+#[test]
+#[should_panic(expected = "the ints decide whether the stop exceeds its limit")]
+fn write_limit_does_not_depend_on_the_ints_of_a_record() {
+    let mut runner = new_runner("hop('a')\n    for _ in range(64): add('key', 'count', 1)");
+    let statuses = [0_i64, 1 << 32].map(|value| {
+        let record = parse_json(&format!(r#"{{"count": {value}, "text": "{}"}}"#, "x".repeat((256 << 10) - 56)));
+        runner.partitions.entry("a".to_owned()).or_default().insert("key".to_owned(), record.to_vec());
+        runner.run("null").status
+    });
+    assert_eq!(statuses[0], statuses[1], "the ints decide whether the stop exceeds its limit");
+}
