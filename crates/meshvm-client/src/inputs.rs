@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use indexmap::IndexSet;
-use meshvm_protocol::{INPUT_BYTES_MAX, JobNumber, Launch, NAME_BYTES_MAX, RequestError, SubmissionKey};
+use meshvm_protocol::{INPUT_BYTES_MAX, JobNumber, JobRecord, Launch, NAME_BYTES_MAX, RequestError, SubmissionKey};
 use rustc_hash::FxBuildHasher;
 use tokio::sync::mpsc;
 use twox_hash::XxHash3_128;
@@ -56,7 +56,8 @@ enum Storage {
     /// The partitions with this prefix. They are not in `ids`.
     Partitions(String),
     /// At the homes of this job.
-    Retained(JobNumber),
+    /// With the name of that job.
+    Retained(JobNumber, String),
     /// Read a second time for launching. `chunk_hashes` exposes a change in between.
     File {
         file: JsonLinesFile,
@@ -142,8 +143,8 @@ impl Inputs {
     }
 
     /// The stored inputs of the unsuccessful programs of `job`. Only for a run with `RetryOptions`, which selects the ids.
-    pub fn from_retained(job: JobNumber) -> Self {
-        Self::new(IdSet::default(), Storage::Retained(job))
+    pub fn from_retained(job: &JobRecord) -> Self {
+        Self::new(IdSet::default(), Storage::Retained(job.number, job.name.clone()))
     }
 
     fn from_launches(launches: Vec<Launch>) -> Result<Self> {
@@ -154,7 +155,7 @@ impl Inputs {
 
     /// Keeps only the programs `ids`, all of which must be present.
     pub(crate) fn select_programs(self, ids: BTreeSet<String>) -> Result<Self> {
-        if !matches!(self.storage, Storage::Retained(_))
+        if !matches!(self.storage, Storage::Retained(..))
             && let Some(id) = ids.iter().find(|id| !self.contains(id))
         {
             return Err(ClientError::InvalidArgument(format!("the inputs have no program {id:?}")));
@@ -225,8 +226,8 @@ impl Inputs {
                 let selected_ids = self.is_selection.then_some(self.ids);
                 stream.spawn(send_spooled_launches(file, chunk_byte_counts, selected_ids, sender));
             }
-            Storage::Retained(job) => {
-                stream.spawn(client.clone().send_retained_inputs(job, self.ids.iter().cloned().collect(), sender))
+            Storage::Retained(job, name) => {
+                stream.spawn(client.clone().send_retained_inputs(job, name, self.ids.iter().cloned().collect(), sender))
             }
             Storage::Partitions(prefix) => {
                 let mut lister = PartitionLister::new(client, &prefix);

@@ -63,14 +63,14 @@ impl Client {
             return Err(RequestError::JobDeleted.into());
         }
         let mut snapshot = self.read_job_snapshot(&job).await?;
-        let mut counts = self.count_programs(&job, &snapshot).await?;
-        let retries = self.get_retries(&job).await?;
-        for (index, retry) in retries.iter().enumerate() {
+        let counts = self.count_programs(&job, &snapshot).await?;
+        let (retries, mut retry_counts) = (self.get_retries(&job).await?, Vec::new());
+        for retry in &retries {
             let retry_snapshot = self.read_job_snapshot(retry).await?;
-            let retry_counts = self.count_programs(retry, &retry_snapshot).await?;
-            counts.apply_retry(&self.read_retry_link(&job, &retries, index, &retry_counts).await?, &retry_counts);
+            retry_counts.push(self.count_programs(retry, &retry_snapshot).await?);
             snapshot.shards.extend(retry_snapshot.shards);
         }
+        let counts = self.combine_counts(&job, counts, &retries, &retry_counts).await?;
         let lock_waits = self.describe_lock_waits(&job, &snapshot.shards).await?;
         let retries = job.retries.into_iter().map(|link| link.name).collect();
         Ok(JobStatus {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 
-use futures_util::{TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{JobNumber, JobRecord, LAUNCH_PAGE_LENGTH, Launch, Response, ShardId, ShardRequest, Status};
 use tokio::sync::mpsc;
 
@@ -16,19 +16,38 @@ impl Client {
     pub(crate) async fn send_retained_inputs(
         self,
         job: JobNumber,
+        job_name: String,
         ids: Vec<String>,
         output: mpsc::Sender<Vec<Launch>>,
     ) -> Result<()> {
+        let mut missing_ids = self.send_job_inputs(job, ids, &output).await?;
+        if !missing_ids.is_empty() {
+            // A recovery may have lost the home of a program, but not that of its retry.
+            for retry in self.get_retries(&self.get_job(&job_name).await?).await? {
+                missing_ids = self.send_job_inputs(retry.number, missing_ids, &output).await?;
+            }
+        }
+        missing_ids.iter().min().map_or(Ok(()), |id| {
+            Err(ClientError::InvalidArgument(format!(
+                "the input of program {id:?} is not stored, because its job is of release 0.1.0 or a recovery has lost \
+                 it; pass the inputs to `meshvm run --retry-failed`"
+            )))
+        })
+    }
+
+    /// Returns those of `ids` whose inputs `job` does not have.
+    async fn send_job_inputs(
+        &self,
+        job: JobNumber,
+        ids: Vec<String>,
+        output: &mpsc::Sender<Vec<Launch>>,
+    ) -> Result<Vec<String>> {
         let mut ids_by_shard: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for id in ids {
             ids_by_shard.entry(self.map().locate_program(job, &id)).or_default().push(id);
         }
-        let shards = stream::iter(ids_by_shard.into_iter().map(Ok));
-        shards
-            .try_for_each_concurrent(EXPORT_CONCURRENCY, |(shard, ids)| {
-                self.send_shard_inputs(shard, job, ids, &output)
-            })
-            .await
+        let shards = stream::iter(ids_by_shard).map(|(shard, ids)| self.send_shard_inputs(shard, job, ids, output));
+        shards.buffer_unordered(EXPORT_CONCURRENCY).try_concat().await
     }
 
     async fn send_shard_inputs(
@@ -37,27 +56,21 @@ impl Client {
         job: JobNumber,
         ids: Vec<String>,
         output: &mpsc::Sender<Vec<Launch>>,
-    ) -> Result<()> {
-        let mut ids = &ids[..];
+    ) -> Result<Vec<String>> {
+        let (mut ids, mut missing_ids) = (&ids[..], Vec::new());
         while !ids.is_empty() {
             let program_ids = ids[..ids.len().min(LAUNCH_PAGE_LENGTH)].to_vec();
             let page = match self.send_request(shard, ShardRequest::ReadRetainedInputs { job, program_ids }).await? {
                 Response::Inputs(page) if (1..=ids.len()).contains(&page.len()) => page,
                 _ => return Err(ClientError::unexpected_response("retained inputs")),
             };
-            if let Some(index) = page.iter().position(Option::is_none) {
-                return Err(ClientError::InvalidArgument(format!(
-                    "the input of program {:?} is not stored, because its job is of release 0.1.0; pass the inputs to \
-                     `meshvm run --retry-failed`",
-                    ids[index]
-                )));
-            }
+            missing_ids.extend(ids.iter().zip(&page).filter(|(_, input)| input.is_none()).map(|(id, _)| id.clone()));
             ids = &ids[page.len()..];
             if output.send(page.into_iter().flatten().collect()).await.is_err() {
                 break;
             }
         }
-        Ok(())
+        Ok(missing_ids)
     }
 
     /// Fails before a retry is recorded if `job` is of format version 1 and lacks some of `inputs`.

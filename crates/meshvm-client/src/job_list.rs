@@ -197,12 +197,11 @@ impl Lister<'_> {
             return Err(RequestError::JobDeleted.into());
         }
         let retries = self.client.get_retries(job).await?;
-        let (mut counts, mut is_launching) = self.read_counts(job).await?;
+        let (counts, mut is_launching) = self.read_counts(job).await?;
         let retry_counts = try_join_all(retries.iter().map(|retry| self.read_counts(retry))).await?;
-        for (index, (retry_counts, is_retry_launching)) in retry_counts.into_iter().enumerate() {
-            counts.apply_retry(&self.client.read_retry_link(job, &retries, index, &retry_counts).await?, &retry_counts);
-            is_launching |= is_retry_launching;
-        }
+        is_launching |= retry_counts.iter().any(|&(_, is_retry_launching)| is_retry_launching);
+        let retry_counts = Vec::from_iter(retry_counts.into_iter().map(|(counts, _)| counts));
+        let counts = self.client.combine_counts(job, counts, &retries, &retry_counts).await?;
         let is_cancelled = retries.last().unwrap_or(job).phase == JobPhase::Cancelled;
         let has_failures =
             counts.unknown_count > 0 || counts.status_counts.keys().any(|&status| status != Status::Completed);

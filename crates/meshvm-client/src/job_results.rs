@@ -61,7 +61,7 @@ impl MissingResults {
     }
 }
 
-fn count_final_results(shards: &[(ShardId, JobProgress)]) -> u64 {
+pub(crate) fn count_final_results(shards: &[(ShardId, JobProgress)]) -> u64 {
     shards.iter().map(|(_, progress)| progress.get_final_result_count()).sum()
 }
 
@@ -81,9 +81,11 @@ impl Client {
         if job.accepts_calls && snapshot.is_abandoned() {
             tracing::warn!("a recovery may have lost calls of job {job_id}, so it counts as interrupted");
         }
-        let program_count = count_final_results(&snapshot.shards).saturating_sub(unknown_count);
         is_launch_complete &= snapshot.is_launch_complete;
-        unknown_count += snapshot.unknown_count;
+        let retry_records = Vec::from_iter(retries.iter().rev().map(|(retry, _)| retry.clone()));
+        unknown_count = self.count_abandoned_ids(&job, &retry_records, unknown_count + snapshot.unknown_count).await?;
+        let program_count =
+            (count_final_results(&snapshot.shards) + snapshot.unknown_count).saturating_sub(unknown_count);
         let batches = if retries.is_empty() {
             self.stream_results(job.number, snapshot.shards)
         } else {
@@ -95,14 +97,16 @@ impl Client {
     /// Does not wait for running programs, nor for the launches of a live client.
     pub async fn find_missing_results(&self, job_id: &str) -> Result<MissingResults> {
         let (job, mut missing) = (refuse_deleted(self.get_job(job_id).await?)?, MissingResults::default());
-        for record in self.get_retries(&job).await?.into_iter().chain([job]) {
-            let snapshot = self.read_job_snapshot(&record).await?;
+        let retries = self.get_retries(&job).await?;
+        for record in retries.iter().chain([&job]) {
+            let snapshot = self.read_job_snapshot(record).await?;
             missing.abandoned_count += snapshot.unknown_count;
             if !snapshot.is_launch_complete && snapshot.unknown_count == 0 {
                 missing.is_launch_interrupted |=
-                    record.phase != JobPhase::Open || !self.has_live_launcher(&record).await?;
+                    record.phase != JobPhase::Open || !self.has_live_launcher(record).await?;
             }
         }
+        missing.abandoned_count = self.count_abandoned_ids(&job, &retries, missing.abandoned_count).await?;
         Ok(missing)
     }
 
@@ -121,7 +125,7 @@ impl Client {
     }
 
     /// Takes the retries of a job, newest first, and then the job.
-    fn stream_latest_results(&self, jobs: Vec<(JobRecord, JobSnapshot)>) -> TaskStream<ResultBatch> {
+    pub(crate) fn stream_latest_results(&self, jobs: Vec<(JobRecord, JobSnapshot)>) -> TaskStream<ResultBatch> {
         let (client, (sender, mut latest_batches)) = (self.clone(), self.create_page_stream());
         latest_batches.spawn(async move {
             let mut replaced_ids = HashSet::new();

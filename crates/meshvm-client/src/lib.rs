@@ -20,7 +20,7 @@
 //! |---|---|
 //! | Reaching a shard's leader | `routing` |
 //! | Running a job | `inputs`, `job_inputs`, `partitions`, `run`, `call`, `launcher`, `window`, `throttle`, `latency`, `result_cursor`, `results`; `dry_run` runs it in this process |
-//! | Repeated and concurrent runs | `submission`, `code_hash`, `retry` |
+//! | Repeated and concurrent runs | `submission`, `code_hash`, `retry`, `retry_counts` |
 //! | Existing jobs | `catalog`, `job_list`, `job_control`, `job_results`, `result_groups`, `retention`, `trace`, `profile`, `changes`, `undo` |
 //! | Records | `import`, `records`, `cut` |
 //! | Operating a cluster | `membership`, `tokens`, `recovery`, `backup`, `restore` |
@@ -62,6 +62,7 @@ mod result_groups;
 mod results;
 mod retention;
 mod retry;
+mod retry_counts;
 mod rollback_check;
 mod routing;
 mod run;

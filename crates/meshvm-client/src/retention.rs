@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::{Span, SpanRelativeTo};
 use meshvm_protocol::{
-    HistoryState, JobCounts, JobEvent, JobPhase, JobRecord, ReplicaRole, RequestError, Response, RetentionSetting,
-    RunPhase, ShardId, ShardRequest,
+    HistoryState, JobCounts, JobEvent, JobNumber, JobPhase, JobRecord, ReplicaRole, RequestError, Response,
+    RetentionSetting, RunPhase, ShardId, ShardRequest,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -109,16 +109,39 @@ impl Client {
             let causes = format!("a shard has not reported on job {:?}; see `meshvm cluster status`", job.id);
             return Err(ClientError::Unreachable { causes });
         }
+        let has_earlier_format = jobs.iter().any(|job| job.record.precedes_format_version_3());
+        let consumers = if has_earlier_format { self.list_unrecorded_consumers().await? } else { Vec::new() };
+        let may_have_consumer = |job: &JobListing| {
+            let result_count = job.counts.as_ref().map(|counts| counts.finished_count);
+            consumers
+                .iter()
+                .any(|&(number, input_count)| number > job.record.number && Some(input_count) == result_count)
+        };
         let mut expired_jobs = Vec::new();
         for job in jobs.into_iter().rev() {
             let is_expired = match job.outcome {
                 JobOutcome::Running => false,
                 JobOutcome::Deleting => true,
+                JobOutcome::Completed if may_have_consumer(&job) => false,
                 _ => (!filter.outcome.is_empty() || !job.may_be_continued()) && !self.is_needed(&job).await?,
             };
             expired_jobs.extend(is_expired.then_some(job));
         }
         Ok(expired_jobs)
+    }
+
+    /// Format version 2 did not record `--inputs-from`. Returns the job and the input count of each of its open submissions.
+    async fn list_unrecorded_consumers(&self) -> Result<Vec<(JobNumber, u64)>> {
+        let (mut jobs, mut consumers) = (self.stream_job_records(None), Vec::new());
+        while let Some(job) = jobs.try_next().await? {
+            let is_version_2 = job.precedes_format_version_3() && job.program.is_some();
+            if is_version_2 && job.retried_job.is_none() && job.open_submission_count > 0 && job.needs_inputs() {
+                let id_lists =
+                    self.list_submissions(&job, false).await?.into_iter().filter_map(|submission| submission.ids);
+                consumers.extend(id_lists.map(|ids| (job.number, ids.program_count)));
+            }
+        }
+        Ok(consumers)
     }
 
     /// Whether unfinished programs, an undo or another job need `job`.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::PathBuf;
 
+use futures_util::TryStreamExt;
 use meshvm_protocol::{
     JobCounts, JobDefinition, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX, RequestError, RetryClaim, RetryLink,
     RunPhase, Status,
@@ -62,7 +63,7 @@ pub struct JobRetry {
 #[derive(Default)]
 struct Failures {
     statuses: BTreeMap<String, Status>,
-    /// Those of `statuses` for which the latest program or an earlier one has left writes.
+    /// Those of `statuses` for which the latest program or an earlier one has left writes, or may have.
     written_ids: HashSet<String>,
     unknown_count: u64,
 }
@@ -82,9 +83,9 @@ impl Failures {
         let (partial_write_count, unknown_count) = (self.written_ids.len(), self.unknown_count);
         if partial_write_count > 0 && !may_repeat_writes {
             return refuse(format!(
-                "{partial_write_count} of the programs of job {job_id} ended early after writing, and a retry would \
-                 apply those writes a second time. Pass --repeat-writes if that is harmless, or undo them first. A \
-                 program with @atomic leaves none."
+                "{partial_write_count} of the programs of job {job_id} ended early after writing, or an earlier \
+                 result of theirs is lost, and a retry would apply those writes a second time. Pass --repeat-writes if \
+                 that is harmless, or undo them first. A program with @atomic leaves none."
             ));
         }
         let program_count = self.statuses.len();
@@ -150,7 +151,7 @@ impl Client {
     /// Without `waits`, the programs that are running are left out, unless they are cancelled and so about to end.
     async fn find_failures(&self, job: &JobRecord, retries: &[JobRecord], waits: bool) -> Result<Failures> {
         let mut failures = self.read_failures(job, retries, waits).await?;
-        let (mut names, mut visited_names) = (job.writing_predecessors.clone(), HashSet::new());
+        let (mut names, mut visited_names) = (self.list_predecessors(job).await?, HashSet::new());
         while let Some(name) = names.pop() {
             let predecessor = self.get_job(&name).await?;
             if predecessor.phase >= JobPhase::Deleting {
@@ -158,21 +159,45 @@ impl Client {
                 failures.written_ids.extend(failures.statuses.keys().cloned());
             } else if visited_names.insert(name) {
                 let earlier = self.read_failures(&predecessor, &self.get_retries(&predecessor).await?, false).await?;
-                failures
-                    .written_ids
-                    .extend(earlier.written_ids.into_iter().filter(|id| failures.statuses.contains_key(id)));
-                names.extend(predecessor.writing_predecessors);
+                let may_lack_results = earlier.unknown_count > 0 || predecessor.accepts_calls;
+                let may_have_written = |id: &&String| {
+                    earlier.written_ids.contains(*id) || may_lack_results && !earlier.statuses.contains_key(*id)
+                };
+                failures.written_ids.extend(failures.statuses.keys().filter(may_have_written).cloned());
+                names.extend(self.list_predecessors(&predecessor).await?);
             }
         }
         Ok(failures)
     }
 
+    /// Returns the names of the jobs that `job` retries separately, except some whose retried programs had not written.
+    async fn list_predecessors(&self, job: &JobRecord) -> Result<Vec<String>> {
+        let mut names = job.writing_predecessors.clone();
+        if job.precedes_format_version_3() {
+            let mut earlier_jobs = self.stream_job_records(Some(job.number));
+            while let Some(earlier) = earlier_jobs.try_next().await? {
+                if earlier.separate_retry.as_ref() == Some(&job.name)
+                    || job.program.is_none() && format_default_retry_id(&earlier.name) == job.name
+                {
+                    names.push(earlier.name);
+                }
+            }
+        }
+        Ok(names)
+    }
+
     /// Like `find_failures`, but without the writes of other jobs.
     async fn read_failures(&self, job: &JobRecord, retries: &[JobRecord], waits: bool) -> Result<Failures> {
-        let (mut failures, mut replaced_ids) = (Failures::default(), HashSet::new());
+        let (mut failures, mut replaced_ids, mut abandoned_count) = (Failures::default(), HashSet::new(), 0);
+        let mut has_repeated_writes = false;
         for record in retries.iter().rev().chain([job]) {
             let mut snapshot = self.read_job_snapshot(record).await?;
-            failures.unknown_count += snapshot.unknown_count;
+            abandoned_count += snapshot.unknown_count;
+            let may_hide_writes = snapshot.is_abandoned() && has_repeated_writes;
+            has_repeated_writes |= !record.writing_predecessors.is_empty() || record.precedes_format_version_3();
+            // The ids that later retries have, and whose result in `record` may be lost.
+            let mut unseen_ids: HashSet<_> =
+                failures.statuses.keys().take_while(|_| may_hide_writes).cloned().collect();
             for (_, progress) in snapshot.shards.iter_mut().filter(|_| !waits && record.phase == JobPhase::Open) {
                 progress.launched_count = progress.finished_count();
             }
@@ -182,6 +207,7 @@ impl Client {
             let mut batches = self.stream_results(record.number, snapshot.shards);
             while let Some(batch) = batches.next().await? {
                 for program in batch.programs {
+                    unseen_ids.remove(&program.program_id);
                     match program.outcome.status {
                         _ if replaced_ids.contains(&program.program_id) => {}
                         Status::Completed => {}
@@ -194,9 +220,13 @@ impl Client {
                 }
             }
             if record.retried_job.is_some() {
-                replaced_ids.extend(self.read_recorded_ids(record).await?);
+                let ids = self.read_recorded_ids(record).await?;
+                unseen_ids = ids.iter().filter_map(|id| unseen_ids.take(id)).collect();
+                replaced_ids.extend(ids);
             }
+            failures.written_ids.extend(unseen_ids);
         }
+        failures.unknown_count += self.count_abandoned_ids(job, retries, abandoned_count).await?;
         Ok(failures)
     }
 
@@ -289,7 +319,7 @@ impl Client {
             return Ok(None);
         }
         let replaced_counts = failures.count_statuses();
-        let inputs = Inputs::from_retained(job.number).select_programs(failures.statuses.into_keys().collect())?;
+        let inputs = Inputs::from_retained(&job).select_programs(failures.statuses.into_keys().collect())?;
         self.check_retained_inputs(&job, &inputs).await?;
         // The random part keeps two simultaneous retries, which may have selected different programs, apart.
         let suffix = format!("-retry-{}{}", retries.len() + 1, generate_job_id().trim_start_matches("job"));
@@ -298,7 +328,7 @@ impl Client {
             job_name: job.name,
             earlier_retry_count: retries.len(),
             replaced_counts: Some(replaced_counts),
-            has_partial_writes: false,
+            has_partial_writes: !failures.written_ids.is_empty(),
         };
         let options = RunOptions { job_id, source, retry_claim: Some(claim), ..request.options.clone() };
         Ok(Some(RunPlan { definition, inputs, options }))
@@ -316,6 +346,7 @@ impl Client {
         tracing::info!("resuming retry {} of job {}", index + 1, job.name);
         let mut ids = BTreeSet::from_iter(self.read_recorded_ids(&retries[index]).await?);
         let mut replaced_counts = job.retries[index].replaced_counts.clone();
+        let mut has_partial_writes = false;
         if ids.is_empty() {
             // It has launched nothing, so it also takes the programs that have failed since.
             let failures = self.find_failures(job, &retries[..index], false).await?;
@@ -323,17 +354,14 @@ impl Client {
                 failures.confirm_retry(&job.name, may_repeat_writes)?;
                 replaced_counts = failures.count_statuses();
             }
+            has_partial_writes = !failures.written_ids.is_empty();
             ids.extend(failures.statuses.into_keys());
         }
         let replaced_counts = Some(replaced_counts);
-        let claim = RetryClaim {
-            job_name: job.name.clone(),
-            earlier_retry_count: index,
-            replaced_counts,
-            has_partial_writes: false,
-        };
+        let claim =
+            RetryClaim { job_name: job.name.clone(), earlier_retry_count: index, replaced_counts, has_partial_writes };
         let options = RunOptions { job_id: Some(retries[index].name.clone()), retry_claim: Some(claim), ..options };
-        Ok(RunPlan { definition, inputs: Inputs::from_retained(job.number).select_programs(ids)?, options })
+        Ok(RunPlan { definition, inputs: Inputs::from_retained(job).select_programs(ids)?, options })
     }
 
     /// Applies the changes of `request` to the definition and the source of `base`.

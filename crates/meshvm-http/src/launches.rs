@@ -142,7 +142,7 @@ pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result
     let inputs = match origin {
         InputOrigin::Request(inputs) => inputs,
         InputOrigin::Results(job_id) => client.read_result_inputs(&job_id, options.allows_empty).await?,
-        InputOrigin::Retained(job_id) => Inputs::from_retained(client.get_job(&job_id).await?.number),
+        InputOrigin::Retained(job_id) => Inputs::from_retained(&client.get_job(&job_id).await?),
     };
     // With a rate, the launch may take any time.
     let body_permit = options.rate.is_none().then_some(body_permit);

@@ -60,7 +60,7 @@ pub struct JobRecord {
     /// Includes every job that [needs](Self::needs_inputs) this job's results as its inputs.
     #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
     pub result_consumers: Vec<String>,
-    /// The jobs whose `separate_retry` this is, if some of the retried programs had written.
+    /// The jobs that this one retries, if some of the retried programs had written.
     #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
     pub writing_predecessors: Vec<String>,
     /// That of the catalog when `cached_counts` and `heartbeat_count` were stored.
@@ -302,6 +302,11 @@ impl JobRecord {
     /// Whether a run of the job is working or interrupted, so that its repeat would read its inputs again.
     pub fn needs_inputs(&self) -> bool {
         self.is_unreleased() && (self.run_phase < RunPhase::Detached || self.open_submission_count > 0)
+    }
+
+    /// Whether the job may be missing from `result_consumers`, and may lack its `writing_predecessors`.
+    pub fn precedes_format_version_3(&self) -> bool {
+        self.program.as_ref().is_none_or(|program| program.hash_version == 0)
     }
 
     /// Yields the names of the jobs whose inputs may come from this one.

@@ -78,7 +78,7 @@ impl RunArguments {
             (None, None, Some(prefix), None) => Ok(Inputs::from_partitions(prefix)),
             (None, None, None, Some(job_id)) => client.wait().await.read_result_inputs(job_id, self.allow_empty).await,
             (None, None, None, None) if let Some(job_id) = &self.retry_failed => {
-                Ok(Inputs::from_retained(client.wait().await.get_job(job_id).await?.number))
+                Ok(Inputs::from_retained(&client.wait().await.get_job(job_id).await?))
             }
             _ => Err(ClientError::InvalidArgument(
                 "exactly one of inputs, input, partitions and inputs_from must be given".into(),

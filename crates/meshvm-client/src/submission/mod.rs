@@ -134,7 +134,7 @@ impl Client {
         }
     }
 
-    async fn list_submissions(&self, job: &JobRecord, is_closed: bool) -> Result<Vec<Submission>> {
+    pub(crate) async fn list_submissions(&self, job: &JobRecord, is_closed: bool) -> Result<Vec<Submission>> {
         let mut submissions: Vec<Submission> = Vec::new();
         loop {
             let request = SubmissionRequest::List { is_closed, start_after: submissions.last().map(|last| last.key) };

@@ -39,11 +39,8 @@ fn job_of_format_version_1_refuses_its_ids_with_other_code_and_other_inputs() {
 /// `stored_jobs_2.tar.zst` has a backup of three interrupted jobs that release 0.2.0 wrote, and their files.
 #[test]
 fn jobs_of_format_version_2_are_recognized_by_their_code() {
-    let cluster = TestCluster::start(ClusterOptions::new(3));
-    let decoder = zstd::Decoder::new(&include_bytes!("stored_jobs_2.tar.zst")[..]).unwrap();
-    tar::Archive::new(decoder).unpack(cluster.sandbox.scope.directory()).unwrap();
+    let cluster = restore_archive(include_bytes!("stored_jobs_2.tar.zst"));
     let run_client = |arguments: &str| cluster.run_client(&arguments.split_whitespace().collect::<Vec<_>>());
-    run_client("restore backup").assert_success();
     let source = std::fs::read_to_string(cluster.sandbox.get_path("count.py")).unwrap();
     cluster.sandbox.write_file("renamed.py", &source);
     cluster.sandbox.write_file("count.py", source.replace("amount=1", "amount=2"));
@@ -59,6 +56,34 @@ fn jobs_of_format_version_2_are_recognized_by_their_code() {
     run_client("run renamed.py --inputs unnamed.jsonl").assert_success();
     let records = run_client("export").assert_success().parse_json_lines();
     assert_eq!(Vec::from_iter(records.iter().map(|record| &record["value"]["count"])), [1; 3 * PROGRAM_COUNT]);
+}
+
+fn restore_archive(archive: &[u8]) -> TestCluster {
+    let cluster = TestCluster::start(ClusterOptions::new(3));
+    tar::Archive::new(zstd::Decoder::new(archive).unwrap()).unpack(cluster.sandbox.scope.directory()).unwrap();
+    cluster.run_client(&["restore", "backup"]).assert_success();
+    cluster
+}
+
+/// In the backup of release 0.2.0, `payment` has failed after its write, and `payment-retry` before it.
+#[test]
+fn separate_retry_of_format_version_2_counts_the_writes_of_its_job() {
+    let cluster = restore_archive(include_bytes!("job_chains_2.tar.zst"));
+    cluster.run_client(&["run", "pay.py", "--retry-failed=payment-retry"]).assert_error("--repeat-writes");
+    cluster.run_client(&["job", "retry", "payment-retry", "--parameters=3"]).assert_error("--repeat-writes");
+    cluster.run_client(&["job", "retry", "payment-retry", "--parameters=3", "--repeat-writes"]).assert_success();
+}
+
+/// In the backup of release 0.2.0, `second` was interrupted while it launched the results of `first`.
+#[test]
+fn interrupted_job_of_format_version_2_keeps_the_job_of_its_inputs() {
+    let cluster = restore_archive(include_bytes!("job_chains_2.tar.zst"));
+    cluster.run_client(&["job", "delete", "--older-than=0s", "--yes"]).assert_success();
+    cluster.run_client(&["job", "status", "unrelated"]).assert_error("deleted");
+    cluster.run_client(&["run", "pay.py", "--job-id=second", "--inputs-from=first"]).assert_success();
+    assert_eq!(cluster.run_client(&["get", "p", "chain"]).parse_json()["count"], PROGRAM_COUNT);
+    cluster.run_client(&["job", "delete", "--older-than=0s", "--yes"]).assert_success();
+    cluster.run_client(&["job", "status", "first"]).assert_error("deleted");
 }
 
 fn check_repeated_commands(run_client: impl Fn(&str) -> Finished) {

@@ -125,7 +125,11 @@ pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<(
             lines.map(|line| format!("\n  {line}")).collect::<String>()
         );
         let has_forgotten_jobs = plan.execute(&transport, arguments.forget_jobs).await?;
-        let jobs = list_affected_jobs(&transport.client).await?;
+        // The recovery cannot be repeated, so no error may suppress its report.
+        let jobs = list_affected_jobs(&transport.client).await.unwrap_or_else(|error| {
+            eprintln!("warning: the report lists no jobs, because {error}");
+            Vec::new()
+        });
         options.print_report(&Report { shards, unconfirmed_shards, jobs, has_forgotten_jobs, has_revoked_tokens })
     })
 }
@@ -142,15 +146,13 @@ async fn create_plan(transport: &RecoveryClient) -> Result<RecoveryPlan> {
 
 async fn list_affected_jobs(client: &Client) -> Result<Vec<JobReport>> {
     let mut reports = Vec::new();
-    let jobs = match client.list_job_records().await {
-        Err(error @ ClientError::Refused(RequestError::RestoreIncomplete)) => {
-            eprintln!("warning: the report lists no jobs, because {error}");
-            Vec::new()
-        }
-        jobs => jobs?,
-    };
+    let jobs = client.list_job_records().await?;
     for job in jobs.into_iter().filter(|job| job.phase < JobPhase::Deleting && job.retried_job.is_none()) {
-        let status = client.get_job_status(&job.name).await?.counts;
+        let status = match client.get_job_status(&job.name).await {
+            Ok(status) if status.phase < JobPhase::Deleting => status.counts,
+            Ok(_) | Err(ClientError::Refused(RequestError::JobDeleted)) => continue,
+            Err(error) => return Err(error.into()),
+        };
         let (finished_count, unknown_count, is_launch_complete) =
             (status.finished_count, status.unknown_count, status.is_launch_complete);
         if unknown_count > 0 || !is_launch_complete {

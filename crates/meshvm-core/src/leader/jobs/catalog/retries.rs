@@ -22,6 +22,9 @@ impl Catalog<'_> {
         let mut job = self.get_undeleted_job(claim.job_name.clone())?;
         job.apply_event(JobEvent::Heartbeat);
         job.run_phase = job.run_phase.min(RunPhase::Detached);
+        if claim.has_partial_writes && !retry.writing_predecessors.contains(&job.name) {
+            retry.writing_predecessors.push(job.name.clone());
+        }
         if job.is_closed_by_undo() {
             return Err(Failure::Confirmed(RequestError::JobUndone));
         } else if job.retries.iter().any(|link| link.name == retry.name) {
@@ -43,9 +46,6 @@ impl Catalog<'_> {
                 return refuse(format!("job {:?} has {RETRY_COUNT_MAX} retries, which is the limit", job.name));
             }
             (Some(replaced_counts), None) => job.retries.push(RetryLink { name: retry.name.clone(), replaced_counts }),
-        }
-        if claim.has_partial_writes && !retry.writing_predecessors.contains(&job.name) {
-            retry.writing_predecessors.push(job.name.clone());
         }
         Ok(self.save_job(&job)?)
     }

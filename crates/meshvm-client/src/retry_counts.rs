@@ -1,0 +1,78 @@
+//! Counts the programs of a job and its retries, each id once.
+
+use meshvm_protocol::{JobCounts, JobRecord, Status};
+
+use crate::job_results::count_final_results;
+use crate::{Client, Result, ResultCounts};
+
+/// A job and those of its retries that a recovery has abandoned.
+struct AbandonedResults {
+    retry_count: usize,
+    latest: ResultCounts,
+    missing_count: u64,
+}
+
+impl Client {
+    /// Applies the `retry_counts` of `retries` to the `counts` of `job`.
+    pub(crate) async fn combine_counts(
+        &self,
+        job: &JobRecord,
+        mut counts: JobCounts,
+        retries: &[JobRecord],
+        retry_counts: &[JobCounts],
+    ) -> Result<JobCounts> {
+        let may_lack_results =
+            retry_counts.iter().chain([&counts]).any(|counts| counts.unknown_count > 0 || !counts.is_launch_complete);
+        let mut abandoned = if may_lack_results { self.read_abandoned_results(job, retries).await? } else { None };
+        for (index, retry_counts) in retry_counts.iter().enumerate() {
+            counts.apply_retry(&self.read_retry_link(job, retries, index, retry_counts).await?, retry_counts);
+            if let Some(AbandonedResults { mut latest, missing_count, .. }) =
+                abandoned.take_if(|abandoned| abandoned.retry_count == index + 1)
+            {
+                let restored_count = latest.status_counts.remove(&Status::Unknown).unwrap_or(0);
+                counts.launched_count =
+                    counts.launched_count.clamp(latest.result_count, latest.result_count + missing_count);
+                counts.finished_count = latest.result_count - restored_count;
+                counts.unknown_count = missing_count + restored_count;
+                counts.status_counts = latest.status_counts;
+            }
+        }
+        Ok(counts)
+    }
+
+    /// Returns how many ids have no result, given the `program_count` that `job` and `retries` have abandoned together.
+    pub(crate) async fn count_abandoned_ids(
+        &self,
+        job: &JobRecord,
+        retries: &[JobRecord],
+        program_count: u64,
+    ) -> Result<u64> {
+        let abandoned = if program_count > 0 { self.read_abandoned_results(job, retries).await? } else { None };
+        Ok(abandoned.map_or(program_count, |abandoned| abandoned.missing_count))
+    }
+
+    /// A retry has other homes than its job, so only the ids show which of the lost results it had replaced. Returns
+    /// `None` if no retry is abandoned.
+    async fn read_abandoned_results(&self, job: &JobRecord, retries: &[JobRecord]) -> Result<Option<AbandonedResults>> {
+        let mut snapshots = Vec::new();
+        for retry in retries.iter().rev() {
+            let snapshot = self.read_job_snapshot(retry).await?;
+            if snapshot.is_abandoned() || !snapshots.is_empty() {
+                snapshots.push((retry.clone(), snapshot));
+            }
+        }
+        // The catalog does not count calls, so the job's total may be too low.
+        let Some(missing_count_min) = snapshots.first().map(|(_, snapshot)| snapshot.unknown_count) else {
+            return Ok(None);
+        };
+        let (retry_count, snapshot) = (snapshots.len(), self.read_job_snapshot(job).await?);
+        let id_count = count_final_results(&snapshot.shards) + snapshot.unknown_count;
+        snapshots.push((job.clone(), snapshot));
+        let (mut batches, mut latest) = (self.stream_latest_results(snapshots), ResultCounts::default());
+        while let Some(batch) = batches.next().await? {
+            latest.add_batch(&batch);
+        }
+        let missing_count = id_count.saturating_sub(latest.result_count).max(missing_count_min);
+        Ok(Some(AbandonedResults { retry_count, latest, missing_count }))
+    }
+}
