@@ -148,6 +148,14 @@ BUGS = {
         test_name="deposed_leader_does_not_confirm_the_revocation_of_a_token_that_it_lacks",
     ),
     "import-applied-again": plant("leader/records/imports.rs", "if batch.batch_index == next_index {", "if true {"),
+    "late-batch-not-validated": Bug(
+        (Edit("leader/tail/recent_writes.rs", "key_hashes.contains(&write.key_hash)", "key_hashes.is_empty()"),),
+        test_name="late_batch_is_refused_only_after_a_write_to_one_of_its_keys",
+    ),
+    "forgotten-writes-not-counted": Bug(
+        (Edit("leader/tail/recent_writes.rs", "*covered_index = oldest.applied_index;", ""),),
+        test_name="late_batch_is_refused_after_the_leader_has_forgotten_the_write",
+    ),
     "import-applied-after-its-end": plant(
         "leader/records/imports.rs",
         "let Some(next_index) = read_next_batch_index(batch.import_id, tail, shard)? else {",

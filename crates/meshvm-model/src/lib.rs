@@ -13,12 +13,14 @@
 //! and [`ReadCacheModel`] those that run on caches. [`ReplacementModel`] checks two processes of one node, and [`MoveModel`]
 //! the loss of disks during a move. [`SalvageModel`] checks which entries of the last disk a recovery applies.
 //! [`FoundingModel`] checks that the disks of two foundings stay apart.
+//! [`LateBatchModel`] checks the batches of a killed import.
 
 mod atomic;
 mod confirmation;
 pub mod delegates;
 mod fetch;
 mod founding;
+mod late_batch;
 mod moves;
 mod properties;
 mod reachability;
@@ -35,6 +37,7 @@ pub use confirmation::{
     ConfirmationAction, ConfirmationCluster, ConfirmationDefect, ConfirmationModel, EVIDENT_ROLLBACK_STALLS,
 };
 pub use founding::{FOUNDERS_AGREE, FOUNDINGS_STAY_SEPARATE, FoundingDefect, FoundingModel};
+pub use late_batch::{LATER_WRITE_SURVIVES, LateBatchDefect, LateBatchModel};
 pub use moves::{MOVE_TOLERATES_ITS_HOST, MoveDefect, MoveModel, REJOIN_KEEPS_COMMITS};
 pub use properties::{
     EACH_STOP_COMMITS_ONCE, GHOSTS_ARE_REBUILDABLE, RESULT_IS_REPORTED_ONCE, STATE_MATCHES_UNINTERRUPTED_RUN,

@@ -137,7 +137,9 @@ impl Cluster {
         self.records.push(record.clone());
         let (_, response) = self.call_leader(ShardRequest::OpenImport { nonce: 0 }).await;
         let Response::ImportOpened { import_id } = response else { panic!("{response:?}") };
-        self.call_leader(ShardRequest::Import { import_id, batch_index: 0, records: vec![record] }).await.0
+        self.call_leader(ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records: vec![record] })
+            .await
+            .0
     }
 
     async fn assert_records_are_stored(&self) {

@@ -148,10 +148,12 @@ pub enum ShardRequest {
         nonce: u64,
     },
     /// Applies a batch of an open import once. `batch_index` counts its batches on this shard from 0; a batch that
-    /// arrives before its predecessor gets `Busy`. Returns `Done`.
+    /// arrives before its predecessor gets `Busy`. Returns `BatchImported` or `BatchOutdated`.
     Import {
         import_id: u128,
         batch_index: u64,
+        /// The `applied_index` of the import's last response from this shard, or 0.
+        known_index: u64,
         records: Vec<Record>,
     },
     /// Like `Import`, but each value is a map of the fields to set. Returns `Busy` after each part of a batch whose
@@ -159,6 +161,7 @@ pub enum ShardRequest {
     Merge {
         import_id: u128,
         batch_index: u64,
+        known_index: u64,
         records: Vec<Record>,
     },
     /// Makes the shard forget the import, and so refuse its batches for ever. Returns `Done` or `BlockedImportClosed`.
@@ -373,6 +376,14 @@ pub enum Response {
     },
     CatalogId(CatalogId),
     FoundingId(FoundingId),
+    BatchImported {
+        applied_index: u64,
+    },
+    /// The batch had no effect, because another writer may have written one of its keys after `known_index`, when its
+    /// client may have been dead. A live client repeats it.
+    BatchOutdated {
+        applied_index: u64,
+    },
 }
 
 impl Response {

@@ -18,7 +18,10 @@ fn generate_bytes(random: &mut StdRng, length_max: usize) -> Vec<u8> {
 fn generate_request(random: &mut StdRng, length_max: usize) -> Request {
     let value = generate_bytes(random, length_max).into();
     let records = vec![Record { partition: "manifest/7".into(), key: "parcel/1".into(), value }];
-    Request::Shard(ShardId(1), ShardRequest::Import { import_id: random.random(), batch_index: 0, records })
+    Request::Shard(
+        ShardId(1),
+        ShardRequest::Import { import_id: random.random(), batch_index: 0, known_index: 0, records },
+    )
 }
 
 async fn encode_requests(requests: &[Request]) -> Vec<u8> {

@@ -261,7 +261,7 @@ fn shard_drops_closed_and_displaced_imports_and_refuses_their_batches() {
     let shard = bank.client.map().locate_partition("p");
     let send_batch = |import_id| {
         let records = vec![Record { partition: "p".into(), key: "k".into(), value: meshvm_document::NIL.into() }];
-        bank.send_request(shard, ShardRequest::Import { import_id, batch_index: 0, records })
+        bank.send_request(shard, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records })
     };
     let closed_id = bank.open_import(shard);
     send_batch(closed_id).unwrap();
@@ -289,7 +289,7 @@ fn node_refuses_an_import_batch_with_a_malformed_value() {
         let records = [("good", meshvm_document::NIL), ("malformed", value)].into_iter();
         let records =
             records.map(|(key, value)| Record { partition: "p".into(), key: key.into(), value: value.into() });
-        let request = ShardRequest::Import { import_id: 1, batch_index: 0, records: records.collect() };
+        let request = ShardRequest::Import { import_id: 1, batch_index: 0, known_index: 0, records: records.collect() };
         let message = bank.send_request(shard, request).unwrap_err().to_string();
         assert!(message.starts_with(r#"the value of key "malformed" of partition "p" is malformed: "#), "{message}");
     }

@@ -1,7 +1,7 @@
 //! The part of an import that talks to the shards: numbered batches, and the fence that ends them.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use futures_util::stream::FuturesOrdered;
 use meshvm_protocol::{BackupId, Record, RequestError, Response, RestoreRequest, ShardId, ShardRequest};
 
 use super::ImportProgress;
-use crate::batching::{BatchReceiver, IMPORT_BATCH_LENGTH_MAX, PIPELINE_DEPTH};
+use crate::batching::{Batch, BatchReceiver, IMPORT_BATCH_LENGTH_MAX, PIPELINE_DEPTH};
 use crate::routing::Stopwatch;
 use crate::{Client, ClientError, Result};
 
@@ -56,35 +56,45 @@ impl ImportSession {
         let record_state = |unacknowledged_batch_count| {
             self.update_imports(|imports| imports.insert(shard, OpenImport { import_id, unacknowledged_batch_count }))
         };
+        let last_index = &AtomicU64::new(0);
+        let send_batch = |batch_index, batch: Batch<Record>| async move {
+            loop {
+                let (known_index, records) = (last_index.load(Relaxed), batch.items.clone());
+                let request = match is_merge {
+                    true => ShardRequest::Merge { import_id, batch_index, known_index, records },
+                    false => ShardRequest::Import { import_id, batch_index, known_index, records },
+                };
+                match client.send_request(shard, request).await? {
+                    Response::BatchOutdated { applied_index } => last_index.store(applied_index, Relaxed),
+                    Response::BatchImported { applied_index } => {
+                        last_index.store(applied_index, Relaxed);
+                        drop(batch.permit);
+                        return Ok(batch.items.len() as u64);
+                    }
+                    _ => return Err(ClientError::unexpected_response("the outcome of an import batch")),
+                }
+            }
+        };
         // In order, because a later batch fails only for waiting on the first.
         let mut requests = FuturesOrdered::new();
         let mut batch_index = 0;
         let mut is_queue_open = true;
         loop {
             tokio::select! {
-                batch = queue.receive_batch(), if is_queue_open && requests.len() < PIPELINE_DEPTH => match batch {
-                    Some(batch) => {
-                        record_state(requests.len() + 1)?;
-                        let record_count = batch.items.len() as u64;
-                        let request = match is_merge {
-                            true => ShardRequest::Merge { import_id, batch_index, records: batch.items },
-                            false => ShardRequest::Import { import_id, batch_index, records: batch.items },
-                        };
-                        batch_index += 1;
-                        requests.push_back(async move {
-                            let response = client.send_request(shard, request).await;
-                            drop(batch.permit);
-                            response.map(|_| record_count)
-                        });
-                    }
-                    None => is_queue_open = false,
-                },
-                Some(record_count) = requests.next() => {
-                    self.progress.record_count.fetch_add(record_count?, Relaxed);
-                    record_state(requests.len())?;
-                }
-                else => break,
-            }
+                            batch = queue.receive_batch(), if is_queue_open && requests.len() < PIPELINE_DEPTH => match batch {
+                                Some(batch) => {
+                                    record_state(requests.len() + 1)?;
+            requests.push_back(send_batch(batch_index, batch));
+            batch_index += 1;
+                                }
+                                None => is_queue_open = false,
+                            },
+                            Some(record_count) = requests.next() => {
+                                self.progress.record_count.fetch_add(record_count?, Relaxed);
+                                record_state(requests.len())?;
+                            }
+                            else => break,
+                        }
         }
         // Every record is stored, unless the cluster is lost. After another failure, later imports displace this one.
         if let Err(error @ ClientError::Refused(RequestError::CatalogReplaced)) =

@@ -245,7 +245,7 @@ impl State {
                 self.next_batch_indexes.remove(&(import_id, shard));
                 Response::Done
             }
-            ShardRequest::Import { import_id, batch_index, records } => {
+            ShardRequest::Import { import_id, batch_index, records, .. } => {
                 let Some(next_index) = self.next_batch_indexes.get_mut(&(import_id, shard)) else {
                     return Response::Error(RequestError::ImportClosed(shard));
                 };
@@ -259,7 +259,7 @@ impl State {
                         self.records.insert((record.partition.clone(), record.key.clone()), record);
                     }
                 }
-                Response::Done
+                Response::BatchImported { applied_index: 0 }
             }
             request => Response::Error(RequestError::Invalid(format!("the mock does not serve {request:?}"))),
         }

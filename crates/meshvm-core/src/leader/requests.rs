@@ -160,9 +160,9 @@ impl Leader {
             ShardRequest::CloseImport { import_id } => {
                 self.imports.close_import(id, import_id, shard, &mut self.tail, context)?
             }
-            ShardRequest::Import { import_id, batch_index, records }
-            | ShardRequest::Merge { import_id, batch_index, records } => {
-                let batch = ImportBatch { request: id, import_id, batch_index, records, is_merge };
+            ShardRequest::Import { import_id, batch_index, known_index, records }
+            | ShardRequest::Merge { import_id, batch_index, known_index, records } => {
+                let batch = ImportBatch { request: id, import_id, batch_index, known_index, records, is_merge };
                 self.imports.handle_import(batch, &mut self.participant.locks, &mut self.tail, shard, context)?
             }
             ShardRequest::ReadRecords(query) => {

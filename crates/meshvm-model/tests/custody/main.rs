@@ -2,6 +2,7 @@
 
 mod delegates;
 mod founding;
+mod late_batch;
 mod read_cache;
 mod salvage;
 

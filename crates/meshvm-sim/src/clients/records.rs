@@ -98,9 +98,14 @@ impl Context {
         records: Vec<Record>,
     ) -> Result<(), Violation> {
         let shard = self.map.locate_partition(&records[0].partition);
-        match self.call_shard(shard, ShardRequest::Import { import_id, batch_index, records }).await {
-            Response::Done => Ok(()),
-            response => Err(reject_response("Import", &response)),
+        let mut known_index = 0;
+        loop {
+            let request = ShardRequest::Import { import_id, batch_index, known_index, records: records.clone() };
+            match self.call_shard(shard, request).await {
+                Response::BatchImported { .. } => return Ok(()),
+                Response::BatchOutdated { applied_index } => known_index = applied_index,
+                response => return Err(reject_response("Import", &response)),
+            }
         }
     }
 

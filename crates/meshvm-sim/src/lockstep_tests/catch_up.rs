@@ -75,8 +75,8 @@ impl Cluster {
                 key: key.to_string(),
                 value: encode_document(text),
             });
-            let request = ShardRequest::Import { import_id, batch_index, records: records.collect() };
-            assert_eq!(self.call_shard(SHARD, request), Response::Done);
+            let request = ShardRequest::Import { import_id, batch_index, known_index: 0, records: records.collect() };
+            assert!(matches!(self.call_shard(SHARD, request), Response::BatchImported { .. }));
             self.step_nodes(|_, _, _| true);
             self.write_checkpoints(&ALL_NODES);
             self.step_nodes(|_, _, _| true);

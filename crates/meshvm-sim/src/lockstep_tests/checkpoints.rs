@@ -43,7 +43,10 @@ impl ImportingCluster {
                 let (import_id, batch_index) = (self.import_id, count_imported_batches(cluster));
                 let value = encode_document(&Alphanumeric.sample_string(&mut random, VALUE_BYTES));
                 let records = vec![Record { partition: "p".into(), key: batch_index.to_string(), value }];
-                let request = Request::Shard(self.shard, ShardRequest::Import { import_id, batch_index, records });
+                let request = Request::Shard(
+                    self.shard,
+                    ShardRequest::Import { import_id, batch_index, known_index: u64::MAX, records },
+                );
                 for node in ALL_NODES {
                     let id = RequestId(cluster.now.as_micros() as u64 + u64::from(node.0));
                     cluster.pass_input(node, Input::Request { id, request: request.clone() });
@@ -57,7 +60,7 @@ impl ImportingCluster {
 }
 
 fn count_imported_batches(cluster: &Cluster) -> u64 {
-    cluster.responses.values().filter(|&response| *response == Response::Done).count() as u64
+    cluster.responses.values().filter(|&response| matches!(response, Response::BatchImported { .. })).count() as u64
 }
 
 fn has_stalled_checkpoint(replica: &ReplicaStatus) -> bool {

@@ -6,6 +6,7 @@ mod catch_up;
 mod checkpoints;
 mod elections;
 mod foundings;
+mod late_batches;
 mod locks;
 mod long_stops;
 mod lost_disks;

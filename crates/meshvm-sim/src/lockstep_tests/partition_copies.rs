@@ -60,7 +60,7 @@ fn measure_pending_requests(placement: Placement, program_count: usize, key_coun
     let response = cluster.call_shard(TABLE_SHARD, ShardRequest::OpenImport { nonce: 0 });
     let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
     let records = (0..400).map(|index| build_record(&table, &format!("{index:z<900}"), 0)).collect();
-    cluster.call_shard(TABLE_SHARD, ShardRequest::Import { import_id, batch_index: 0, records });
+    cluster.call_shard(TABLE_SHARD, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
 
     if placement == Placement::Auto {
         launch_lookups(&mut cluster, placement, 0..1, &json!({ "table": table, "hop_count": 100, "key_count": 0 }));

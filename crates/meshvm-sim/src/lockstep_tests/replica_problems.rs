@@ -82,7 +82,11 @@ fn node_that_receives_no_large_messages_leads_nothing_until_it_does() {
     let import_id = cluster.open_import();
     let value = crate::workload::encode_document(&draw_text(0, 5000));
     let records = vec![meshvm_protocol::Record { partition: "p".into(), key: "key".into(), value }];
-    cluster.call_shard_with_filter(SHARD, ShardRequest::Import { import_id, batch_index: 0, records }, is_delivered);
+    cluster.call_shard_with_filter(
+        SHARD,
+        ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records },
+        is_delivered,
+    );
     cluster.run_for(Duration::from_secs(8), is_delivered);
     assert!(cluster.is_leader(FIRST_LEADER));
 

@@ -60,7 +60,9 @@ impl Cluster {
         let response = self.call_shard(shard, ShardRequest::OpenImport { nonce: 0 });
         let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
         let records = vec![build_record(partition, key, value)];
-        assert_eq!(self.call_shard(shard, ShardRequest::Import { import_id, batch_index: 0, records }), Response::Done);
+        let response =
+            self.call_shard(shard, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
+        assert!(matches!(response, Response::BatchImported { .. }), "{response:?}");
         assert_eq!(self.call_shard(shard, ShardRequest::CloseImport { import_id }), Response::Done);
     }
 

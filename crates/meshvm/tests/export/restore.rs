@@ -174,7 +174,8 @@ fn restore_of_records_closes_the_imports_of_its_predecessors() {
     bank.run_command("restore backup --overwrite").assert_success();
     bank.run_credit("credits", "1").assert_success();
     let records = vec![Record { partition: "ada".into(), key: "balance".into(), value: meshvm_document::NIL.into() }];
-    let outcome = bank.send_request(FIRST_SHARD, ShardRequest::Import { import_id, batch_index: 0, records });
+    let outcome =
+        bank.send_request(FIRST_SHARD, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
     assert!(outcome.is_err(), "{outcome:?}");
     assert_eq!(bank.get_cents(), Some(2));
 }

@@ -125,6 +125,25 @@ fn import_that_times_out_on_a_lock_names_the_key_and_writes_nothing_later() {
 }
 
 #[test]
+fn batch_of_a_killed_import_does_not_overwrite_a_later_import() {
+    let cluster = TestCluster::start(ClusterOptions::new(3));
+    lock_record(&cluster);
+    cluster.sandbox.write_file("old.jsonl", ["locked", "other"].map(|key| format_record(key, json!("old"))).concat());
+    cluster.sandbox.write_file("new.jsonl", format_record("other", json!("new")));
+    cluster.sandbox.write_file("last.jsonl", format_record("locked", json!("last")));
+    let mut import = cluster.spawn_client(&["import", "old.jsonl"]);
+    cluster.wait_for_health("the batch waits for the lock", |health| {
+        health.nodes.iter().any(|node| node.counters.get("imports_blocked") > Some(&0))
+    });
+    import.kill().unwrap();
+    import.wait().unwrap();
+    for command in ["import new.jsonl", "job cancel holder", "import last.jsonl"] {
+        run_command(&cluster, command).assert_success();
+    }
+    assert_eq!(run_command(&cluster, "get p other").parse_json(), "new");
+}
+
+#[test]
 fn import_that_cannot_fence_itself_reports_an_unknown_outcome() {
     let cluster = TestCluster::start(ClusterOptions::new(3));
     let mut feed = spawn_feed(&cluster, &["--request-timeout", "5"]);

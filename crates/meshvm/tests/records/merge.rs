@@ -78,9 +78,9 @@ fn repeated_batch_does_not_undo_a_later_write() {
     let mut value = Vec::new();
     meshvm_document::encode_json(br#"{"x": 1, "y": 1}"#, &mut value).unwrap();
     let records = vec![Record { partition: "p".into(), key: "k".into(), value: value.into() }];
-    let request = ShardRequest::Merge { import_id, batch_index: 0, records };
+    let request = ShardRequest::Merge { import_id, batch_index: 0, known_index: 0, records };
     send_request(request.clone());
     import_rows(&cluster, "--merge", [("k", json!({"x": 2}))]).assert_success();
-    assert_eq!(send_request(request), Response::Done);
+    assert!(matches!(send_request(request), Response::BatchImported { .. }));
     assert_eq!(run_command(&cluster, "get p k").parse_json(), json!({"x": 2, "y": 1}));
 }

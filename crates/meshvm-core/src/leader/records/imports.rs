@@ -1,9 +1,13 @@
 //! Import batches. A batch that meets a lock waits with a claim on all its keys, like a plain stop, so a succession of
 //! atomic programs cannot starve it.
+//!
+//! The client of a batch may have died. So a batch that would overwrite a write of which its client cannot know is refused.
+//! A live client repeats it at once, and the other writers of its keys wait for that.
 
 use std::ops::ControlFlow;
 use std::time::Duration;
 
+use bytes::Bytes;
 use meshvm_protocol::{
     KEY_BYTES_MAX, OPEN_IMPORT_COUNT_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, RequestError, Response,
     ShardId,
@@ -18,7 +22,7 @@ use crate::io::{RequestId, Timestamp};
 use crate::leader::atomic::Participant;
 use crate::leader::custody::Inbox;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure, create_quota_failure};
-use crate::leader::tail::{REQUEST_BYTES_MAX, Tail};
+use crate::leader::tail::{BatchVersion, REQUEST_BYTES_MAX, Tail};
 use crate::locks::{Access, LockTable, Owner};
 use crate::state::Shard;
 use crate::store::{Key, Memtable, SLOT_OVERHEAD_BYTES, ValueRef, keys};
@@ -26,6 +30,8 @@ use crate::token::{AttemptId, QueueKey};
 
 /// After this, a blocked batch drops its claims and is refused with the reason, and its client tries again.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long the other writers of its keys wait for the repeat of an outdated batch.
+const REPEAT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A small batch can update large records, so it is merged in parts that end after this many bytes.
 const MERGE_PART_BYTES: usize = 8 << 20;
 const EMPTY_MAP: &[u8] = &[0x80];
@@ -36,6 +42,36 @@ pub(crate) struct ImportBatch {
     pub batch_index: u64,
     pub records: Vec<Record>,
     pub is_merge: bool,
+    /// See `ShardRequest::Import`.
+    pub known_index: u64,
+}
+
+impl ImportBatch {
+    fn get_version(&self, applied_index: u64) -> BatchVersion {
+        BatchVersion { import_id: self.import_id, batch_index: self.batch_index, applied_index }
+    }
+
+    fn iter_keys(&self) -> impl Iterator<Item = Key> {
+        self.records.iter().map(|record| keys::encode_record(&record.partition, &record.key))
+    }
+
+    /// Whether the batch is due, and may overwrite a write that its client has not outlived.
+    fn is_outdated(&self, tail: &Tail, shard: &Shard) -> Result<bool> {
+        let version = self.get_version(self.known_index.max((self.import_id >> 64) as u64));
+        Ok(read_next_batch_index(self.import_id, tail, shard)? == Some(self.batch_index)
+            && !tail.watches.imports.is_current(version, self.iter_keys()))
+    }
+}
+
+/// An outdated batch whose keys are protected until its repeat arrives.
+struct RefusedBatch {
+    import_id: u128,
+    /// Without their values.
+    records: Vec<Record>,
+    /// The owner of its claims, if it has waited for a lock.
+    owner: Option<Owner>,
+    deadline: Timestamp,
+    _reservation: Reservation,
 }
 
 struct BlockedImport {
@@ -50,8 +86,11 @@ struct BlockedImport {
 #[derive(Default)]
 pub(crate) struct Imports {
     blocked: Vec<BlockedImport>,
-    /// Batches that would outdate a protected long stop, each with its deadline.
+    /// Batches that would outdate a protected long stop or batch, each with its deadline.
     deferred: Vec<(ImportBatch, Timestamp, Reservation)>,
+    refused: Vec<RefusedBatch>,
+    /// The imports in `refused` that have been in `deferred`.
+    deferred_import_ids: Vec<u128>,
     last_serial: u64,
 }
 
@@ -61,6 +100,7 @@ impl Imports {
             .iter()
             .map(|import| import.deadline)
             .chain(self.deferred.iter().map(|&(_, deadline, _)| deadline))
+            .chain(self.refused.iter().map(|batch| batch.deadline))
             .min()
     }
 
@@ -70,7 +110,57 @@ impl Imports {
     }
 
     pub(crate) fn has_deferred_batches(&self) -> bool {
-        !self.deferred.is_empty()
+        !self.deferred.is_empty() || !self.deferred_import_ids.is_empty()
+    }
+
+    /// `resume_imports` then wakes the writers that have waited.
+    fn end_protection(&mut self, import_id: u128, tail: &mut Tail, now: Timestamp) {
+        tail.watches.imports.end_protection(import_id);
+        self.refused.iter_mut().filter(|batch| batch.import_id == import_id).for_each(|batch| batch.deadline = now);
+    }
+
+    fn refuse_outdated_batch(
+        &mut self,
+        mut batch: ImportBatch,
+        owner: Option<Owner>,
+        tail: &mut Tail,
+        shard: &Shard,
+        context: &Context,
+    ) {
+        let applied_index = shard.applied.index;
+        self.end_protection(batch.import_id, tail, context.now);
+        tail.watches.imports.begin_watch(batch.get_version(applied_index), batch.iter_keys());
+        tail.respond_after_commit(batch.request, Response::BatchOutdated { applied_index }, 0, context);
+        batch.records.iter_mut().for_each(|record| record.value = Bytes::new());
+        let byte_count = batch.records.iter().map(measure_record).sum();
+        self.refused.push(RefusedBatch {
+            import_id: batch.import_id,
+            records: batch.records,
+            owner,
+            deadline: context.now + REPEAT_TIMEOUT,
+            _reservation: context.memory.uncommitted_requests.reserve(byte_count),
+        });
+    }
+
+    fn release_refused_batches(
+        &mut self,
+        participant: &mut Participant,
+        tail: &mut Tail,
+        inbox: &mut Inbox,
+        context: &mut Context,
+    ) {
+        let now = context.now;
+        for batch in Vec::from_iter(self.refused.extract_if(.., |batch| batch.deadline <= now)) {
+            if self.refused.iter().all(|later| later.import_id != batch.import_id) {
+                tail.watches.imports.end_protection(batch.import_id);
+            }
+            self.deferred_import_ids.retain(|&import_id| import_id != batch.import_id);
+            batch.records.iter().for_each(|record| inbox.unpark_partition(get_queue_key(record)));
+            if let Some(owner) = batch.owner {
+                remove_claims(&batch.records, owner, &mut participant.locks);
+                participant.notify_dependents(owner.id, inbox, tail, context);
+            }
+        }
     }
 
     fn propose_or_defer(
@@ -81,6 +171,10 @@ impl Imports {
         context: &mut Context,
     ) -> Result<()> {
         if find_protected_record(&batch, tail).is_none() {
+            if batch.is_outdated(tail, shard)? {
+                self.refuse_outdated_batch(batch, None, tail, shard, context);
+                return Ok(());
+            }
             return propose_import(batch, tail, shard, context);
         }
         context.counters.writers_deferred += 1;
@@ -99,6 +193,7 @@ impl Imports {
     ) -> Result<()> {
         let mut writes = Memtable::default();
         writes.delete(keys::encode_import(import_id));
+        self.end_protection(import_id, tail, context.now);
         let mut response = Response::Done;
         for import in self.blocked.iter_mut().filter(|import| import.batch.import_id == import_id) {
             import.deadline = context.now;
@@ -139,6 +234,9 @@ impl Imports {
         context: &mut Context,
     ) -> Result<()> {
         let next_index = read_next_batch_index(batch.import_id, tail, shard)?;
+        if Some(batch.batch_index) == next_index {
+            self.end_protection(batch.import_id, tail, context.now);
+        }
         let conflict = find_youngest_holder(&batch.records, locks)?.filter(|_| Some(batch.batch_index) == next_index);
         let Some((holder, record_index)) = conflict else { return self.propose_or_defer(batch, tail, shard, context) };
 
@@ -171,12 +269,18 @@ impl Imports {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
+        self.release_refused_batches(participant, tail, inbox, context);
         for (batch, deadline, reservation) in std::mem::take(&mut self.deferred) {
             match find_protected_record(&batch, tail) {
-                None => self.admit_batch(batch, &mut participant.locks, tail, shard, context)?,
+                None => {
+                    let refused_count = self.refused.len();
+                    self.admit_batch(batch, &mut participant.locks, tail, shard, context)?;
+                    self.deferred_import_ids.extend(self.refused.get(refused_count).map(|batch| batch.import_id));
+                }
                 Some(_) if context.now < deadline => self.deferred.push((batch, deadline, reservation)),
                 Some(Record { partition, key, .. }) => {
-                    let reason = format!("a long stop is using key {key:?} of partition {partition:?}");
+                    let reason =
+                        format!("another import or a long stop is using key {key:?} of partition {partition:?}");
                     context.refuse(batch.request, create_busy_error(reason));
                 }
             }
@@ -192,9 +296,11 @@ impl Imports {
                 continue;
             }
             let BlockedImport { batch, owner, .. } = import;
-            for record in &batch.records {
-                locks.remove_claim(get_access(record), owner, get_queue_key(record));
+            if blocker.is_none() && find_protected_record(&batch, tail).is_none() && batch.is_outdated(tail, shard)? {
+                self.refuse_outdated_batch(batch, Some(owner), tail, shard, context);
+                continue;
             }
+            remove_claims(&batch.records, owner, locks);
             if let Some((_, index)) = blocker {
                 context.refuse(batch.request, create_busy_error(describe_lock(&batch.records[index])));
             } else {
@@ -210,6 +316,12 @@ fn find_protected_record<'a>(batch: &'a ImportBatch, tail: &Tail) -> Option<&'a 
     let is_protected =
         |record: &&Record| tail.watches.is_protected(&keys::encode_record(&record.partition, &record.key));
     if tail.watches.has_protected_keys() { batch.records.iter().find(is_protected) } else { None }
+}
+
+fn remove_claims(records: &[Record], owner: Owner, locks: &mut LockTable) {
+    for record in records {
+        locks.remove_claim(get_access(record), owner, get_queue_key(record));
+    }
 }
 
 fn get_access(record: &Record) -> Access {
@@ -253,6 +365,7 @@ pub(crate) fn open_import(
         Ok(ControlFlow::Continue(()))
     })?;
     open_keys.into_iter().rev().skip(OPEN_IMPORT_COUNT_MAX - 1).for_each(|key| writes.delete(key));
+    tail.watches.imports.enable_tracking(shard.applied.index);
     let import_id = u128::from(shard.applied.index) << 64 | u128::from(nonce);
     writes.put(keys::encode_import(import_id), encode(&0u64)[..].into());
     tail.write_and_respond(writes, request, Response::ImportOpened { import_id }, shard, context)?;
@@ -288,7 +401,7 @@ fn propose_import(batch: ImportBatch, tail: &mut Tail, shard: &Shard, context: &
         )?;
         return Ok(());
     };
-    let mut response = Response::Done;
+    let mut response = Response::BatchImported { applied_index: shard.applied.index };
     if batch.batch_index == next_index {
         let mut applied_count = batch.records.len();
         if batch.is_merge {

@@ -11,6 +11,7 @@ mod history;
 mod job_images;
 mod partition_cache;
 mod proposals;
+mod recent_writes;
 mod restores;
 mod versions;
 mod watches;
@@ -27,6 +28,7 @@ use self::history::{HistoryItem, HistoryRecorder};
 pub(crate) use self::history::{Writer, read_span};
 pub(crate) use self::job_images::{read_launch, read_unfinished_state};
 use self::proposals::Proposals;
+pub(crate) use self::recent_writes::BatchVersion;
 pub(crate) use self::restores::{StoredRestore, refuse_during_restore};
 use self::versions::Versions;
 use self::watches::Watches;
@@ -165,6 +167,7 @@ impl Tail {
             self.log_catalog_images(&proposal.writes, usize::MAX, shard, context)?;
         }
         self.watches.record_writes(&proposal.writes);
+        self.watches.imports.record_writes(&proposal.writes, shard.applied.index);
         self.versions.record_writes(&proposal.writes, context);
         let history = self.build_history_item(writer, &proposal, shard, context)?;
         self.append_with_history(proposal, history, context, build_command);

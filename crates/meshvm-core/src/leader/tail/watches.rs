@@ -1,9 +1,10 @@
-//! What is written to a partition while a worker runs a stop on it.
+//! What is written to a partition while a worker runs a stop on it, and the keys whose writers must wait.
 
 use std::ops::Range;
 
 use rangemap::RangeSet;
 
+use super::recent_writes::RecentWrites;
 use crate::flow::TaskId;
 use crate::store::{Key, Memtable, keys};
 
@@ -18,9 +19,12 @@ struct Watch {
     protected_keys: RangeSet<Key>,
 }
 
-/// At most one per worker.
 #[derive(Default)]
-pub(crate) struct Watches(Vec<Watch>);
+pub(crate) struct Watches {
+    /// At most one per worker.
+    tasks: Vec<Watch>,
+    pub imports: RecentWrites,
+}
 
 fn create_point_range(key: &[u8]) -> Range<Key> {
     key.into()..keys::get_successor(key)
@@ -32,30 +36,30 @@ fn iter_partition_keys<'a>(writes: &'a Memtable, prefix: &'a [u8]) -> impl Itera
 
 impl Watches {
     pub(crate) fn begin_watch(&mut self, task: TaskId, partition_prefix: Key, protected_keys: RangeSet<Key>) {
-        self.0.push(Watch { task, partition_prefix, written_keys: RangeSet::new(), protected_keys });
+        self.tasks.push(Watch { task, partition_prefix, written_keys: RangeSet::new(), protected_keys });
     }
 
     /// Whether none of `accessed_keys` was written since `begin_watch`.
     pub(crate) fn is_unchanged(&self, task: TaskId, accessed_keys: &RangeSet<Key>) -> bool {
-        self.0
+        self.tasks
             .iter()
             .any(|watch| watch.task == task && !watch.written_keys.iter().any(|range| accessed_keys.overlaps(range)))
     }
 
     pub(crate) fn end_watch(&mut self, task: TaskId) {
-        self.0.retain(|watch| watch.task != task);
+        self.tasks.retain(|watch| watch.task != task);
     }
 
     pub(crate) fn has_task(&self, task: TaskId) -> bool {
-        self.0.iter().any(|watch| watch.task == task)
+        self.tasks.iter().any(|watch| watch.task == task)
     }
 
     pub(crate) fn has_protected_keys(&self) -> bool {
-        self.0.iter().any(|watch| !watch.protected_keys.is_empty())
+        self.tasks.iter().any(|watch| !watch.protected_keys.is_empty()) || self.imports.has_protected_keys()
     }
 
     pub(crate) fn is_protected(&self, key: &Key) -> bool {
-        self.0.iter().any(|watch| watch.protected_keys.contains(key))
+        self.tasks.iter().any(|watch| watch.protected_keys.contains(key)) || self.imports.is_protected(key)
     }
 
     pub(crate) fn blocks_writes(&self, writes: &Memtable) -> bool {
@@ -64,7 +68,7 @@ impl Watches {
 
     #[inline]
     pub(super) fn record_writes(&mut self, writes: &Memtable) {
-        for Watch { partition_prefix, written_keys, .. } in &mut self.0 {
+        for Watch { partition_prefix, written_keys, .. } in &mut self.tasks {
             for key in iter_partition_keys(writes, partition_prefix) {
                 written_keys.insert(create_point_range(key));
                 if written_keys.len() > WRITTEN_KEY_COUNT_MAX
