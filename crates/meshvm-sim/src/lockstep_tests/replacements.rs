@@ -138,3 +138,25 @@ fn empty_disk_outranks_all_earlier_processes_without_a_takeover() {
         assert_eq!(cluster.get_replica(VOTER).role, expected_role);
     }
 }
+
+/// To the clones and the first leader this is a restart of two nodes, and to the originals the failure of one.
+#[test]
+#[should_panic(expected = "two quorums have committed")]
+fn clones_of_two_running_nodes_form_no_second_quorum() {
+    let mut cluster = Cluster::elect_first_leader();
+    let commit_setting = |cluster: &mut Cluster, day_count: u64| {
+        cluster.run_for(SETTLING_DURATION, |_, _, _| true);
+        let duration = Some(Duration::from_secs(86_400 * day_count));
+        let request = ShardRequest::SetRetention(meshvm_protocol::RetentionSetting { duration, version: 1 });
+        let response = cluster.find_leader(ShardId::METADATA).map(|_| cluster.call_shard(ShardId::METADATA, request));
+        matches!(response, Some(Response::Retention(setting)) if setting.duration == duration)
+    };
+    let (images, cloned_nodes) = (cluster.copy_disks(), [CANDIDATE, VOTER]);
+    let originals = cloned_nodes.map(|id| (id, std::mem::take(cluster.get_member(id))));
+    cloned_nodes.into_iter().for_each(|id| cluster.restart_from_copy(id, &images));
+    let have_clones_committed = commit_setting(&mut cluster, 1);
+
+    cluster.get_member(FIRST_LEADER).node = None;
+    originals.into_iter().for_each(|(id, member)| *cluster.get_member(id) = member);
+    assert!(!(have_clones_committed && commit_setting(&mut cluster, 2)), "two quorums have committed version 1");
+}
