@@ -47,6 +47,13 @@ impl RecoveryHistory {
         self.0.push(id_min.max(last_start_time.as_millis() as u64));
     }
 
+    /// Returns the number that the jobs of the last recovery follow. Unrelated recoveries can have the same incarnation, but
+    /// their ids differ by the milliseconds between them.
+    pub fn get_job_number_base(&self) -> JobNumber {
+        let offset = self.0.last().map_or(0, |id| id % (1 << (Incarnation::NUMBER_BIT_COUNT - 1)));
+        JobNumber(self.get_incarnation().get_first_number() + offset)
+    }
+
     /// Whether neither history continues the other.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         self.0.iter().zip(&other.0).any(|(own_id, other_id)| own_id != other_id)

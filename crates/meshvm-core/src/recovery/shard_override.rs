@@ -88,6 +88,7 @@ impl Replica {
             map.version = number;
             map.tokens.revoke_all(number);
             self.shard.ledger.map = Some(encode_map(&map));
+            self.shard.ledger.last_job = history.get_job_number_base();
         }
         self.shard.apply_recovery_step(incarnation, RecoveryStep::AbandonPrograms)?;
         self.shard.applied = EntryId { epoch: Epoch(number), index: number };

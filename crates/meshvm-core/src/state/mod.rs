@@ -75,7 +75,7 @@ pub(crate) struct Ledger {
     pub map: Option<EncodedMap>,
     pub incarnation: Incarnation,
     recovery_step: RecoveryStep,
-    /// The highest job number that has had a launch or a stop here.
+    /// The highest job number that has had a launch or a stop here. In the metadata shard, the highest that a recovery skips.
     pub last_job: JobNumber,
     /// Other shards have proved that this one has lost committed entries, so it serves nothing.
     pub has_regressed: bool,

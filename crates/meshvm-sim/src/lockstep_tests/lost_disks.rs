@@ -89,9 +89,7 @@ fn create_job(cluster: &mut Cluster, name: &str) -> JobNumber {
     job.number
 }
 
-/// Requests to data shards have only the number, so a client of the first job would address the second.
 #[test]
-#[should_panic(expected = "two jobs have the same number")]
 fn job_number_is_not_reused_after_the_loss_of_all_disks() {
     let mut cluster = Cluster::elect_first_leader();
     let [first_number, second_number] = ["first", "second"].map(|name| {

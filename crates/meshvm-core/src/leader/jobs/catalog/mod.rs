@@ -74,7 +74,7 @@ pub(crate) fn decide_catalog_request(
 /// Returns the highest job number that the metadata shard may have assigned.
 pub(crate) fn read_last_job(shard: &Shard, reader: &TableReader<'_>) -> Result<JobNumber, FatalError> {
     let counter = reader.get_inline(&keys::encode_job_counter())?.map_or(Ok(0), decode)?;
-    Ok(JobNumber(shard.ledger.incarnation.get_first_number().max(counter)))
+    Ok(JobNumber(shard.ledger.incarnation.get_first_number().max(counter)).max(shard.ledger.last_job))
 }
 
 pub(crate) fn decode_job(value: &[u8]) -> Result<JobRecord, FatalError> {
