@@ -5,7 +5,7 @@ import os
 import shutil
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack
 from typing import Any
 
@@ -35,15 +35,15 @@ def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[StartClu
     """Yield a function that starts nodes with further options of `cluster up`, and returns their descriptions."""
     with ExitStack() as cleanup:
 
-        def start(*options: str, node_count: int = 3) -> list[dict[str, Any]]:
+        def start(*options: str, node_count: int = 3, node_settings: Sequence[str] = ()) -> list[dict[str, Any]]:
             data_directory = tmp_path_factory.mktemp("cluster")
 
-            def run_cluster_command(*arguments: str) -> bytes:
-                command = [find_executable(), "cluster", *arguments, f"--data-dir={data_directory}", *options]
+            def run_cluster_command(*arguments: str, suffix: Sequence[str] = ()) -> bytes:
+                command = [find_executable(), "cluster", *arguments, f"--data-dir={data_directory}", *options, *suffix]
                 return subprocess.check_output(command)
 
             cleanup.callback(run_cluster_command, "down")
-            run_cluster_command("up", f"--nodes={node_count}")
+            run_cluster_command("up", f"--nodes={node_count}", suffix=["--", *node_settings])
             nodes: list[dict[str, Any]] = json.loads(run_cluster_command("status", "--json"))["nodes"]
             return nodes
 

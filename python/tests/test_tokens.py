@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+from concurrent import futures
 from contextlib import closing
 from http.client import IncompleteRead
 from pathlib import Path
@@ -106,3 +107,28 @@ def test_removed_node_refuses_named_tokens(start_cluster: StartCluster, credenti
     operator = Api(removed, credentials, (credentials / "token").read_text().strip())
     wait_until(lambda: re.search(r"(?m)is_removed\S* 1$", operator.send_request("GET /metrics")) is not None)
     named.send_request("POST /v1/records", RECORD_LINE, expected_status=503)
+
+
+def test_node_that_misses_its_removal_and_a_revocation_writes_nothing(
+    start_cluster: StartCluster, credentials: Path, tmp_path: Path
+) -> None:
+    blocked_peers = tmp_path / "blocked-peers"
+    nodes = start_cluster(
+        f"--credentials={credentials}", node_count=4, node_settings=[f"--blocked-peers-file={blocked_peers}"]
+    )
+    admin = Client(nodes[0]["address"], credentials=credentials)
+    former = Api(nodes[3]["address"], credentials, admin.create_token("former", role="admin"))
+    blocked_peers.write_text("4")
+    wait_until(lambda: re.search(r"(?m)unreachable_peers\S* 3$", former.send_request("GET /metrics")) is not None)
+    options = [f"--address={nodes[0]['address']}", f"--credentials={credentials}"]
+    subprocess.check_output([find_executable(), "node", "remove", "4", *options])
+    admin.revoke_token("former")
+    with futures.ThreadPoolExecutor() as executor:
+        requests = [("POST /v1/records", RECORD_LINE), ("DELETE /v1/jobs/any", None)]
+        responses = [executor.submit(former.send_request, *request, expected_status=401) for request in requests]
+        # The requests wait until node 4 has the map.
+        futures.wait(responses, timeout=3)
+        blocked_peers.unlink()
+        for response in responses:
+            response.result()
+    assert admin.get("p", "k") is None

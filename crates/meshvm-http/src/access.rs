@@ -60,7 +60,7 @@ async fn run_in_session(mut session: Session, mut request: Request, next: Next) 
     let required_role = get_required_role(request.method(), request.uri());
     session.check_role(required_role).map_err(|message| ApiError::new(StatusCode::FORBIDDEN, "forbidden", message))?;
     // A token may revoke itself.
-    if request.method() == Method::DELETE {
+    if request.method() == Method::DELETE && is_token_path(request.uri(), &session.name) {
         return Ok(next.run(request).await);
     }
     request.extensions_mut().insert(session.clone());
@@ -71,6 +71,11 @@ async fn run_in_session(mut session: Session, mut request: Request, next: Next) 
         }
         response = next.run(request) => Ok(response.map(|body| Body::new(RevocableBody { body, session }))),
     }
+}
+
+/// `@` is the only character of a token's name that clients encode.
+fn is_token_path(uri: &Uri, name: &str) -> bool {
+    uri.path().strip_prefix("/v1/tokens/").is_some_and(|encoded| encoded.replace("%40", "@") == name)
 }
 
 pub(crate) fn get_token_name(request: &Request) -> Option<String> {

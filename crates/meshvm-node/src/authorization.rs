@@ -6,12 +6,18 @@ use meshvm_protocol::{
 };
 use meshvm_transport::Session;
 
+const OUTDATED_TOKENS_RETRY_DELAY_MS: u32 = 20;
+
 /// Also sets the submitter of a new job.
 pub(crate) fn authorize_request(request: &mut Request, session: Option<&Session>) -> Result<(), RequestError> {
     if let Some(session) = session {
         session.check_role(request.get_required_role()).map_err(RequestError::Forbidden)?;
     }
     let (Request::Shard(_, request) | Request::Forward(.., request)) = request else { return Ok(()) };
+    if session.is_some_and(Session::has_outdated_tokens) {
+        let reason = "the node of the HTTP API lacks the latest change of the tokens".to_owned();
+        return Err(RequestError::Busy { reason, retry_after_ms: OUTDATED_TOKENS_RETRY_DELAY_MS });
+    }
     match (request.strip_fence_mut(), session) {
         (ShardRequest::Submission { request: SubmissionRequest::Open(opening), .. }, Some(session)) => {
             // The HTTP API has the cluster's token, and names its own caller.

@@ -142,7 +142,7 @@ impl Server {
             }
             Accepted::Frames(Role::Client, reader, writer, session) => {
                 let slot = exchange_slot(handshake_slot, &self.client_slots).await?;
-                Box::pin(self.clients.serve(reader, writer, session.as_ref(), &slot)).await
+                Box::pin(self.clients.serve(reader, writer, session.as_deref(), &slot)).await
             }
             Accepted::Http(stream) => {
                 let slot = exchange_slot(handshake_slot, &self.http_slots).await?;

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::handshake::connect_to_cluster;
+use crate::handshake::{connect_to_cluster, get_token_map_version};
 use crate::{Credentials, FrameReader, FrameWriter, Role, TransportError};
 
 /// Thousands of simultaneous handshakes would all time out (journal/scale.md).
@@ -23,6 +23,7 @@ pub struct Connection {
     requests: mpsc::UnboundedSender<(CallId, Request)>,
     calls: Arc<Mutex<Calls>>,
     token: Option<Arc<str>>,
+    token_map_version: Option<u64>,
 }
 
 #[derive(Default)]
@@ -65,12 +66,13 @@ impl Connection {
     ) -> Result<Self, TransportError> {
         let permit = HANDSHAKE_PERMITS.acquire().await;
         let token = credentials.map(|credentials| credentials.get_token().into());
+        let token_map_version = get_token_map_version(credentials);
         let (reader, writer) = connect_to_cluster(address, Role::Client, cluster_id, credentials).await?;
         drop(permit);
         let (requests, request_receiver) = mpsc::unbounded_channel();
         let calls = Arc::<Mutex<Calls>>::default();
         tokio::spawn(run_connection(reader, writer, request_receiver, calls.clone(), flush_interval));
-        Ok(Self { requests, calls, token })
+        Ok(Self { requests, calls, token, token_map_version })
     }
 
     /// Queues `request` immediately, so requests are sent in call order, whenever their futures are polled.
@@ -94,9 +96,11 @@ impl Connection {
         }
     }
 
-    /// False once a reload of `credentials` has replaced the token, which nodes may then stop accepting.
+    /// False once a reload of `credentials` has replaced the token, or their node has new named tokens. Nodes may then
+    /// refuse the requests of this connection.
     pub fn has_current_token(&self, credentials: Option<&Credentials>) -> bool {
         self.token.as_deref() == credentials.map(Credentials::get_token).as_deref()
+            && self.token_map_version == get_token_map_version(credentials)
     }
 
     /// Whether the connection has failed, so that every call fails.

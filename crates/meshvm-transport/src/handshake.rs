@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use meshvm_protocol::{ClusterId, EXECUTION_FINGERPRINT, NodeId};
 use serde::{Deserialize, Serialize};
-use socket2::{SockRef, TcpKeepalive};
+use socket2::{SockRef, Socket, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Join};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::timeout;
@@ -50,7 +50,7 @@ pub enum Role {
 
 #[derive(Serialize, Deserialize)]
 enum Hello {
-    Client { token: Option<String>, cluster_id: Option<ClusterId> },
+    Client { token: Option<String>, cluster_id: Option<ClusterId>, token_map_version: Option<u64> },
     Peer { peer: PeerHello, execution: ExecutionVersion },
 }
 
@@ -72,7 +72,7 @@ pub type HttpStream = Join<ReadHalf, WriteHalf>;
 
 pub enum Accepted {
     /// A client of a node with credentials has a session.
-    Frames(Role, FrameReader, FrameWriter, Option<Session>),
+    Frames(Role, FrameReader, FrameWriter, Option<Box<Session>>),
     /// No byte of the request is consumed. The caller checks the bearer token.
     Http(HttpStream),
 }
@@ -94,10 +94,18 @@ pub(crate) async fn connect_to_cluster(
     credentials: Option<&Credentials>,
 ) -> Result<(FrameReader, FrameWriter), TransportError> {
     let hello = match role {
-        Role::Client => Hello::Client { token: credentials.map(Credentials::get_token), cluster_id },
+        Role::Client => Hello::Client {
+            token: credentials.map(Credentials::get_token),
+            cluster_id,
+            token_map_version: get_token_map_version(credentials),
+        },
         Role::Peer(hello) => hello.into(),
     };
     open_connection(address, hello, None, credentials).await
+}
+
+pub(crate) fn get_token_map_version(credentials: Option<&Credentials>) -> Option<u64> {
+    credentials?.get_authenticator().get_map_version()
 }
 
 /// Like [`connect`]. On Linux, the connection fails when data stays unacknowledged for `acknowledgement_timeout`.
@@ -113,7 +121,7 @@ pub async fn connect_to_peer(
 async fn open_connection(
     address: &str,
     hello: Hello,
-    #[cfg_attr(not(target_os = "linux"), expect(unused_variables))] acknowledgement_timeout: Option<Duration>,
+    acknowledgement_timeout: Option<Duration>,
     credentials: Option<&Credentials>,
 ) -> Result<(FrameReader, FrameWriter), TransportError> {
     if credentials.is_none()
@@ -123,8 +131,7 @@ async fn open_connection(
     }
     let socket = connect_socket(address).await?;
     configure_socket(&socket)?;
-    #[cfg(target_os = "linux")]
-    SockRef::from(&socket).set_tcp_user_timeout(acknowledgement_timeout)?;
+    set_acknowledgement_timeout(&SockRef::from(&socket), acknowledgement_timeout)?;
     let handshake = async {
         let halves = match credentials {
             // Boxing keeps the TLS state out of every caller's future.
@@ -191,25 +198,34 @@ pub async fn accept_local(socket: UnixStream, identity: &ServerIdentity) -> Resu
 }
 
 async fn accept_tcp(socket: TcpStream, identity: &ServerIdentity) -> Result<Accepted, TransportError> {
-    let mut has_node_certificate = false;
-    let halves = if let Some(credentials) = &identity.credentials {
-        let mut first_byte = [0];
-        if socket.peek(&mut first_byte).await? == 0 {
-            return Err(TransportError::Closed);
+    let mut first_byte = [0];
+    if socket.peek(&mut first_byte).await? == 0 {
+        return Err(TransportError::Closed);
+    }
+    let Some(credentials) = &identity.credentials else {
+        // Only the hello identifies a peer, and reading it consumes `socket`.
+        let duplicate = (first_byte[0] == MAGIC[0]).then(|| SockRef::from(&socket).try_clone()).transpose()?;
+        let accepted = receive_hello(split_socket(socket), identity, false).await?;
+        if let (Accepted::Frames(Role::Peer(_), ..), Some(socket)) = (&accepted, duplicate) {
+            set_acknowledgement_timeout(&socket, Some(ACCEPTED_PEER_TIMEOUT))?;
         }
-        if first_byte != [TLS_HANDSHAKE_BYTE] {
-            return Err(refuse_plaintext(socket, first_byte[0]).await);
-        }
-        let stream = Box::pin(credentials.accept(socket)).await?;
-        has_node_certificate = stream.get_ref().1.peer_certificates().is_some();
-        #[cfg(target_os = "linux")]
-        SockRef::from(stream.get_ref().0.get_ref())
-            .set_tcp_user_timeout(has_node_certificate.then_some(ACCEPTED_PEER_TIMEOUT))?;
-        split_stream(stream)
-    } else {
-        split_socket(socket)
+        return Ok(accepted);
     };
-    receive_hello(halves, identity, has_node_certificate).await
+    if first_byte != [TLS_HANDSHAKE_BYTE] {
+        return Err(refuse_plaintext(socket, first_byte[0]).await);
+    }
+    let stream = Box::pin(credentials.accept(socket)).await?;
+    let has_node_certificate = stream.get_ref().1.peer_certificates().is_some();
+    let acknowledgement_timeout = has_node_certificate.then_some(ACCEPTED_PEER_TIMEOUT);
+    set_acknowledgement_timeout(&SockRef::from(stream.get_ref().0.get_ref()), acknowledgement_timeout)?;
+    receive_hello(split_stream(stream), identity, has_node_certificate).await
+}
+
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn set_acknowledgement_timeout(socket: &Socket, timeout: Option<Duration>) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(timeout)?;
+    Ok(())
 }
 
 async fn receive_hello(
@@ -250,7 +266,7 @@ async fn receive_hello(
     if let Role::Peer(_) = role {
         (reader.length_max, writer.length_max) = (PEER_FRAME_BYTES_MAX, PEER_FRAME_BYTES_MAX);
     }
-    Ok(Accepted::Frames(role, reader, writer, session))
+    Ok(Accepted::Frames(role, reader, writer, session.map(Box::new)))
 }
 
 fn check_hello(
@@ -269,10 +285,12 @@ fn check_hello(
         {
             Err(format!("node {node} belongs to cluster {cluster_id}, not to cluster {expected}"))
         }
-        Hello::Client { token, .. } => {
+        Hello::Client { token, token_map_version, .. } => {
             let Some(credentials) = credentials else { return Ok((Role::Client, None)) };
             let (authenticator, token) = (credentials.get_authenticator(), token.unwrap_or_default());
-            let session = authenticator.open_session(&token).ok_or_else(|| authenticator.describe_refusal(&token))?;
+            let mut session =
+                authenticator.open_session(&token).ok_or_else(|| authenticator.describe_refusal(&token))?;
+            session.client_map_version = token_map_version;
             Ok((Role::Client, Some(session)))
         }
         Hello::Peer { peer, .. } if peer.destination != *node => {

@@ -23,7 +23,8 @@ struct AcceptedTokens {
     cluster_hashes: Vec<TokenHash>,
     named_tokens: HashMap<TokenHash, NamedToken>,
     revoked_hashes: Vec<TokenHash>,
-    map_version: u64,
+    /// `None` in a process that is no node.
+    map_version: Option<u64>,
     is_removed: bool,
 }
 
@@ -43,7 +44,7 @@ impl Authenticator {
     pub fn open_session(&self, token: &str) -> Option<Session> {
         let (hash, tokens) = (hash_token(token), self.0.subscribe());
         let (name, role) = tokens.borrow().find_token(hash).map(|(name, role)| (name.to_owned(), role))?;
-        Some(Session { name, role, hash, tokens })
+        Some(Session { name, role, hash, tokens, client_map_version: None })
     }
 
     pub(crate) fn describe_refusal(&self, token: &str) -> &'static str {
@@ -53,13 +54,18 @@ impl Authenticator {
 
     /// Takes a read lock only, unless `table` has changed.
     pub fn update_named_tokens(&self, table: &TokenTable) {
-        if self.0.borrow().map_version < table.map_version {
+        if self.0.borrow().map_version < Some(table.map_version) {
             self.0.send_modify(|tokens| {
                 tokens.named_tokens = table.valid.iter().map(|token| (token.hash, token.clone())).collect();
                 tokens.revoked_hashes = table.revoked.iter().map(|token| token.hash).collect();
-                tokens.map_version = table.map_version;
+                tokens.map_version = Some(table.map_version);
             });
         }
+    }
+
+    /// Returns the `TokenTable::map_version` against which this node's HTTP API checks its callers.
+    pub(crate) fn get_map_version(&self) -> Option<u64> {
+        self.0.borrow().map_version
     }
 
     /// Whether the node is no member of its own map. No revocation waits for it, so its named tokens may be outdated.
@@ -87,6 +93,8 @@ pub struct Session {
     pub role: AccessRole,
     hash: TokenHash,
     tokens: watch::Receiver<AcceptedTokens>,
+    /// The client's `Authenticator::get_map_version` at its handshake.
+    pub(crate) client_map_version: Option<u64>,
 }
 
 impl Session {
@@ -99,6 +107,11 @@ impl Session {
         } else {
             Ok(())
         }
+    }
+
+    /// Whether the client is a node that lacks a change of the tokens, so that it may act for a revoked one.
+    pub fn has_outdated_tokens(&self) -> bool {
+        self.client_map_version.is_some() && self.client_map_version < self.tokens.borrow().map_version
     }
 
     pub async fn wait_for_revocation(&mut self) {

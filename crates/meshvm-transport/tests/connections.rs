@@ -132,3 +132,21 @@ async fn peers_exchange_frames_above_the_limit_of_clients() {
     writer.send(&Bytes::from(vec![7; FRAME_BYTES_MAX + 1])).await.unwrap();
     assert_eq!(reader.read::<Bytes>().await.unwrap().len(), FRAME_BYTES_MAX + 1);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn accepted_plaintext_connection_has_a_user_timeout_only_for_a_peer() {
+    for role in [Role::Peer(PEER), Role::Client] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let identity = ServerIdentity { cluster_id: ClusterId(9), node: NodeId(1), credentials: None };
+        let read_timeout = async {
+            let socket = listener.accept().await.unwrap().0;
+            let duplicate = socket2::SockRef::from(&socket).try_clone().unwrap();
+            accept(socket, &identity).await.unwrap();
+            duplicate.tcp_user_timeout().unwrap()
+        };
+        let (timeout, _) = tokio::join!(read_timeout, connect(&address, role, None));
+        assert_eq!(timeout.is_some(), role != Role::Client, "{role:?}");
+    }
+}
