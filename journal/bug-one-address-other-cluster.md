@@ -19,4 +19,8 @@ work with 0.2.0, would fail too. It was not adopted.
 
 A fix needs the cluster's identity from the user. Credentials or several addresses supply that today.
 
+A second reader confirmed the decision. A new client remembers nothing, so no table reaches the bug's trigger. The
+[id of a founding](bug-directory-returns-after-restore.md) does not help either: it would also refuse a restore onto the same members. And without
+credentials, nodes listen only on loopback, where a new cluster on a used port is ordinary.
+
 **Expected failure:** `new_client_with_one_address_refuses_a_cluster_that_has_taken_it_over`.

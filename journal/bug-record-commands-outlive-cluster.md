@@ -4,13 +4,13 @@
 
 **Symptom.** An import reported a record that the cluster lacked, and a scan exited with 0 after 715 of 2,000 rows.
 
-**Cause.** Requests for records have no catalog fence ([B44](bug-job-number-after-restore.md)).
+**Cause.** Requests for records have no catalog fence ([B44](bug-job-number-after-restore.md)), because records must not depend on
+the metadata shard.
 
-**Fix.** Imports, scans and exports without a cut send each shard a fenced request concurrently with their first one, and another
-at their end. A fence on every request was rejected, because records would depend on the metadata shard. So a command that
-completes before its first confirmation, or whose metadata shard is unavailable from its start until the replacement, detects
-nothing.
+**Fix.** An import, a scan or an export without a cut asks a data shard for the [id of the founding](bug-directory-returns-after-restore.md),
+and names it in every request. The first fix checked the catalog at the start and the end instead. It detected nothing while the
+metadata shard was unavailable, and let batches reach the new cluster.
 
-**Test.** `import_and_scan_fail_if_their_cluster_is_replaced` in `crates/meshvm/tests/export/restore_concurrency.rs`.
+**Tests.** `import_and_scan_fail_if_their_cluster_is_replaced` and `import_and_scan_detect_a_replacement_without_the_metadata_shard`.
 
-**Cost.** Two small requests per shard, of which the command waits for one, and those for the id of the catalog.
+**Cost.** One round trip before the first request, and nine bytes per request.

@@ -7,3 +7,5 @@
   with a named token, which it would lose midway. This also covers a revocation that every node had confirmed (L11).
 - **Test:** `recovery_does_not_make_a_revoked_token_valid`.
 - **Cost:** Every named token must be created again after such a recovery.
+- **Before the recovery,** all nodes accept the token, but only if `token revoke` had failed and named the surviving node. No
+  remaining disk has that revocation. After one that succeeded, all three refuse it. Both were measured on real processes.

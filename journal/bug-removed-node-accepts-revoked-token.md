@@ -7,11 +7,16 @@ of a removed node that was still running stored records with that token.
 
 **Fix.** A node that is not in its own map answers HTTP requests with a named token with 503.
 
-**Open.** A node that was down or unreachable during both its removal and the revocation knows of neither. If it returns, it
-accepts the token until a peer sends it the map. Closing that needs members to check the caller's token on each request that
-the HTTP API forwards, which was not attempted.
+That missed a node that was down or cut off during both its removal and the revocation, or that returned on an old disk. So the
+connections of a node's HTTP API now name the version of its tokens, and a node with a later one answers `Busy`, as it does for gateways.
+The request waits until its node has the map, and the revocation then ends it. Every `DELETE` was exempt from that; now only a
+token's own revocation is.
 
-**Test.** `test_removed_node_refuses_named_tokens`. The expected failure is
-`node_that_has_missed_its_removal_refuses_a_revoked_token`.
+**No fix exists** for what such a node answers by itself, which is its status, map and metrics. It cannot be told from a member whose peers are
+down. That one must accept valid tokens, as `revocation_reaches_open_connections_gateways_and_restarted_nodes` requires, or monitoring
+would fail in every outage. The expected failure is `node_that_has_missed_its_removal_refuses_a_revoked_token`.
 
-**Cost.** Only the cluster's token can read the metrics of a removed node.
+**Tests.** `test_removed_node_refuses_named_tokens` and `test_node_that_misses_its_removal_and_a_revocation_writes_nothing`.
+
+**Cost.** Only the cluster's token can read the metrics of a removed node. After a change of the tokens, each HTTP API opens new connections, and
+that of a node which hears no peer serves no data until it does.

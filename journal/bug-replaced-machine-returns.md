@@ -34,7 +34,17 @@ It passes with two restarts (18.8 million states), and with two racing replaceme
 The simulator has the fault (`--replacements`). Two of its first 500 seeds stalled because a third node restarted while the old machine still led,
 and the old disk was then lost. That is the [known stall](lost-shards.md#two-stalls-that-stay) after two failures, and now counts as such.
 
-Two running nodes of one shard whose directories are both copied and started are not covered. The copies answer each other.
+## Two cloned nodes: no fix exists
+
+Nodes 2 and 3 are cut off from node 1 and keep running. Clones of both start beside node 1.
+
+- The originals receive exactly what they would after a failure of node 1, so they must commit.
+- Node 1 and the clones receive exactly what they would after a restart of nodes 2 and 3, so they must commit too.
+
+No message crosses, so any rule that stops one side also stops the cluster after that ordinary fault. A lease would have to come from
+node 1, which would make it a single point of failure. Only the disk can tell the cases apart: a file copy is recognized, and
+then needs an intact witness or the operator, but a block-level clone is identical.
+The expected failure is `clones_of_two_running_nodes_form_no_second_quorum`.
 
 ## Tests
 

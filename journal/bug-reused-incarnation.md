@@ -18,7 +18,9 @@ If neither of two lists continues the other, the earlier one's messages are igno
 the two recoveries, so only the nodes' clocks can order them: they must not have gone back by the time between the two. An id is
 the start time of the last node, so that the repeat of an interrupted attempt usually has the same one.
 
-Job numbers are still reused after a total loss. The expected failure `job_number_is_not_reused_after_the_loss_of_all_disks` shows that.
+A recovery that restarts shard 0 also adds its id to the first job number of its incarnation. So it reuses no number, unless the lost cluster
+created more than one job per millisecond since its own recovery (`job_number_is_not_reused_after_the_loss_of_all_disks`). Clients do not depend on
+that: the [catalog's id](bug-job-number-after-restore.md) fences them.
 
 ## Test and cost
 
