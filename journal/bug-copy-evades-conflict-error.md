@@ -12,13 +12,17 @@ A list that gets origins later keeps them in a body behind its storage field. A 
 all states, and missed the lists of programs in flight. The origins after the first are an immutable hash trie, because a flat
 list makes `merged = merged | record` quadratic. The earlier layout is a valid list of tries.
 
-`Counter` arithmetic and `deque` keep the origins of two operands only: `totals.update(record)` is how programs aggregate, and
-must not carry a read set. Values that are built item by item, or pass through a tuple, have no origin.
+`Counter` arithmetic and `deque` at first kept two origins, and now keep as many as other values.
+[Rereads](bug-refilled-dict-false-conflict.md) end the checks that 0.2.0 did not make.
+
+No fix is possible for values that are built item by item, or pass through a tuple. 0.2.0 promises that "a value that the program
+built itself always overwrites", and names that as the way to overwrite on purpose. So the same program is a lost update or valid,
+depending only on its intent.
 
 ## Test
 `copies.rs` of the VM. 41 of its 44 kinds of copy did not conflict before, and neither did a merge of 100 records.
-Expected failures: `value_that_is_built_item_by_item_from_a_stale_record_conflicts` and
-`sum_of_counters_is_checked_against_its_third_record`.
+`sum_of_counters_is_checked_against_its_third_record`. Expected failure:
+`value_that_is_built_item_by_item_from_a_stale_record_conflicts`.
 
 ## Cost
 A value carries about 46 bytes for each distinct record that it was merged from,

@@ -8,6 +8,8 @@
   a dict. Letting every stale origin win was rejected: `put(key, get(key) + taken)`, which returns items to a queue, works in
   0.2.0. For the same reason, a record that was read as `[]` does not count as emptied.
 - **Test:** `stale_items_that_replace_the_current_ones_conflict`.
-- **Cost:** A program that pops every item of the current record, and then adds an earlier copy, now gets `ConflictError`.
-- **Open:** Origins belong to containers, not to items. If the current items are removed after the stale ones were added, the list
-  still overwrites. Expected failure: `stale_slice_of_a_concatenation_with_the_current_record_conflicts`.
+- **Cost:** A valid program that popped every item of the current record, and then added an earlier copy, got `ConflictError`.
+  Since [B252](bug-refilled-dict-false-conflict.md), only a program that uses none of the current items does.
+- **No fix is possible** if the program uses the current items, and removes them after it has added the stale ones.
+  `(get(key) + taken)[-limit:]` is a valid update of a bounded queue in 0.2.0, and executes the same operations on the same values.
+  Expected failure: `stale_slice_of_a_concatenation_with_the_current_record_conflicts`.

@@ -10,6 +10,9 @@
 - **Test:** `value_of_constant_size_has_a_bounded_state_and_is_checked_against_its_first_and_last_records` and
   `program_without_put_accumulates_no_origins`.
 - **Cost:** Trie nodes hold a count, so an origin takes about 46 bytes instead of 40.
-- **Open:** A write to a record beyond the limit is not checked. Expected failure:
-  `small_value_is_checked_against_records_beyond_its_origin_limit`. In a program with `put`, many small values that
-  together come from about 180,000 records can still fill the state: `many_small_values_do_not_fill_the_state_with_origins`.
+- **Remainder:** Many small values that together came from about 180,000 records still filled the state. A state that exceeds
+  its limit now drops [indirect origins](bug-refilled-dict-false-conflict.md), those of the values with the most first. Within a
+  stop, so do values with 16 or more when the heap exceeds 64 MiB. Test: `many_small_values_do_not_fill_the_state_with_origins`.
+- **No fix is possible** for a write to a record beyond the limits. Telling `put("top", top)` from a write to one of its n sources
+  needs state in proportion to n, and the state is limited. Keeping all origins was this bug, and a lossy summary gives false
+  conflicts. Expected failure: `small_value_is_checked_against_records_beyond_its_origin_limit`.

@@ -7,6 +7,6 @@
   of the current stop replaces a deque's earlier origin, as it does a list's.
 - **Tests:** `emptied_work_queue_has_no_origins`, `nonempty_work_queue_is_stale_until_it_receives_the_current_record`.
 - **Cost:** Such an emptied queue overwrites its record unchecked, as in 0.2.0. Popping from a deque takes a few more instructions.
-- **Open:** A comprehension of the current record that is extended with an earlier copy conflicts, unlike in 0.2.0. It has no
-  origin, so it cannot be told from `items = [entry]; items += stale`, which loses an update. Expected failure:
+- **Remainder:** A comprehension of the current record that was extended with an earlier copy still conflicted.
+  [Rereads](bug-refilled-dict-false-conflict.md) fix that, and replace the rule for reads above. Test:
   `comprehension_of_the_current_record_stays_current_when_it_is_extended`.

@@ -100,6 +100,9 @@ class OrderedDict(_DerivedDict):
 
     def move_to_end(self, key: Any, last: bool = True) -> None:
         entries = unwrap(self)
+        # Removing the only entry would drop the origins.
+        if len(entries) == 1 and key in entries:
+            return
         if last:
             entries[key] = entries.pop(key)
         else:

@@ -33,6 +33,9 @@ pub(crate) struct Symbols {
 pub(crate) struct Heap {
     pub words: Vec<Value>,
     pub nursery_start: usize,
+    /// The length of the heap when the stop began. Unlike `nursery_start`, it is constant in [`Heap::fold_items`].
+    pub stop_start: usize,
+    pub rereads: crate::objects::Rereads,
     /// One bit per word below `nursery_start`, set if the word may refer to the nursery.
     pub remembered: Vec<u64>,
     pub patches: crate::patches::Patches,
@@ -49,7 +52,7 @@ pub(crate) struct Heap {
     pub members: crate::classes::MemberCache,
     pub replies: crate::classes::Replies,
     /// During an instruction that calls with `**`, the dict of its keywords, whose origins a `**` parameter inherits.
-    pub keyword_source: Option<Value>,
+    pub keyword_source: Option<(Value, crate::objects::Transfer)>,
 }
 
 #[cold]

@@ -146,7 +146,7 @@ fn repeat_sequence(heap: &mut Heap, sequence: Value, count: Value, in_place: boo
     let items = heap.get_item_block(sequence)?;
     let repeated = heap.concatenate_blocks(sequence.kind(), &[items], count)?;
     if !in_place || sequence.has_tag(Kind::Tuple) {
-        return heap.inherit_list_origin(repeated, &heap.get_origins(sequence)?);
+        return heap.inherit_list_origin(repeated, &heap.get_item_origins(sequence)?);
     }
     let storage = heap.get_item_block(repeated)?;
     heap.set_list_storage(sequence, storage.length, storage).map(|()| sequence)

@@ -68,7 +68,7 @@ impl Signature {
         if self.has_variadic_keyword {
             let dict = heap.new_table(Kind::Dict, 0)?;
             slots[self.get_slot_count() - 1] = dict;
-            heap.keyword_source.map_or(Ok(()), |source| heap.merge_origins(dict, source))?;
+            heap.keyword_source.map_or(Ok(()), |(source, transfer)| heap.add_origins(dict, source, transfer))?;
         }
         for (name, value) in keywords {
             self.bind_keyword(heap, *name, *value, slots)?;

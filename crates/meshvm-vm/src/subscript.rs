@@ -3,7 +3,7 @@
 use crate::classes::{SubscriptOperation, apply_subscript, involves_object};
 use crate::fault::{Fault, Result, exception, new_big_int_error, new_corruption_error};
 use crate::heap::Heap;
-use crate::objects::{ExceptionClass, IntRange, Precedence};
+use crate::objects::{ExceptionClass, IntRange, Transfer};
 use crate::value::{Block, Kind, Value};
 
 /// The `start`, `stop` and `step` of a slice.
@@ -164,17 +164,19 @@ pub(crate) fn get_slice(heap: &mut Heap, object: Value, bounds: SliceBounds) -> 
             })
         }
         _ => {
-            let (source, origins) = (heap.get_item_block(object)?, heap.get_origins(object)?);
+            // An empty slice uses no item, and so must not count as a reread.
+            let source = if length == 0 { Block::default() } else { heap.get_item_block(object)? };
             if indexes.step == 1 {
-                let slice = heap.concatenate_blocks(kind, &[Block { offset: source.offset + start, length }], 1)?;
-                return heap.inherit_list_origin(slice, &origins);
+                let items = Block { offset: source.offset + start.min(source.length), length };
+                let slice = heap.concatenate_blocks(kind, &[items], 1)?;
+                return heap.inherit_list_origin(slice, &heap.get_origins(object)?);
             }
             let items = heap.allocate(length)?;
             for (offset, index) in items.to_range().zip(iterate_indexes(indexes)) {
                 heap.store(offset, heap.load(source.offset + index)?)?;
             }
             let slice = heap.new_sequence(kind, items)?;
-            heap.inherit_list_origin(slice, &origins)
+            heap.inherit_list_origin(slice, &heap.get_item_origins(object)?)
         }
     }
 }
@@ -183,8 +185,8 @@ pub(crate) fn set_slice(heap: &mut Heap, list: Value, bounds: SliceBounds, sourc
     if !list.has_tag(Kind::List) {
         return Err(new_type_error(heap, list, "does not support item assignment"));
     }
-    let items = heap.get_item_block(list)?;
-    let indexes = resolve_slice(heap, bounds, items.length as i64)?;
+    let item_count = heap.get_length(list)?;
+    let indexes = resolve_slice(heap, bounds, item_count)?;
     let (start, length) = (indexes.start as usize, indexes.get_length() as usize);
     let (container, replacement) = (heap.get_item_source(source), heap.collect_items(source)?);
     if indexes.step != 1 && replacement.len() != length {
@@ -194,19 +196,16 @@ pub(crate) fn set_slice(heap: &mut Heap, list: Value, bounds: SliceBounds, sourc
             "attempt to assign sequence of size {count} to extended slice of size {length}"
         ));
     }
-    let replaces_list = length == items.length && (length > 0 || bounds.iter().all(|bound| bound.is_missing_or_none()));
-    if replaces_list && !container.has_tag(Kind::Dict) {
-        if replacement.is_empty() {
-            // Emptying `list` can drop its origins, so those of `container` are added afterwards.
-            heap.replace_items(list, 0..length, &[])?;
-            return heap.add_origins(list, container, Precedence::Source);
-        }
-        heap.add_origins(list, container, Precedence::Source)?;
-    } else {
-        heap.add_item_origins(list, list, container)?;
+    let replaces_list = length as i64 == item_count;
+    if replaces_list && indexes.step == 1 && (replacement.is_empty() || heap.try_get_item_block(list).is_none()) {
+        heap.clear_list(list)?;
     }
+    if !container.has_tag(Kind::Dict) {
+        heap.add_origins(list, container, if replaces_list { Transfer::AllItems } else { Transfer::AddedItems })?;
+    }
+    let items = heap.get_item_block(list)?;
     if indexes.step == 1 {
-        return heap.replace_items(list, start..start + length, &replacement);
+        return heap.replace_items(list, start..items.length.min(start + length), &replacement);
     }
     iterate_indexes(indexes).zip(replacement).try_for_each(|(index, item)| heap.store(items.offset + index, item))
 }
@@ -215,8 +214,11 @@ pub(crate) fn delete_slice(heap: &mut Heap, list: Value, bounds: SliceBounds) ->
     if !list.has_tag(Kind::List) {
         return Err(new_type_error(heap, list, "does not support item deletion"));
     }
-    let length = heap.get_item_block(list)?.length;
+    let length = heap.get_length(list)? as usize;
     let indexes = resolve_slice(heap, bounds, length as i64)?;
+    if length > 0 && indexes.get_length() == length as u64 {
+        return heap.clear_list(list);
+    }
     if indexes.step == 1 {
         return heap.replace_items(list, indexes.start as usize..indexes.stop.max(indexes.start) as usize, &[]);
     }

@@ -10,7 +10,7 @@ use crate::host::{Host, KEY_BYTES_MAX, RECORD_BYTES_MAX, RecordVisitor};
 use crate::library;
 use crate::limits::{OUTPUT_BYTES_MAX, STOP_PARTITION_NAME_BYTES_MAX, STOP_WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use crate::native::Arguments;
-use crate::objects::RecordWriter;
+use crate::objects::{MISSING_DOCUMENT, RecordWriter};
 use crate::value::{Kind, Value};
 
 /// The cost of a request to the host, besides the records that it returns.
@@ -19,20 +19,17 @@ const TRUNCATION_MARKER: &str = "\n[output truncated]\n";
 
 pub(crate) type StopFunction = fn(&mut Heap, &mut Stop, &mut dyn Host, &Arguments) -> Result<Value>;
 
-pub(crate) const STOP_FUNCTIONS: &[(&str, &str, StopFunction)] =
-    &[
-        ("meshvm.get", "key", |heap, stop, host, &[key, ..]| {
-            Ok(read_record(heap, stop, host, key)?.unwrap_or(Value::NONE))
-        }),
-        ("meshvm.get_many", "keys", read_records),
-        ("meshvm.scan", "prefix=, start_after=, limit=, end_before=", scan_records),
-        ("meshvm.put", "key, value", |heap, stop, host, &[key, value, ..]| write_record(heap, stop, host, key, value)),
-        ("meshvm.put_many", "records", write_records),
-        ("meshvm.update", "key, fields", update_record),
-        ("meshvm.delete", "key", delete_record),
-        ("meshvm.add", "key, field, amount", add_to_field),
-        ("print", "*values, sep=, end=, flush=", print_values),
-    ];
+pub(crate) const STOP_FUNCTIONS: &[(&str, &str, StopFunction)] = &[
+    ("meshvm.get", "key", |heap, stop, host, &[key, ..]| get_record(heap, stop, host, key)),
+    ("meshvm.get_many", "keys", read_records),
+    ("meshvm.scan", "prefix=, start_after=, limit=, end_before=", scan_records),
+    ("meshvm.put", "key, value", |heap, stop, host, &[key, value, ..]| write_record(heap, stop, host, key, value)),
+    ("meshvm.put_many", "records", write_records),
+    ("meshvm.update", "key, fields", update_record),
+    ("meshvm.delete", "key", delete_record),
+    ("meshvm.add", "key, field, amount", add_to_field),
+    ("print", "*values, sep=, end=, flush=", print_values),
+];
 
 /// The state of a program outside its heap.
 #[derive(Debug, Default)]
@@ -108,6 +105,11 @@ fn get_key<'a>(heap: &'a Heap, parameter: &str, key: Value) -> Result<&'a str> {
     }
 }
 
+fn get_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, key: Value) -> Result<Value> {
+    let record = read_record(heap, stop, host, key)?;
+    heap.record_read(&stop.key_buffer, record).map(|()| record.unwrap_or(Value::NONE))
+}
+
 fn read_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, key: Value) -> Result<Option<Value>> {
     decode_record(heap, stop, key, |stop, visit| host.get(&stop.key_buffer, visit))
 }
@@ -137,7 +139,7 @@ fn read_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[keys, .
     }
     let mut records = heap.collect_items(keys)?;
     for record in &mut records {
-        *record = read_record(heap, stop, host, *record)?.unwrap_or(Value::NONE);
+        *record = get_record(heap, stop, host, *record)?;
     }
     heap.new_list(&records)
 }
@@ -167,7 +169,7 @@ fn scan_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, arguments
 fn check_conflict(heap: &Heap, partition: &str, host: &mut dyn Host, key: &str, value: Value) -> Result<()> {
     let Some(origin) = heap.find_earlier_origin(value, key)? else { return Ok(()) };
     heap.charge(ACCESS_GAS)?;
-    let (mut change, mut document_bytes) = (Some("been deleted"), 0);
+    let (mut change, mut document_bytes) = ((!origin.has_content(MISSING_DOCUMENT)).then_some("been deleted"), 0);
     host.get(key, &mut |document| {
         (change, document_bytes) = ((!origin.has_content(document)).then_some("changed"), document.len());
     });

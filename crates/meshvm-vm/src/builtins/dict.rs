@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use crate::fault::{Fault, Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::native::{Arguments, Native};
-use crate::objects::ExceptionClass;
+use crate::objects::{ExceptionClass, Transfer};
 use crate::value::{Kind, Value};
 
 pub(super) const NATIVES: &[Native] = &[
@@ -70,7 +70,9 @@ pub(crate) fn update_dict(heap: &mut Heap, dict: Value, source: Value) -> Result
         value if !heap.is_object(value) && heap.find_special(source, "__iter__")?.is_none() => value,
         _ => return Err(Fault::NeedsFallback.into()),
     };
-    heap.merge_origins(dict, source)?;
+    // A list of entries has a direct origin if outdated entries follow current ones.
+    let is_plain_copy = matches!(source.kind(), Kind::Dict | Kind::List);
+    heap.add_origins(dict, source, if is_plain_copy { Transfer::DirectEntries } else { Transfer::Entries })?;
     if source.has_tag(Kind::Dict) {
         return heap
             .collect_entries(source)?

@@ -15,7 +15,7 @@ pub(super) const NATIVES: &[Native] = &[
     Native::new("list.append", "self, object, /", |heap, &[list, item, ..]| {
         heap.append_item(list, item).map(|()| Value::NONE)
     }),
-    Native::new("list.clear", "self, /", clear_list),
+    Native::new("list.clear", "self, /", |heap, &[list, ..]| heap.clear_list(list).map(|()| Value::NONE)),
     Native::new("list.copy", "self, /", |heap, &[list, ..]| copy_sequence(heap, Kind::List, list)),
     Native::new("list.count", "self, value, /", count_items),
     Native::new("list.extend", "self, iterable, /", |heap, &[list, items, ..]| {
@@ -32,7 +32,8 @@ pub(super) const NATIVES: &[Native] = &[
 ];
 
 pub(crate) fn copy_sequence(heap: &mut Heap, kind: Kind, iterable: Value) -> Result<Value> {
-    let origins = heap.get_item_origins(iterable)?;
+    let origins =
+        if iterable.has_tag(Kind::List) { heap.get_origins(iterable)? } else { heap.get_item_origins(iterable)? };
     let items = match iterable.kind() {
         Kind::Tuple if kind == Kind::Tuple => return Ok(iterable),
         Kind::List | Kind::Tuple => {
@@ -48,7 +49,7 @@ pub(crate) fn copy_sequence(heap: &mut Heap, kind: Kind, iterable: Value) -> Res
 }
 
 pub(crate) fn extend_list(heap: &mut Heap, list: Value, iterable: Value) -> Result<()> {
-    heap.add_item_origins(list, list, iterable)?;
+    heap.add_item_origins(list, iterable)?;
     if iterable.has_tag(Kind::Iterator) {
         // If the iterator raises, its earlier items stay appended.
         let append_item =
@@ -58,13 +59,6 @@ pub(crate) fn extend_list(heap: &mut Heap, list: Value, iterable: Value) -> Resu
     let items = heap.collect_items(iterable)?;
     let length = heap.get_item_block(list)?.length;
     heap.replace_items(list, length..length, &items)
-}
-
-fn clear_list(heap: &mut Heap, &[list, ..]: &Arguments) -> Result<Value> {
-    let length = heap.get_item_block(list)?.length;
-    heap.replace_items(list, 0..length, &[])?;
-    heap.release_list_storage(list)?;
-    heap.keep_first_origin(list).map(|()| Value::NONE)
 }
 
 fn count_items(heap: &mut Heap, &[sequence, item, ..]: &Arguments) -> Result<Value> {

@@ -50,13 +50,13 @@ pub(crate) const NATIVES: &[Native] = &[
     }),
     Native::new("_native.copy_value", "value, /", |heap, &[value, ..]| copy_value(heap, value)),
     Native::new("_native.merge_origins", "target, source, /", |heap, &[target, source, ..]| {
-        heap.merge_origins(target, source).map(|()| Value::NONE)
+        heap.add_origins(target, source, crate::objects::Transfer::Entries).map(|()| Value::NONE)
     }),
     Native::new("_native.merge_operand_origins", "target, operand, /", |heap, &[target, operand, ..]| {
-        heap.merge_operand_origins(target, operand).map(|()| Value::NONE)
+        heap.add_operand_origins(target, target, operand).map(|()| Value::NONE)
     }),
     Native::new("_native.clear_origins", "container, /", |heap, &[container, ..]| {
-        heap.clear_origins(container).map(|()| Value::NONE)
+        heap.remove_indirect_origins(container).map(|()| Value::NONE)
     }),
     Native::new("_native.check_identity", "left, right, /", |heap, &[left, right, ..]| {
         crate::library::extension::check_identity(heap, left, right).map(|()| Value::NONE)

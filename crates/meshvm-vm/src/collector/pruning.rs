@@ -8,6 +8,37 @@ use crate::value::{Kind, Value};
 const COLLAPSED_WORDS_MIN: usize = 64;
 
 impl Heap {
+    /// The objects from the offset `start` on that `roots` and the patches reach through such objects.
+    pub(crate) fn list_reachable_objects(&self, roots: &[Value], start: usize) -> Result<Vec<Value>> {
+        let mut is_visited = vec![false; self.words.len() - start];
+        let mut visit_object = |value: &Value| {
+            let index = value.to_block().offset.wrapping_sub(start);
+            let is_object = value.is_block() && value.to_block().length > 0;
+            is_object && is_visited.get_mut(index).is_some_and(|flag| !std::mem::replace(flag, true))
+        };
+        let patched_values = self.patches.iterate_value_offsets().map(|offset| self.words[offset]);
+        let mut objects: Vec<_> = roots.iter().copied().chain(patched_values).filter(&mut visit_object).collect();
+        let mut index = 0;
+        while let Some(object) = objects.get(index) {
+            objects.extend(self.read(object.to_block())?.iter().copied().filter(&mut visit_object));
+            index += 1;
+        }
+        Ok(objects)
+    }
+
+    /// Removes the indirect origins of each reachable value that has at least `threshold`. Returns whether there was one.
+    pub(crate) fn prune_origins(&mut self, roots: &[Value], threshold: usize) -> Result<bool> {
+        let objects = if self.symbols.can_put { self.list_reachable_objects(roots, 0)? } else { Vec::new() };
+        let mut has_pruned = false;
+        for container in objects.into_iter().filter(|object| matches!(object.kind(), Kind::List | Kind::Dict)) {
+            if self.count_indirect_origins(container)? >= threshold {
+                self.remove_indirect_origins(container)?;
+                has_pruned = true;
+            }
+        }
+        Ok(has_pruned)
+    }
+
     /// Clears the patches of the module's objects that `roots` no longer reach, because every patch is a root. With
     /// `collapses_runs`, also collapses the large containers, and the caller must then compact the heap.
     pub(crate) fn prune_objects(&mut self, roots: &[Value], collapses_runs: bool) -> Result<()> {

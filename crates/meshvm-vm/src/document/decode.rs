@@ -87,6 +87,7 @@ impl Heap {
         if let Some(items) = self.expand_runs(self.find_list_body(list).unwrap_or(list))? {
             return Ok(Block { length: self.read_fields::<1>(list)?[0].to_usize(), ..items });
         }
+        self.record_reread(list)?;
         let items = self.decode_children(list)?;
         self.set_list_storage(list, items.length, items)?;
         Ok(items)

@@ -14,12 +14,14 @@ use crate::fault::{Fault, Result, exception, new_corruption_error, unsupported};
 use crate::limits::CALL_DEPTH_MAX;
 use crate::module::Module;
 use crate::native::NATIVE_PARAMETER_COUNT_MAX;
+use crate::objects::Transfer;
 use crate::registry::{Builtin, Implementation};
 use crate::signature::Keywords;
 use crate::value::{Block, Kind, Value};
 
 /// The cost of leaving the inner loop.
 const CONTROL_GAS: usize = 4;
+const DICT_TYPE: Value = crate::native::get_builtin_value("dict");
 
 type ArgumentList = SmallVec<[Value; NATIVE_PARAMETER_COUNT_MAX]>;
 
@@ -57,7 +59,9 @@ impl Interpreter {
                     let source = keywords.map(|dict| expect_kind(read_register(dict), Kind::Dict)).transpose()?;
                     let keywords = source.map(|dict| heap.collect_entries(dict)).transpose()?.unwrap_or_default();
                     self.get_frame_mut().result_register = destination.into();
-                    self.heap.keyword_source = source;
+                    let is_plain_copy = callee == DICT_TYPE && positional.is_empty();
+                    let transfer = if is_plain_copy { Transfer::DirectEntries } else { Transfer::Entries };
+                    self.heap.keyword_source = source.map(|source| (source, transfer));
                     let flow = self.call_value(module, host, callee, &positional, &keywords);
                     self.heap.keyword_source = None;
                     return flow;

@@ -316,7 +316,7 @@ fn extend_collection(heap: &mut Heap, collection: Value, source: Value, reject_d
                 }
                 heap.set_dict_item(dict, key, value)?;
             }
-            heap.merge_origins(dict, source)
+            heap.add_origins(dict, source, crate::objects::Transfer::DirectEntries)
         }
     }
 }

@@ -213,6 +213,7 @@ impl Heap {
 
     /// The keys and values of a dict, a view or a set.
     pub(crate) fn collect_entries(&mut self, dict: Value) -> Result<Vec<(Value, Value)>> {
+        self.record_reread(dict)?;
         let block = self.get_entry_block(dict)?;
         self.charge(4 + block.length)?;
         let entries = self.read(block)?.chunks_exact(2).map(|entry| (entry[0], entry[1]));
@@ -516,7 +517,8 @@ impl Heap {
         let entries = self.allocate(2 * length)?;
         let length = self.copy_entries(source, entries)?;
         self.set_entries(copy, entries, length)?;
-        self.merge_origins(copy, source)?;
+        self.record_reread(source)?;
+        self.add_origins(copy, source, super::Transfer::DirectEntries)?;
         Ok(copy)
     }
 
@@ -536,9 +538,16 @@ impl Heap {
         let value = self.load(offset + 1)?;
         self.store(offset, Value::UNBOUND)?;
         self.store(offset + 1, Value::ZERO)?;
-        self.set_counts(dict, table.length.saturating_sub(1), table.used_count)?;
+        self.count_removal(dict, table, table.used_count)?;
         self.count_leading_removals(table)?;
         Ok(Some(value))
+    }
+
+    fn count_removal(&mut self, dict: Value, table: Table, used_count: usize) -> Result<()> {
+        if table.length == 1 {
+            self.remove_indirect_origins(dict)?;
+        }
+        self.set_counts(dict, table.length.saturating_sub(1), used_count)
     }
 
     /// Counts the removed entries at the start of `table`, and stores the count in the first of them.
@@ -575,6 +584,7 @@ impl Heap {
 
     /// Removes and returns the entry that was added last.
     pub(crate) fn pop_last_entry(&mut self, dict: Value) -> Result<Option<(Value, Value)>> {
+        self.record_reread(dict)?;
         let table = self.get_table(dict)?;
         for entry_index in (0..table.used_count).rev() {
             self.charge(1)?;
@@ -582,7 +592,7 @@ impl Heap {
             let (key, value) = (entry[0], entry[1]);
             if key != Value::UNBOUND {
                 entry.fill(Value::ZERO);
-                self.set_counts(dict, table.length.saturating_sub(1), entry_index)?;
+                self.count_removal(dict, table, entry_index)?;
                 return Ok(Some((key, value)));
             }
         }

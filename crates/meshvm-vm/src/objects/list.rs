@@ -1,8 +1,7 @@
 //! Lists and tuples.
 //!
 //! A list that is created without origins has no field for them. If it gets some later, its storage field refers to its
-//! *body*: a list with the storage and the origins, whose length is an upper bound. Removing the last item drops
-//! the body, so that a reused work list starts without origins.
+//! *body*: a list with the storage and the origins, whose length is an upper bound. The origins of a body are indirect.
 
 use std::ops::Range;
 
@@ -102,8 +101,8 @@ impl Heap {
     #[inline]
     pub(crate) fn remove_last_item(&mut self, list: Value, items: Block) -> Result<()> {
         self.store(items.offset + items.length - 1, Value::ZERO)?;
-        if items.length == 1 && self.find_list_body(list).is_some() {
-            self.release_list_storage(list)?;
+        if items.length == 1 {
+            self.remove_indirect_origins(list)?;
         }
         self.store_field(list, LENGTH_FIELD, Value::from_usize(items.length - 1))
     }
@@ -136,8 +135,8 @@ impl Heap {
         self.modify(Block { offset: storage.offset + range.start, length: replacement.len() })?
             .copy_from_slice(replacement);
         self.set_list_storage(list, new_length, storage)?;
-        if new_length == 0 && items.length > 0 && self.find_list_body(list).is_some() {
-            self.release_list_storage(list)?;
+        if new_length == 0 && items.length > 0 {
+            self.remove_indirect_origins(list)?;
         }
         Ok(())
     }
@@ -149,9 +148,18 @@ impl Heap {
         self.store_field(list, LENGTH_FIELD, Value::from_usize(length))
     }
 
-    /// Drops the storage, and any body, of the empty `list`.
-    pub(crate) fn release_list_storage(&mut self, list: Value) -> Result<()> {
-        self.store_field(list, STORAGE_FIELD, Value::from_block(Kind::Storage, Block::default()))
+    /// `list.clear()`. It does not decode the items, which would count as a reread.
+    pub(crate) fn clear_list(&mut self, list: Value) -> Result<()> {
+        if let Some(items) = self.try_get_item_block(list) {
+            self.modify(items)?.fill(Value::ZERO);
+        }
+        self.set_list_storage(list, 0, Block::default())?;
+        self.remove_indirect_origins(list)
+    }
+
+    pub(super) fn remove_list_body(&mut self, list: Value) -> Result<()> {
+        let [_, storage] = self.read_fields(self.find_list_body(list).unwrap_or(list))?;
+        self.store_field(list, STORAGE_FIELD, storage)
     }
 
     #[inline]

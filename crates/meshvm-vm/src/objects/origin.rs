@@ -4,48 +4,49 @@
 //! anyway, and the collector replaces that with an `Origin` if the value survives. An `Origin` among the old objects
 //! therefore belongs to an earlier stop.
 //!
+//! An origin is *direct* in the record itself and in its plain copies, and *indirect* in every other value that received
+//! its items together. `put` always checks a direct origin. An indirect one only says that the value may be outdated: it
+//! ends with a [reread](super::rereads), with the last item of the value, and when the program runs out of memory.
+//!
 //! The third field of a dict or list holds zero, its index, one origin, or a `Storage` of
-//! `[index or zero, first origin, tries of origins..]`, in which the first match for a location counts. The index is a hash
-//! index, or the tuple of the keys of a packed dict.
+//! `[index or zero, direct origins.., tries of indirect origins..]`, in which the first match for a location counts. The
+//! index is a hash index, or the tuple of the keys of a packed dict.
 
 use bytemuck::{Pod, Zeroable};
 use smallvec::SmallVec;
 use twox_hash::XxHash3_64;
 
+use super::origin_trie::Precedence;
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::{Heap, WORD_BYTES};
-use crate::value::{Kind, Value};
+use crate::value::{Kind, Span, Value};
 
 const METADATA_FIELD: usize = 2;
-/// This build stores at most three tries for a value, and earlier ones stored up to four.
-const TRIE_COUNT_MAX: usize = 4;
-/// A value keeps one origin per item, but the limit is within these bounds. An origin takes about 46 bytes of the state.
-const ORIGIN_LIMIT_MIN: usize = 1 << 12;
-const ORIGIN_LIMIT_MAX: usize = 1 << 16;
-const EMPTY_LIST_DOCUMENT: &[u8] = &[0x90];
+pub(super) const DIRECT_COUNT_MAX: usize = 4;
+/// The direct origins, and two tries of indirect ones.
+const TRIE_COUNT_MAX: usize = DIRECT_COUNT_MAX + 2;
 
-/// Tries, of which the first is a single origin. See `origin_trie`.
-type Origins = SmallVec<[Value; TRIE_COUNT_MAX + 1]>;
+/// Tries, which can be single origins. See `origin_trie`.
+pub(super) type Origins = SmallVec<[Value; TRIE_COUNT_MAX + 1]>;
 
-/// Whose origin remains if the source and the target of a copy have origins with the same location.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Precedence {
-    Source,
-    Target,
-    /// The source's if only that one is from the current stop.
-    CurrentStop,
-    /// Like `CurrentStop`, but the target keeps its first origin: the record that it is a copy of.
-    CurrentStopExceptFirst,
-    /// For an empty target: the source's. Like `CurrentStop` if the target's record was an empty list, because the
-    /// target then still has the whole record.
-    EmptyTarget,
+/// A reference to an origin is no text, so its ASCII flag marks it as indirect.
+pub(super) fn is_direct(trie: Value) -> bool {
+    !trie.has_tag(Kind::Tuple) && !trie.to_span().is_known_ascii
 }
 
-#[derive(Clone, Copy, Pod, Zeroable)]
+pub(super) fn mark_direct(origin: Value) -> Value {
+    Value::from_span(origin.kind(), Span { is_known_ascii: false, ..origin.to_span() })
+}
+
+pub(super) fn mark_indirect(trie: Value) -> Value {
+    if is_direct(trie) { Value::from_span(trie.kind(), Span { is_known_ascii: true, ..trie.to_span() }) } else { trie }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Origin {
     /// The hash of the partition and the key.
-    location_hash: u64,
+    pub(super) location_hash: u64,
     content_hash: u64,
 }
 
@@ -64,7 +65,7 @@ impl Heap {
         XxHash3_64::oneshot_with_seed(self.partition_hash, key)
     }
 
-    fn compute_origin(&self, key: &[u8], document: &[u8]) -> Origin {
+    pub(super) fn compute_origin(&self, key: &[u8], document: &[u8]) -> Origin {
         Origin { location_hash: self.hash_location(key), content_hash: XxHash3_64::oneshot(document) }
     }
 
@@ -108,13 +109,13 @@ impl Heap {
     fn store_metadata(&mut self, container: Value, index: Value, origins: &[Value]) -> Result<()> {
         let metadata = match *origins {
             [] => index,
-            [origin] if index == Value::ZERO => origin,
+            [origin] if index == Value::ZERO && !origin.has_tag(Kind::Tuple) => origin,
             _ => self.new_object(Kind::Storage, &[index].iter().chain(origins).copied().collect::<Origins>())?,
         };
         self.store_field(container, METADATA_FIELD, metadata)
     }
 
-    fn unpack_origins(&self, metadata: Value) -> Result<Origins> {
+    pub(super) fn unpack_origins(&self, metadata: Value) -> Result<Origins> {
         Ok(match metadata.kind() {
             Kind::RecordSource | Kind::Origin => Origins::from_slice(&[metadata]),
             Kind::Storage => self.read(metadata.to_block())?.iter().skip(1).take(TRIE_COUNT_MAX).copied().collect(),
@@ -134,17 +135,6 @@ impl Heap {
         }
     }
 
-    /// The builtin value that supplies the items of `iterable`. An exhausted iterator no longer refers to it.
-    pub(crate) fn get_item_source(&self, iterable: Value) -> Value {
-        self.unwrap_instance(self.find_iterated_container(iterable).unwrap_or(iterable))
-    }
-
-    /// The origins that a list of the items of `iterable` has. The keys of a dict are no copy of it.
-    pub(crate) fn get_item_origins(&self, iterable: Value) -> Result<Origins> {
-        let container = self.get_item_source(iterable);
-        if container.has_tag(Kind::Dict) { Ok(Origins::new()) } else { self.get_origins(container) }
-    }
-
     /// The origins of a container, or of the container of an iterator that is not exhausted.
     #[inline]
     pub(crate) fn get_origins(&self, value: Value) -> Result<Origins> {
@@ -156,7 +146,7 @@ impl Heap {
         }
     }
 
-    fn set_origins(&mut self, container: Value, origins: &[Value]) -> Result<()> {
+    pub(super) fn set_origins(&mut self, container: Value, origins: &[Value]) -> Result<()> {
         let Some(mut holder) = self.find_origin_holder(container) else { return Ok(()) };
         if holder.to_block().length <= METADATA_FIELD {
             holder = self.create_list_body(holder)?;
@@ -166,7 +156,7 @@ impl Heap {
     }
 
     /// The index of the first trie with an origin for `location_hash`, and that origin.
-    fn find_origin(&self, origins: &[Value], location_hash: u64) -> Result<Option<(usize, Value)>> {
+    pub(super) fn find_origin(&self, origins: &[Value], location_hash: u64) -> Result<Option<(usize, Value)>> {
         for (index, trie) in origins.iter().enumerate() {
             if let Some(origin) = self.search_trie(*trie, location_hash)? {
                 return Ok(Some((index, origin)));
@@ -175,159 +165,29 @@ impl Heap {
         Ok(None)
     }
 
-    fn is_from_earlier_stop(&self, origin: Value) -> bool {
-        origin.to_span().offset < self.nursery_start * WORD_BYTES
+    pub(super) fn is_from_earlier_stop(&self, origin: Value) -> bool {
+        origin.to_span().offset < self.stop_start * WORD_BYTES
     }
 
-    /// The one of two origins with the same location that remains.
-    pub(super) fn select_origin(&self, target: Value, source: Value, precedence: Precedence) -> Result<Value> {
-        let selects_source = match precedence {
-            Precedence::Source => true,
-            Precedence::Target => false,
-            _ if self.is_from_earlier_stop(target) && !self.is_from_earlier_stop(source) => true,
-            Precedence::CurrentStop | Precedence::CurrentStopExceptFirst => false,
-            Precedence::EmptyTarget => !self.is_empty_record(target)?,
-        };
-        Ok(if selects_source { source } else { target })
+    pub(super) fn new_origin(&mut self, origin: Origin) -> Result<Value> {
+        Ok(Value::from_span(Kind::Origin, self.new_span(bytemuck::bytes_of(&origin))?))
     }
 
-    fn is_empty_record(&self, origin: Value) -> Result<bool> {
-        self.charge_bytes(origin.to_span().length)?;
-        Ok(self.read_origin(origin)?.has_content(EMPTY_LIST_DOCUMENT))
+    pub(crate) fn count_indirect_origins(&self, container: Value) -> Result<usize> {
+        let tries = self.get_origins(container)?.into_iter().filter(|trie| !is_direct(*trie));
+        tries.map(|trie| self.count_origins(trie)).sum()
     }
 
-    /// Whether `iterable` has no items although the record of its first origin had some, like an empty slice.
-    fn omits_all_items(&self, iterable: Value) -> Result<bool> {
-        let Some(&first) = self.get_origins(iterable)?.first() else { return Ok(false) };
-        Ok(self.count_source_items(iterable)? == 0 && !self.is_empty_record(first)?)
-    }
-
-    /// Adds the origins of `source` to those of `target`. Beyond the limit, `target` keeps its first origin, the
-    /// largest trie of both, and the first origin of `source`.
-    pub(crate) fn add_origins(&mut self, target: Value, source: Value, precedence: Precedence) -> Result<()> {
-        let added = self.get_origins(source)?;
-        if added.is_empty() || !self.symbols.can_put {
-            return Ok(());
-        }
-        let origins = self.get_origins(target)?;
-        let Some((&first, others)) = origins.split_first() else { return self.set_origins(target, &added) };
-        let duplicate = self.find_origin(&added, self.read_location_hash(first)?)?.map(|(_, origin)| origin);
-        let first = match duplicate.filter(|_| precedence != Precedence::CurrentStopExceptFirst) {
-            Some(duplicate) => self.select_origin(first, duplicate, precedence)?,
-            None => first,
-        };
-        let (mut merged, mut largest) = (Value::ZERO, Value::ZERO);
-        for &trie in others.iter().chain(&added).filter(|trie| Some(**trie) != duplicate) {
-            merged = self.merge_tries(merged, trie, precedence)?;
-            if self.count_origins(trie)? > self.count_origins(largest)? {
-                largest = trie;
-            }
-        }
-        if merged == Value::ZERO {
-            return self.set_origins(target, &[first]);
-        }
-        let item_count = self.count_source_items(target)? + self.count_source_items(source)?;
-        if self.count_origins(merged)? < item_count.clamp(ORIGIN_LIMIT_MIN, ORIGIN_LIMIT_MAX) {
-            return self.set_origins(target, &[first, merged]);
-        }
-        let location_hash = self.read_location_hash(added[0])?;
-        match self.search_trie(merged, location_hash)? {
-            Some(last) if self.search_trie(largest, location_hash)?.is_none() => {
-                self.set_origins(target, &[first, largest, last])
-            }
-            last => {
-                let largest = self.merge_tries(largest, last.unwrap_or(Value::ZERO), Precedence::Source)?;
-                self.set_origins(target, &[first, largest])
-            }
-        }
-    }
-
-    /// The length of [`Self::get_item_source`], or 1 if that is no builtin container.
-    fn count_source_items(&self, iterable: Value) -> Result<usize> {
-        Ok(self.get_container_length(self.get_item_source(iterable))?.unwrap_or(1))
-    }
-
-    /// Adds the origins of the items of `iterable` to `target`, which is the list `base` before it receives those
-    /// items, or the concatenation of both.
-    pub(crate) fn add_item_origins(&mut self, target: Value, base: Value, iterable: Value) -> Result<()> {
-        if self.get_item_origins(iterable)?.is_empty() {
-            return Ok(());
-        }
-        let source = self.get_item_source(iterable);
-        let precedence = if self.count_source_items(base)? == 0 {
-            if self.count_source_items(source)? == 0 { Precedence::CurrentStop } else { Precedence::EmptyTarget }
-        } else if self.omits_all_items(source)? {
-            Precedence::Target
-        } else if self.has_dict_entries(base) && self.has_dict_entries(source) {
-            Precedence::Source
-        } else if self.find_list_body(base).is_some() {
-            Precedence::CurrentStop
+    pub(crate) fn remove_indirect_origins(&mut self, container: Value) -> Result<()> {
+        let origins = self.get_origins(container)?;
+        let direct_count = origins.iter().take_while(|origin| is_direct(**origin)).count();
+        if direct_count == origins.len() {
+            Ok(())
+        } else if container.has_tag(Kind::List) && self.find_list_body(container).is_some() {
+            self.remove_list_body(container)
         } else {
-            Precedence::CurrentStopExceptFirst
-        };
-        self.add_origins(target, source, precedence)
-    }
-
-    /// Returns the new `sequence`, which is `left + right`, with the origins of both. Its first origin is that of the
-    /// first operand that was created as a copy of a record.
-    pub(crate) fn inherit_operand_origins(&mut self, sequence: Value, left: Value, right: Value) -> Result<Value> {
-        let is_copy = |list: Value| list.has_tag(Kind::List) && list.to_block().length > METADATA_FIELD;
-        if is_copy(left) || !is_copy(right) {
-            let sequence = self.inherit_list_origin(sequence, &self.get_origins(left)?)?;
-            return self.add_item_origins(sequence, left, right).map(|()| sequence);
+            self.set_origins(container, &origins[..direct_count])
         }
-        let sequence = self.inherit_list_origin(sequence, &self.get_origins(right)?)?;
-        let prefers_left = self.find_list_body(left).is_some() && self.omits_all_items(right)?;
-        let precedence = if prefers_left { Precedence::Source } else { Precedence::Target };
-        self.add_origins(sequence, left, precedence).map(|()| sequence)
-    }
-
-    /// Adds the origins of `operand` to a `Counter` or `deque`. It can aggregate any number of records, so it keeps
-    /// the origins of only two operands.
-    pub(crate) fn merge_operand_origins(&mut self, target: Value, operand: Value) -> Result<()> {
-        let origins = self.get_origins(target)?;
-        if origins.len() >= 2 {
-            let [added] = self.get_origins(operand)?[..] else { return Ok(()) };
-            if self.find_origin(&origins, self.read_location_hash(added)?)?.is_none() {
-                return Ok(());
-            }
-        }
-        let adds_items = self.get_item_source(operand).has_tag(Kind::List) && !self.omits_all_items(operand)?;
-        self.add_origins(target, operand, if adds_items { Precedence::CurrentStop } else { Precedence::Target })
-    }
-
-    pub(crate) fn clear_origins(&mut self, container: Value) -> Result<()> {
-        if self.get_origins(container)?.is_empty() { Ok(()) } else { self.set_origins(container, &[]) }
-    }
-
-    /// Whether `container` ends with the `items()` of a dict. A list record contains no tuples.
-    fn has_dict_entries(&self, container: Value) -> bool {
-        let last_item = self.try_get_item_block(container).and_then(|items| self.read(items).ok()?.last());
-        container.has_tag(Kind::DictItems) || last_item.is_some_and(|item| item.has_tag(Kind::Tuple))
-    }
-
-    /// Adds the origins of `source` to `dict`, which receives its entries. Of two origins with the same location,
-    /// that of `source` remains, as its entries do.
-    pub(crate) fn merge_origins(&mut self, dict: Value, source: Value) -> Result<()> {
-        self.add_origins(dict, source, Precedence::Source)
-    }
-
-    /// Follows `clear()`, so that a reused buffer does not accumulate origins.
-    pub(crate) fn keep_first_origin(&mut self, container: Value) -> Result<()> {
-        match self.get_origins(container)?[..] {
-            [first, _, ..] => self.set_origins(container, &[first]),
-            _ => Ok(()),
-        }
-    }
-
-    /// Returns the new sequence `copy`. If it is a list, it gets `origins`, a result of [`Self::get_origins`].
-    pub(crate) fn inherit_list_origin(&mut self, copy: Value, origins: &[Value]) -> Result<Value> {
-        if origins.is_empty() || !copy.has_tag(Kind::List) {
-            return Ok(copy);
-        }
-        let [length, storage] = self.read_fields(copy)?;
-        let copy = self.new_object(Kind::List, &[length, storage, Value::ZERO])?;
-        self.set_origins(copy, origins).map(|()| copy)
     }
 
     /// The origin of `value` if an earlier stop read it from, or wrote it to, `key` of the current partition.
@@ -336,8 +196,10 @@ impl Heap {
         if origins.iter().all(|trie| trie.has_tag(Kind::RecordSource)) {
             return Ok(None);
         }
-        let origin = self.find_origin(&origins, self.hash_location(key.as_bytes()))?.map(|(_, origin)| origin);
-        let origin = origin.filter(|origin| self.is_from_earlier_stop(*origin));
+        let location_hash = self.hash_location(key.as_bytes());
+        let origin = self.find_origin(&origins, location_hash)?.map(|(_, origin)| origin).filter(|origin| {
+            self.is_from_earlier_stop(*origin) && (is_direct(*origin) || !self.rereads.contains(location_hash))
+        });
         origin.map(|origin| self.read_origin(origin)).transpose()
     }
 
@@ -348,8 +210,9 @@ impl Heap {
             return Ok(());
         }
         let origin = self.compute_origin(key.as_bytes(), document);
-        let Some((index, _)) = self.find_origin(&origins, origin.location_hash)? else { return Ok(()) };
-        let origin = Value::from_span(Kind::Origin, self.new_span(bytemuck::bytes_of(&origin))?);
+        let Some((index, previous)) = self.find_origin(&origins, origin.location_hash)? else { return Ok(()) };
+        let origin = self.new_origin(origin)?;
+        let origin = if is_direct(previous) { origin } else { mark_indirect(origin) };
         origins[index] = self.merge_tries(origins[index], origin, Precedence::Source)?;
         self.set_origins(value, &origins)
     }

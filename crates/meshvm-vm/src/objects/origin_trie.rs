@@ -4,7 +4,6 @@
 //! A trie is zero if it is empty, one origin, or a tuple of the tries for each value of the next bits of the hash,
 //! followed by the number of origins in them.
 
-use super::Precedence;
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
 use crate::value::{Kind, Value};
@@ -12,6 +11,14 @@ use crate::value::{Kind, Value};
 const LEVEL_BITS: u32 = 2;
 const CHILD_COUNT: usize = 1 << LEVEL_BITS;
 const NODE_GAS: usize = 8;
+
+/// Which of two origins with the same location remains.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Precedence {
+    Source,
+    /// The target's, unless only the source's is from an earlier stop.
+    EarlierStop,
+}
 
 fn get_child_index(location_hash: u64, depth: u32) -> Result<usize> {
     let bits = location_hash.checked_shr(depth * LEVEL_BITS).ok_or_else(new_corruption_error)?;
@@ -52,7 +59,8 @@ impl Heap {
         }
         let are_leaves = !target.has_tag(Kind::Tuple) && !source.has_tag(Kind::Tuple);
         if are_leaves && self.read_location_hash(target)? == self.read_location_hash(source)? {
-            return self.select_origin(target, source, precedence);
+            let is_source_older = self.is_from_earlier_stop(source) && !self.is_from_earlier_stop(target);
+            return Ok(if precedence == Precedence::Source || is_source_older { source } else { target });
         }
         let child_pairs = self.list_children(target, depth)?.into_iter().zip(self.list_children(source, depth)?);
         let (mut fields, mut origin_count) = ([Value::ZERO; CHILD_COUNT + 1], 0);

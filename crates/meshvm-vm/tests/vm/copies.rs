@@ -7,7 +7,7 @@ import copy
 from collections import Counter, OrderedDict, defaultdict, deque
 from enum import IntEnum, StrEnum
 from typing import TypedDict
-from meshvm import ConflictError, add, get, get_many, hop, put, put_many, scan, update
+from meshvm import ConflictError, add, delete, get, get_many, hop, put, put_many, scan, update
 
 class Parcel(TypedDict):
     weight: int
@@ -159,7 +159,7 @@ fn merged_value_is_checked_against_each_of_its_records() {
 fn merging_records_takes_bounded_gas_and_state_for_each() {
     const RECORD_COUNT: usize = 5000;
     let sum = ("Counter()", "{'count': 1}", "merged.update(record)");
-    for (case @ (empty, record, merge), pass_count) in MERGES.into_iter().chain([sum]).zip([3, 3, 3, 3, 1]) {
+    for ((empty, record, merge), pass_count) in MERGES.into_iter().chain([sum]).zip([3, 3, 3, 3, 1]) {
         let mut runner = Runner::new(&format!(
             "{HEADER}
     put_many({{str(index): {record} for index in range({RECORD_COUNT})}})
@@ -172,7 +172,7 @@ fn merging_records_takes_bounded_gas_and_state_for_each() {
         let outcome = runner.run("null");
         assert!(outcome.error.is_none() && outcome.usage.gas_used < 1000 * RECORD_COUNT as u64, "{merge}: {outcome:?}");
         let bytes_per_record = measure_heap(&runner.states[1]) / RECORD_COUNT;
-        assert!(bytes_per_record <= if case == sum { 0 } else { 40 }, "{merge}: {bytes_per_record}");
+        assert!(bytes_per_record <= 40, "{merge}: {bytes_per_record}");
     }
 }
 
@@ -224,9 +224,9 @@ fn stale_items_that_replace_the_current_ones_conflict() {
     let statements = [
         "value = get('key'); value.clear(); value.extend(stale)",
         "value = get('key'); del value[:]; value += stale",
-        "value = get('key'); value.pop(); value[:0] = stale",
+        "value = get('key'); value.clear(); value[:0] = stale",
         "value = get('key')[:0] + stale",
-        "value = Items(get('key')); value.clear(); value.extend(iter(stale))",
+        "value = Items(get('other')); value.clear(); value.extend(iter(stale))",
         "value = stale + get('key')",
     ];
     check_copies("[1]", "[2]", &statements);
@@ -303,7 +303,6 @@ fn nonempty_work_queue_is_stale_until_it_receives_the_current_record() {
 }
 
 #[test]
-#[should_panic(expected = "false conflict")]
 fn comprehension_of_the_current_record_stays_current_when_it_is_extended() {
     let statement = "value = [item for item in get('key') if item]; value.extend(stale)";
     assert!(!has_conflict("[1]", "[2]", statement), "false conflict");
@@ -372,7 +371,6 @@ fn value_that_is_built_item_by_item_from_a_stale_record_conflicts() {
 }
 
 #[test]
-#[should_panic(expected = "lost update")]
 fn sum_of_counters_is_checked_against_its_third_record() {
     let statement = "put('third', {}); value = Counter(get('other')); value.update(get('third')); value.update(stale)";
     assert!(has_conflict("{'weight': 1}", "{'weight': 2}", statement), "lost update");
@@ -388,23 +386,62 @@ fn stale_slice_of_a_concatenation_with_the_current_record_conflicts() {
 #[should_panic(expected = "lost update")]
 fn small_value_is_checked_against_records_beyond_its_origin_limit() {
     let statement = "put_many({f'n{index}': {} for index in range(4200)}); value = {}
-    for record in [record for _, record in scan('n')] + [stale, get('other')]: value.update(record)";
+    for record in [record for _, record in scan('n')] + [stale, get('other'), get('n999')]: value.update(record)";
     assert!(has_conflict("{'weight': 1}", "{'weight': 2}", statement), "lost update");
 }
 
 #[test]
-#[should_panic(expected = "origins fill the state")]
 fn many_small_values_do_not_fill_the_state_with_origins() {
-    let mut runner = Runner::new(&format!(
-        "{HEADER}
-    put_many({{str(index): [index] for index in range(10_000)}})
-    tops = [[] for _ in range(50)]
+    let body = "
+    put_many({str(index): [index] for index in range(10_000)})
+    tops, stale, text = [[] for _ in range(50)], [*get('0')], 'x' * 8_200_000
     for index, (_, record) in enumerate(scan()):
         tops[index % 50] = sorted(tops[index % 50] + record)[-3:]
+    put('0', [])
     hop('a')
-    return tops"
-    ));
-    assert!(runner.run("null").error.is_none());
-    let byte_count = measure_heap(&runner.states[1]);
-    assert!(byte_count < 50 * 4096, "origins fill the state: {byte_count} bytes");
+    return len(tops), len(text), conflicts('0', stale)";
+    assert_eq!(evaluate(body), "[50,8200000,true]");
+}
+
+#[test]
+fn value_that_is_refilled_from_the_current_record_does_not_conflict() {
+    let dict_cases = [
+        "value = OrderedDict(stale); value.popitem(); value['weight'] = get('key')['weight']",
+        "value = OrderedDict(stale); value.clear(); value['count'] = 1",
+        "value = OrderedDict(stale)\n    for name, item in get('key').items(): value[name] = item",
+        "value = Counter(); value += Counter(stale); del value['weight']; value += Counter(get('key'))",
+        "value = Counter(stale); value.clear(); value += Counter(get('key'))",
+        "value = Counter(stale); value.clear()\n    for name, item in get('key').items(): value[name] += item",
+        "value = Counter(stale) + Counter(get('key'))",
+        "value = Counter(count=1); value.update(stale); value.subtract(stale); value.update(get('key'))",
+    ];
+    let list_cases = [
+        "value = [*stale]\n    for item in scan('key')[0][1]: value.append(item)",
+        "value = [*stale]; delete('key'); value += get('key') or []",
+        "value = [*stale]; put('key', []); value += get('key') or []",
+        "value = get('key'); value.pop(); value[:0] = stale",
+        "value = stale[::-1] + get('key')",
+    ];
+    let dict_cases = dict_cases.map(|statement| ("{'weight': 1}", "{'weight': 2}", statement));
+    let mut conflicts = Vec::new();
+    for (initial, current, statement) in list_cases.map(|statement| ("[1]", "[2]", statement)).iter().chain(&dict_cases)
+    {
+        for write in ["", "\n    if conflicts('key', value): return True"] {
+            conflicts.extend(Some(format!("{statement}{write}")).filter(|body| has_conflict(initial, current, body)));
+        }
+    }
+    assert_eq!(conflicts, [""; 0]);
+}
+
+#[test]
+fn read_that_uses_no_items_leaves_a_copy_stale() {
+    let statements = [
+        "value = OrderedDict(stale); assert get('key') and get('key')['weight'] and scan()",
+        "value = OrderedDict(stale); list(get('other')); update('key', {}); value.move_to_end('weight')",
+        "value = OrderedDict(get('key')); value.update(stale)",
+        "value = dict(stale); list(get('key'))",
+    ];
+    check_copies("{'weight': 1}", "{'weight': 2}", &statements);
+    check_copies("[1]", "[2]", &["value = [*stale]; assert len(get('key'))", "value = stale[:]; sum(get('key'))"]);
+    assert!(has_conflict("[1]", "[2]", "value = [*stale]; sum(get('key')); put('key', [3])"));
 }

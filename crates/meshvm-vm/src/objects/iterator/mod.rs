@@ -81,6 +81,7 @@ impl Heap {
                 self.new_range_iterator(start, range.get_length(), step)
             }
             Kind::Dict | Kind::Set | Kind::FrozenSet | Kind::DictKeys | Kind::DictValues | Kind::DictItems => {
+                self.record_reread(value)?;
                 let version = self.get_dict_version(value)?;
                 self.new_iterator(IteratorMode::Table, value, Value::ZERO, version)
             }

@@ -1,0 +1,177 @@
+//! Passing origins on to the values that receive the items of a dict or list.
+
+use super::origin::{DIRECT_COUNT_MAX, Origins, is_direct, mark_direct, mark_indirect};
+use super::origin_trie::Precedence;
+use crate::fault::Result;
+use crate::heap::Heap;
+use crate::value::{Kind, Value};
+
+/// A value keeps one origin per item, but the limit is within these bounds. An origin takes about 46 bytes of the state.
+const ORIGIN_LIMIT_MIN: usize = 1 << 12;
+const ORIGIN_LIMIT_MAX: usize = 1 << 16;
+
+/// How a target receives the items of a source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Transfer {
+    /// Entries overwrite those of the target, and direct origins stay direct.
+    DirectEntries,
+    /// Entries overwrite those of the target.
+    Entries,
+    /// Items are added to those of the target.
+    AddedItems,
+    /// The target has no other items afterwards.
+    AllItems,
+}
+
+impl Heap {
+    /// The builtin value that supplies the items of `iterable`. An exhausted iterator no longer refers to it.
+    pub(crate) fn get_item_source(&self, iterable: Value) -> Value {
+        self.unwrap_instance(self.find_iterated_container(iterable).unwrap_or(iterable))
+    }
+
+    /// The origins, all indirect, that a list of the items of `iterable` has. The keys of a dict are no copy of it.
+    pub(crate) fn get_item_origins(&self, iterable: Value) -> Result<Origins> {
+        let container = self.get_item_source(iterable);
+        if container.has_tag(Kind::Dict) || !self.symbols.can_put {
+            return Ok(Origins::new());
+        }
+        Ok(self.get_origins(container)?.into_iter().map(mark_indirect).collect())
+    }
+
+    /// Adds the origins of `source` to those of `target`.
+    pub(crate) fn add_origins(&mut self, target: Value, source: Value, transfer: Transfer) -> Result<()> {
+        let added = self.get_origins(source)?;
+        if added.is_empty() || !self.symbols.can_put {
+            return Ok(());
+        }
+        let convert = |origin| if transfer == Transfer::DirectEntries { origin } else { mark_indirect(origin) };
+        let (origins, added) = (self.get_origins(target)?, added.into_iter().map(convert).collect::<Origins>());
+        if origins.is_empty() {
+            return self.set_origins(target, &added);
+        }
+        let overwrites = matches!(transfer, Transfer::DirectEntries | Transfer::Entries);
+        let (mut direct, mut added_tries) = (Origins::new(), Origins::new());
+        for origin in origins.iter().copied().filter(|origin| is_direct(*origin)) {
+            let duplicate = self.find_origin(&added, self.read_location_hash(origin)?)?;
+            match duplicate.map(|(_, other)| other).filter(|_| transfer != Transfer::AddedItems) {
+                Some(other) if is_direct(other) || !self.is_from_earlier_stop(other) => direct.push(mark_direct(other)),
+                // The indirect origin of the source takes over.
+                Some(other) if mark_direct(other) != origin && (overwrites || !self.is_from_earlier_stop(origin)) => {}
+                _ => direct.push(origin),
+            }
+        }
+        for origin in added {
+            if !(is_direct(origin) || (overwrites && self.is_older_than_duplicate(origin, &origins)?)) {
+                added_tries.push(origin);
+            } else if self.find_origin(&direct, self.read_location_hash(origin)?)?.is_none() {
+                added_tries.extend(direct.drain(direct.len().min(DIRECT_COUNT_MAX - 1)..).map(mark_indirect));
+                direct.push(mark_direct(origin));
+            }
+        }
+        let tries = origins.into_iter().filter(|origin| !is_direct(*origin)).collect();
+        let precedence = if transfer == Transfer::AddedItems { Precedence::EarlierStop } else { Precedence::Source };
+        let item_count = self.count_source_items(target)? + self.count_source_items(source)?;
+        direct.extend(self.merge_indirect_origins(tries, added_tries, precedence, item_count)?);
+        self.set_origins(target, &direct)
+    }
+
+    /// Whether `trie` is one origin from an earlier stop, and `origins` have one from this stop with its location.
+    fn is_older_than_duplicate(&self, trie: Value, origins: &[Value]) -> Result<bool> {
+        if !trie.has_tag(Kind::Origin) || !self.is_from_earlier_stop(trie) {
+            return Ok(false);
+        }
+        let duplicate = self.find_origin(origins, self.read_location_hash(trie)?)?;
+        Ok(duplicate.is_some_and(|(_, duplicate)| !self.is_from_earlier_stop(duplicate)))
+    }
+
+    /// Returns one trie. Beyond the limit for `item_count` items, returns the largest trie and one added origin.
+    fn merge_indirect_origins(
+        &mut self,
+        tries: Origins,
+        added_tries: Origins,
+        precedence: Precedence,
+        item_count: usize,
+    ) -> Result<Origins> {
+        if added_tries.is_empty() {
+            return Ok(tries);
+        }
+        let (mut merged, mut largest) = (Value::ZERO, Value::ZERO);
+        for &trie in tries.iter().chain(&added_tries) {
+            merged = self.merge_tries(merged, trie, precedence)?;
+            if self.count_origins(trie)? > self.count_origins(largest)? {
+                largest = trie;
+            }
+        }
+        if self.count_origins(merged)? <= item_count.clamp(ORIGIN_LIMIT_MIN, ORIGIN_LIMIT_MAX) {
+            return Ok(Origins::from_slice(&[merged]));
+        }
+        let last = match added_tries.iter().find(|trie| !trie.has_tag(Kind::Tuple)) {
+            Some(&origin) => self.search_trie(merged, self.read_location_hash(origin)?)?,
+            None => None,
+        };
+        match last {
+            Some(last) if self.search_trie(largest, self.read_location_hash(last)?)?.is_none() => {
+                Ok(Origins::from_slice(&[largest, last]))
+            }
+            _ => Ok(Origins::from_slice(&[self.merge_tries(
+                largest,
+                last.unwrap_or(Value::ZERO),
+                Precedence::Source,
+            )?])),
+        }
+    }
+
+    /// The length of [`Self::get_item_source`], or 1 if that is no builtin container.
+    fn count_source_items(&self, iterable: Value) -> Result<usize> {
+        Ok(self.get_container_length(self.get_item_source(iterable))?.unwrap_or(1))
+    }
+
+    /// Adds the origins of `source` to `target`, which has the items of `base` and receives those of `source`.
+    pub(crate) fn add_operand_origins(&mut self, target: Value, base: Value, source: Value) -> Result<()> {
+        let transfer = if self.count_source_items(base)? == 0 {
+            Transfer::AllItems
+        } else if self.has_dict_entries(base) && self.has_dict_entries(source) {
+            Transfer::Entries
+        } else {
+            Transfer::AddedItems
+        };
+        self.add_origins(target, source, transfer)
+    }
+
+    /// Whether `container` ends with the `items()` of a dict. A list record contains no tuples.
+    fn has_dict_entries(&self, container: Value) -> bool {
+        let last_item = self.try_get_item_block(container).and_then(|items| self.read(items).ok()?.last());
+        container.has_tag(Kind::DictItems) || last_item.is_some_and(|item| item.has_tag(Kind::Tuple))
+    }
+
+    /// Follows `dict.clear()`. Only the origin of the record that `dict` is a copy of remains, as an indirect one.
+    pub(crate) fn keep_first_origin(&mut self, dict: Value) -> Result<()> {
+        let Some(&first) = self.get_origins(dict)?.first() else { return Ok(()) };
+        self.set_origins(dict, is_direct(first).then(|| mark_indirect(first)).as_slice())
+    }
+
+    /// Adds the origins of the items of `iterable` to `list`, before it receives those items.
+    pub(crate) fn add_item_origins(&mut self, list: Value, iterable: Value) -> Result<()> {
+        let source = self.get_item_source(iterable);
+        if source.has_tag(Kind::Dict) { Ok(()) } else { self.add_operand_origins(list, list, source) }
+    }
+
+    /// Returns the new `sequence`, which is `left + right`, with the origins of both. The first direct one stays direct.
+    pub(crate) fn inherit_operand_origins(&mut self, sequence: Value, left: Value, right: Value) -> Result<Value> {
+        let has_direct_origin = |list| self.get_origins(list).map(|origins| origins.into_iter().any(is_direct));
+        let (base, other) =
+            if has_direct_origin(right)? && !has_direct_origin(left)? { (right, left) } else { (left, right) };
+        let sequence = self.inherit_list_origin(sequence, &self.get_origins(base)?)?;
+        self.add_operand_origins(sequence, base, other).map(|()| sequence)
+    }
+
+    /// Returns the new sequence `copy`. If it is a list, it gets `origins`.
+    pub(crate) fn inherit_list_origin(&mut self, copy: Value, origins: &[Value]) -> Result<Value> {
+        if origins.is_empty() || !copy.has_tag(Kind::List) {
+            return Ok(copy);
+        }
+        let [length, storage] = self.read_fields(copy)?;
+        let copy = self.new_object(Kind::List, &[length, storage, Value::ZERO])?;
+        self.set_origins(copy, origins).map(|()| copy)
+    }
+}

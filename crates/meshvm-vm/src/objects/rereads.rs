@@ -1,0 +1,131 @@
+//! The records that an earlier stop has read, and whose items the current stop has used again.
+//!
+//! Items carry no origins, so any value may have received those items. A *reread* therefore makes all indirect origins
+//! of its record current. Testing whether a record exists, or reading its length or a field of a dict, is no reread.
+
+use rustc_hash::FxHashMap;
+
+use super::origin::{Origin, is_direct, mark_indirect};
+use crate::fault::Result;
+use crate::heap::Heap;
+use crate::value::{Kind, Value};
+
+/// Stands for the content of a record that does not exist. No document is empty.
+pub(crate) const MISSING_DOCUMENT: &[u8] = &[];
+
+#[derive(Clone, Copy, Debug)]
+struct Reread {
+    /// The reference from which `origin` was computed, so that a loop does not hash the record again.
+    source: Value,
+    origin: Origin,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Rereads {
+    /// Has an entry for the location of each origin from an earlier stop, which bounds its size. `None` until needed.
+    locations: Option<FxHashMap<u64, Option<Reread>>>,
+}
+
+impl Rereads {
+    fn find_origin(&self, location_hash: u64) -> Option<Origin> {
+        self.locations.as_ref()?.get(&location_hash)?.map(|reread| reread.origin)
+    }
+
+    pub(super) fn contains(&self, location_hash: u64) -> bool {
+        self.find_origin(location_hash).is_some()
+    }
+
+    pub(crate) fn get_buffer_bytes(&self) -> usize {
+        self.locations.as_ref().map_or(0, |locations| locations.capacity() * size_of::<(u64, Option<Reread>)>())
+    }
+}
+
+impl Heap {
+    /// The words of the program that look like references to origins from earlier stops. They include garbage.
+    fn iterate_earlier_origins(&self) -> impl Iterator<Item = (Value, Origin)> {
+        let patched_words = self.patches.iterate_value_offsets().map(|offset| &self.words[offset]);
+        let words = self.words[self.patches.shared_length..].iter().chain(patched_words);
+        words.filter_map(|&word| Some((word, self.try_read_earlier_origin(word)?)))
+    }
+
+    #[inline]
+    fn try_read_earlier_origin(&self, word: Value) -> Option<Origin> {
+        let is_origin = word.has_tag(Kind::Origin) && !word.to_span().is_in_input && self.is_from_earlier_stop(word);
+        bytemuck::try_pod_read_unaligned(is_origin.then(|| self.try_read_span(word.to_span()))??).ok()
+    }
+
+    fn get_earlier_locations(&mut self) -> &mut FxHashMap<u64, Option<Reread>> {
+        if self.rereads.locations.is_none() && self.symbols.can_put {
+            let entries = self.iterate_earlier_origins().map(|(_, origin)| (origin.location_hash, None));
+            self.rereads.locations = Some(entries.collect());
+        }
+        self.rereads.locations.get_or_insert_default()
+    }
+
+    /// Must precede the first access to the items of a list, and every iteration over or copy of a dict.
+    #[inline]
+    pub(crate) fn record_reread(&mut self, container: Value) -> Result<()> {
+        match self.read(container.to_block())? {
+            &[_, _, metadata] if metadata != Value::ZERO => self.record_direct_origins(metadata),
+            _ => Ok(()),
+        }
+    }
+
+    fn record_direct_origins(&mut self, metadata: Value) -> Result<()> {
+        for source in self.unpack_origins(metadata)? {
+            if !is_direct(source) || self.is_from_earlier_stop(source) || self.get_earlier_locations().is_empty() {
+                continue;
+            }
+            let location_hash = self.read_location_hash(source)?;
+            let entry = self.get_earlier_locations().get(&location_hash);
+            if entry.is_some_and(|reread| reread.is_none_or(|reread| reread.source != source)) {
+                self.charge_bytes(source.to_span().length)?;
+                let origin = self.read_origin(source)?;
+                self.get_earlier_locations().insert(location_hash, Some(Reread { source, origin }));
+            }
+        }
+        Ok(())
+    }
+
+    /// Follows `get(key)`. A `record` that is missing or empty is reread at once, because it has no items to use.
+    #[inline]
+    pub(crate) fn record_read(&mut self, key: &str, record: Option<Value>) -> Result<()> {
+        if let Some(record) = record {
+            let is_empty = (record.has_tag(Kind::Dict) || record.has_tag(Kind::List))
+                && self.read_fields(record)? == [Value::ZERO];
+            return if is_empty { self.record_reread(record) } else { Ok(()) };
+        }
+        let origin = self.compute_origin(key.as_bytes(), MISSING_DOCUMENT);
+        if let Some(entry) = self.get_earlier_locations().get_mut(&origin.location_hash) {
+            *entry = Some(Reread { source: Value::NONE, origin });
+        }
+        Ok(())
+    }
+
+    /// The result of a reread that replaces `word`, if that is an outdated indirect origin.
+    fn find_newer_origin(&self, word: Value) -> Option<Origin> {
+        let origin = self.try_read_earlier_origin(word).filter(|_| !is_direct(word))?;
+        self.rereads.find_origin(origin.location_hash).filter(|newer_origin| *newer_origin != origin)
+    }
+
+    /// Before a hop, updates the indirect origins that `roots` reach, so that the rereads need not travel.
+    pub(crate) fn apply_rereads(&mut self, roots: &[Value]) -> Result<()> {
+        let has_rereads = self.rereads.locations.iter().flatten().any(|(_, reread)| reread.is_some());
+        if !has_rereads || self.iterate_earlier_origins().all(|(word, _)| self.find_newer_origin(word).is_none()) {
+            return Ok(());
+        }
+        let patched_offsets: Vec<_> = self.patches.iterate_value_offsets().collect();
+        let objects = self.list_reachable_objects(roots, self.patches.shared_length)?;
+        let mut replacements = FxHashMap::default();
+        for offset in objects.iter().flat_map(|object| object.to_block().to_range()).chain(patched_offsets) {
+            let Some(origin) = self.find_newer_origin(self.load(offset)?) else { continue };
+            let replacement = match replacements.get(&origin.location_hash) {
+                Some(replacement) => *replacement,
+                None => mark_indirect(self.new_origin(origin)?),
+            };
+            replacements.insert(origin.location_hash, replacement);
+            self.store(offset, replacement)?;
+        }
+        Ok(())
+    }
+}
