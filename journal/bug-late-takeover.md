@@ -5,9 +5,19 @@ other peers. When a later rebuild brought it to a former peer, that refused it. 
 
 **Cause.** An empty disk started with generation 1, below the one that its former peers had logged.
 
-**Fix.** Its first generation is the Unix time, so former peers admit it at once. The late rejoin remains possible if the node returns with an old copy
-that lacks a restart, or with a clock that is behind the first start of the lost disk. `cluster accept-disks --without-node` then ends the stall without a loss.
+**Fix.** Its first generation is the Unix time, so former peers admit it at once. That left an old copy which lacks a restart, and a clock that is behind.
+So every 2 s a node tells each former peer which of its processes it knows. A process that this one outranks takes over as soon as all its current peers
+are alive (`node/admission.rs`).
 
-**Test.** `empty_disk_outranks_all_earlier_processes_without_a_takeover`.
+**Open.** The former peer is unreachable from the node's return until another node has died. `cluster accept-disks --without-node` ends that stall without a loss.
 
-**Cost.** None.
+| Option | Why not |
+|---|---|
+| Raise the generation without a rejoin | The model refutes it (`NoRepeatedRejoin`). Nothing shows that the known process ran before this one, and not beside it. |
+| Rejoin without the dead node | The model refutes it (`OneAnswer`). |
+| The clock at every start | An old machine that reboots would outrank its replacement, without a challenge if that is silent for one timeout. |
+
+**Tests.** `empty_disk_outranks_all_earlier_processes_without_a_takeover`, `rebuild_brings_a_node_with_an_old_disk_to_a_former_peer`, and the expected failure
+`rebuild_brings_a_node_with_an_old_disk_to_a_former_peer_that_was_unreachable`.
+
+**Cost.** One small message per former peer every 2 s. A cluster that has never moved a replica sends none.

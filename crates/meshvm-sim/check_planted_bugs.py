@@ -321,6 +321,10 @@ BUGS = {
         (Edit("raft/salvage.rs", "index <= next_index && position > synced_position", "false"),),
         test_name="recovery_keeps_a_write_whose_result_left_from_another_node",
     ),
+    "mark-reuses-lost-epochs": Bug(
+        (Edit("raft/rejoin.rs", "self.skip_lost_epochs(context);", ""),),
+        test_name="offer_of_a_lost_history_is_fenced_although_that_history_had_an_election",
+    ),
     "unrelated-recovery-counts": Bug(
         (Edit("recovery/history.rs", "history.conflicts_with(&context.recovery_history)", "false"),),
         test_name="of_two_unrelated_recoveries_only_the_earlier_one_gives_up_its_disk",

@@ -22,6 +22,7 @@ pub(crate) enum Event {
     PagesLoaded(LoadSequence),
     PeerConnected(PeerHello, Box<(FrameReader, FrameWriter)>),
     PeerUnreachable(NodeId),
+    ConsensusProgress(NodeId),
     PageRequest(PageRequest, std::sync::mpsc::SyncSender<RecordPage>),
     TaskFinished(Box<TaskResult>),
     Failure(FatalError),

@@ -104,6 +104,10 @@ impl FrameReader {
         }
     }
 
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.buffer.len() - self.offset
+    }
+
     fn parse_header(&self) -> Option<(usize, u32)> {
         let header = u64::from_le_bytes(*self.buffer[self.offset..].first_chunk()?);
         Some((header as u32 as usize, (header >> 32) as u32))

@@ -3,8 +3,12 @@
 //! A peer refuses a process whose generation is not above that of the admitted one or, while that is alive, is not
 //! the next one. It tells both. If the admitted process answers, the refused one stops. If it stays silent, the refused
 //! one usually has an old disk, so it raises its generation and rejoins all its shards again.
+//!
+//! That would stall the shards of a dead node, whose rebuild may be what brings the process to a former peer. So former peers
+//! announce the process that they know, and the takeover happens while all current peers are alive.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use meshvm_protocol::NodeId;
 
@@ -17,6 +21,7 @@ use crate::wire::{AdmissionMessage, AdmittedState, Body, ProcessId};
 const TAKEOVER_TIMEOUT_FACTOR: u32 = 2;
 /// With 1, a restart of the superseded process would have the same generation.
 const TAKEOVER_GENERATION_INCREMENT: u64 = 2;
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Two processes of one peer.
 struct Conflict {
@@ -40,6 +45,7 @@ pub(super) struct Admission {
     /// The peers that have admitted this process in its current generation, and those that have refused it.
     admitting_peers: BTreeSet<NodeId>,
     refusing_peers: BTreeSet<NodeId>,
+    next_announcement: Timestamp,
 }
 
 impl Node {
@@ -133,15 +139,43 @@ impl Node {
                 return Err(error);
             }
             // The admitted process may serve with the peers that this one cannot reach.
-            let (liveness, now) = (&self.raft_services.liveness, self.context.now);
-            let is_reachable =
-                |node| liveness.is_stable_for(node, liveness.get_timeout() * TAKEOVER_TIMEOUT_FACTOR, now);
-            if !groups().any(|group| group.iter_peers().all(|node| node == peer || is_reachable(node))) {
+            if !groups().any(|group| group.iter_peers().all(|node| node == peer || self.is_reachable(node))) {
                 return Ok(());
             }
         }
         self.take_over_from(admitted);
         Ok(())
+    }
+
+    fn is_reachable(&self, peer: NodeId) -> bool {
+        let liveness = &self.raft_services.liveness;
+        liveness.is_stable_for(peer, liveness.get_timeout() * TAKEOVER_TIMEOUT_FACTOR, self.context.now)
+    }
+
+    pub(super) fn list_peers(&self) -> BTreeSet<NodeId> {
+        self.replicas.values().flat_map(|replica| replica.group.iter_peers()).collect()
+    }
+
+    pub(super) fn announce_known_processes(&mut self) {
+        if self.context.now < self.admission.next_announcement {
+            return;
+        }
+        self.admission.next_announcement = self.context.now + ANNOUNCEMENT_INTERVAL;
+        let (peers, context) = (self.list_peers(), &mut self.context);
+        for (node, process) in context.processes.clone() {
+            if node != context.node && !peers.contains(&node) && context.map.members.contains_key(&node) {
+                context.send(node, Body::KnownProcess(process));
+            }
+        }
+    }
+
+    pub(super) fn handle_known_process(&mut self, known: ProcessId) {
+        let (Admission { admitting_peers, refusing_peers, .. }, own) = (&self.admission, self.context.process);
+        let is_ready =
+            |peer| admitting_peers.contains(&peer) && !refusing_peers.contains(&peer) && self.is_reachable(peer);
+        if known != own && known.generation >= own.generation && self.list_peers().into_iter().all(is_ready) {
+            self.take_over_from(known);
+        }
     }
 
     /// Equals a restart for Raft: no role, answer or unsent message of the previous generation remains.

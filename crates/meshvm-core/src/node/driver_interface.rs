@@ -26,6 +26,8 @@ pub enum Input {
     PagesLoaded(LoadSequence),
     /// An optional hint that speeds up failover: the connection to this peer was refused or reset.
     PeerUnreachable(NodeId),
+    /// Another part of a long message, behind which this peer's heartbeats wait, has arrived.
+    ConsensusProgress(NodeId),
     /// An optional measurement of the node's anonymous memory in bytes. Near the budget, the queues shrink.
     MemoryMeasured(usize),
 }

@@ -42,6 +42,7 @@ impl Node {
                         | Body::FindLeader(_)
                         | Body::Snapshot(..)
                         | Body::AuditRequest { .. }
+                        | Body::KnownProcess(_)
                 )
             {
                 context.routes.record_message(sender, context.now);
@@ -99,6 +100,11 @@ impl Node {
                 self.membership.handle_message(sender, message, replicas, &mut self.raft_services, context)?
             }
             Body::FoundingRefusal(_) => {}
+            Body::KnownProcess(process) => self.handle_known_process(process),
+            Body::MtuProbe { is_answer: false, padding } => {
+                context.send(sender, Body::MtuProbe { is_answer: true, padding })
+            }
+            Body::MtuProbe { is_answer: true, .. } => self.mtu_check.record_answer(context.now),
             Body::Admission(message) => self.handle_admission_message(sender, message)?,
             Body::Consensus {
                 process, recipient, map_version, is_stopping, is_idle, is_lagging, mut messages, ..

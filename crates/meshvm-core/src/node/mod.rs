@@ -8,6 +8,7 @@ mod founding;
 mod idle;
 mod inspection;
 mod messages;
+mod mtu_check;
 mod prefetch;
 mod requests;
 mod scheduling;
@@ -27,6 +28,7 @@ pub use self::checkpoint::{Checkpoint, DISK_FORMAT_VERSION};
 use self::checkpoint::{Checkpointer, replace_store};
 pub use self::driver_interface::{Effects, Input};
 use self::idle::IdleDetector;
+use self::mtu_check::MtuCheck;
 use self::prefetch::Delivery;
 pub use self::startup::Startup;
 use self::timers::{Timer, TimerQueue};
@@ -58,6 +60,7 @@ pub struct Node {
     requested_founding: Option<FoundingId>,
     gateway: Gateway,
     idle_detector: IdleDetector,
+    mtu_check: MtuCheck,
     /// Each with the number of its loads so far.
     delayed_deliveries: LoadQueue<(Delivery, u8)>,
     context: Context,
@@ -91,6 +94,7 @@ impl Node {
             requested_founding: None,
             gateway: Gateway::new(context.boot_id),
             idle_detector: IdleDetector::default(),
+            mtu_check: MtuCheck::default(),
             context,
             delayed_deliveries: LoadQueue::default(),
             deadline: now,
@@ -115,6 +119,10 @@ impl Node {
             Input::StoreReplaced(store) => replace_store(store, &mut self.replicas, context),
             Input::PagesLoaded(load) => self.handle_loaded_pages(load)?,
             Input::MemoryMeasured(bytes) => context.memory.scale_limits(context.config.memory_budget_bytes, bytes),
+            Input::ConsensusProgress(node) => {
+                self.raft_services.liveness.record_keepalive(node, context.now);
+                self.replicas.values_mut().for_each(|replica| replica.group.extend_leader_contact(node, context.now));
+            }
             Input::PeerUnreachable(node) => {
                 self.replicas.values_mut().for_each(|replica| replica.group.suspect_node(node, context));
             }
@@ -125,7 +133,8 @@ impl Node {
     /// Does a bounded amount of work, appends to `effects`, and returns the latest time for the next call.
     pub fn step(&mut self, now: Timestamp, effects: &mut Effects) -> Result<Timestamp, FatalError> {
         self.advance_clock(now);
-        self.raft_services.node_lag.update_state(self.replicas.values().map(|replica| &replica.group), now);
+        let groups = self.replicas.values().map(|replica| &replica.group);
+        self.raft_services.node_lag.update_state(groups, self.mtu_check.has_failed(), now);
         self.context.announce_lasting_lag(self.raft_services.node_lag.is_lasting);
         self.fire_timers()?;
         for replica in self.replicas.values_mut() {

@@ -95,6 +95,8 @@ impl Node {
             context.route(homes[0], Body::FindFinished(homes));
         }
         self.tick_gateway();
+        self.announce_known_processes();
+        self.send_mtu_probe();
         Ok(())
     }
 }

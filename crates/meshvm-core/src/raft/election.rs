@@ -113,6 +113,13 @@ impl Group {
         }
     }
 
+    /// Counts as a heartbeat of `node`, if that is the leader and has not stopped or resigned.
+    pub(crate) fn extend_leader_contact(&mut self, node: NodeId, now: Timestamp) {
+        if self.raw.raft.leader_id == u64::from(node.0) {
+            self.election.last_leader_contact = self.election.last_leader_contact.map(|contact| contact.max(now));
+        }
+    }
+
     /// This node could not hear the leader while it was paused, so the silence proves nothing.
     pub(crate) fn discount_pause(&mut self, pause: Duration) {
         self.election.last_leader_contact = self.election.last_leader_contact.map(|contact| contact + pause);

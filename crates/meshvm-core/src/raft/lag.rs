@@ -43,8 +43,8 @@ impl LagDetector {
     }
 }
 
-/// A node that is behind in most shards which it follows has a fault that heartbeats do not show, such as a link that
-/// loses large packets. If that lasts, the node hands its own shards over until it has caught up in all.
+/// A node that is behind in most shards which it follows, or that loses large packets, has a fault that heartbeats do not
+/// show. If that lasts, the node hands its own shards over until it has caught up in all.
 #[derive(Default)]
 pub(crate) struct NodeLag {
     next_update: Timestamp,
@@ -53,7 +53,12 @@ pub(crate) struct NodeLag {
 }
 
 impl NodeLag {
-    pub(crate) fn update_state<'a>(&mut self, groups: impl Iterator<Item = &'a Group> + Clone, now: Timestamp) {
+    pub(crate) fn update_state<'a>(
+        &mut self,
+        groups: impl Iterator<Item = &'a Group> + Clone,
+        loses_large_packets: bool,
+        now: Timestamp,
+    ) {
         if now < self.next_update {
             return;
         }
@@ -61,7 +66,8 @@ impl NodeLag {
         let followers = groups.filter(|group| !group.is_leader());
         let behind_count = followers.clone().filter(|group| group.lag.is_behind(now)).count();
         self.start_time = (2 * behind_count > followers.count()).then(|| self.start_time.unwrap_or(now));
-        self.is_lasting = (self.is_lasting && behind_count > 0)
+        self.is_lasting = loses_large_packets
+            || (self.is_lasting && behind_count > 0)
             || self.start_time.is_some_and(|time| now - time > LASTING_LAG_DURATION);
     }
 }

@@ -329,6 +329,9 @@ impl Group {
             if has_overlap {
                 tracing::info!(shard = %self.shard, has_lost_disk, "another replica has restarted too; marking the shard");
                 self.mark.raise_generation(has_lost_disk);
+                if has_entries {
+                    self.skip_lost_epochs(context);
+                }
             } else {
                 marks.into_iter().for_each(|mark| self.mark.retain_unconfirmed(mark));
             }
@@ -337,6 +340,13 @@ impl Group {
         // An entry needs an election, which leaves two disks that are not blank. But the answers were given at
         // different times, so the next ones may differ.
         rejoin.record_obstacle(if has_entries { Obstacle::LostQuorum } else { Obstacle::NoEntries });
+    }
+
+    /// The audit fences the delayed offers of earlier epochs. Old disks cannot tell which epochs they have lost, so the Unix
+    /// time of this start bounds them (journal/bug-result-of-a-lost-launch.md).
+    fn skip_lost_epochs(&mut self, context: &Context) {
+        let first_epoch = Incarnation::from_number(self.epoch().0).get_first_number();
+        self.observe_epoch(Epoch(first_epoch + context.config.clock_origin.as_secs()));
     }
 
     /// Whether a rejoin has ended on this disk.

@@ -133,6 +133,13 @@ pub(crate) enum Body {
     RunAhead(RunAheadMessage),
     Admission(AdmissionMessage),
     FoundingRefusal(FoundingRefusal),
+    /// From a former peer: the recipient's entry in its table (see `node::admission`).
+    KnownProcess(ProcessId),
+    /// See `node::mtu_check`.
+    MtuProbe {
+        is_answer: bool,
+        padding: Bytes,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -259,6 +266,7 @@ impl Body {
             Body::Consensus { .. }
             | Body::Admission(_)
             | Body::FoundingRefusal(_)
+            | Body::MtuProbe { .. }
             | Body::Membership(MembershipMessage::Map(..)) => Lane::Consensus,
             Body::Keepalive => Lane::Keepalive,
             _ => Lane::Transfer,
@@ -276,6 +284,7 @@ impl Body {
                 Body::Snapshot(_, SnapshotMessage::Chunk(chunk)) => chunk.estimate_bytes(),
                 Body::Gateway(message) => message.estimate_bytes(),
                 Body::RunAhead(message) => message.estimate_bytes(),
+                Body::MtuProbe { padding, .. } => padding.len(),
                 Body::AuditResponse(response) => response.estimate_bytes(),
                 _ => 0,
             }
@@ -369,7 +378,8 @@ impl PeerMessage {
         match &self.body {
             Body::Consensus { .. } => "consensus",
             Body::Keepalive => "keepalive",
-            Body::Admission(_) | Body::FoundingRefusal(_) => "admission",
+            Body::Admission(_) | Body::FoundingRefusal(_) | Body::KnownProcess(_) => "admission",
+            Body::MtuProbe { .. } => "mtu_probe",
             Body::Ping(_) | Body::Pong => "ping",
             Body::Custody(_, CustodyMessage::Offer { .. }) => "offer",
             Body::Custody(_, CustodyMessage::Preview { .. }) => "preview",

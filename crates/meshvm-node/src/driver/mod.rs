@@ -156,6 +156,7 @@ impl Driver {
                 self.links.add_connection(hello, *halves);
                 Ok(())
             }
+            Event::ConsensusProgress(peer) => self.node.handle(now, Input::ConsensusProgress(peer)),
             Event::PeerUnreachable(peer) => self.node.handle(now, Input::PeerUnreachable(peer)),
             Event::PageRequest(mut request, sender) => {
                 if let Some(load) = self.node.prefetch_page(&mut request) {

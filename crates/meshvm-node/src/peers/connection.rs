@@ -5,10 +5,13 @@ use meshvm_protocol::NodeId;
 use meshvm_transport::{FrameReader, FrameWriter, TransportError};
 use tokio::sync::oneshot;
 
-use super::LinkContext;
 use super::frame::PeerFrame;
+use super::{LinkContext, TRANSFER_LANE};
 use crate::inbox::{Event, Inbox};
 use crate::quota::InboundQuota;
+
+/// The size of a full append of small entries. A leader whose link only trickles is still replaced.
+const PROGRESS_BYTES: usize = 256 << 10;
 
 /// Dropping it stops the task that reads, and closes the socket.
 pub(super) struct Connection {
@@ -23,7 +26,7 @@ impl Connection {
         tokio::spawn(async move {
             tokio::select! {
                 biased;
-                Err(error) = receive_messages(peer, reader, &quota, &inbox) => drop(error_sender.send(error)),
+                Err(error) = receive_messages(peer, lane, reader, &quota, &inbox) => drop(error_sender.send(error)),
                 () = error_sender.closed() => {}
             }
         });
@@ -41,6 +44,7 @@ impl Connection {
 
 async fn receive_messages(
     sender: NodeId,
+    lane: u8,
     mut reader: FrameReader,
     quota: &InboundQuota,
     inbox: &Inbox,
@@ -56,6 +60,29 @@ async fn receive_messages(
         if !messages.is_empty() {
             inbox.push(Event::Messages { sender, messages, _permit: quota.acquire(bytes).await });
         }
+        let part_count = reader.count_buffered_bytes() / PROGRESS_BYTES;
         reader.fill_buffer().await?;
+        if lane != TRANSFER_LANE && reader.count_buffered_bytes() / PROGRESS_BYTES > part_count {
+            inbox.push(Event::ConsensusProgress(sender));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn parts_of_a_long_frame_are_reported_only_on_the_lane_of_the_heartbeats() {
+        for (lane, byte_count, expected) in
+            [(0, PROGRESS_BYTES, true), (0, PROGRESS_BYTES - 1, false), (TRANSFER_LANE, PROGRESS_BYTES, false)]
+        {
+            let reader = FrameReader::new(Box::new(std::io::Cursor::new(vec![1; byte_count])));
+            let (inbox, mut events) = Inbox::new();
+            let result = receive_messages(NodeId(2), lane, reader, &InboundQuota::new(1), &inbox).await;
+            assert!(matches!(result, Err(TransportError::Closed)), "{result:?}");
+            let has_progress = matches!(events.try_recv(), Ok(Event::ConsensusProgress(NodeId(2))));
+            assert_eq!(has_progress, expected, "{byte_count} bytes on lane {lane}");
+        }
     }
 }

@@ -189,3 +189,15 @@ fn disk_of_another_history_is_detected_behind_an_equal_entry() {
     };
     cluster.run_until(is_detected, |_, _, _| true);
 }
+
+#[test]
+fn leader_stays_while_its_heartbeats_wait_behind_a_long_message() {
+    let mut cluster = Cluster::elect_first_leader();
+    let is_delivered = |sender, _, _: &PeerMessage| sender != FIRST_LEADER;
+    for _ in 0..50 {
+        [CANDIDATE, VOTER].into_iter().for_each(|id| cluster.pass_input(id, Input::ConsensusProgress(FIRST_LEADER)));
+        cluster.run_for(STALL_TIMEOUT / 20, is_delivered);
+    }
+    assert_eq!(cluster.get_replica(CANDIDATE).leader, Some(FIRST_LEADER));
+    cluster.run_until(|cluster| cluster.is_leader(CANDIDATE) || cluster.is_leader(VOTER), is_delivered);
+}

@@ -33,17 +33,18 @@ fn initialization_does_not_found_a_shard_that_has_lost_a_confirmed_write() {
 }
 
 /// Returns a cluster whose disks are all from before a launch at shard 1, and the offers to `destination` that the
-/// lost history has sent. With `is_epoch_reused`, the shards lead in the epochs of those offers again.
-fn lose_launch(destination: ShardId, is_epoch_reused: bool) -> (Cluster, Vec<(NodeId, NodeId, PeerMessage)>) {
+/// lost history has sent. `clock_seconds` has the Unix time of each restart from those disks, of which the last
+/// follows the launch. With two equal times, the shards lead in the epochs of those offers again.
+fn lose_launch(destination: ShardId, clock_seconds: &[u64]) -> (Cluster, Vec<(NodeId, NodeId, PeerMessage)>) {
     let mut cluster = Cluster::initialize(2, Config::default());
     let old_images = cluster.copy_disks();
-    let restart_nodes = |cluster: &mut Cluster| {
+    let restart_nodes = |cluster: &mut Cluster, seconds| {
+        cluster.config.clock_origin = Duration::from_secs(seconds);
         NODES.into_iter().for_each(|id| cluster.restart_from_copy(id, &old_images));
         cluster.run_for(Duration::from_secs(3), |_, _, message| message.kind() != "elected");
     };
-    if is_epoch_reused {
-        restart_nodes(&mut cluster);
-    }
+    let (&last_seconds, earlier_seconds) = clock_seconds.split_last().unwrap();
+    earlier_seconds.iter().for_each(|&seconds| restart_nodes(&mut cluster, seconds));
     let source = "from meshvm import hop\ndef main(name):\n    hop(name)\n";
     let launch = cluster.build_launch(ShardId(1), source, &cluster.find_partition(ShardId(2)).into());
     let is_offer = |message: &PeerMessage| format!("{message:?}").contains(&format!("Custody({destination:?}, Offer"));
@@ -51,7 +52,7 @@ fn lose_launch(destination: ShardId, is_epoch_reused: bool) -> (Cluster, Vec<(No
     cluster.run_for(Duration::from_millis(100), |_, _, message| !is_offer(message));
     let offers: Vec<_> = cluster.undelivered.drain(..).filter(|(.., message)| is_offer(message)).collect();
     assert!(!offers.is_empty());
-    restart_nodes(&mut cluster);
+    restart_nodes(&mut cluster, last_seconds);
     (cluster, offers)
 }
 
@@ -65,16 +66,24 @@ fn deliver_offers((mut cluster, offers): (Cluster, Vec<(NodeId, NodeId, PeerMess
 
 #[test]
 fn offer_of_a_lost_history_is_fenced_once_the_audit_has_been_answered() {
-    assert_eq!(deliver_offers(lose_launch(ShardId(2), false)).sum_counter("fenced_offers"), 1);
+    assert_eq!(deliver_offers(lose_launch(ShardId(2), &[0])).sum_counter("fenced_offers"), 1);
 }
 
 #[test]
 fn result_of_a_lost_launch_stalls_its_home_and_stops_no_node() {
-    let mut cluster = deliver_offers(lose_launch(ShardId(1), true));
+    let mut cluster = deliver_offers(lose_launch(ShardId(1), &[0, 0]));
     for id in NODES {
         assert_eq!(cluster.get_shard_replica(id, ShardId(1)).problem, Some(AuditState::Contradicted.to_string()));
         assert_ne!(cluster.get_shard_replica(id, ShardId(1)).role, ReplicaRole::Leader);
         cluster.start_node(id);
         cluster.run_for(Duration::from_secs(3), |_, _, _| true);
+    }
+}
+
+#[test]
+fn offer_of_a_lost_history_is_fenced_although_that_history_had_an_election() {
+    for destination in [1, 2].map(ShardId) {
+        let cluster = deliver_offers(lose_launch(destination, &[1000, 1003]));
+        assert_eq!(cluster.sum_counter("fenced_offers"), 1, "destination is {destination}");
     }
 }

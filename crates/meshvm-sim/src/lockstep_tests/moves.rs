@@ -66,3 +66,44 @@ fn drain_under_load_ends_although_the_new_node_is_always_behind() {
         }
     }
 }
+
+/// The fourth founder shares no shard with `FIRST_LEADER`, and knows a process that the disk of that node lacks.
+fn rebuild_with_former_peer(is_reachable_earlier: bool) {
+    let start_cluster = |clock_seconds| {
+        let config = Config { clock_origin: Duration::from_secs(clock_seconds), ..Config::default() };
+        let other_founders = vec![build_member(JOINER.0)];
+        let mut cluster = Cluster { data_shard_count: 1, other_founders, config, ..Cluster::default() };
+        for id in [FIRST_LEADER, CANDIDATE, VOTER, JOINER] {
+            cluster.start_node(id);
+            let request = Request::Initialize { boot_id: cluster.start_count, founding: FoundingId(1) };
+            cluster.pass_input(id, Input::Request { id: RequestId(1), request });
+        }
+        cluster.run_for(Duration::from_secs(3), |_, _, _| true);
+        cluster
+    };
+    let mut cluster = start_cluster(0);
+    assert!(!cluster.last_batches.contains_key(&(FIRST_LEADER, JOINER)));
+    let message = start_cluster(10).last_batches[&(FIRST_LEADER, CANDIDATE)].clone();
+    cluster.pass_input(JOINER, Input::Message { sender: FIRST_LEADER, message });
+    cluster.run_for(Duration::from_secs(5), |sender, _, _| is_reachable_earlier || sender != JOINER);
+
+    cluster.get_member(VOTER).node = None;
+    cluster.request_change(MembershipChange::SetState(VOTER, NodeState::Removing));
+    let deadline = cluster.now + Duration::from_secs(60);
+    while cluster.get_map().members.contains_key(&VOTER) {
+        assert!(cluster.now < deadline, "the rebuild has not ended: {:?}", cluster.get_replica(FIRST_LEADER).problem);
+        cluster.step_nodes(|_, _, _| true);
+        cluster.write_checkpoints(&[FIRST_LEADER, CANDIDATE, JOINER]);
+    }
+}
+
+#[test]
+fn rebuild_brings_a_node_with_an_old_disk_to_a_former_peer() {
+    rebuild_with_former_peer(true);
+}
+
+#[test]
+#[should_panic(expected = "restarted, and waits for node 3")]
+fn rebuild_brings_a_node_with_an_old_disk_to_a_former_peer_that_was_unreachable() {
+    rebuild_with_former_peer(false);
+}

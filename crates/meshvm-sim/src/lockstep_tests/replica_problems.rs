@@ -99,7 +99,6 @@ fn node_that_receives_no_large_messages_leads_nothing_until_it_does() {
 
 /// Of the shards that the node follows, only the program's home has a large entry.
 #[test]
-#[should_panic(expected = "the program hangs until large messages arrive")]
 fn node_that_receives_no_large_messages_is_replaced_although_most_shards_have_small_entries() {
     let mut cluster = Cluster::initialize(6, Config::default());
     let leader = cluster.find_leader(programs::DATA_SHARD).unwrap();

@@ -1,0 +1,51 @@
+//! Detects that the large packets of this node are lost, which heartbeats do not show (journal/bug-mtu-black-hole.md).
+//!
+//! The live peers take turns at returning a padded message, so the fault of one peer or link does not count against this node.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Node;
+use crate::io::Timestamp;
+use crate::wire::Body;
+
+/// Fills a jumbo frame.
+static PADDING: [u8; 9 << 10] = [0; _];
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const UNANSWERED_COUNT_MAX: u64 = 10;
+
+#[derive(Default)]
+pub(super) struct MtuCheck {
+    next_probe: Timestamp,
+    probe_count: usize,
+    unanswered_count: u64,
+}
+
+impl MtuCheck {
+    pub(super) fn has_failed(&self) -> bool {
+        self.unanswered_count > UNANSWERED_COUNT_MAX
+    }
+
+    pub(super) fn record_answer(&mut self, now: Timestamp) {
+        (self.next_probe, self.unanswered_count) = (now + PROBE_INTERVAL, 0);
+    }
+}
+
+impl Node {
+    pub(super) fn send_mtu_probe(&mut self) {
+        let now = self.context.now;
+        if now < self.mtu_check.next_probe {
+            return;
+        }
+        let is_alive = |&peer: &_| self.raft_services.liveness.is_alive(peer, now);
+        let (peers, check) = (Vec::from_iter(self.list_peers().into_iter().filter(is_alive)), &mut self.mtu_check);
+        check.next_probe = now + RETRY_INTERVAL;
+        if let Some(index) = check.probe_count.checked_rem(peers.len()) {
+            check.probe_count += 1;
+            check.unanswered_count += 1;
+            self.context.send(peers[index], Body::MtuProbe { is_answer: false, padding: Bytes::from_static(&PADDING) });
+        }
+    }
+}
