@@ -10,6 +10,6 @@ superseded and, except for rejoin queries, if it is meant for an earlier process
 set of random ids in every message, which that entry proposed, was not needed.
 
 **Test.** `delayed_confirmation_from_the_leader_of_a_lost_history_does_not_cancel_the_mark`. The earlier rules against stale confirmations and votes stay,
-and their tests now give the delayed message current process ids.
+and their tests now give the delayed message current process ids. `delayed_confirmation.rs` in `meshvm-model` shows that both checks are needed.
 
 **Cost.** None beyond that of the process ids.

@@ -13,10 +13,11 @@
 //! and [`ReadCacheModel`] those that run on caches. [`ReplacementModel`] checks two processes of one node, and [`MoveModel`]
 //! the loss of disks during a move. [`SalvageModel`] checks which entries of the last disk a recovery applies.
 //! [`FoundingModel`] checks that the disks of two foundings stay apart.
-//! [`LateBatchModel`] checks the batches of a killed import.
+//! [`LateBatchModel`] checks the batches of a killed import, and [`DelayedConfirmationModel`] the messages of a lost history.
 
 mod atomic;
 mod confirmation;
+mod delayed_confirmation;
 pub mod delegates;
 mod fetch;
 mod founding;
@@ -36,6 +37,7 @@ pub use atomic::{AtomicAction, AtomicCluster, AtomicDefect, AtomicModel, HISTORY
 pub use confirmation::{
     ConfirmationAction, ConfirmationCluster, ConfirmationDefect, ConfirmationModel, EVIDENT_ROLLBACK_STALLS,
 };
+pub use delayed_confirmation::{CONFIRMATION_FOLLOWS_MARK, DelayedConfirmationDefect, DelayedConfirmationModel};
 pub use founding::{FOUNDERS_AGREE, FOUNDINGS_STAY_SEPARATE, FoundingDefect, FoundingModel};
 pub use late_batch::{LATER_WRITE_SURVIVES, LateBatchDefect, LateBatchModel};
 pub use moves::{MOVE_TOLERATES_ITS_HOST, MoveDefect, MoveModel, REJOIN_KEEPS_COMMITS};

@@ -1,9 +1,10 @@
 //! Founding, the rejoin rule and the audit pass an exhaustive search, and fail it when a mechanism is removed.
 
 use meshvm_model::{
-    COMMITS_ARE_PERMANENT, ConfirmationCluster, ConfirmationDefect, ConfirmationModel, DiskLosses,
-    EVIDENT_ROLLBACK_STALLS, MOVE_TOLERATES_ITS_HOST, MoveDefect, MoveModel, ONE_PROCESS_COUNTS, REJOIN_KEEPS_COMMITS,
-    RejoinAction, RejoinCluster, RejoinDefect, RejoinModel, ReplacementDefect, ReplacementModel, search_stuck_state,
+    COMMITS_ARE_PERMANENT, CONFIRMATION_FOLLOWS_MARK, ConfirmationCluster, ConfirmationDefect, ConfirmationModel,
+    DelayedConfirmationDefect, DelayedConfirmationModel, DiskLosses, EVIDENT_ROLLBACK_STALLS, MOVE_TOLERATES_ITS_HOST,
+    MoveDefect, MoveModel, ONE_PROCESS_COUNTS, REJOIN_KEEPS_COMMITS, RejoinAction, RejoinCluster, RejoinDefect,
+    RejoinModel, ReplacementDefect, ReplacementModel, search_stuck_state,
 };
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -187,5 +188,15 @@ fn move_tolerates_the_loss_of_its_source_and_destination_only_with_every_rule() 
         (RemovesAnyVoter, REJOIN_KEEPS_COMMITS),
     ] {
         search(Some(defect)).assert_any_discovery(property);
+    }
+}
+
+#[test]
+fn delayed_message_confirms_no_later_mark_only_if_both_of_its_processes_are_checked() {
+    use DelayedConfirmationDefect::*;
+    let search = |defect| DelayedConfirmationModel { restart_count_max: 2, defect }.checker().spawn_dfs().join();
+    search(None).assert_properties();
+    for defect in [NoSenderCheck, NoRecipientCheck] {
+        search(Some(defect)).assert_any_discovery(CONFIRMATION_FOLLOWS_MARK);
     }
 }
