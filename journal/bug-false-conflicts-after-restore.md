@@ -14,3 +14,13 @@ an absent record has fixed it, and is otherwise computed by subtraction. A diffe
 **Test.** `add_that_a_backup_lacks_is_no_conflict` in `leader/history/plan.rs`.
 
 **Cost.** Two variants of a stored plan.
+
+## A counter of 0
+
+**Symptom and cause.** The subtraction left a field that an `add` of the job had created, with the value 0.
+
+**Fix.** Such an `add` locks the record like a `put`, so its old value is exact, and the plan keeps the original from there on.
+
+**Test.** `field_that_an_add_has_created_is_removed_although_the_backup_lacks_an_add` in the same file.
+
+**Cost.** One more variant.

@@ -15,9 +15,9 @@ pub struct CatchUpTracker {
 }
 
 impl CatchUpTracker {
-    /// Returns whether the cluster is healthy, and every shard has caught up since it last was not.
+    /// Returns whether all replicas are healthy, and every shard has caught up since one last was not.
     pub fn observe_health(&mut self, health: &ClusterHealth) -> bool {
-        if !health.is_healthy {
+        if !health.has_healthy_replicas() {
             *self = Self::default();
             return false;
         }

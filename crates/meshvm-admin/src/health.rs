@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use meshvm_protocol::{
-    ClusterMap, Epoch, NodeId, NodeState, NodeStatus, REPLICA_COUNT, ReplicaRole, ReplicaStatus, ShardId,
+    ClusterMap, Epoch, NodeId, NodeState, NodeStatus, REPLICA_COUNT, ReplicaRole, ReplicaStatus, RequestError, ShardId,
 };
 use serde::Serialize;
 
@@ -17,7 +17,7 @@ const REPORTED_LAG_ENTRY_COUNT_MIN: u64 = 100;
 pub struct ClusterHealth {
     /// Every shard has a leader and a quorum.
     pub is_available: bool,
-    /// In addition, every node answers and every replica takes part in its shard.
+    /// In addition, every node answers, every replica takes part in its shard, and no restore is incomplete.
     pub is_healthy: bool,
     /// The shards with a replica that is moving to another node.
     pub move_count: usize,
@@ -98,13 +98,23 @@ impl ClusterHealth {
                 }
             })
             .collect();
-        Self {
+        let mut health = Self {
             is_available: shards.iter().all(|shard| shard.leader.is_some()),
-            is_healthy: shards.iter().all(ShardHealth::is_healthy) && nodes.iter().all(|node| node.error.is_none()),
+            is_healthy: false,
             move_count: map.count_moves(),
             nodes,
             shards,
-        }
+        };
+        health.is_healthy = health.has_healthy_replicas() && !health.has_incomplete_restore();
+        health
+    }
+
+    pub(crate) fn has_healthy_replicas(&self) -> bool {
+        self.shards.iter().all(ShardHealth::is_healthy) && self.nodes.iter().all(|node| node.error.is_none())
+    }
+
+    fn has_incomplete_restore(&self) -> bool {
+        self.nodes.iter().any(|node| node.gauges.get("restoring_shards") > Some(&0))
     }
 
     /// Whether every shard is led by its preferred replica, so that no transfer of leadership is pending.
@@ -189,6 +199,9 @@ impl fmt::Display for ClusterHealth {
         )?;
         if self.nodes.iter().all(|node| node.error.is_some()) {
             return Ok(());
+        }
+        if self.has_incomplete_restore() {
+            write!(formatter, "\n  {}", RequestError::RestoreIncomplete)?;
         }
         if self.move_count > 0 {
             write!(formatter, "\n  {} shards are moving a replica", self.move_count)?;

@@ -21,7 +21,7 @@ pub(crate) const IMPORT_BATCH_LENGTH_MAX: usize = 1024;
 
 /// Consecutive items for one shard.
 pub(crate) struct Group<T> {
-    shard: ShardId,
+    pub(crate) shard: ShardId,
     pub(crate) items: Vec<T>,
     pub(crate) byte_count: usize,
 }

@@ -6,7 +6,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use meshvm_protocol::{
-    JobDefinition, JobEvent, JobRecord, JobSource, Launch, RequestError, RetryClaim, RunPhase, SubmissionKey,
+    JobDefinition, JobEvent, JobRecord, JobSource, Launch, RequestError, RetryClaim, RunPhase, ShardRequest,
+    SubmissionKey,
 };
 use serde::Serialize;
 use tokio::sync::mpsc;
@@ -19,6 +20,9 @@ use crate::retry::RetrySelection;
 use crate::submission::RecordedSubmission;
 use crate::throttle::Throttle;
 use crate::{Client, ClientError, Inputs, MissingResults, Result, ResultBatch, ResultCounts, RetryOptions, TaskStream};
+
+/// Any shard knows whether a job is abandoned. The first answer of this many counts.
+const ABANDONMENT_QUERY_COUNT: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub struct RunOptions {
@@ -149,6 +153,16 @@ impl RunEnding {
 }
 
 impl Client {
+    async fn count_abandoned_programs(&self, job: &JobRecord) -> Result<u64> {
+        // Launches need only their homes, so an unavailable shard must not fail the run of a job that is intact.
+        let requests = self.map().data_shards().take(ABANDONMENT_QUERY_COUNT).map(|shard| {
+            Box::pin(self.collect_progress(vec![shard], ShardRequest::GetJobProgress { job: job.number }))
+        });
+        let is_abandoned =
+            futures_util::future::select_ok(requests).await?.0.iter().any(|(_, progress)| progress.is_abandoned);
+        Ok(if is_abandoned { self.read_job_snapshot(job).await?.unknown_count } else { 0 })
+    }
+
     /// Creates or resumes the job and launches its programs in the background.
     pub async fn start_run(
         &self,
@@ -332,6 +346,11 @@ impl JobRun {
         while self.next_batch().await?.is_some() {}
         let missing_results = match (&self.job.retried_job, self.is_detached) {
             (Some(job_id), true) => self.ending.client.find_missing_results(job_id).await?,
+            // An abandoned job accepts no new launch.
+            (None, true) if self.state.new_count.load(Relaxed) < self.program_count => MissingResults {
+                abandoned_count: self.ending.client.count_abandoned_programs(&self.job).await?,
+                ..Default::default()
+            },
             (None, true) => MissingResults::default(),
             (_, false) => self.missing_results.get().copied().unwrap_or(MissingResults {
                 abandoned_count: self.program_count.saturating_sub(self.counts.result_count),

@@ -44,6 +44,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("store_compactions", "Rewrites of the store without its free pages."),
     ("store_file_bytes", "The size of the store's file."),
     ("store_used_bytes", "The part of the store's file that is not free pages."),
+    ("restoring_shards", "Led shards that have an incomplete restore."),
     ("stored_cuts", "Consistent cuts whose before-images are stored."),
     ("stored_footprints", "Stops of atomic programs whose locks and provisional writes are stored."),
     ("resident_jobs", "Jobs with unfinished programs, summed over the replicas."),

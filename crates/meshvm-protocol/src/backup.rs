@@ -9,6 +9,11 @@ use crate::{HistoryBlock, HistoryPosition, Incarnation, JobDefinition, JobNumber
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupId(pub u64);
 
+impl BackupId {
+    /// A backup without content. Its restore may begin during another one, and so abandons that.
+    pub const EMPTY: Self = Self(0);
+}
+
 /// An item of the jobs of a cut. None depends on the number of shards.
 ///
 /// Backups store this type, so variants are only appended. Every key of the metadata shard is a `Catalog` entry. New
@@ -110,7 +115,7 @@ pub enum RestoreRequest {
     /// Returns `RestoreStatus`.
     GetStatus,
     /// Moves to this phase unless the shard is past it, and returns `Done`. The metadata shard begins a restore of jobs
-    /// only if it has never had one.
+    /// only if it has never had one. A shard that was recovered during `RestorePhase::Loading` must enter that again.
     Advance(RestoreRun, RestorePhase),
     /// Metadata shard. Returns `Jobs`: those among the entries that the catalog lacks, or has in an earlier state.
     CompareCatalog(Vec<CatalogEntry>),
@@ -129,6 +134,8 @@ pub enum RestoreRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoredResult {
     pub status: Status,
+    /// The attempts of an atomic program before its last.
+    pub retry_count: u32,
     pub packed_outcome: Bytes,
     pub trace: Bytes,
     /// The packed input of a program that has not completed.
@@ -141,6 +148,8 @@ pub struct RestoreStatus {
     pub phase: Option<RestorePhase>,
     /// The restore that is in `phase`.
     pub run: RestoreRun,
+    /// Whether `run` is incomplete, whatever its backup.
+    pub is_incomplete: bool,
     /// The `RestoreRun::number` of a new restore.
     pub next_number: u64,
     /// The jobs that have unfinished programs with this home.

@@ -41,6 +41,8 @@ pub enum Author {
     Undo(JobNumber),
     /// An import, or a program of a deleted job.
     Other,
+    /// A restore of only the records.
+    Restore,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -462,6 +462,9 @@ pub enum RequestError {
          lack what the client has launched or read; repeat the command or the call"
     )]
     CatalogReplaced,
-    #[error("the cluster has an incomplete restore; if `meshvm restore` has ended, repeat it with the same backup")]
+    #[error(
+        "the cluster has an incomplete restore; if `meshvm restore` has ended, repeat it with the same backup, or \
+         use `meshvm restore --abandon` if that is lost"
+    )]
     RestoreIncomplete,
 }

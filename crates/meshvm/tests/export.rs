@@ -12,6 +12,10 @@ mod history;
 mod restore;
 #[path = "export/restore_concurrency.rs"]
 mod restore_concurrency;
+#[path = "export/restore_repeats.rs"]
+mod restore_repeats;
+#[path = "export/restored_jobs.rs"]
+mod restored_jobs;
 mod support;
 
 use std::time::Duration;

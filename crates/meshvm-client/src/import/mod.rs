@@ -5,12 +5,13 @@ mod pending_block;
 mod quota;
 mod session;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use meshvm_protocol::{BackupId, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record};
+use meshvm_protocol::{BackupId, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, ShardId};
 use serde::Serialize;
 use tokio::sync::watch;
 
@@ -85,23 +86,25 @@ impl Client {
         options: &FileOptions,
         progress: &ImportProgress,
     ) -> Result<ImportSummary> {
-        self.import_source(source, options, progress, None).await
+        self.import_source(source, options, progress, None, &BTreeSet::new()).await
     }
 
-    /// With `restored_backup`, the shards refuse the import once that backup is loaded.
+    /// With `restored_backup`, the shards refuse the import once that backup is loaded. The rows of `skipped_shards`
+    /// are dropped, unless `source` has a quota.
     pub(crate) async fn import_source(
         &self,
         source: Source,
         options: &FileOptions,
         progress: &ImportProgress,
         restored_backup: Option<BackupId>,
+        skipped_shards: &BTreeSet<ShardId>,
     ) -> Result<ImportSummary> {
         let started_at = Instant::now();
         let guard = FenceGuard(ImportSession::new(self.clone(), progress.clone(), restored_backup));
         let hash_quota = source.get_quota().map(|quota| quota.hashes.clone());
         let mut duplicates = DuplicateCounter::new(self.options().unacknowledged_bytes_max as usize, hash_quota);
         let outcome = tokio::select! {
-            outcome = self.store_rows(source, options, progress, &guard.0, &mut duplicates) => outcome,
+            outcome = self.store_rows(source, options, progress, &guard.0, skipped_shards, &mut duplicates) => outcome,
             () = progress.wait_for_stop_timeout() => Err(ClientError::ImportInterrupted),
         };
         let record_count = match outcome {
@@ -137,6 +140,7 @@ impl Client {
         options: &FileOptions,
         progress: &ImportProgress,
         session: &ImportSession,
+        skipped_shards: &BTreeSet<ShardId>,
         duplicates: &mut DuplicateCounter,
     ) -> Result<Result<u64>> {
         // A feed cannot be read again, so it stops itself after the rows that it has consumed.
@@ -166,7 +170,7 @@ impl Client {
             if let Some(permit) = chunk.permit {
                 PendingBlock::new(groups, permit).push_groups(&mut queues).await?;
             } else {
-                for group in groups {
+                for group in groups.into_iter().filter(|group| !skipped_shards.contains(&group.shard)) {
                     queues.push_group(group).await?;
                 }
             }

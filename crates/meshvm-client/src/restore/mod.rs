@@ -2,9 +2,10 @@
 //!
 //! Jobs keep their numbers, so the catalog is copied verbatim. Programs go to their homes under the new cluster map.
 
+mod abandon;
 mod comparison;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -45,22 +46,45 @@ impl Client {
     /// Begins or continues the restore of `backup` into a cluster without jobs. Its queued programs may still be running
     /// at the end.
     pub async fn restore_backup(&self, backup: &impl StoredBackup, run: RestoreRun) -> Result<()> {
-        let load = async {
-            // The incarnation says which job numbers are abandoned.
-            let request =
-                ShardRequest::Recover { incarnation: backup.get_incarnation(), step: RecoveryStep::DropLocks };
-            self.broadcast_request(self.map().data_shards().collect(), request.clone()).await?;
-            self.send_request(ShardId::METADATA, request).await?;
-
-            self.load_jobs(backup).await?;
-            self.load_records(backup.get_id(), backup.open_records()?).await
+        // The incarnation says which job numbers are abandoned.
+        let prepare = self.enter_incarnation(backup.get_incarnation());
+        let load = async |loaded_shards: &BTreeSet<ShardId>| {
+            self.load_jobs(backup, loaded_shards).await?;
+            self.load_records(backup.get_id(), backup.open_records()?, loaded_shards).await
         };
-        self.run_phases(backup.get_id(), run, load, self.launch_queued_programs(backup)).await
+        self.run_phases(backup.get_id(), run, prepare, load, self.launch_queued_programs(backup)).await
+    }
+
+    async fn enter_incarnation(&self, incarnation: Incarnation) -> Result<()> {
+        let request = ShardRequest::Recover { incarnation, step: RecoveryStep::DropLocks };
+        self.broadcast_request(self.map().data_shards().collect(), request.clone()).await?;
+        self.send_request(ShardId::METADATA, request).await.map(drop)
+    }
+
+    async fn list_restore_statuses(&self, id: BackupId) -> Result<Vec<(ShardId, RestoreStatus)>> {
+        let request = ShardRequest::Restore(id, RestoreRequest::GetStatus);
+        let extract_status = |(shard, response)| match response {
+            Response::RestoreStatus(status) => Ok((shard, status)),
+            _ => Err(ClientError::unexpected_response("the status of a restore")),
+        };
+        self.broadcast_request(self.map().all_shards().collect(), request)
+            .await?
+            .into_iter()
+            .map(extract_status)
+            .collect()
+    }
+
+    /// Returns the status of a shard on which the last restore is incomplete. A recovery can make any shard forget it.
+    pub async fn find_incomplete_restore(&self, id: BackupId) -> Result<Option<RestoreStatus>> {
+        let statuses = self.list_restore_statuses(id).await?.into_iter().map(|(_, status)| status);
+        Ok(statuses
+            .max_by_key(|status| (status.run.number, status.is_incomplete))
+            .filter(|status| status.is_incomplete))
     }
 
     /// Begins or continues the restore of only the `records` of the backup `id`.
     pub async fn restore_records(&self, id: BackupId, run: RestoreRun, records: Source) -> Result<()> {
-        let load = async {
+        let load = async |loaded_shards: &BTreeSet<ShardId>| {
             // They would read a mix of two states.
             let wait = async {
                 while !self.list_running_jobs(id).await?.is_empty() {
@@ -69,9 +93,9 @@ impl Client {
                 Ok(())
             };
             self.warn_during_wait(id, wait).await?;
-            self.load_records(id, records).await
+            self.load_records(id, records, loaded_shards).await
         };
-        self.run_phases(id, run, load, async { Ok(()) }).await
+        self.run_phases(id, run, async { Ok(()) }, load, async { Ok(()) }).await
     }
 
     /// Precedes a new `restore_records`. Waits for the programs that jobs with calls have now, while the cluster still
@@ -137,22 +161,16 @@ impl Client {
     }
 
     async fn list_running_jobs(&self, id: BackupId) -> Result<HashSet<JobNumber>> {
-        let (request, mut jobs) = (ShardRequest::Restore(id, RestoreRequest::GetStatus), HashSet::new());
-        for (_, response) in self.broadcast_request(self.map().data_shards().collect(), request).await? {
-            let Response::RestoreStatus(status) = response else {
-                return Err(ClientError::unexpected_response("the status of a restore"));
-            };
-            jobs.extend(status.running_jobs);
-        }
-        Ok(jobs)
+        Ok(self.list_restore_statuses(id).await?.into_iter().flat_map(|(_, status)| status.running_jobs).collect())
     }
 
-    /// Skips `load` and `launch` if an earlier command has completed them.
+    /// `load` gets the shards to skip. They have the whole backup, and may have later writes.
     async fn run_phases(
         &self,
         id: BackupId,
         run: RestoreRun,
-        load: impl Future<Output = Result<()>>,
+        prepare: impl Future<Output = Result<()>>,
+        load: impl AsyncFnOnce(&BTreeSet<ShardId>) -> Result<()>,
         launch: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let create_request = |phase| ShardRequest::Restore(id, RestoreRequest::Advance(run, phase));
@@ -160,27 +178,35 @@ impl Client {
         let advance_data_shards =
             |phase| self.broadcast_request(self.map().data_shards().collect(), create_request(phase));
         advance_catalog(RestorePhase::Loading).await?;
-        let phase = self.get_restore_status(id).await?.phase;
-        if phase < Some(RestorePhase::Launching) {
-            advance_data_shards(RestorePhase::Loading).await?;
-            load.await?;
-            advance_catalog(RestorePhase::Launching).await?;
+        if self.get_restore_status(id).await?.phase == Some(RestorePhase::Complete)
+            && self.find_incomplete_restore(id).await?.is_none()
+        {
+            return Ok(());
         }
-        if phase < Some(RestorePhase::Complete) {
-            advance_data_shards(RestorePhase::Launching).await?;
-            launch.await?;
-            advance_data_shards(RestorePhase::Complete).await?;
-            advance_catalog(RestorePhase::Complete).await?;
+        prepare.await?;
+        // Each shard records its incarnation, which `prepare` may have advanced.
+        advance_catalog(RestorePhase::Loading).await?;
+        advance_data_shards(RestorePhase::Loading).await?;
+        let statuses = self.list_restore_statuses(id).await?;
+        let loaded_statuses = statuses.iter().filter(|(_, status)| status.phase > Some(RestorePhase::Loading));
+        let loaded_shards = BTreeSet::from_iter(loaded_statuses.map(|&(shard, _)| shard));
+        if loaded_shards.len() < statuses.len() {
+            load(&loaded_shards).await?;
         }
-        Ok(())
+        advance_catalog(RestorePhase::Launching).await?;
+        advance_data_shards(RestorePhase::Launching).await?;
+        launch.await?;
+        advance_data_shards(RestorePhase::Complete).await?;
+        advance_catalog(RestorePhase::Complete).await.map(drop)
     }
 
-    async fn load_records(&self, id: BackupId, records: Source) -> Result<()> {
-        self.import_source(records, &FileOptions::default(), &ImportProgress::default(), Some(id)).await.map(drop)
+    async fn load_records(&self, id: BackupId, records: Source, loaded_shards: &BTreeSet<ShardId>) -> Result<()> {
+        let (options, progress) = (FileOptions::default(), ImportProgress::default());
+        self.import_source(records, &options, &progress, Some(id), loaded_shards).await.map(drop)
     }
 
     /// The catalog precedes the programs. Otherwise their job numbers would prove that it has lost entries.
-    async fn load_jobs(&self, backup: &impl StoredBackup) -> Result<()> {
+    async fn load_jobs(&self, backup: &impl StoredBackup, loaded_shards: &BTreeSet<ShardId>) -> Result<()> {
         let id = backup.get_id();
         let window = Window::new(
             self.map().members.len(),
@@ -197,6 +223,7 @@ impl Client {
             let (mut catalog, mut programs, mut history) = (Vec::new(), Vec::new(), Vec::new());
             for entry in block? {
                 match entry {
+                    JobEntry::Catalog(_) | JobEntry::Definition(..) if loaded_shards.contains(&ShardId::METADATA) => {}
                     JobEntry::Catalog(entry) => catalog.push(entry),
                     JobEntry::Summary(job) if matches!(job.phase, JobPhase::Cancelled | JobPhase::Deleting) => {
                         let request = ShardRequest::CancelJob { job: job.number };
@@ -230,6 +257,8 @@ impl Client {
                 self.send_request(ShardId::METADATA, ShardRequest::Restore(id, RestoreRequest::LoadCatalog(catalog)))
                     .await?;
             }
+            programs.retain(|(shard, ..)| !loaded_shards.contains(shard));
+            history.retain(|(shard, ..)| !loaded_shards.contains(shard));
             for group in group_by_shard(programs) {
                 queues.push_group(group).await?;
             }
@@ -325,8 +354,10 @@ fn create_result(program: &LaunchedProgram, state: ProgramState) -> Result<Optio
     Ok(match state {
         ProgramState::Finished { packed_outcome, trace, retained_input } => {
             let result = ProgramResult { program_id: program.program_id.clone(), packed_outcome };
+            let outcome = result.unpack_outcome()?;
             Some(RestoredResult {
-                status: result.unpack_outcome()?.status,
+                status: outcome.status,
+                retry_count: outcome.attempts.map_or(0, |attempts| attempts.attempt_count.saturating_sub(1)),
                 packed_outcome: result.packed_outcome,
                 trace,
                 retained_input,
@@ -345,6 +376,7 @@ fn create_result(program: &LaunchedProgram, state: ProgramState) -> Result<Optio
             let outcome = Outcome { error: Some(error), ..Outcome::new(Status::Unknown, Usage::default()) };
             Some(RestoredResult {
                 status: outcome.status,
+                retry_count: 0,
                 packed_outcome: ProgramResult::pack_outcome(&outcome),
                 trace: Bytes::new(),
                 retained_input: None,

@@ -53,7 +53,7 @@ use self::jobs::{Calls, Launcher, Purger, ResultReaders};
 use self::payloads::PayloadRequests;
 use self::records::{Imports, Reads};
 pub(crate) use self::services::LeaderServices;
-use self::tail::{Completion, Tail};
+use self::tail::{Completion, StoredRestore, Tail};
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::{LoadSequence, Timestamp, find_earliest};
@@ -184,6 +184,12 @@ impl Leader {
 
     pub(crate) fn count_blocked_stops(&self) -> u64 {
         self.participant.count_waiters() as u64
+    }
+
+    /// False if the answer would wait for the disk.
+    pub(crate) fn has_incomplete_restore(&self, shard: &Shard) -> bool {
+        let stored = shard.table.call_without_blocking(|| StoredRestore::read(&self.tail.read(shard)));
+        matches!(stored, Ok(Ok(Some(stored))) if stored.is_incomplete_on(shard.id))
     }
 
     pub(crate) fn count_stored_cuts(&self) -> u64 {

@@ -164,6 +164,12 @@ impl Node {
             ("lock_bytes", (memory.locks.used() + memory.blocked_states.used()) as u64),
             ("blocked_stops", sum(|replica| replica.leader.as_ref().map_or(0, Leader::count_blocked_stops))),
             ("stored_cuts", sum(|replica| replica.leader.as_ref().map_or(0, Leader::count_stored_cuts))),
+            (
+                "restoring_shards",
+                sum(|replica| {
+                    replica.leader.as_ref().is_some_and(|leader| leader.has_incomplete_restore(&replica.shard)).into()
+                }),
+            ),
             ("map_version", context.map.version),
             ("is_removed", (!context.map.members.contains_key(&context.node)).into()),
             ("cluster_nodes", context.map.members.len() as u64),

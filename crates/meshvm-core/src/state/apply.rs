@@ -8,7 +8,7 @@ use super::{ControlEntry, EntryId, HomeJob, RetainedInput, Shard};
 use crate::codec::{decode_next, encode};
 use crate::error::Result;
 use crate::io::LogPosition;
-use crate::store::{Key, LinkId, Value, keys};
+use crate::store::{Key, LinkId, Slice, Value, keys};
 use crate::token::{ProgramKey, Transfer, TransferId};
 
 /// What the proposer of a command needs to know about its application.
@@ -107,11 +107,9 @@ impl Shard {
                 self.ledger.write_batch_count += u64::from(!writes.0.is_empty());
                 self.table.apply_writes(writes)?;
             }
-            Command::RestorePrograms { programs, writes } => {
-                self.ledger.write_batch_count += 1;
-                self.table.apply_writes(writes)?;
-                programs.into_iter().try_for_each(|program| self.restore_program(program, block))?;
-                self.unload_finished_jobs();
+            Command::RestorePrograms { programs, writes } => self.restore_programs(programs, writes, &[], block)?,
+            Command::RestoreRetriedPrograms { programs, writes, retry_counts } => {
+                self.restore_programs(programs, writes, &retry_counts, block)?
             }
             Command::History { key, block } => self.table.active.insert_new(Key::from_slice(key.0), block.0.into()),
             Command::Acknowledge(keys) => keys.iter().for_each(|key| _ = self.ledger.outbox.unacknowledged.remove(key)),
@@ -207,6 +205,23 @@ impl Shard {
         self.table.active.insert_new(result_key, outcome);
         self.table.active.delete(keys::encode_program_id(serial));
         self.unload_if_finished(job);
+        Ok(())
+    }
+
+    fn restore_programs(
+        &mut self,
+        programs: Vec<RestoredProgram<'_>>,
+        writes: Slice<'_>,
+        retry_counts: &[(JobNumber, u32)],
+        block: &BlockReader<'_>,
+    ) -> Result<()> {
+        self.ledger.write_batch_count += 1;
+        self.table.apply_writes(writes)?;
+        programs.into_iter().try_for_each(|program| self.restore_program(program, block))?;
+        for &(job, retry_count) in retry_counts {
+            self.load_job(job)?.progress.retry_count += u64::from(retry_count);
+        }
+        self.unload_finished_jobs();
         Ok(())
     }
 

@@ -82,6 +82,12 @@ pub(crate) enum Command<'a> {
         key: Slice<'a>,
         block: Slice<'a>,
     },
+    /// Replaces `RestorePrograms` since format version 3. Adds `retry_counts` to `JobProgress::retry_count`.
+    RestoreRetriedPrograms {
+        programs: Vec<RestoredProgram<'a>>,
+        writes: Slice<'a>,
+        retry_counts: Vec<(JobNumber, u32)>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

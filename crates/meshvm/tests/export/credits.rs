@@ -1,5 +1,6 @@
 //! A cluster with a program that adds one cent to the partition in its input.
 
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use meshvm_admin::{ClusterOptions, wait_until};
@@ -15,7 +16,7 @@ use crate::Bank;
 use crate::support::{Finished, TIMEOUT};
 
 pub(crate) const FIRST_SHARD: ShardId = ShardId(1);
-const UNSTARTED_CUT: CutId = CutId(7);
+const CUT_REPLACEMENT_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Bank {
     pub(crate) fn start_with_shards(shard_count: u32) -> Self {
@@ -92,14 +93,29 @@ impl Bank {
         response
     }
 
-    /// Makes `shard` defer accesses until `resume_accesses`, by a cut that does not start.
-    pub(crate) fn defer_accesses(&self, shard: ShardId) {
-        let settings = CutSettings { clock: 100, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
-        let request = ShardRequest::Cut(UNSTARTED_CUT, CutRequest::Open(settings, CutScope::Records));
-        self.send_request(shard, request).unwrap();
-    }
-
-    pub(crate) fn resume_accesses(&self, shard: ShardId) {
-        self.send_request(shard, ShardRequest::Cut(UNSTARTED_CUT, CutRequest::Close)).unwrap();
+    /// Makes `shard` defer accesses however long `action` takes, by a succession of cuts that do not start.
+    pub(crate) fn defer_accesses<T>(&self, shard: ShardId, action: impl FnOnce() -> T) -> T {
+        let (runtime, client) = (&self.runtime, &self.client);
+        let send_request = |clock: u32, request| {
+            runtime.block_on(client.send_request(shard, ShardRequest::Cut(CutId(clock.into()), request))).unwrap()
+        };
+        let open_cut = |clock| {
+            let settings = CutSettings { clock, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
+            send_request(clock, CutRequest::Open(settings, CutScope::Records))
+        };
+        let mut clock = 100;
+        open_cut(clock);
+        std::thread::scope(|scope| {
+            let (_sender, receiver) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                while receiver.recv_timeout(CUT_REPLACEMENT_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                    open_cut(clock + 1);
+                    send_request(clock, CutRequest::Close);
+                    clock += 1;
+                }
+                send_request(clock, CutRequest::Close);
+            });
+            action()
+        })
     }
 }

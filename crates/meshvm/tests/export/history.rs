@@ -131,9 +131,8 @@ fn shard_defers_cancellations_while_a_cut_is_starting() {
     let bank = Bank::start_with_shards(1);
     bank.run_credit("credits", "0").assert_success();
     let job = bank.get_job_number("credits");
-    bank.defer_accesses(FIRST_SHARD);
     for request in [ShardRequest::CancelJob { job }, ShardRequest::CloseJob { job }] {
-        let response = bank.send_request_once(FIRST_SHARD, &request);
+        let response = bank.defer_accesses(FIRST_SHARD, || bank.send_request_once(FIRST_SHARD, &request));
         assert!(is_busy(&response), "{response:?}");
     }
 }
@@ -149,13 +148,14 @@ fn undo_reverts_nothing_if_a_stop_exceeds_the_limit_during_its_check() {
     let job = bank.get_job_number("clear");
     let program_id = (0..100).find(|id| bank.client.map().locate_program(job, &id.to_string()) == FIRST_SHARD).unwrap();
 
-    bank.defer_accesses(slow_shard);
-    let mut undo = bank.test.spawn_client(&["job", "undo", "clear"]);
-    let (mut stderr, mut text) = (BufReader::new(undo.stderr.take().unwrap()), String::new());
-    stderr.read_line(&mut text).unwrap();
-    assert!(text.contains("waiting for shard"), "{text}");
-    bank.run_command(&format!("call clear --id {program_id} --input {large}")).assert_success();
-    bank.resume_accesses(slow_shard);
+    let (mut undo, mut stderr, mut text) = bank.defer_accesses(slow_shard, || {
+        let mut undo = bank.test.spawn_client(&["job", "undo", "clear"]);
+        let (mut stderr, mut text) = (BufReader::new(undo.stderr.take().unwrap()), String::new());
+        stderr.read_line(&mut text).unwrap();
+        assert!(text.contains("waiting for shard"), "{text}");
+        bank.run_command(&format!("call clear --id {program_id} --input {large}")).assert_success();
+        (undo, stderr, text)
+    });
     stderr.read_to_string(&mut text).unwrap();
     assert!(undo.wait().unwrap().code() == Some(2) && text.contains("cannot be undone"), "{text}");
     assert_eq!(bank.run_command("export").assert_success().stdout, "");
@@ -182,4 +182,28 @@ fn dry_run_of_an_undo_waits_for_an_atomic_program_that_has_written_the_record() 
     assert!(is_busy(&response), "{response:?}");
     bank.run_command("job cancel hold").assert_success();
     bank.run_command("job undo credits --dry-run").assert_success();
+}
+
+#[test]
+fn history_of_a_large_stop_has_bounded_blocks() {
+    let bank = Bank::start_with_shards(1);
+    bank.write_program("fill.py", "def main(_):\n hop('p')\n for key in range(4000): put(str(key), 'x' * 1000)");
+    bank.run_command("run fill.py --job-id fill --input 0").assert_success();
+    let (jobs, mut cursor, mut lengths) = (vec![bank.get_job_number("fill")], Some(Default::default()), Vec::new());
+    while let Some(next) = cursor {
+        let request = HistoryRequest::ReadWrites { jobs: jobs.clone(), cursor: next, is_finished: true };
+        let response = bank.send_request(FIRST_SHARD, ShardRequest::History(request));
+        let Ok(Response::History(HistoryResponse::Writes { blocks, next_cursor })) = response else { panic!() };
+        lengths.extend(blocks.iter().map(|block| block.writes.len()));
+        cursor = next_cursor;
+    }
+    assert!(lengths.iter().sum::<usize>() == 4000 && lengths.iter().all(|&length| length < 300), "{lengths:?}");
+    let backup = bank.create_backup("backup");
+    let target = Bank::start_with_shards(2);
+    target.test.run_client(&["restore", &backup]).assert_success();
+    for bank in [bank, target] {
+        assert_eq!(bank.run_command("job changes fill").assert_success().parse_json_lines().len(), 4000);
+        bank.run_command("job undo fill").assert_success();
+        assert_eq!(bank.run_command("export").assert_success().stdout, "");
+    }
 }

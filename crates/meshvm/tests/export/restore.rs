@@ -38,17 +38,17 @@ impl Bank {
 
     /// Kills a restore that has begun, and that cannot load `shard`.
     pub(crate) fn interrupt_restore(&self, backup: &str, shard: ShardId, is_due: impl Fn() -> bool) {
-        self.defer_accesses(shard);
-        let mut restore = self.test.spawn_client(&["restore", backup, "--overwrite"]);
-        let has_begun = || {
-            self.send_request(ShardId::METADATA, ShardRequest::GetRetention)
-                .is_err_and(|error| error.to_string().contains("incomplete restore"))
-                && is_due()
-        };
-        wait_until("the restore has begun", TIMEOUT, || Ok(has_begun() || restore.try_wait()?.is_some())).unwrap();
-        restore.kill().unwrap();
-        restore.wait().unwrap();
-        self.resume_accesses(shard);
+        self.defer_accesses(shard, || {
+            let mut restore = self.test.spawn_client(&["restore", backup, "--overwrite"]);
+            let has_begun = || {
+                self.send_request(ShardId::METADATA, ShardRequest::GetRetention)
+                    .is_err_and(|error| error.to_string().contains("incomplete restore"))
+                    && is_due()
+            };
+            wait_until("the restore has begun", TIMEOUT, || Ok(has_begun() || restore.try_wait()?.is_some())).unwrap();
+            restore.kill().unwrap();
+            restore.wait().unwrap();
+        });
     }
 }
 

@@ -116,9 +116,9 @@ fn handle_cut_request(
         // Not `Busy`, because the client would wait with the cut open on other shards.
         (CutRequest::Open(..), None) if status.is_full => {}
         (CutRequest::Open(settings, scope), None) if settings.clock > tail.get_cuts().clock => {
-            if shard.id == ShardId::METADATA {
-                refuse_during_restore(&tail.read(shard), StoredRestore::is_incomplete)?;
-            }
+            let is_refused =
+                if shard.id == ShardId::METADATA { StoredRestore::is_incomplete } else { StoredRestore::is_loading };
+            refuse_during_restore(&tail.read(shard), is_refused)?;
             tail.open_cut(id, settings, scope, context)?;
             status.is_open = true;
         }

@@ -33,6 +33,7 @@ fn read_status(backup: BackupId, shard: &Shard, reader: &TableReader<'_>) -> Res
     Ok(RestoreStatus {
         phase: stored.filter(|stored| stored.backup == backup).map(|stored| stored.phase),
         run,
+        is_incomplete: stored.is_some_and(|stored| stored.is_incomplete_on(shard.id)),
         next_number: 1 + run.number.max(ledger.incarnation.get_first_number()),
         running_jobs: ledger.jobs.keys().copied().filter(|&job| !ledger.is_abandoned(job)).collect(),
         last_job: reader.get_inline(&keys::encode_job_counter())?.map(decode).transpose()?,
@@ -74,29 +75,38 @@ pub(crate) fn handle_restore_request(
 ) -> Result<(), Failure> {
     let status = read_status(backup, shard, &tail.read(shard))?;
     let is_metadata = shard.id == ShardId::METADATA;
+    let incarnation = status.incarnation;
+    let may_have_lost_loads = StoredRestore::read(&tail.read(shard))?
+        .is_some_and(|stored| stored.is_loading() && stored.incarnation != incarnation);
     let (mut writes, mut response) = (Memtable::default(), Response::Done);
     match request {
         RestoreRequest::GetStatus => response = Response::RestoreStatus(status),
         RestoreRequest::CompareCatalog(entries) => {
             response = Response::Jobs(compare_catalog(entries, &tail.read(shard))?)
         }
-        RestoreRequest::Advance(run, phase) if run == status.run && Some(phase) <= status.phase => {}
+        RestoreRequest::Advance(run, phase)
+            if run == status.run && Some(phase) <= status.phase && !may_have_lost_loads => {}
         RestoreRequest::Advance(run, phase) => {
             let begins_restore = is_metadata && (run != status.run || status.phase.is_none());
-            if begins_restore {
+            if begins_restore && backup != BackupId::EMPTY {
                 refuse_during_restore(&tail.read(shard), StoredRestore::is_incomplete)?;
                 if run.scope == RestoreScope::RecordsAndJobs && status.last_job.is_some() {
                     return Err(create_refusal("the cluster has jobs; restore into a new cluster"));
                 }
             }
-            if run.number < status.run.number || (begins_restore && run.number != status.next_number) {
+            // A number below `next_number` is that of a restore which the metadata shard has lost.
+            let is_new_number = (status.run.number + 1..=status.next_number).contains(&run.number);
+            if run.number < status.run.number || (begins_restore && !is_new_number) {
                 return Err(create_refusal("another `meshvm restore` has begun meanwhile"));
+            }
+            if phase > RestorePhase::Loading && (may_have_lost_loads || run != status.run || status.phase.is_none()) {
+                return Err(create_refusal("a recovery may have lost restored data; repeat `meshvm restore`"));
             }
             tail.read(shard).scan(&keys::get_import_prefix(), &[], |key, _| {
                 writes.delete(key.into());
                 Ok(ControlFlow::Continue(()))
             })?;
-            writes.put(keys::encode_restore(), StoredRestore { backup, phase, run }.encode()[..].into());
+            writes.put(keys::encode_restore(), StoredRestore { backup, phase, run, incarnation }.encode()[..].into());
         }
         _ if status.phase != Some(RestorePhase::Loading) => {
             return Err(create_refusal("another `meshvm restore` has loaded this backup meanwhile"));
@@ -113,7 +123,10 @@ pub(crate) fn handle_restore_request(
                 if !keys::is_catalog_data(&key) {
                     return Err(create_invalid_failure(format!("{key:?} is not a catalog key")));
                 }
-                writes.put(key[..].into(), value[..].into());
+                // The retention of the backup could delete the jobs that the cluster's own setting keeps.
+                if key[..] != keys::encode_retention()[..] || tail.read(shard).get(&key)?.is_none() {
+                    writes.put(key[..].into(), value[..].into());
+                }
             }
         }
         RestoreRequest::LoadDefinition(job, definition) if is_metadata => {
@@ -146,6 +159,7 @@ fn load_programs(
     context: &mut Context,
 ) -> Result<(), Failure> {
     let (mut writes, mut new_programs, mut result_bytes) = (Memtable::default(), Vec::new(), 0);
+    let mut retry_counts = Vec::new();
     for (program @ LaunchedProgram { job, program_id, input_hash }, result) in programs {
         // Excludes the last result, because a single one may be larger.
         check_length("the restore batch", result_bytes + 2 * writes.memory_bytes(), REQUEST_BYTES_MAX)?;
@@ -162,15 +176,17 @@ fn load_programs(
                 writes.put(key, encode(&time_us)[..].into());
             }
         }
-        let result = result.as_ref().map(|RestoredResult { status, packed_outcome, trace, retained_input }| {
-            if let Some(input) = retained_input.clone().map(RetainedInput::Restored) {
-                writes.put(keys::encode_retained_input(*job, program_id), encode(&input)[..].into());
-            }
-            let mut stored = [&packed_outcome[..], trace].concat();
-            close_trace(&mut stored, packed_outcome.len());
-            result_bytes += stored.len();
-            (*status, Bytes::from(stored))
-        });
+        let result =
+            result.as_ref().map(|RestoredResult { status, retry_count, packed_outcome, trace, retained_input }| {
+                retry_counts.extend((*retry_count > 0).then_some((*job, *retry_count)));
+                if let Some(input) = retained_input.clone().map(RetainedInput::Restored) {
+                    writes.put(keys::encode_retained_input(*job, program_id), encode(&input)[..].into());
+                }
+                let mut stored = [&packed_outcome[..], trace].concat();
+                close_trace(&mut stored, packed_outcome.len());
+                result_bytes += stored.len();
+                (*status, Bytes::from(stored))
+            });
         new_programs.push((program, result));
     }
 
@@ -187,7 +203,7 @@ fn load_programs(
                 program_id: &program.program_id,
                 result: result.as_ref().map(|(status, stored)| (*status, entry.add_payload(stored))),
             });
-            Command::RestorePrograms { programs: programs.collect(), writes }
+            Command::RestoreRetriedPrograms { programs: programs.collect(), writes, retry_counts }
         },
     )?;
     Ok(())

@@ -44,6 +44,11 @@ pub(super) enum RecordPlan {
     },
     /// Like `Subtract`, but only the jobs have written the record.
     SubtractOwn(Amounts),
+    /// Like `SubtractOwn`, but an `add` has created a field, which a subtraction would leave. `original` is exact.
+    RestoreAfterNewField {
+        original: Option<Bytes>,
+        amounts: Amounts,
+    },
 }
 
 pub(super) enum Revert {
@@ -90,7 +95,10 @@ fn subtract_amounts(mut amounts: Amounts, document: &[u8]) -> Option<Bytes> {
 impl RecordPlan {
     fn add_foreign_write(self, is_sum: bool) -> Self {
         match self {
-            Self::Restore { amounts: Some(amounts), .. } | Self::Subtract(amounts) | Self::SubtractOwn(amounts)
+            Self::Restore { amounts: Some(amounts), .. }
+            | Self::Subtract(amounts)
+            | Self::SubtractOwn(amounts)
+            | Self::RestoreAfterNewField { amounts, .. }
                 if is_sum =>
             {
                 Self::Subtract(amounts)
@@ -115,7 +123,7 @@ impl RecordPlan {
     /// Precedes a write of the jobs other than `add`. No `add` is concurrent with it, so `before` is exact.
     fn resolve_original(self, before: Option<&[u8]>) -> Self {
         let original = match self {
-            Self::RestoreAfterSum { original } => original,
+            Self::RestoreAfterSum { original } | Self::RestoreAfterNewField { original, .. } => original,
             Self::SubtractOwn(amounts) => match before.and_then(|document| subtract_amounts(amounts, document)) {
                 None => return Self::Conflict,
                 original => original,
@@ -123,6 +131,19 @@ impl RecordPlan {
             _ => return self,
         };
         Self::Restore { original, latest_hash: hash_document(before), amounts: None }
+    }
+
+    /// The same before an `add` that creates a field, which locks the record like a `put`.
+    fn resolve_before_new_field(self, before: Option<&[u8]>) -> Self {
+        match self {
+            Self::Restore { original, amounts: Some(amounts), .. } => Self::RestoreAfterNewField { original, amounts },
+            Self::SubtractOwn(amounts) => match before.and_then(|document| subtract_amounts(amounts.clone(), document))
+            {
+                None => Self::Conflict,
+                original => Self::RestoreAfterNewField { original, amounts },
+            },
+            _ => self,
+        }
     }
 
     fn add_own_write(plan: Option<Self>, effect: WriteEffect, is_sum: bool) -> Option<Self> {
@@ -137,6 +158,8 @@ impl RecordPlan {
                 );
                 if !is_sum {
                     plan = plan.resolve_original(before.as_deref());
+                } else if iter_int_fields(before.as_deref()).count() < iter_int_fields(after.as_deref()).count() {
+                    plan = plan.resolve_before_new_field(before.as_deref());
                 }
                 if let Self::Restore { latest_hash, .. } = &mut plan {
                     *latest_hash = hash_document(after.as_deref());
@@ -144,7 +167,8 @@ impl RecordPlan {
                 if is_sum
                     && let Self::Restore { amounts: Some(amounts), .. }
                     | Self::Subtract(amounts)
-                    | Self::SubtractOwn(amounts) = &mut plan
+                    | Self::SubtractOwn(amounts)
+                    | Self::RestoreAfterNewField { amounts, .. } = &mut plan
                 {
                     add_differences(amounts, before.as_deref(), after.as_deref());
                 }
@@ -166,6 +190,7 @@ impl RecordPlan {
         match self.compare_document(current) {
             Self::Restore { original, amounts, .. } => Revert::Write { document: original, is_sum: amounts.is_some() },
             Self::RestoreAfterSum { original } => Revert::Write { document: original, is_sum: false },
+            Self::RestoreAfterNewField { original, .. } => Revert::Write { document: original, is_sum: true },
             Self::Subtract(amounts) | Self::SubtractOwn(amounts) => {
                 match current.and_then(|document| subtract_amounts(amounts, document)) {
                     None => Revert::Conflict,
@@ -218,6 +243,9 @@ pub(super) fn advance_plan(
             RecordPlan::add_own_write(plan, effect, write.is_sum())
         } else if write.author == Author::Undo(jobs[0]) {
             Some(RecordPlan::Reverted)
+        } else if write.author == Author::Restore {
+            // It may have brought back what an undo has reverted.
+            plan.map(|_| RecordPlan::Conflict)
         } else {
             plan.map(|plan| plan.add_foreign_write(write.is_sum()))
         };
@@ -267,5 +295,25 @@ mod tests {
             assert_eq!(revert_writes(writes, current), Some(encode_counter(expected)), "{writes:?}");
         }
         assert_eq!(revert_writes(&[(None, 1, true), (Some(1), 2, false)], 3), None);
+    }
+
+    #[test]
+    fn field_that_an_add_has_created_is_removed_although_the_backup_lacks_an_add() {
+        let encode_json = |json: &str| {
+            let mut document = Vec::new();
+            meshvm_document::encode_json(json.as_bytes(), &mut document).unwrap();
+            Some(Bytes::from(document))
+        };
+        // The history lacks an `add` of 100 to `n`.
+        let writes = [(r#"{"a":7}"#, r#"{"a":7,"n":1}"#), (r#"{"a":7,"n":101}"#, r#"{"a":8,"n":102}"#)];
+        let plan = writes.iter().fold(None, |plan, (before, after)| {
+            let effect = WriteEffect::Changed { before: encode_json(before), after: encode_json(after) };
+            RecordPlan::add_own_write(plan, effect, true)
+        });
+        let Revert::Write { document, .. } = plan.unwrap().decide_revert(encode_json(r#"{"a":8,"n":2}"#).as_deref())
+        else {
+            panic!("the record is not reverted")
+        };
+        assert_eq!(document, encode_json(writes[0].0));
     }
 }

@@ -24,7 +24,9 @@ use crate::io::{NEXT_TICK, RequestId, Timestamp};
 use crate::leader::atomic::Participant;
 use crate::leader::custody::Inbox;
 use crate::leader::failure::{Failure, check_length};
-use crate::leader::tail::{Completion, Proposal, REQUEST_OVERHEAD_BYTES, Tail, Writer};
+use crate::leader::tail::{
+    Completion, Proposal, REQUEST_OVERHEAD_BYTES, StoredRestore, Tail, Writer, refuse_during_restore,
+};
 use crate::locks::{Access, LockTable, Owner};
 use crate::state::{Command, Shard};
 use crate::store::{Memtable, TableReader, keys};
@@ -175,6 +177,7 @@ fn propose_page(
     if let Some(RecordCursor { partition, key }) = start_after {
         check_length("the cursor", partition.len() + key.len(), PARTITION_BYTES_MAX + KEY_BYTES_MAX)?;
     }
+    refuse_during_restore(&tail.read(shard), StoredRestore::is_loading)?;
     tail.seal_history();
     let range = find_key_range(jobs, &tail.read(shard))?;
     if *mode == UndoMode::Revert && !jobs.iter().all(|&job| tail.get_job_flags().is_closed(job)) {

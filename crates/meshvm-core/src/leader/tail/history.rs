@@ -19,6 +19,8 @@ use crate::token::ProgramKey;
 const SPAN_STEP: u64 = 4096;
 /// Bounds a block of several commands, and so what one write of a job can keep of the values of deleted jobs.
 const BLOCK_BYTES_MAX: usize = 32 << 10;
+/// The history of a command is split after this many bytes, because each page of a block unpacks all of it.
+const ITEM_BYTES: usize = 256 << 10;
 
 /// Who makes the writes of a command.
 #[derive(Clone, Copy)]
@@ -28,7 +30,7 @@ pub(crate) enum Writer {
     Other,
 }
 
-/// The history of one command.
+/// The history of one command, or a part of it.
 pub(super) struct HistoryItem {
     pub position: HistoryPosition,
     pub job: Option<JobNumber>,
@@ -108,44 +110,48 @@ impl Tail {
         self.history.next_position
     }
 
-    /// Must precede the command of `proposal`. Returns `None` if the history does not need it.
-    pub(super) fn build_history_item(
+    /// Must precede the command of `proposal`. Returns no item if the history does not need it.
+    pub(super) fn build_history_items(
         &mut self,
         writer: Writer,
         proposal: &Proposal,
         shard: &Shard,
         context: &mut Context,
-    ) -> Result<Option<HistoryItem>> {
+    ) -> Result<SmallVec<[HistoryItem; 1]>> {
+        let mut items = SmallVec::new();
         // Records have the least keys.
         let iter_writes = || proposal.writes.iter_written_values().take_while(|(key, _)| keys::is_record(key));
-        let Some((first_key, _)) = iter_writes().next() else { return Ok(None) };
+        let Some((first_key, _)) = iter_writes().next() else { return Ok(items) };
         let (author, job) = match writer {
             Writer::Program(ProgramKey { job, home, serial }) => {
                 (Author::Program(ProgramReference { restore_count: 0, home, serial }), Some(job))
             }
             Writer::Undo(job) => (Author::Undo(job), None),
-            Writer::Other if has_earlier_changes(&self.read(shard))? => (Author::Other, None),
-            Writer::Other => return Ok(None),
+            Writer::Other if has_earlier_changes(&self.read(shard))? => {
+                let is_restore = StoredRestore::read(&self.read(shard))?.is_some_and(StoredRestore::is_loading);
+                (if is_restore { Author::Restore } else { Author::Other }, None)
+            }
+            Writer::Other => return Ok(items),
         };
-        let position = self.allocate_position(job, shard, context)?;
+        let mut position = self.allocate_position(job, shard, context)?;
         let clock = proposal.decision_clock.unwrap_or(self.cuts.clock);
-        let mut encoded = Vec::new();
         if job.is_none() {
-            let writes = iter_writes().map(|(key, value)| (key, value.is_sum()));
+            let (writes, mut encoded) = (iter_writes().map(|(key, value)| (key, value.is_sum())), Vec::new());
             encode_untracked_command(author, clock, writes, &mut encoded);
-        } else {
+            items.push(HistoryItem { position, job, encoded });
+            return Ok(items);
+        }
+        // Only the commit of an atomic program can write to several partitions.
+        let reader = match keys::get_partition_prefix(first_key).filter(|_| proposal.decision_clock.is_none()) {
+            Some(prefix) => self.proposals.read_partition(&Key::from_slice(prefix), 0, shard, context)?,
+            None => self.proposals.read(shard),
+        };
+        let (mut writes, mut replaced_bytes, mut old_values) = (iter_writes().peekable(), 0, Vec::new());
+        while writes.peek().is_some() {
+            let first_position = position;
             self.write_buffer.clear();
-            iter_writes().for_each(|(key, value)| value.encode(key, &mut self.write_buffer));
-            encoded.reserve(proposal.writes.memory_bytes());
-            encode_into(&CommandHeader { author, job, clock, writes: Slice(&self.write_buffer) }, &mut encoded);
-
-            // Only the commit of an atomic program can write to several partitions.
-            let reader = match keys::get_partition_prefix(first_key).filter(|_| proposal.decision_clock.is_none()) {
-                Some(prefix) => self.proposals.read_partition(&Key::from_slice(prefix), 0, shard, context)?,
-                None => self.proposals.read(shard),
-            };
-            let mut replaced_bytes = 0;
-            for (key, value) in iter_writes() {
+            while let Some((key, value)) = writes.next_if(|_| self.write_buffer.len() + old_values.len() < ITEM_BYTES) {
+                value.encode(key, &mut self.write_buffer);
                 let mut old_value = OldValue::TooLarge;
                 if replaced_bytes <= REPLACED_BYTES_MAX {
                     old_value = OldValue::new(reader.get_inline(key)?, value.get_document());
@@ -155,11 +161,17 @@ impl Tail {
                 }
                 encode_into(
                     if replaced_bytes > REPLACED_BYTES_MAX { &OldValue::TooLarge } else { &old_value },
-                    &mut encoded,
+                    &mut old_values,
                 );
+                position.write_index += 1;
             }
+            let mut encoded =
+                Vec::with_capacity(size_of::<CommandHeader<'_>>() + self.write_buffer.len() + old_values.len());
+            encode_into(&CommandHeader { author, job, clock, writes: Slice(&self.write_buffer) }, &mut encoded);
+            encoded.append(&mut old_values);
+            items.push(HistoryItem { position: first_position, job, encoded });
         }
-        Ok(Some(HistoryItem { position, job, encoded }))
+        Ok(items)
     }
 
     /// Returns the position of the next command, after extending the span of `job` to it.

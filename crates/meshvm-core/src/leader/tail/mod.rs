@@ -169,7 +169,7 @@ impl Tail {
         self.watches.record_writes(&proposal.writes);
         self.watches.imports.record_writes(&proposal.writes, shard.applied.index);
         self.versions.record_writes(&proposal.writes, context);
-        let history = self.build_history_item(writer, &proposal, shard, context)?;
+        let history = self.build_history_items(writer, &proposal, shard, context)?;
         self.append_with_history(proposal, history, context, build_command);
         Ok(())
     }
@@ -189,12 +189,12 @@ impl Tail {
     fn append_with_history<'a>(
         &'a mut self,
         Proposal { writes, completion, mut reservation, .. }: Proposal,
-        history: Option<HistoryItem>,
+        history: impl IntoIterator<Item = HistoryItem>,
         context: &Context,
         build_command: impl FnOnce(&mut EntryBuilder, Slice<'a>) -> Command<'a>,
     ) {
         let batch = self.proposals.open_batch();
-        if let Some(item) = history {
+        for item in history {
             reservation.iter_mut().for_each(|reservation| reservation.grow(item.encoded.len()));
             batch.add_history(item);
         }

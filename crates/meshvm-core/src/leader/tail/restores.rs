@@ -1,7 +1,8 @@
 //! What a shard stores of its last restore, and what it refuses until that is complete.
 
 use meshvm_protocol::{
-    BackupId, JobEvent, RequestError, RestorePhase, RestoreRun, RestoreScope, ShardRequest, SubmissionRequest,
+    BackupId, Incarnation, JobEvent, RequestError, RestorePhase, RestoreRun, RestoreScope, ShardId, ShardRequest,
+    SubmissionRequest,
 };
 
 use crate::codec::{decode, decode_next, encode};
@@ -14,22 +15,30 @@ pub(crate) struct StoredRestore {
     pub backup: BackupId,
     pub phase: RestorePhase,
     pub run: RestoreRun,
+    /// That of the shard when it entered `phase`.
+    pub incarnation: Incarnation,
 }
 
 impl StoredRestore {
     pub(crate) fn read(reader: &TableReader<'_>) -> Result<Option<Self>> {
         let Some(mut stored) = reader.get_inline(&keys::encode_restore())? else { return Ok(None) };
         let (backup, phase) = decode_next(&mut stored)?;
-        Ok(Some(Self { backup, phase, run: if stored.is_empty() { RestoreRun::default() } else { decode(stored)? } }))
+        let run = if stored.is_empty() { RestoreRun::default() } else { decode_next(&mut stored)? };
+        let incarnation = if stored.is_empty() { Incarnation::default() } else { decode(stored)? };
+        Ok(Some(Self { backup, phase, run, incarnation }))
     }
 
     pub(crate) fn encode(self) -> Vec<u8> {
-        encode(&(self.backup, self.phase, self.run))
+        encode(&(self.backup, self.phase, self.run, self.incarnation))
     }
 
     /// For the metadata shard. In format version 2, data shards end in `RestorePhase::Launching`.
     pub(crate) fn is_incomplete(self) -> bool {
         self.phase < RestorePhase::Complete
+    }
+
+    pub(crate) fn is_incomplete_on(self, shard: ShardId) -> bool {
+        if shard == ShardId::METADATA || self.run.number > 0 { self.is_incomplete() } else { self.is_loading() }
     }
 
     pub(crate) fn is_loading(self) -> bool {

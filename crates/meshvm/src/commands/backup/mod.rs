@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use meshvm_client::{Client, StoredBackup};
-use meshvm_protocol::{RestorePhase, RestoreRun, RestoreScope};
+use meshvm_protocol::{RequestError, RestorePhase, RestoreRun, RestoreScope};
 use serde::Serialize;
 
 use self::format::{Counts, RECORDS_FILE};
@@ -33,11 +33,14 @@ pub(crate) struct BackupArguments {
 #[derive(Args)]
 pub(crate) struct RestoreArguments {
     /// Written by `meshvm backup`
-    #[arg(value_name = "DIR")]
-    directory: PathBuf,
+    #[arg(value_name = "DIR", required_unless_present = "abandon")]
+    directory: Option<PathBuf>,
     /// Accept a cluster that has records; those that the backup lacks are kept, and so are the cluster's jobs
     #[arg(long)]
     overwrite: bool,
+    /// End an interrupted restore whose backup is lost, and keep the part that it has loaded
+    #[arg(long, conflicts_with_all = ["directory", "overwrite"])]
+    abandon: bool,
 }
 
 #[derive(Serialize)]
@@ -83,7 +86,11 @@ pub(crate) fn create_backup(arguments: BackupArguments, options: &GlobalOptions)
 }
 
 pub(crate) fn restore_backup(arguments: RestoreArguments, options: &GlobalOptions) -> Result<ExitCode> {
-    let RestoreArguments { directory, overwrite } = arguments;
+    let RestoreArguments { directory: Some(directory), overwrite, abandon: false } = arguments else {
+        block_on(async { Ok(options.connect().await?.abandon_restore().await?) })?;
+        eprintln!("the restore is abandoned; each record has the value of the backup or its earlier one");
+        return Ok(ExitCode::SUCCESS);
+    };
     let backup = verify_backup(directory)?;
     let counts = block_on(async {
         let client = options.connect().await?;
@@ -114,10 +121,11 @@ async fn choose_run(client: &Client, backup: &VerifiedBackup, overwrite: bool) -
         }
         VerifiedBackup::Current(backup) => (backup.get_id(), Some(backup)),
     };
-    let status = client.get_restore_status(id).await?;
-    if status.phase.is_some_and(|phase| phase < RestorePhase::Complete) {
+    if let Some(status) = client.find_incomplete_restore(id).await? {
+        ensure!(status.phase.is_some(), RequestError::RestoreIncomplete);
         return Ok(status.run);
     }
+    let status = client.get_restore_status(id).await?;
     // The earlier command may have been killed after its last request. Records written again would undo the writes of
     // the programs that it launched.
     if let Some(manifest) = backup.map(|backup| &backup.manifest)

@@ -1,0 +1,40 @@
+//! Ends an incomplete restore without its backup, by restoring `BackupId::EMPTY` on top of it.
+
+use meshvm_protocol::{BackupId, Incarnation, RecoveryStep, Response, RestoreRun, RestoreScope, ShardRequest};
+use tokio::time::sleep;
+
+use crate::catalog::JOB_POLL_INTERVAL;
+use crate::{Client, ClientError, Result};
+
+impl Client {
+    /// Keeps what the restore has loaded. Its jobs are abandoned, because their homes may lack launches that have run.
+    pub async fn abandon_restore(&self) -> Result<()> {
+        let id = BackupId::EMPTY;
+        let Some(incomplete) = self.find_incomplete_restore(id).await? else {
+            return Err(ClientError::InvalidArgument("the cluster has no incomplete restore".to_owned()));
+        };
+        let status = self.get_restore_status(id).await?;
+        let run = RestoreRun { number: status.next_number, scope: incomplete.run.scope };
+        let prepare = async {
+            match run.scope {
+                RestoreScope::RecordsAndJobs => {
+                    self.abandon_jobs(Incarnation(status.incarnation.0.saturating_add(1))).await
+                }
+                RestoreScope::Records => Ok(()),
+            }
+        };
+        self.run_phases(id, run, prepare, async |_| Ok(()), async { Ok(()) }).await
+    }
+
+    async fn abandon_jobs(&self, incarnation: Incarnation) -> Result<()> {
+        let request = ShardRequest::Recover { incarnation, step: RecoveryStep::AbandonPrograms };
+        loop {
+            let responses = self.broadcast_request(self.map().data_shards().collect(), request.clone()).await?;
+            let has_delivered_decisions = |response: &Response| matches!(response, Response::RecoveryProgress(progress) if progress.outbox_length == 0);
+            if responses.iter().all(|(_, response)| has_delivered_decisions(response)) {
+                return self.enter_incarnation(incarnation).await;
+            }
+            sleep(JOB_POLL_INTERVAL).await;
+        }
+    }
+}

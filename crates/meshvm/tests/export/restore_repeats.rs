@@ -1,0 +1,137 @@
+//! What an interrupted restore refuses, and how it ends after a recovery or without its backup.
+
+use meshvm_admin::ClusterOptions;
+use meshvm_protocol::{
+    BackupId, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, JobEntry, Response, RestorePhase,
+    RestoreRequest, RestoreRun, RestoreScope, ShardId, ShardRequest,
+};
+use serde_json::{Value, json};
+
+use crate::Bank;
+use crate::credits::FIRST_SHARD;
+use crate::restore::assert_refused;
+use crate::support::TIMEOUT;
+
+impl Bank {
+    /// Nodes 1 to 3 have shards 0 and 6, and the others shard 3.
+    fn start_six_nodes() -> Self {
+        Self::start_empty(ClusterOptions { shard_count: Some(6), ..ClusterOptions::new(6) })
+    }
+
+    fn import_partitions(&self, value: &str) {
+        self.import_records((0..100).map(|index| json!({"partition": index.to_string(), "key": "k", "value": value})));
+    }
+
+    /// Sends the requests with which the first restore of the cluster enters `phase`.
+    fn advance_restore(&self, backup: &str, scope: RestoreScope, phase: RestorePhase) -> meshvm_client::Result<()> {
+        let request = RestoreRequest::Advance(RestoreRun { number: 1, scope }, phase);
+        let request = ShardRequest::Restore(read_backup_id(backup), request);
+        self.client.map().all_shards().try_for_each(|shard| self.send_request(shard, request.clone()).map(drop))
+    }
+
+    fn count_records(&self) -> usize {
+        self.run_command("export").assert_success().parse_json_lines().len()
+    }
+}
+
+#[test]
+fn repeat_after_a_recovery_loads_only_the_shards_that_have_lost_the_backup() {
+    let bank = Bank::start_six_nodes();
+    bank.import_partitions("restored");
+    let backup = bank.create_backup("backup");
+    for phase in [RestorePhase::Loading, RestorePhase::Launching] {
+        bank.advance_restore(&backup, RestoreScope::Records, phase).unwrap();
+    }
+    bank.import_partitions("later");
+    bank.lose_nodes(3);
+    bank.run_command("restore backup").assert_success();
+    assert_eq!(bank.count_records(), 100);
+    let get_value = |shard| bank.run_command(&format!("get {} k", bank.find_partition(ShardId(shard)))).parse_json();
+    assert_eq!([3, 6].map(get_value), ["restored", "later"]);
+}
+
+#[test]
+fn command_that_outlives_a_recovery_does_not_complete_its_restore() {
+    let bank = Bank::start_six_nodes();
+    bank.import_partitions("restored");
+    let backup = bank.create_backup("backup");
+    bank.advance_restore(&backup, RestoreScope::Records, RestorePhase::Loading).unwrap();
+    bank.lose_nodes(3);
+    assert_refused(bank.advance_restore(&backup, RestoreScope::Records, RestorePhase::Launching), "repeat");
+    bank.run_command("restore backup").assert_success();
+    assert_eq!(bank.count_records(), 100);
+}
+
+#[test]
+fn interrupted_restore_completes_after_the_loss_of_the_metadata_shard() {
+    let source = Bank::start_with_shards(1);
+    source.import_partitions("restored");
+    source.run_credit("credits", "0").assert_success();
+    let backup = source.create_backup("backup");
+    source.test.cluster.kill().unwrap();
+    for scope in [RestoreScope::Records, RestoreScope::RecordsAndJobs] {
+        let bank = Bank::start_six_nodes();
+        bank.advance_restore(&backup, scope, RestorePhase::Loading).unwrap();
+        bank.lose_nodes(0);
+        bank.test.run_client(&["restore", &backup]).assert_success();
+        assert_eq!(bank.count_records(), 101);
+        let result_count = bank.run_command("job results credits").parse_json_lines().len();
+        assert_eq!(result_count, usize::from(scope == RestoreScope::RecordsAndJobs));
+        bank.write_program("credit.py", "def main(_):\n pass");
+        bank.run_credit("other", "0").assert_success();
+    }
+}
+
+#[test]
+fn incomplete_restore_fails_exports_undos_and_the_status_until_it_is_abandoned() {
+    let bank = Bank::start_with_shards(1);
+    bank.run_credit("credits", "0").assert_success();
+    let backup = bank.create_backup("backup");
+    bank.advance_restore(&backup, RestoreScope::Records, RestorePhase::Loading).unwrap();
+    let is_healthy = || bank.run_command("cluster status --json").parse_json()["is_healthy"] == true;
+    let is_refused = ["export", "job undo credits --dry-run"]
+        .map(|command| bank.run_command(command).stderr.contains("incomplete restore"));
+    assert_eq!((is_refused, is_healthy()), ([true; 2], false));
+    assert_eq!(bank.run_command("export --allow-inconsistent").assert_success().parse_json_lines().len(), 1);
+
+    bank.run_command("restore --abandon").assert_success();
+    assert_refused(bank.advance_restore(&backup, RestoreScope::Records, RestorePhase::Loading), "has begun meanwhile");
+    bank.run_credit("credits", "1").assert_success();
+    assert_eq!((bank.get_cents(), bank.count_records()), (Some(2), 1));
+    bank.test.wait_for_health("the cluster is healthy", |health| health.is_healthy);
+    bank.run_command("restore --abandon").assert_error("no incomplete restore");
+    bank.run_command("restore backup --overwrite").assert_success();
+    assert_eq!(bank.get_cents(), Some(1));
+}
+
+#[test]
+fn abandoned_restore_of_jobs_runs_none_of_their_programs_again() {
+    let (source, target) = (Bank::start_with_shards(1), Bank::start_with_shards(1));
+    source.run_credit("credits", "0").assert_success();
+    let backup = source.create_backup("backup");
+    target.interrupt_restore(&backup, FIRST_SHARD, || true);
+    // The catalog is loaded, and the launch is not.
+    let opener = CutOpener::new(CutId(1), CutScope::RecordsAndJobs, CUT_TIMEOUT_MAX);
+    let cut = source.run_rounds_on(source.client.map().all_shards().collect(), opener);
+    let request = ShardRequest::Cut(cut, CutRequest::ReadJobs(Default::default()));
+    let Ok(Response::JobPage(page)) = source.send_request(ShardId::METADATA, request) else { panic!() };
+    let entries = page.entries.into_iter().filter_map(|entry| match entry {
+        JobEntry::Catalog(entry) => Some(entry),
+        _ => None,
+    });
+    let request = ShardRequest::Restore(read_backup_id(&backup), RestoreRequest::LoadCatalog(entries.collect()));
+    target.send_request(ShardId::METADATA, request).unwrap();
+    std::fs::remove_dir_all(backup).unwrap();
+
+    target.run_command("restore --abandon").assert_success();
+    target.test.cluster.kill().unwrap();
+    target.test.cluster.start(TIMEOUT).unwrap();
+    target.run_credit("credits", "0").assert_error("abandoned");
+    target.run_credit("other", "0").assert_success();
+    assert_eq!(target.get_cents(), Some(1));
+}
+
+fn read_backup_id(backup: &str) -> BackupId {
+    let manifest: Value = serde_json::from_slice(&std::fs::read(format!("{backup}/backup.json")).unwrap()).unwrap();
+    BackupId(manifest["id"].as_u64().unwrap())
+}

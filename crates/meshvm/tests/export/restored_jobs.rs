@@ -1,0 +1,68 @@
+//! What commands report about jobs after a restore or a recovery.
+
+use meshvm_admin::ClusterOptions;
+use serde_json::json;
+
+use crate::Bank;
+
+#[test]
+fn repeated_undo_reports_a_conflict_where_a_restore_has_replaced_its_revert() {
+    let bank = Bank::start_with_shards(1);
+    bank.run_credit("credits", "0").assert_success();
+    bank.create_backup("backup");
+    bank.run_command("job undo credits").assert_success();
+    bank.run_credit("other", "0").assert_success();
+    bank.run_command("job undo credits").assert_success();
+    bank.run_command("restore backup --overwrite").assert_success();
+    let undo = bank.run_command("job undo credits");
+    assert_eq!((undo.code, undo.parse_json_lines().len(), bank.get_cents()), (Some(1), 1, Some(1)));
+}
+
+#[test]
+fn restore_keeps_the_retention_that_the_cluster_has() {
+    let (source, target) = (Bank::start_with_shards(1), Bank::start_with_shards(1));
+    let get_retention = |bank: &Bank| bank.run_command("job retention").assert_success().stdout;
+    source.run_command("job retention 30d").assert_success();
+    let backup = source.create_backup("backup");
+    target.run_command("job retention off").assert_success();
+    for expected in [get_retention(&target), get_retention(&source)] {
+        target.test.run_client(&["restore", &backup]).assert_success();
+        assert_eq!(get_retention(&target), expected);
+        target.replace_cluster();
+    }
+}
+
+#[test]
+fn restore_keeps_the_count_of_repeated_attempts() {
+    let (source, target) = (Bank::start_with_shards(2), Bank::start_with_shards(3));
+    source
+        .write_program("swap.py", "@atomic\ndef main(n):\n for i in range(4):\n  hop(str((n + i) % 4))\n  put('k', n)");
+    source.write_lines("inputs.jsonl", (0..200).map(|index| json!({"id": index, "input": index})));
+    source.run_command("run swap.py --job-id swaps --inputs inputs.jsonl").assert_success();
+    target.test.run_client(&["restore", &source.create_backup("backup")]).assert_success();
+    let [expected, actual] =
+        [source, target].map(|bank| bank.run_command("job status swaps --json").parse_json()["retry_count"].as_u64());
+    assert!(expected > Some(0));
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn repeated_detached_run_fails_if_programs_are_abandoned() {
+    let bank = Bank::start_empty(ClusterOptions { shard_count: Some(6), ..ClusterOptions::new(6) });
+    bank.write_program("endless.py", "def main(n):\n while n: hop('p')");
+    let run_detached = |arguments: &str| {
+        bank.run_command(&format!("run endless.py --detach --max-hops=4000000000 --gas=1000000000000000 {arguments}"))
+    };
+    // The homes of these programs survive.
+    let commands = [0, 1].map(|input| {
+        let job = meshvm_protocol::JobNumber(input + 1);
+        let id = (0..100).find(|id| bank.client.map().locate_program(job, &id.to_string()).0 == 6).unwrap();
+        let arguments = format!("--job-id=job-{input} --id={id} --input={input}");
+        run_detached(&arguments).assert_success();
+        assert_eq!(bank.get_job_number(&format!("job-{input}")), job);
+        arguments
+    });
+    bank.run_command("job results job-0").assert_success();
+    bank.lose_nodes(3);
+    assert_eq!(commands.map(|arguments| run_detached(&arguments).code), [Some(0), Some(1)]);
+}
