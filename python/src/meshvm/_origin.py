@@ -1,8 +1,9 @@
 """Tracks the record that a value came from, as the VM does, so that `put` can raise `ConflictError` in a test.
 
-CPython cannot attach anything to a plain dict, but a copy shares the key objects of its source, so those carry it.
+CPython cannot attach anything to a plain dict, but a copy shares the key objects of its source, so their `id` carries it.
 """
 
+from collections import OrderedDict
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -21,35 +22,42 @@ class Origin:
     hop_count: int
 
 
-class _FieldName(str):
-    """A key of a dict that came from a record."""
-
-    origin: Origin
+class _TextCopy(str):
+    """`str` of an instance is a new plain str, also for one character."""
 
 
 @dataclass
 class OriginTracker:
     """The origins of the values of one program."""
 
-    _keyless_values: dict[int, tuple[Any, Origin]] = field(default_factory=dict)
-    """Lists, and dicts, which may be or become empty, by `id`."""
+    _objects: dict[int, tuple[Any, Origin]] = field(default_factory=dict)
+    """Lists, dicts and the keys of dicts, by `id`."""
+    _key_ids: dict[int, set[int]] = field(default_factory=dict)
+    """For the `id` of a key, those of all keys that were tracked with it."""
 
     def set_origin(self, value: Any, origin: Origin) -> None:
         if isinstance(value, dict):
-            entries = list(value.items())
-            value.clear()
-            for name, item in entries:
-                tracked_name = _FieldName(name) if isinstance(name, str) else name
-                if isinstance(tracked_name, _FieldName):
-                    tracked_name.origin = origin
-                value[tracked_name] = item
+            # Reinserting closes the gaps of removed keys, which would make a running iterator skip entries.
+            if not self._has_removed_keys(value):
+                entries = [(str(_TextCopy(name)) if type(name) is str else name, item) for name, item in value.items()]
+                dict_type: Any = OrderedDict if isinstance(value, OrderedDict) else dict
+                dict_type.clear(value)
+                for name, item in entries:
+                    dict_type.__setitem__(value, name, item)
+                key_ids = {id(name) for name in value if type(name) is str and name}
+                self._key_ids.update(dict.fromkeys(key_ids, key_ids))
+            self._objects.update({id(name): (name, origin) for name in value if id(name) in self._key_ids})
         if isinstance(value, dict | list):
-            self._keyless_values[id(value)] = (value, origin)
+            self._objects[id(value)] = (value, origin)
+
+    def _has_removed_keys(self, value: dict[Any, Any]) -> bool:
+        key_ids = set(map(id, value))
+        groups = {id(group): group for key_id in key_ids if (group := self._key_ids.get(key_id))}
+        return not all(group <= key_ids for group in groups.values())
 
     def find_origin(self, value: Any, partition: str | None, key: str) -> Origin | None:
         """Return the latest origin of `value` in the record `key` of `partition`."""
-        origins = [name.origin for name in value if isinstance(name, _FieldName)] if isinstance(value, dict) else []
-        if id(value) in self._keyless_values:
-            origins.append(self._keyless_values[id(value)][1])
+        object_ids = map(id, [value, *value] if isinstance(value, dict) else [value])
+        origins = (self._objects[object_id][1] for object_id in object_ids if object_id in self._objects)
         matches = (origin for origin in origins if (origin.partition, origin.key) == (partition, key))
         return max(matches, key=lambda origin: origin.hop_count, default=None)

@@ -13,6 +13,7 @@ import traceback
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, redirect_stdout
 from pathlib import Path
+from types import ModuleType
 from typing import Any
 
 from meshvm._document import measure_document
@@ -27,6 +28,9 @@ DEFAULT_MAX_HOPS = 10_000
 RESULT_BYTES_MAX = 8 << 20
 BUILTINS = {"ConflictError": ConflictError}
 """What the VM defines without an import, and CPython does not."""
+MAIN_MODULE_NAME = "<run_path>"
+PRELOADED_MODULES = "__future__ __main__ abc collections datetime decimal hashlib itertools json math meshvm re typing"
+"""The modules that no file of a program hides."""
 
 
 class Store:
@@ -66,8 +70,10 @@ class Store:
         program_path = None if callable(program) else Path(program).resolve(strict=True)
         token = current_execution.set(execution)
         try:
-            with redirect_stdout(output), _isolate_modules(program_path):
-                main = program if callable(program) else runpy.run_path(os.fspath(program), BUILTINS)["main"]
+            with redirect_stdout(output), _isolate_modules(program_path) as namespace:
+                if not callable(program):
+                    namespace.update(runpy.run_path(os.fspath(program), BUILTINS, MAIN_MODULE_NAME))
+                main = program if callable(program) else namespace["main"]
                 if hasattr(main, ATOMIC_ATTRIBUTE):
                     backup = {partition: dict(records) for partition, records in self._partitions.items()}
                 result_text = encode_value(main(request))
@@ -81,16 +87,16 @@ class Store:
         finally:
             current_execution.reset(token)
 
-        status: Status = "hops_exhausted" if execution.exhaustion else "failed" if failure else "completed"
+        status: Status = "hops_exhausted" if execution.exhaustion else "completed" if failure is None else "failed"
         failure = execution.exhaustion or failure
-        if failure and backup is not None:
+        if failure is not None and backup is not None:
             self._partitions = backup
         return Result(
             id="test",
             status=status,
             aborted=failure is not None and backup is not None,
-            value=None if failure else value,
-            error=_describe_failure(failure, execution, program_path) if failure else None,
+            value=value if failure is None else None,
+            error=None if failure is None else _describe_failure(failure, execution, program_path),
             gas_used=0,
             hop_count=execution.hop_count,
             write_count=execution.write_count,
@@ -101,29 +107,37 @@ class Store:
 
 
 @contextmanager
-def _isolate_modules(program_path: Path | None) -> Iterator[None]:
-    """Let a program import the modules in its directory, each with fresh globals as on a cluster."""
+def _isolate_modules(program_path: Path | None) -> Iterator[dict[str, Any]]:
+    """Let a program import the modules in its directory, each with fresh globals as on a cluster.
+
+    Yields the namespace of the module that stands for the main file in `sys.modules`.
+    """
     if program_path is None:
-        yield
+        yield {}
         return
     directory = program_path.parent
-    packages = {path.stem for path in directory.iterdir()} - {"meshvm", "__main__"}
+    packages = {path.stem for path in directory.iterdir()} - set(PRELOADED_MODULES.split())
+    module_names = {path.stem for path in directory.glob("*.py")}
+    module_names |= {path.parent.name for path in directory.glob("*/*.py")}
 
     def remove_own_modules() -> dict[str, Any]:
         def is_own(name: str) -> bool:
             module = sys.modules[name]
             locations = [getattr(module, "__file__", None) or "", *getattr(module, "__path__", ())]
-            return any(Path(location).is_relative_to(directory) for location in locations)
+            is_hidden = name.partition(".")[0] in module_names
+            return is_hidden or any(Path(location).is_relative_to(directory) for location in locations)
 
         names = [name for name in list(sys.modules) if name.partition(".")[0] in packages and is_own(name)]
         return {name: sys.modules.pop(name) for name in names}
 
     callers_modules = remove_own_modules()
     sys.path.insert(0, str(directory))
+    main_module = sys.modules[MAIN_MODULE_NAME] = ModuleType(MAIN_MODULE_NAME)
     try:
-        yield
+        yield vars(main_module)
     finally:
         remove_own_modules()
+        sys.modules.pop(MAIN_MODULE_NAME, None)
         sys.path.remove(str(directory))
         sys.modules.update(callers_modules)
 

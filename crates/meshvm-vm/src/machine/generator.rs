@@ -1,7 +1,8 @@
 //! Generators. A running generator is an ordinary frame, and a suspended one keeps its registers in the heap.
 //!
 //! The instruction of the frame below decides what a `Yield` does: `ForNext` takes the item, `In` tests it, `+=` and
-//! `|=` add it, and any other instruction is waiting for all items, which are buffered in the generator.
+//! `|=` add it, and any other instruction is waiting for all items, which are buffered in the generator. Unpacking stops at
+//! the first excess item. In a state of 0.2.0, `|=` and unpacking may have buffered more, and then wait for all items.
 
 use super::instruction::{expect_kind, read_operand};
 use super::{Frame, Interpreter};
@@ -133,7 +134,8 @@ impl Interpreter {
                 if let [dict, source] =
                     [left, right].map(|operand| read_operand(module, &self.stack[consumer.base..], operand))
                     && dict.has_tag(Kind::Dict)
-                    && source == self.stack[frame.base - 1] =>
+                    && source == self.stack[frame.base - 1]
+                    && !self.heap.read_fields::<3>(source)?[BUFFER_FIELD].has_tag(Kind::List) =>
             {
                 self.suspend_generator(module)?;
                 let pairs = self.heap.new_tuple(&[item])?;
@@ -147,7 +149,7 @@ impl Interpreter {
                     self.heap.store_field(generator, BUFFER_FIELD, buffer)?;
                 }
                 if let Some(target_count) = self.count_unpacking_targets(module)
-                    && self.heap.get_item_block(buffer)?.length >= target_count
+                    && self.heap.get_item_block(buffer)?.length == target_count
                 {
                     self.heap.store_field(generator, BUFFER_FIELD, Value::NONE)?;
                     self.suspend_generator(module)?;

@@ -1,6 +1,7 @@
 //! The promises of the VM that a comparison with CPython cannot check: budgets, limits, images and invalid input.
 
 mod budgets;
+mod buffered_generators;
 mod classes;
 mod conflicts;
 mod copies;

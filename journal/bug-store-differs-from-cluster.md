@@ -1,0 +1,19 @@
+# B249: `testing.Store` gave other results than a cluster
+
+Found by the independent test of the clients, in eight cases.
+
+| Cause | Fix |
+|---|---|
+| Keys of a subclass of `str` carried the origins, and replaced enum keys | Plain copies of the keys, tracked by `id` |
+| `put` reinserted the keys of a dict with a removed key, so a running loop skipped one | Such a dict keeps its key objects |
+| Only modules from the program's directory were hidden | So is every module with the name of one of its files |
+| The main file was not in `sys.modules` during `main` | A module stands for it |
+| The truth of an exception decided the status | A comparison with `None` |
+
+Test: `test_store_agreement.py`.
+
+Cost: after a `put` of a dict with a removed key, its earlier copies count as current too.
+
+Open, with expected failures: if a dict is merged from two reads of one record, `Store` checks the read that supplied its keys, and a
+cluster the one that supplied its values. CPython has no hook for merging plain dicts, and `get(key) | stale` can be the same objects
+as `get(key)` after `-= 1`. A subclass of `dict` would be visible to `type`, and `{**record}` drops it.

@@ -1,0 +1,52 @@
+"""`Store` gives the results of a cluster for programs that could observe how it runs them."""
+
+import calendar
+import sys
+import textwrap
+from pathlib import Path
+
+import pytest
+
+from meshvm.testing import Store
+
+HEADER = """from __future__ import annotations
+from dataclasses import dataclass
+from enum import Enum
+from meshvm import add, get, hop, put
+
+class Status(str, Enum):
+    LOST = "lost"
+
+class Problems(Exception):
+    def __len__(self):
+        return 0
+
+def main(request):
+    hop("p")
+    record = get("k")
+"""
+MERGE_ORDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="B249: a dict keeps its first key object")
+
+
+@pytest.mark.parametrize(
+    ("body", "expected"),
+    [
+        ("record[Status.LOST] = 1; put('k', record); return record['lost']", 1),
+        ("del record['a']; return [put('k', record) or name for name in record]", ["b", "c"]),
+        ("return all(type(name) is str for name in record)", True),
+        ("import calendar; return calendar.CENTS", 1),
+        ("@dataclass\nclass Row:\n    grams: int\nreturn Row(1).grams", 1),
+        ("raise Problems()", "Problems"),
+        ("put('k', {**record, 'd': 1}); hop('p'); put('k', {**record, 'e': 1})", "ConflictError"),
+        ("del record['a']; put('k', record); hop('p'); put('k', {**record})", None),
+        ("add('k', 'a', 1); hop('p'); put('k', {'a': 1})", None),
+        pytest.param("hop('p'); add('k', 'a', 1); put('k', get('k') | record)", "ConflictError", marks=MERGE_ORDER),
+        pytest.param("hop('p'); add('k', 'a', 1); put('k', record | get('k'))", None, marks=MERGE_ORDER),
+    ],
+)
+def test_store_gives_the_result_of_a_cluster(tmp_path: Path, body: str, expected: object) -> None:
+    (tmp_path / "calendar.py").write_text("CENTS = 1")
+    (tmp_path / "program.py").write_text(HEADER + textwrap.indent(body, "    "))
+    result = Store({"p": {"k": {"a": 1, "b": 2, "c": 3}}}).run(tmp_path / "program.py")
+    assert (result.error["type"] if result.error else result.value) == expected
+    assert sys.modules["calendar"] is calendar
