@@ -13,11 +13,22 @@ anew. 1,981 passed, and 61 that pass under CPython failed without a refusal.
 The first row and `bool.from_bytes` were silently wrong values. Tests: `subclass_protocols.py`, and the VM's `unsupported.rs`.
 The fixes cost nothing.
 
+## The remainder
+
+| Cause | Now |
+|---|---|
+| The names of the methods, and the `__slots__`, that `dataclass` generates; `repr(MISSING)` | As in CPython |
+| A field's `metadata` could be changed | `UnsupportedError` |
+| A circular import read a constant or function before its assignment (lead L9) | An error: the definitions of such modules stay variables |
+
+Tests: `unsupported.rs`. Cost: modules in a cycle of imports get no constant folding across statements.
+
 ## Still open
-Besides the documented differences and limits:
-- Introspection of the library: the `__qualname__` and `__slots__` that `dataclass` generates, `repr(MISSING)`, the memo of `deepcopy`.
-- Invalid programs that complete: changing a field's `metadata`, `__eq__ = str.__eq__` in a subclass of `int`, and a circular import
-  that reads a constant before its assignment (lead L9).
+- `__eq__ = str.__eq__` in a subclass of `int` completes. One library function is that method of all builtin types, so it does not
+  know its owner. Expected failure: `special_method_of_a_builtin_type_rejects_another_type`.
+- A module in a cycle keeps its imported names as constants: making them variables refused valid uses of `TYPE_CHECKING`. It keeps all
+  constants if it has a generator with cleanup code, which a `for` loop closes only if its function is constant.
+- The memo of `deepcopy` has other keys. CPython's are addresses, and its manual calls the memo opaque.
 - The `repr` of a container that an item's `__repr__` shows again raises `RecursionError`.
 
 The case in bytes formatting is [a bug of CPython](library-modules.md#testing).

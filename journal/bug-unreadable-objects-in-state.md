@@ -12,5 +12,7 @@ Tests: `unreadable_state.rs` of the VM.
 
 Cost: each `yield` looks up the liveness of its references. A stop that uses a collapsed container pays gas for decoding it again.
 
-Still open: decoding a container loses the position of its encoding. So rows that were themselves decoded, and lists of over a
-million scalars, cannot be collapsed. `large_request_of_numbers_stays_in_the_input` shows that.
+A list or dict of over a million scalars could not be collapsed either, because decoding lost the position of its encoding. Its
+storage now keeps that position in a spare word, and the scalars that still equal their encodings are collapsed. Tests:
+`large_request_of_numbers_stays_in_the_input`, `changed_scalars_of_a_large_request_survive_its_hops`. A container that has grown,
+and a small row that was itself decoded, count as the manual says.

@@ -12,19 +12,44 @@ from _native import (
     find_own_member,
     find_special,
     get_attribute,
+    new_instance,
     read_attributes,
     refuse,
     set_attribute,
     store_attribute,
 )
 
-MISSING = object()
-KW_ONLY = object()
+
+class _MISSING_TYPE:
+    pass
+
+
+class _KW_ONLY_TYPE:
+    pass
+
+
+MISSING = _MISSING_TYPE()
+KW_ONLY = _KW_ONLY_TYPE()
 InitVar = object()
 
 
 class FrozenInstanceError(AttributeError):
     pass
+
+
+class _Metadata(dict):
+    """Stands for a `mappingproxy`."""
+
+    def _reject_change(self, /, *arguments: Any, **entries: Any) -> None:
+        refuse("the metadata of a field cannot be changed")
+
+    __setitem__ = __delitem__ = __ior__ = clear = pop = popitem = setdefault = update = _reject_change
+
+    def __str__(self) -> str:
+        return repr(dict(self))
+
+    def __repr__(self) -> str:
+        return f"mappingproxy({dict(self)!r})"
 
 
 class Field:
@@ -72,7 +97,8 @@ def field(
     ]
     if result.default is not MISSING and result.default_factory is not MISSING:
         raise ValueError("cannot specify both default and default_factory")
-    result.init, result.repr, result.hash, result.compare, result.metadata = init, repr, hash, compare, metadata or {}
+    result.init, result.repr, result.hash, result.compare = init, repr, hash, compare
+    result.metadata = new_instance(_Metadata, metadata if type(metadata) is dict else dict(metadata or {}))
     return result
 
 
@@ -155,7 +181,17 @@ def _build_repr(names: list[str]) -> Callable[[Any], str]:
     def format_fields(self: Any) -> str:
         return f"{type(self).__qualname__}({', '.join(f'{name}={get_attribute(self, name)!r}' for name in names)})"
 
-    return lambda self: guard_repr(self, "...", lambda: format_fields(self))
+    def __repr__(self: Any) -> str:
+        return guard_repr(self, "...", lambda: format_fields(self))
+
+    return __repr__
+
+
+def _build_hash(names: list[str]) -> Callable[[Any], int]:
+    def __hash__(self: Any) -> int:
+        return hash(read_attributes(self, names))
+
+    return __hash__
 
 
 def _build_comparison(symbol: str, names: list[str]) -> Callable[[Any, Any], Any]:
@@ -167,10 +203,24 @@ def _build_comparison(symbol: str, names: list[str]) -> Callable[[Any, Any], Any
     return compare
 
 
+def _set_member(cls: Any, name: str, member: Any) -> None:
+    if callable(member):
+        member.__name__, member.__qualname__ = name, f"{cls.__qualname__}.{name}"
+    setattr(cls, name, member)
+
+
+def _list_own_slots(cls: Any, names: list[str]) -> tuple[str, ...]:
+    inherited = []
+    for base in cls.__mro__[1:]:
+        slots = find_own_member(base, "__slots__", ())
+        inherited += [slots] if isinstance(slots, str) else slots
+    return tuple(name for name in names if name not in inherited)
+
+
 def _add_method(cls: Any, name: str, method: Any) -> None:
     if find_own_member(cls, name, None) is not None:
         raise TypeError(f"Cannot overwrite attribute {name} in class {cls.__name__}")
-    setattr(cls, name, method)
+    _set_member(cls, name, method)
 
 
 def _freeze_class(cls: Any, names: list[str]) -> None:
@@ -228,11 +278,11 @@ def dataclass(
                 name for name, entry in entries.items() if entry.init and not entry.kw_only
             )
         if slots:
-            members["__slots__"] = tuple(names)
+            members["__slots__"] = _list_own_slots(cls, names + ["__weakref__"] * weakref_slot)
             members["<slots>"] = collect_slots(cls.__name__, {"__slots__": names}, cls.__bases__)
         for name, member in members.items():
             if name not in own_members:
-                setattr(cls, name, member)
+                _set_member(cls, name, member)
         if order:
             for name, symbol in ("__lt__", "<"), ("__le__", "<="), ("__gt__", ">"), ("__ge__", ">="):
                 _add_method(cls, name, _build_comparison(symbol, compared_names))
@@ -240,11 +290,7 @@ def dataclass(
             _freeze_class(cls, names)
         if unsafe_hash or (eq and own_members.get("__hash__") is None):
             hashed_names = [entry.name for entry in stored if (entry.compare if entry.hash is None else entry.hash)]
-            _add_method(
-                cls,
-                "__hash__",
-                (lambda self: hash(read_attributes(self, hashed_names))) if unsafe_hash or frozen else None,
-            )
+            _add_method(cls, "__hash__", _build_hash(hashed_names) if unsafe_hash or frozen else None)
         return cls
 
     return convert_class if cls is None else convert_class(cls)

@@ -1,6 +1,6 @@
 """Tracks the record that a value came from, as the VM does, so that `put` can raise `ConflictError` in a test.
 
-CPython cannot attach anything to a plain dict, but a copy shares the key objects of its source, so their `id` carries it.
+CPython cannot attach anything to a plain dict, but a copy shares the key objects of its source, so those carry it.
 """
 
 from collections import OrderedDict

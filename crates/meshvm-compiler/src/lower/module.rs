@@ -44,6 +44,9 @@ pub(crate) fn get_simple_assignment(statement: &Stmt) -> Option<(&str, &Expr)> {
 impl<'a> Lowerer<'a> {
     /// Lowers the whole program. The entry point runs the top level of the main file and returns `main(request)`.
     pub(super) fn lower_entry_point(&mut self, hoists_imports: bool) {
+        for (unit, is_circular) in self.units.iter_mut().zip(crate::files::find_circular_files(self.files)) {
+            unit.is_circular = is_circular;
+        }
         self.declare_file(MAIN_FILE);
         let mut body = self.lower_top_level(MAIN_FILE);
         if hoists_imports {
@@ -156,12 +159,18 @@ impl<'a> Lowerer<'a> {
         if file_index == MAIN_FILE {
             self.main_range = self.find_main().filter(|_| binding_counts["main"] == 1).map(Ranged::range);
         }
-        let (first_reads, is_read_early) = (find_first_reads(&statements), self.units[file_index].is_read_early);
+        let (first_reads, unit) = (find_first_reads(&statements), &self.units[file_index]);
+        // A `for` loop closes only the generator of a constant function.
+        let mut functions = statements.iter().filter_map(|statement| statement.as_function_def_stmt());
+        let keeps_definitions = unit.is_circular && !functions.any(|function| has_cleanup_around_yield(&function.body));
+        let is_read_early = unit.is_read_early;
         for (index, statement) in statements.into_iter().enumerate() {
             let is_constant = |name: &str| {
                 binding_counts.get(name) == Some(&1) && first_reads.get(name).is_none_or(|&first| first > index)
             };
-            let definition = self.declare_constants(statement, is_constant, is_read_early);
+            let is_import = matches!(statement, Stmt::Import(_) | Stmt::ImportFrom(_));
+            let keeps_variables = is_read_early || (keeps_definitions && !is_import);
+            let definition = self.declare_constants(statement, is_constant, keeps_variables);
             self.units[file_index].statements.push((statement, definition));
         }
     }

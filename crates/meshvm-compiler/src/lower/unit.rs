@@ -24,6 +24,8 @@ pub(super) struct Unit<'a> {
     pub(super) phase: Phase,
     /// Whether a circular import has resolved a variable, which therefore cannot become a constant.
     pub(super) is_read_early: bool,
+    /// Whether another file may run, and read a name of this one, before this top level has assigned it.
+    pub(super) is_circular: bool,
     /// False after `from __future__ import annotations`.
     pub(super) evaluates_annotations: bool,
     /// The top-level statements, each with the symbol that replaces it.
@@ -44,6 +46,7 @@ impl Unit<'_> {
             scope: None,
             phase: Phase::Parsed,
             is_read_early: false,
+            is_circular: false,
             evaluates_annotations: true,
             statements: Vec::new(),
         }

@@ -47,8 +47,9 @@ impl Heap {
         }
     }
 
-    /// Decodes the items, or the keys and values, of the container that `container` refers to.
-    fn decode_children(&mut self, container: Value) -> Result<Block> {
+    /// Decodes the items, or the keys and values, of the container that `container` refers to. Returns their storage
+    /// and their number.
+    fn decode_children(&mut self, container: Value) -> Result<(Block, usize)> {
         let [_, encoding] = self.read_fields(container)?;
         let (document, mut reader) = (encoding.to_span(), Reader::new(self.get_bytes(encoding)?));
         let count = match reader.read_item().ok().filter(|_| encoding.has_tag(Kind::Document)) {
@@ -58,7 +59,8 @@ impl Heap {
         };
         let mut offset = reader.offset();
         self.charge(2 * count + document.length / 64)?;
-        let children = self.allocate(count)?;
+        let has_hint = document.is_in_input && count >= super::runs::HINTED_WORDS_MIN;
+        let children = Block { length: count, ..self.allocate(count + usize::from(has_hint))? };
         for child_offset in children.to_range() {
             let bytes = self.get_bytes(encoding)?;
             let (start, mut reader) = (offset, Reader::at_offset(bytes, offset));
@@ -80,7 +82,10 @@ impl Heap {
                 }
             };
         }
-        Ok(children)
+        if has_hint {
+            self.words[children.offset + count] = super::runs::encode_hint(document);
+        }
+        Ok((Block { length: count + usize::from(has_hint), ..children }, count))
     }
 
     pub(crate) fn decode_list(&mut self, list: Value) -> Result<Block> {
@@ -88,9 +93,9 @@ impl Heap {
             return Ok(Block { length: self.read_fields::<1>(list)?[0].to_usize(), ..items });
         }
         self.record_reread(list)?;
-        let items = self.decode_children(list)?;
-        self.set_list_storage(list, items.length, items)?;
-        Ok(items)
+        let (storage, length) = self.decode_children(list)?;
+        self.set_list_storage(list, length, storage)?;
+        Ok(Block { length, ..storage })
     }
 
     pub(crate) fn decode_dict(&mut self, dict: Value) -> Result<()> {
@@ -98,12 +103,29 @@ impl Heap {
             return Ok(());
         }
         self.input.record_dict_use(self.read_fields::<2>(dict)?[1].to_span());
-        let entries = self.decode_children(dict)?;
+        let (entries, word_count) = self.decode_children(dict)?;
         // A key that is not a str could be a dict, whose hash would decode it in turn.
-        if !self.read(entries)?.iter().step_by(2).all(|key| key.has_tag(Kind::Str)) {
+        if !self.read(entries)?.iter().take(word_count).step_by(2).all(|key| key.has_tag(Kind::Str)) {
             return Err(new_corruption_error());
         }
-        self.set_entries(dict, entries, entries.length / 2)
+        self.set_entries(dict, entries, word_count / 2)
+    }
+
+    /// Whether `value` is the scalar whose encoding is `document`.
+    pub(super) fn is_decoded_scalar(&self, value: Value, document: Span) -> bool {
+        match self.try_read_span(document).and_then(|bytes| read_element(&mut Reader::new(bytes), document)) {
+            Some(Element::Immediate(scalar)) => scalar == value,
+            Some(Element::Number(number)) if value.is_block() && matches!(value.kind(), Kind::Int | Kind::Float) => {
+                match (number, self.get_number(value)) {
+                    (Number::Int(int), Some(Number::Int(other))) => int == other,
+                    (Number::Float(float), Some(Number::Float(other))) => {
+                        !float.is_nan() && float.to_bits() == other.to_bits()
+                    }
+                    _ => false,
+                }
+            }
+            _ => false,
+        }
     }
 
     /// Decodes the dict `document` into alternating keys and values, and returns their number. `None` if they exceed

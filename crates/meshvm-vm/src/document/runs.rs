@@ -1,16 +1,24 @@
 //! Undoing the decoding of the rows of a large request, in a state that would otherwise exceed its limit.
 //!
 //! The storage of a *collapsed* list or dict is a tuple of its words, in which a `Document` stands for a run of consecutive
-//! values of the input. The next access expands it to the same words again.
+//! values of the input, followed by the capacity and the hint. The next access expands it to the same words again.
+//!
+//! A scalar does not refer to its encoding. So the storage of a large container of the input has a spare last word with a
+//! *hint*: an int that locates the container's encoding. Only the scalars that still equal it are collapsed.
 
-use meshvm_document::Reader;
+use meshvm_document::{Item, Reader};
 
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
 use crate::objects::get_used_entry_words;
-use crate::value::{Block, Kind, Span, Value};
+use crate::value::{Block, Kind, SPAN_LIMIT, Span, Value};
 
 const STORAGE_FIELD: usize = 1;
+pub(super) const HINTED_WORDS_MIN: usize = 64;
+
+pub(super) fn encode_hint(document: Span) -> Value {
+    Value::from_usize(document.offset * SPAN_LIMIT + document.length)
+}
 
 /// Whether the bytes of the input between `first` and `second` are the encodings of `words`: nothing, or one str.
 fn is_continuation(first: Span, words: &[Value], second: Span) -> bool {
@@ -43,20 +51,46 @@ impl Heap {
         Ok(if container.has_tag(Kind::List) { counts.to_usize() } else { get_used_entry_words(counts) })
     }
 
+    /// The encodings of the last `count` children of the container that `hint` locates.
+    fn locate_children(&self, hint: Value, count: usize) -> Option<Vec<Span>> {
+        let hint = usize::try_from(hint.to_small_int()?).ok().filter(|hint| *hint > 0)?;
+        let document =
+            Span { offset: hint / SPAN_LIMIT, length: hint % SPAN_LIMIT, is_in_input: true, is_known_ascii: false };
+        (document.offset + document.length <= self.input.len()).then_some(())?;
+        let mut reader = Reader::new(self.try_read_span(document)?);
+        let child_count = match reader.read_item().ok()? {
+            Item::Array(length) => length,
+            Item::Map(length) => 2 * length,
+            _ => return None,
+        };
+        let children = (0..child_count).map(|_| {
+            let start = reader.offset();
+            reader.skip_value().ok()?;
+            Some(Span { offset: document.offset + start, length: reader.offset() - start, ..document })
+        });
+        let mut children: Vec<_> = children.collect::<Option<_>>()?;
+        children.drain(..child_count.checked_sub(count)?);
+        Some(children)
+    }
+
     /// Collapses the decoded `container`. Only an item that `is_unshared` can lose its identity.
     pub(crate) fn collapse_runs(&mut self, container: Value, is_unshared: impl Fn(Value) -> bool) -> Result<()> {
-        let offset = self.read_fields::<2>(container)?[STORAGE_FIELD].to_block().offset;
+        let Block { offset, length } = self.read_fields::<2>(container)?[STORAGE_FIELD].to_block();
         let used_block = Block { offset, length: self.count_used_words(container)? };
         let (mut words, mut run_index) = (Vec::<Value>::new(), None);
         let words_per_item = if container.has_tag(Kind::List) { 1 } else { 2 };
-        for &word in self.read(used_block)? {
-            let Some(mut run) = self.find_input_encoding(word).filter(|_| is_unshared(word)) else {
+        let hint = if length > used_block.length { self.load(offset + length - 1)? } else { Value::ZERO };
+        let children = self.locate_children(hint, length - 1).unwrap_or_default();
+        self.charge(children.len())?;
+        for (index, &word) in self.read(used_block)?.iter().enumerate() {
+            let scalar = children.get(index).copied().filter(|child| self.is_decoded_scalar(word, *child));
+            let Some(mut run) = scalar.or(self.find_input_encoding(word).filter(|_| is_unshared(word))) else {
                 words.push(word);
                 continue;
             };
             if let Some(index) = run_index
                 && let previous = Value::to_span(words[index])
-                && words.len() - index == words_per_item
+                && words.len() - index <= words_per_item
                 && is_continuation(previous, &words[index + 1..], run)
             {
                 run = Span { length: run.offset + run.length - previous.offset, ..previous };
@@ -65,7 +99,8 @@ impl Heap {
             run_index = Some(words.len());
             words.push(Value::from_span(Kind::Document, run));
         }
-        if words.len() == used_block.length || offset < self.patches.shared_length {
+        words.extend([Value::from_usize(if children.is_empty() { used_block.length } else { length }), hint]);
+        if words.len() >= used_block.length || offset < self.patches.shared_length {
             return Ok(());
         }
         let block = Block { offset, length: words.len() };
@@ -79,10 +114,15 @@ impl Heap {
         if !collapsed.has_tag(Kind::Tuple) {
             return Ok(None);
         }
-        let storage = self.allocate(self.count_used_words(container)?)?;
+        let [.., capacity, hint] = *self.read(collapsed.to_block())? else { return Err(new_corruption_error()) };
+        let used_count = self.count_used_words(container)?;
+        let storage = self.allocate(capacity.to_usize().max(used_count))?;
+        if storage.length > used_count {
+            self.words[storage.offset + storage.length - 1] = hint;
+        }
         self.charge(3 * storage.length)?;
-        let mut free_offsets = storage.to_range();
-        for offset in collapsed.to_block().to_range().take(storage.length) {
+        let mut free_offsets = Block { length: used_count, ..storage }.to_range();
+        for offset in collapsed.to_block().to_range().take(used_count) {
             let word = self.load(offset)?;
             if word.has_tag(Kind::Document) {
                 self.decode_run(word.to_span(), &mut free_offsets)?;

@@ -121,8 +121,27 @@ def main(request):
 }
 
 #[test]
-#[should_panic(expected = "MemoryError")]
 fn large_request_of_numbers_stays_in_the_input() {
     let request = format!("[{}]", format_rows(1_100_000, |_| "1".to_owned()));
     assert_eq!(format_result(&crate::new_runner("hop(str(request[0])); return request[1]").run(&request)), "1");
+}
+
+#[test]
+fn changed_scalars_of_a_large_request_survive_its_hops() {
+    let source = "
+from meshvm import hop
+def main(request):
+    items, table = request
+    items.pop(0), items.pop(), table.pop('3')
+    for index in range(3):
+        items[index], items[-1 - index], table[str(index)] = -index, [index], None
+        hop('a')
+    items.append(7)
+    return items[:9], items[-5:], len(items), list(table.values())[:5], sum(filter(None, table.values()))";
+    let items = format_rows(1_100_000, |index| ["1", "0.0", "true", r#""a""#, "1e300"][index % 5].to_owned());
+    let table = format_rows(500_000, |index| format!(r#""{index}": 1"#));
+    assert_eq!(
+        format_result(&Runner::new(source).run(&format!("[[{items}], {{{table}}}]"))),
+        r#"[[0,-1,-2,1e+300,1,0.0,true,"a",1e+300],[1,[2],[1],[0],7],1099999,[null,null,null,1,1],499996]"#
+    );
 }

@@ -16,7 +16,8 @@ fn join_statements(statements: &[&str]) -> String {
 
 #[test]
 fn constructs_without_a_faithful_implementation_are_unsupported() {
-    let programs: [&[&str]; 11] = [
+    let programs: [&[&str]; 12] = [
+        &["import dataclasses", "dataclasses.field(metadata={}).metadata[1] = 1"],
         &["import dataclasses", "@dataclasses.dataclass", "class Parcel:", "  if not request: volume: int = 2"],
         &["import typing", "class Parcel(typing.NamedTuple):", "  if not request: volume: int = 2"],
         &["import datetime as d", "zone = d.timezone(d.timedelta(hours=1))", "d.time(tzinfo=zone).tzinfo is zone"],
@@ -45,19 +46,25 @@ fn module_with_the_first_class_runtime_keeps_its_hashes_and_conversions() {
 }
 
 #[test]
-#[should_panic(expected = "_build_comparison")]
 fn introspection_of_generated_members_matches_cpython() {
     let result = evaluate(&join_statements(&[
-        "import dataclasses",
-        "@dataclasses.dataclass",
-        "class Parcel: pass",
-        "return Parcel.__eq__.__qualname__",
+        "from dataclasses import MISSING, dataclass",
+        "class Base: __slots__ = 'grams'",
+        "@dataclass(frozen=True, slots=True)",
+        "class Parcel(Base): grams: int; zone: int",
+        "return Parcel.__eq__.__qualname__, Parcel.__hash__.__name__, Parcel.__slots__, repr(MISSING).split()[0]",
     ]));
-    assert!(result.contains("Parcel.__eq__") || result.starts_with("UnsupportedError"), "{result}");
+    assert_eq!(result, r#"["main.<locals>.Parcel.__eq__","__hash__",["zone"],"<dataclasses._MISSING_TYPE"]"#);
 }
 
 #[test]
-#[should_panic(expected = "the constant was visible")]
+#[should_panic(expected = "the receiver was accepted")]
+fn special_method_of_a_builtin_type_rejects_another_type() {
+    let result = evaluate(&join_statements(&["class Code(int): __eq__ = str.__eq__", "return Code(1) == 1"]));
+    assert!(result.contains("Error"), "the receiver was accepted");
+}
+
+#[test]
 fn circular_import_cannot_read_a_constant_before_its_assignment() {
     let modules = [("a.py", "import b\nRATE = 1"), ("b.py", "import a\nCOPY = a.RATE")];
     let modules = modules.map(|(path, text)| (path.to_owned(), text.to_owned())).into();
