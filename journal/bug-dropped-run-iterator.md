@@ -5,7 +5,7 @@ Found by the project itself (K15). Three runs of a script with `return client.ru
 **Cause.** An unread run stayed resumable, and so did each unread call that resumed it.
 
 **Fix.** The finalizer commits `Delivered`, so the same call raises an error that names `job_id` and `new_job`. An unread
-retry does the same (B189). If an exception is being handled or was uncaught, the run stays resumable. Releasing the job
+retry does the same (B189). If an exception was uncaught, the run stays resumable. Releasing the job
 was rejected: a finalizer cannot see `sys.exit(1)` or an exception that was caught, whose repeat would then run every program
 again.
 

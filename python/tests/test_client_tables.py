@@ -196,6 +196,17 @@ def test_range_index_gives_keys_only_in_a_data_frame(import_values):
         import_values(pyarrow.table(frame).sort_by("amount"))
 
 
+def test_times_keep_their_values_beside_cells_of_other_types(import_values):
+    time = datetime.datetime(2024, 1, 2, 15, 30)
+    for cells, expected in [
+        ([time.date(), time], ["2024-01-02", "2024-01-02T15:30:00"]),
+        ([[time], [45294]], [["2024-01-02T15:30:00"], [45294]]),
+        ([time, time.replace(tzinfo=datetime.UTC)], ["2024-01-02T15:30:00", "2024-01-02T15:30:00+00:00"]),
+    ]:
+        frame = pandas.DataFrame({"key": ["a", "b"], "x": pandas.Series(cells, dtype=object)})
+        assert [value["x"] for value in import_values(frame)] == expected
+
+
 def test_polars_columns_without_a_value_are_imported(import_values):
     frame = polars.DataFrame({"key": ["a"], "time": [None], "scans": [[]], "address": [{"city": None}]})
     assert import_values(frame) == [{"time": None, "scans": [], "address": {"city": None}}]

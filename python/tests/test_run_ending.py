@@ -117,6 +117,7 @@ def test_retry_after_a_dropped_iterator_needs_its_number(client: Client, tmp_pat
     "statement",
     [
         "next(client.run({}))",
+        "results = client.run({}); next(results)\ntry: 1 / 0\nexcept ZeroDivisionError: del results",
         "results = client.run({}); list(zip([0], results))",
         DELEGATING_GENERATOR + "next(generate_results())",
         DELEGATING_GENERATOR + "results = generate_results(); list(zip([0], results))",
@@ -138,6 +139,7 @@ def test_call_after_reading_all_results_without_the_end_is_refused(
     ("statement", "exit_status"),
     [
         ("for result in client.run({}): 1 / 0", 1),
+        ("results = client.run({}); next(results)\ntry: 1 / 0\nfinally: del results", 1),
         (DELEGATING_GENERATOR + "for result in generate_results(): 1 / 0", 1),
         ("results = client.run({}); next(results); results.close()", 0),
     ],

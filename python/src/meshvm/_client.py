@@ -378,8 +378,8 @@ def _find_failures(summary: dict[str, Any]) -> MeshvmError | None:
 
 
 def _get_exception_ids() -> set[int]:
-    """Identify the exception that is being handled, and the last uncaught one."""
-    return {id(error) for error in (sys.exception(), getattr(sys, "last_value", None)) if error is not None}
+    """Identify the last uncaught exception, if there is one."""
+    return {id(sys.last_value)} if hasattr(sys, "last_value") else set()
 
 
 def _complete_launch(reader: CallReader, warning: str, process_id: int, earlier_exception_ids: set[int]) -> None:

@@ -31,13 +31,13 @@ def prepare_table(table: Any) -> Any:
 
 
 def _prepare_pandas_frame(frame: Any) -> Any:
-    """Convert dicts with different keys to JSON. As one struct, each would get the keys of all others as nulls."""
+    """Convert cells without a common type to JSON. As one struct, each dict would get the keys of all others."""
     # Arrow would have a range only in its metadata.
     has_own_name = str(frame.index.name).lower() not in {str(title).lower() for title in frame.columns}
     if frame.index.name is not None and has_own_name and isinstance(frame.index, sys.modules["pandas"].RangeIndex):
         frame = frame.set_axis(sys.modules["pandas"].Index(frame.index.to_numpy(), name=frame.index.name))
     columns = [column for _, column in frame.items()]
-    indexes = [index for index, column in enumerate(columns) if column.dtype == object and _has_mixed_keys(column)]
+    indexes = [index for index, column in enumerate(columns) if column.dtype == object and _lacks_common_type(column)]
     if not indexes:
         return frame
     import pyarrow
@@ -78,15 +78,28 @@ def _convert_cell(value: Any) -> Any:
     return value.item() if isinstance(value, numpy.generic) else value
 
 
-def _has_mixed_keys(values: Iterable[Any]) -> bool:
+def _has_mixed_times(values: list[Any]) -> bool:
+    """pyarrow would convert all of `values` to the type and the time zone of the first."""
+    if not any(issubclass(value_type, date | time | timedelta) for value_type in set(map(type, values))):
+        return False
+    is_null = sys.modules["pandas"].isna
+    return (
+        len({(type(value), not getattr(value, "tzinfo", None)) for value in values if is_null(value) is not True}) > 1
+    )
+
+
+def _lacks_common_type(values: Iterable[Any]) -> bool:
+    values = list(values)
+    if _has_mixed_times(values):
+        return True
     container_types = (dict, list, tuple, sys.modules["numpy"].ndarray)
     containers: list[Any] = [value for value in values if isinstance(value, container_types)]
     dicts = [value for value in containers if isinstance(value, dict)]
     if not dicts:
-        return bool(containers) and _has_mixed_keys(element for value in containers for element in value)
+        return bool(containers) and _lacks_common_type(element for value in containers for element in value)
     if any(value.keys() != dicts[0].keys() for value in dicts):
         return True
-    return any(_has_mixed_keys([value[key] for value in dicts]) for key in dicts[0])
+    return any(_lacks_common_type([value[key] for value in dicts]) for key in dicts[0])
 
 
 def _prepare_polars_frame(table: Any) -> Any:
