@@ -7,12 +7,14 @@ another order. The first wrote three ids twice and exited with 0. The second wai
 
 **Fix.** Once a node has seen a mark, its pages name its process. When that name changes, the client asks for the job's counts, reads the results
 before its cursor again, and compares their hash. It fails if a result or an acknowledged launch is gone (`rollback_check.rs` in `meshvm-client`).
+If a result is gone and the client is an admin, as all are without credentials, it also tells the leader, and the shard stalls until `cluster recover`.
 
 | Option | Why not |
 |---|---|
 | Compare only the last result | Another order can end with the same one. |
 | Check after every failover | Without a mark, nothing can be lost. |
-| Stall the shard on the client's word | Any token that may read results could then stop a shard until `cluster recover`. |
+| Stall the shard for a missing launch | That count is derived from the client's inputs, so an error in it would abandon all programs. |
+| Stall the shard on any client's word | Any token that may read results could then stop a shard until `cluster recover`. |
 
 **Test.** `open_result_stream_fails_if_its_shard_has_lost_a_result`.
 

@@ -42,14 +42,19 @@ impl RollbackCheck {
     ) -> Result<()> {
         let mut checked = *self.checked.lock().unwrap();
         let checks_results = self.result_count > 0 && checked.results != history;
-        if history.is_some() && (checks_results || (page.is_empty() && checked.launches != history)) {
+        if let Some(boot_id) = history
+            && (checks_results || (page.is_empty() && checked.launches != history))
+        {
             // Unlike a page, the counts are confirmed by a quorum.
             let (_, progress) =
                 client.collect_progress(vec![shard], ShardRequest::GetJobProgress { job }).await?.remove(0);
-            let is_intact = (progress.launched_count >= self.launch_count || progress.is_abandoned)
-                && progress.finished_count() >= self.result_count
+            let has_results = progress.finished_count() >= self.result_count
                 && (!checks_results || self.read_hash(client, shard, job).await? == self.result_hash);
-            if !is_intact {
+            if !has_results {
+                // Only an admin may stall a shard. The loss is this command's error in any case.
+                let _ = client.send_request(shard, ShardRequest::ReportLostResults { job, boot_id }).await;
+            }
+            if !has_results || (progress.launched_count < self.launch_count && !progress.is_abandoned) {
                 return Err(if progress.is_abandoned {
                     RequestError::JobAbandoned.into()
                 } else {

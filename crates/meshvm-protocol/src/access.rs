@@ -84,6 +84,7 @@ impl ShardRequest {
             | Self::Restore(..)
             | Self::ChangeMembership(..)
             | Self::Tokens(_)
+            | Self::ReportLostResults { .. }
             | Self::Recover { .. } => AccessRole::Admin,
         }
     }

@@ -56,6 +56,7 @@ impl ShardRequest {
                 | Self::ChangeMembership(..)
                 | Self::Tokens(_)
                 | Self::Recover { .. }
+                | Self::ReportLostResults { .. }
         )
     }
 

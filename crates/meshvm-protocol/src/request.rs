@@ -207,6 +207,11 @@ pub enum ShardRequest {
     GetFoundingId,
     /// A cluster of another founding returns `CatalogReplaced`. Unlike `Fenced`, this needs no metadata shard.
     InFounding(FoundingId, #[serde(deserialize_with = "crate::catalog_fence::deserialize_unnested")] Box<ShardRequest>),
+    /// The process `boot_id` lacks results of `job` that the client has read. Stalls the shard, and returns `Done`.
+    ReportLostResults {
+        job: JobNumber,
+        boot_id: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

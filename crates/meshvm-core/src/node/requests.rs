@@ -85,6 +85,12 @@ impl Node {
             }
             Request::Shard(shard, request) => match self.replicas.get_mut(&shard) {
                 Some(replica) => match request {
+                    ShardRequest::ReportLostResults { job, boot_id } => {
+                        if self.context.boot_id == boot_id {
+                            replica.report_lost_results(job, &self.raft_services, &mut self.context);
+                        }
+                        Response::Done
+                    }
                     ShardRequest::Recover { incarnation, step }
                         if replica.needs_audit() || replica.get_working_leader().is_some() =>
                     {

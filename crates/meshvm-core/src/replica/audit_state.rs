@@ -1,6 +1,6 @@
 //! Whether a replica may serve, or waits for the audit of its shard (see `recovery`).
 
-use meshvm_protocol::{AuditState, Epoch};
+use meshvm_protocol::{AuditState, Epoch, JobNumber};
 
 use super::Replica;
 use crate::context::Context;
@@ -38,6 +38,16 @@ impl Replica {
 
     pub(crate) fn can_report_regression(&self) -> bool {
         self.is_caught_up_leader() && self.group.can_propose() && !self.shard.ledger.has_regressed
+    }
+
+    /// Only a shard that was marked can have lost entries. A recovery or a deletion removes results on purpose.
+    pub(crate) fn report_lost_results(&mut self, job: JobNumber, raft_services: &RaftServices, context: &mut Context) {
+        let ledger = &self.shard.ledger;
+        let is_explained = ledger.is_abandoned(job) || ledger.job_flags.is_closed(job);
+        let is_serving = self.leader.is_some() && self.group.can_propose();
+        if is_serving && self.group.get_mark().generation > 0 && !is_explained {
+            self.report_regression(&format!("a client has other results of {job:?}"), raft_services, context);
+        }
     }
 
     /// A deposed leader may see evidence of its successor's work, but cannot commit its verdict.

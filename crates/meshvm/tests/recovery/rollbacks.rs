@@ -143,4 +143,10 @@ fn open_result_stream_fails_if_its_shard_has_lost_a_result() {
     kill_process(Pid::from_child(&reader), Signal::CONT).unwrap();
     wait_until("the reader has exited", TIMEOUT, || Ok(reader.try_wait()?.is_some())).unwrap();
     wait_for_exit(reader).assert_error("has lost results or launches");
+
+    let export = test.run_client(&["export", "--request-timeout=2"]);
+    assert_eq!(export.stdout, "", "the shard serves without a result that a client has");
+    test.wait_for_health("the shard says why it stalls", |health| has_problem(&health.shards[1], "other nodes prove"));
+    test.run_client(&["cluster", "recover", "--accept-data-loss"]).assert_success();
+    run_job(test, "after").assert_success();
 }
