@@ -108,7 +108,6 @@ fn table_that_main_imports_does_not_travel() {
 }
 
 #[test]
-#[should_panic(expected = "the state holds the table")]
 fn table_that_another_function_imports_does_not_travel() {
     let source = "
 def get_zone(code):
@@ -118,6 +117,20 @@ def main(request):
     hop(str(get_zone(1)))
     return get_zone(9)";
     assert!(measure_state_with_imported_table(source) < 10_000, "the state holds the table");
+}
+
+#[test]
+fn table_that_is_never_imported_has_no_effect_and_costs_no_gas() {
+    let source = "import log\ndef main(request):\n    if request:\n        import zones\n    return log.EVENTS";
+    for effect in ["pass", "print(1)", "1 / 0", "import log; log.EVENTS.append(1)"] {
+        let table = format!("ZONES = {{code: code % 8 for code in range(10_000)}}\n{effect}");
+        let modules = [("zones.py".to_owned(), table), ("log.py".to_owned(), "EVENTS = []".to_owned())].into();
+        let bytes = meshvm_compiler::compile_with_modules(source, &modules).unwrap();
+        let outcome =
+            Runner { module: Arc::new(Module::load(&bytes).unwrap()), ..crate::new_runner("pass") }.run("null");
+        assert_eq!((format_result(&outcome).as_str(), outcome.output.as_str()), ("[]", ""), "{effect}");
+        assert!(outcome.usage.gas_used < 1000, "{effect}: {outcome:?}");
+    }
 }
 
 #[test]
