@@ -85,7 +85,7 @@ impl Failures {
             return refuse(format!(
                 "{partial_write_count} of the programs of job {job_id} ended early after writing, or an earlier \
                  result of theirs is lost, and a retry would apply those writes a second time. Pass --repeat-writes if \
-                 that is harmless, or undo them first. A program with @atomic leaves none."
+                 that is harmless, or undo the job and run a new one. A program with @atomic leaves none."
             ));
         }
         let program_count = self.statuses.len();
