@@ -214,6 +214,28 @@ async fn a_leader_that_is_cut_off_is_replaced() {
 }
 
 #[tokio::test]
+async fn gateways_reach_a_peer_that_accepts_no_connection() {
+    let mut cluster = Cluster::start(true).await;
+    cluster.wait_until_caught_up().await;
+    // This node leads no shard, so it has no transfer message of its own to send.
+    let is_preferred =
+        |node| [ShardId::METADATA, SHARD].iter().any(|&shard| cluster.map.get_replicas(shard)[0] == node);
+    let peer = NODES.into_iter().find(|&node| !is_preferred(node)).unwrap();
+    cluster.stop_node(peer);
+    let options =
+        NodeOptions { listen_address: find_private_addresses(1).unwrap().pop(), ..cluster.build_options(peer) };
+    cluster.nodes[peer.0 as usize - 1] = Some(NodeHandle::start(options));
+    for gateway in NODES.into_iter().filter(|&node| node != peer) {
+        let request = Request::Forward(peer, SHARD, ShardRequest::GetJobProgress { job: JobNumber(1) });
+        retry(async || match cluster.call_node(gateway, request.clone()).await? {
+            Response::Error(error @ RequestError::Unreachable(_)) => Err(error.to_string()),
+            _ => Ok(()),
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
 async fn a_leader_whose_thread_is_blocked_stays_leader() {
     static BLOCK_COUNT: AtomicUsize = AtomicUsize::new(0);
     let mut cluster = Cluster::start(false).await;

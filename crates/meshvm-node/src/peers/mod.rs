@@ -9,6 +9,7 @@ mod link_task;
 
 use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use meshvm_core::{Lane, PeerMessage};
 use meshvm_protocol::{ClusterId, ClusterMap, NodeId, NodeStatus};
@@ -30,6 +31,7 @@ pub(crate) const LANE_COUNT: usize = 3;
 const TRANSFER_LANE: u8 = 1;
 /// The decoded messages of one lane that may wait for the core's thread.
 const INBOUND_BYTES_MAX: usize = 8 << 20;
+const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Batch {
@@ -75,6 +77,7 @@ pub(crate) struct PeerLinks {
     context: Arc<LinkContext>,
     links: FxHashMap<(NodeId, u8), Link>,
     due_links: Vec<(NodeId, u8)>,
+    next_connection_checks: FxHashMap<NodeId, Instant>,
     map_version: Option<u64>,
     /// By kind, relayed messages included.
     message_counts: FxHashMap<&'static str, u64>,
@@ -105,6 +108,7 @@ impl PeerLinks {
             context,
             links: FxHashMap::default(),
             due_links: Vec::new(),
+            next_connection_checks: FxHashMap::default(),
             map_version: None,
             message_counts: FxHashMap::default(),
         }
@@ -117,7 +121,23 @@ impl PeerLinks {
         let _ = link.accepted_connections.send(Connection::start(peer, lane, halves, &self.context));
     }
 
+    /// Keeps the transfer lane to a peer that gets heartbeats open. Otherwise a leader that accepts no new connection
+    /// would keep its shards, and get no request or state.
+    fn ensure_transfer_connection(&mut self, peer: NodeId) {
+        // The intervals differ so that usually only one of the two nodes connects.
+        let (now, interval) = (Instant::now(), CONNECTION_CHECK_INTERVAL * (1 + u32::from(self.context.node > peer)));
+        let next_check = self.next_connection_checks.entry(peer).or_insert(now + interval);
+        if now >= *next_check {
+            *next_check = now + interval;
+            let create_link = || start_link(&self.context, peer, TRANSFER_LANE);
+            let _ = self.links.entry((peer, TRANSFER_LANE)).or_insert_with(create_link).batches.send(Batch::default());
+        }
+    }
+
     fn enqueue(&mut self, peer: NodeId, message: PeerMessage) {
+        if message.count_heartbeat_intervals().is_some() {
+            self.ensure_transfer_connection(peer);
+        }
         let lane = match message.lane() {
             Lane::Consensus => 0,
             Lane::Transfer => TRANSFER_LANE,
