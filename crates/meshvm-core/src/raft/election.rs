@@ -23,6 +23,8 @@ const LEADER_DWELL_TIME: Duration = Duration::from_secs(2);
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 /// The number of entries by which the preferred replica may lag when a handover begins.
 const HANDOVER_LAG_MAX: u64 = 8;
+/// The time that the destination of a move has to learn of it, and to contact the leader.
+const DESTINATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Election {
@@ -42,6 +44,8 @@ pub(super) struct Election {
     failover_epoch: Option<Epoch>,
     next_handover: Timestamp,
     handover_deadline: Option<Timestamp>,
+    /// Since when `is_destination_unreachable` has held in this role.
+    blocked_move_start: Option<Timestamp>,
 }
 
 impl Election {
@@ -225,7 +229,7 @@ impl Group {
         if previous_role == Some(role) {
             return;
         }
-        self.election.handover_deadline = None;
+        (self.election.handover_deadline, self.election.blocked_move_start) = (None, None);
         match role.1 {
             StateRole::Candidate => {
                 tracing::info!(shard = %self.shard, epoch = %role.0, "campaigning");
@@ -277,8 +281,16 @@ impl Group {
         self.is_leader() && self.election.handover_deadline.is_some()
     }
 
+    /// Whether a move waits for nodes that this one has not heard for the rebuild timeout, although they are not dead.
+    fn is_destination_unreachable(&self, raft_services: &RaftServices, context: &Context) -> bool {
+        let target = context.map.get_replica_set(self.shard).target.into_iter();
+        let destinations = target.filter(|&node| !self.is_voter(node) && context.map.may_hold_replicas(node));
+        let silence = destinations.map(|node| raft_services.liveness.get_silence(node, context.now)).min();
+        silence.is_some_and(|silence| silence > context.config.rebuild_timeout)
+    }
+
     /// The preferred replica or, if this one is next to be removed, any voter that stays. A node that is stopping or lags
-    /// chooses the voter with the longest log.
+    /// chooses the voter with the longest log. The voters take turns at a move whose destination the leader cannot reach.
     pub(crate) fn choose_successor(&self, raft_services: &RaftServices, context: &Context) -> Option<NodeId> {
         if raft_services.is_stopping || raft_services.node_lag.is_lasting {
             let voters = self.configurations.get_effective().iter_voters().filter(|&node| {
@@ -297,6 +309,17 @@ impl Group {
             return voters
                 .min_by_key(|&node| self.get_match_index(node) + HANDOVER_LAG_MAX < self.raw.raft.raft_log.committed);
         }
+        let is_alive = |node| raft_services.liveness.is_alive(node, context.now);
+        if self.election.blocked_move_start.is_some_and(|time| context.now - time > DESTINATION_TIMEOUT) {
+            let voters = self
+                .iter_peers()
+                .filter(|&node| self.is_voter(node) && is_alive(node) && !raft_services.stopping_peers.contains(&node));
+            return voters.min_by_key(|&node| (node < context.node, node));
+        }
+        // The preferred replica may be the one that cannot reach the learner.
+        if self.iter_peers().any(|node| self.is_learner(node) && is_alive(node)) {
+            return None;
+        }
         let is_eligible = |&node: &NodeId| {
             node != context.node && self.is_voter(node) && !raft_services.stopping_peers.contains(&node)
         };
@@ -305,6 +328,8 @@ impl Group {
 
     fn tick_handover(&mut self, is_drained: bool, raft_services: &RaftServices, context: &mut Context) {
         let now = context.now;
+        let is_blocked = self.is_destination_unreachable(raft_services, context);
+        self.election.blocked_move_start = is_blocked.then(|| self.election.blocked_move_start.unwrap_or(now));
         // A successor would have to begin the audit again.
         let Some(preferred) = self.choose_successor(raft_services, context).filter(|_| !self.mark.is_unconfirmed())
         else {

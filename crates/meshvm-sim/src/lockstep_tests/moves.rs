@@ -107,3 +107,17 @@ fn rebuild_brings_a_node_with_an_old_disk_to_a_former_peer() {
 fn rebuild_brings_a_node_with_an_old_disk_to_a_former_peer_that_was_unreachable() {
     rebuild_with_former_peer(false);
 }
+
+#[test]
+fn drain_ends_although_the_leader_cannot_reach_the_only_destination() {
+    let mut cluster = Cluster::initialize(1, Config { rebuild_timeout: Duration::from_secs(6), ..Config::default() });
+    cluster.cut_link = Some([cluster.find_leader(SHARD).unwrap(), JOINER]);
+    cluster.add_joiner();
+    cluster.request_change(MembershipChange::SetState(VOTER, NodeState::Draining));
+    let deadline = cluster.now + Duration::from_secs(90);
+    while cluster.get_map().get_replicas(SHARD).contains(&VOTER) {
+        assert!(cluster.now < deadline, "the drain has not ended: {:?}", cluster.get_map());
+        cluster.step_nodes(|_, _, _| true);
+        cluster.write_checkpoints(&[FIRST_LEADER, CANDIDATE, VOTER, JOINER]);
+    }
+}
