@@ -4,5 +4,6 @@
 - **Symptom:** The result had `aborted: false`, and the writes of the last stop were missing.
 - **Cause:** A panic ended the program as it had arrived at the stop.
 - **Fix:** It ends the program like an exception: the writes before it are applied and counted. An atomic program aborts, as before.
-- **Test:** `panic_of_the_vm_fails_its_program_and_keeps_the_writes_before_it`, which asserted the loss before.
+- **Test:** `panic_of_the_vm_fails_its_program_and_keeps_the_writes_before_it`, which asserted the loss before. It fails if a
+  panic ends the program as it arrived.
 - **Cost:** None. What that stop printed is still lost.

@@ -5,5 +5,5 @@
 - **Cause:** Each write stores the name, and the limit of 16 MiB did not count it.
 - **Fix:** A second limit: writes times the name's length may be 32 MiB. Adding the name to the first limit would have refused programs
   with ordinary names that work today. The leader's write buffer also shrinks after each step.
-- **Test:** `long_partition_name_limits_the_number_of_writes`.
+- **Test:** `long_partition_name_limits_the_number_of_writes`. It fails with the second limit removed.
 - **Cost:** With a name above 64 bytes, a stop can get `ValueError` sooner: at 512 bytes, after 65,536 writes.

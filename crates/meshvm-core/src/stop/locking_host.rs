@@ -71,6 +71,8 @@ pub(super) struct LockingHost<'a, 'r> {
 fn apply_adds(footprints: [Option<&Footprint>; 2], key: &[u8], document: &[u8]) -> Option<Vec<u8>> {
     let mut pending = footprints.into_iter().flatten().filter_map(|footprint| footprint.adds.get(key));
     let sum = pending.next()?.apply(document)?;
+    #[cfg(test)]
+    tests::SUM_COUNT.set(tests::SUM_COUNT.get() + 1);
     pending.try_fold(sum, |sum, adds| adds.apply(&sum))
 }
 
@@ -219,5 +221,54 @@ impl Host for LockingHost<'_, '_> {
         let adds = self.tracker.footprint.adds.entry(table_key).or_default();
         adds.add(field, amount);
         adds.record_bytes = value.len();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::sync::Arc;
+
+    use meshvm_protocol::{Budget, ShardId, Status};
+    use meshvm_vm::{Machine, Module, Step};
+
+    use super::*;
+    use crate::store::{Memtable, PartitionCopy, TableReader};
+    use crate::token::AttemptId;
+
+    thread_local! {
+        /// The records that `apply_adds` has computed. No result or gas shows that work.
+        pub(super) static SUM_COUNT: Cell<usize> = const { Cell::new(0) };
+    }
+
+    #[test]
+    fn pending_adds_are_not_applied_to_the_record_that_ends_a_scan() {
+        let source = "from meshvm import add, hop, scan\ndef main(_):\n hop('p')\n add('key', 'count', 1)\n \
+                      assert scan('', end_before='key') == []\n assert scan('') == [('key', {'count': 2})]";
+        let module = Arc::new(Module::load(&meshvm_compiler::compile(source).unwrap()).unwrap());
+        let (mut document, mut committed, copy) = (Vec::new(), Memtable::default(), PartitionCopy::default());
+        meshvm_document::encode_json(br#"{"count": 1}"#, &mut document).unwrap();
+        committed.put(keys::encode_record("p", "key"), document[..].into());
+        let owner = Owner { priority: 0, id: AttemptId { home: ShardId(1), serial: 0, number: 1 } };
+        let mut host = LockingHost {
+            records: StopHost {
+                reader: TableReader::from_copy(&copy).overlay([&committed]),
+                partition_prefix: &keys::encode_record("p", ""),
+                writes: &mut Memtable::default(),
+                gaps: &mut Default::default(),
+                reads: None,
+                scanned_bytes: 0,
+                failure: None,
+            },
+            locks: LockView::Table(&LockTable::default()),
+            earlier: None,
+            tracker: &mut AccessTracker::new(owner, false, 0),
+        };
+        let mut machine = Machine::new();
+        machine.start(&module, Budget::default(), meshvm_document::NIL.into()).unwrap();
+        let Step::Hopped(state) = machine.run(&mut host, u64::MAX) else { panic!("the program has not hopped") };
+        machine.resume(&module, Budget::default(), &state).unwrap();
+        let Step::Finished(outcome) = machine.run(&mut host, u64::MAX) else { panic!("the program has not finished") };
+        assert_eq!((outcome.status, SUM_COUNT.get()), (Status::Completed, 1));
     }
 }

@@ -5,6 +5,7 @@
 
 mod expectation;
 mod generator;
+mod stopped_clusters;
 mod stored_jobs;
 #[path = "../support/mod.rs"]
 mod support;
@@ -87,7 +88,7 @@ impl RestoredCluster {
             sandbox.spawn_command(&mut support::build_command(arguments.split_whitespace()))
         };
         let cluster = Self {
-            nodes: RefCell::new((1..=NODE_COUNT).map(start_node).collect()),
+            nodes: RefCell::new((1..=addresses.len()).map(start_node).collect()),
             client_options: format!("--json --address {} {credentials_option}", addresses.join(",")),
             sandbox,
             _address_lock: address_lock,

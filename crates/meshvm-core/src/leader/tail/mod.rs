@@ -286,6 +286,7 @@ impl Tail {
         while context.router.may_propose() && group.can_propose() && self.proposals.is_next_batch_due() {
             self.proposals.propose_next(self.epoch, context.now, |entry| {
                 // Later commands depend on the entry, and every leader would build it again. Peers accept it all the same.
+                debug_assert!(entry.len() <= ENTRY_BYTES_MAX, "an entry has {} bytes", entry.len());
                 if entry.len() > ENTRY_BYTES_MAX {
                     tracing::error!(shard = %self.shard, "an entry of {} bytes exceeds {ENTRY_BYTES_MAX}", entry.len());
                 }
