@@ -6,6 +6,6 @@
   twice its whole earlier run, so the wait grew with the age of the endless stop.
 - **Fix:** A job that has lost a run of duration D needs more than D, so it ends only turns that have lasted 2 D. Its own turn is
   protected for 4 s, 8 s and so on, whatever its age. That still doubles, so a long stop ends too.
-- **Test:** `old_endless_stop_delays_later_stops_independently_of_its_age`.
+- **Test:** `old_endless_stop_delays_later_stops_independently_of_its_age`. The finder's script passes on debug nodes.
 - **Cost:** A stop of D seconds can lose its turn log2(D) times. After k losses of an endless job, a new stop can wait up to 2^(k+1) s:
   nothing tells an endless stop from one that needs that long.

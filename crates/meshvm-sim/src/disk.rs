@@ -65,6 +65,9 @@ pub(crate) struct DiskState {
     /// The first keys and log positions that have been loaded, or `None` if everything is resident.
     pub(crate) page_cache: Option<BTreeSet<Vec<u8>>>,
     pub(crate) last_load: LoadSequence,
+    /// The calls of `StoreView::prefetch` and of `StoreView::get`.
+    pub(crate) prefetch_count: u64,
+    pub(crate) lookup_count: u64,
 }
 
 impl DiskState {
@@ -254,11 +257,13 @@ struct Store {
 
 impl StoreView for Store {
     fn prefetch(&self, first_key: &[u8], _: &[u8], _: usize) -> Option<LoadSequence> {
+        self.disk.0.borrow_mut().prefetch_count += 1;
         self.disk.0.borrow_mut().prefetch_range(first_key)
     }
 
     fn get(&self, key: &[u8]) -> io::Result<Option<&[u8]>> {
         self.disk.0.borrow_mut().begin_read()?;
+        self.disk.0.borrow_mut().lookup_count += 1;
         Ok(self.entries.get(key).map(|value| &value[..]))
     }
 

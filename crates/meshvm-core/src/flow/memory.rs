@@ -4,8 +4,11 @@
 //! overhead. So the driver measures the process, and the limits shrink as it nears the budget.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
+
+use meshvm_protocol::NodeId;
 
 use super::CheckpointLag;
 use crate::io::Timestamp;
@@ -81,6 +84,8 @@ pub(crate) struct Memory {
     pub inbox: Pool,
     /// The part of the inbox's limit that is promised to states on their way.
     pub requested_states: Pool,
+    /// The same by the node that has them.
+    pub requested_states_by_node: BTreeMap<NodeId, Pool>,
     /// The share of `inbox` that one partition may take.
     pub partition_limit: usize,
     /// Tokens whose state waits at the sender.
@@ -144,6 +149,7 @@ impl Memory {
         Self {
             inbox: Pool::new(share(10)),
             requested_states: Pool::new(share(10)),
+            requested_states_by_node: BTreeMap::new(),
             partition_limit: share(48),
             waiting_tokens: Pool::new(share(32)),
             long_stops: Pool::new(share(16)),
@@ -213,6 +219,12 @@ impl Memory {
 
     pub(crate) fn can_request_state(&self) -> bool {
         self.inbox.used() + self.requested_states.used() < self.inbox.limit
+    }
+
+    /// A node queues a sixteenth of its budget for one peer, and drops further states. It counts a batch until all of it
+    /// is written, so two windows must fit.
+    pub(crate) fn can_request_state_from(&self, node: NodeId) -> bool {
+        self.requested_states_by_node.get(&node).is_none_or(|pool| pool.used() <= self.requested_states.limit / 4)
     }
 
     pub(crate) fn can_run_stop(&self) -> bool {

@@ -137,7 +137,9 @@ impl Leader {
 
     /// Iterates over the jobs that have a long stop which a worker could run now.
     pub(crate) fn iter_startable_jobs(&self) -> impl Iterator<Item = JobNumber> {
-        self.executor.long_stops.iter_startable_jobs(&self.custody.inbox, !self.imports.has_deferred_batches())
+        self.executor
+            .long_stops
+            .iter_startable_jobs(&self.custody.inbox, |partition| !self.imports.has_deferred_batches(partition))
     }
 
     pub(crate) fn start_task(
@@ -147,8 +149,9 @@ impl Leader {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<Option<StopTask>> {
-        let may_protect = !self.imports.has_deferred_batches();
-        self.borrow_runner(services).start_task(job, may_protect, shard, context)
+        let may_protect = |partition| !self.imports.has_deferred_batches(partition);
+        let index = self.executor.long_stops.find_startable_stop(job, &self.custody.inbox, may_protect);
+        self.borrow_runner(services).start_task(job, index.expect("the job has a startable stop"), shard, context)
     }
 
     /// Returns `None` for the task of an earlier leader.

@@ -39,6 +39,47 @@ fn many_writes_wait_for_their_old_values_without_blocking() {
     }
 }
 
+const LARGE_WRITE_COUNT: u64 = 60_000;
+
+/// Returns the most prefetches and the most lookups of the store in one step of a large commit.
+fn measure_commit_steps(header: &str) -> [u64; 2] {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    cluster.launch_job(
+        1,
+        1,
+        header,
+        &format!("hop(data)\nfor index in range({LARGE_WRITE_COUNT}): put(str(index), 1)"),
+    );
+    cluster.run_until(|cluster| cluster.sum_counter("tasks_started") == 1, |_, _, _| true);
+    let leader = cluster.find_leader(DATA_SHARD).unwrap();
+    let disk = cluster.get_member(leader).disk.clone();
+    cluster.run_tasks();
+    let [mut prefetch_count_max, mut lookup_count_max] = [0; 2];
+    for _ in 0..200 {
+        cluster.step_nodes(|_, _, _| true);
+        let mut disk = disk.0.borrow_mut();
+        prefetch_count_max = std::mem::take(&mut disk.prefetch_count).max(prefetch_count_max);
+        lookup_count_max = std::mem::take(&mut disk.lookup_count).max(lookup_count_max);
+    }
+    assert_eq!(cluster.sum_counter("results_committed"), 1);
+    assert_first_record(&mut cluster, "0");
+    [prefetch_count_max, lookup_count_max]
+}
+
+#[test]
+fn large_commit_prefetches_in_several_steps() {
+    for header in ["", "@atomic"] {
+        let [prefetch_count, _] = measure_commit_steps(header);
+        assert!((1000..LARGE_WRITE_COUNT / 2).contains(&prefetch_count), "{prefetch_count}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "one step has read most old values")]
+fn large_commit_reads_its_old_values_in_several_steps() {
+    assert!(measure_commit_steps("")[1] < LARGE_WRITE_COUNT / 2, "one step has read most old values");
+}
+
 fn assert_first_record(cluster: &mut Cluster, key: &str) {
     let partition = cluster.find_partition(DATA_SHARD);
     let query = RecordQuery::for_partition(&partition, "", None, Some(1));
@@ -65,4 +106,65 @@ fn stops_wait_while_their_module_does_not_fit_and_then_run_without_a_worker() {
     cluster.import_record(&cluster.find_partition(programs::DATA_SHARD), "key", 1);
     cluster.run_until_result_count(2);
     assert_eq!(cluster.sum_counter("tasks_started"), 0);
+}
+
+impl Cluster {
+    /// Launches a long stop that reads `key` of `partition`, and outdates its run. The tasks of other jobs keep running.
+    fn launch_outdated_stop(&mut self, job: u64, partition: &str) {
+        let (leader, task_count) = (self.find_leader(DATA_SHARD).unwrap(), self.sum_counter("tasks_started"));
+        let other_tasks = std::mem::take(&mut self.get_member(leader).tasks);
+        self.launch_job(job, 1, "", &format!("hop('{partition}')\nget('key')\nfor _ in range(2_000_000): pass"));
+        self.run_until(|cluster| cluster.sum_counter("tasks_started") > task_count, |_, _, _| true);
+        self.import_record(partition, "key", 1);
+        self.run_tasks();
+        self.get_member(leader).tasks.extend(other_tasks);
+        self.run_for(Duration::from_millis(100), |_, _, _| true);
+    }
+}
+
+#[test]
+fn writers_that_wait_for_a_long_stop_leave_the_inbox_to_other_jobs() {
+    let mut cluster = Cluster::initialize(2, Config { memory_budget_bytes: 16 << 20, ..Config::default() });
+    cluster.launch_outdated_stop(1, &cluster.find_partition(DATA_SHARD));
+    let body = "items = [index ** 0.37 for index in range(13_000)]\nhop(data)\nput('key', len(items))";
+    (2..42).for_each(|job| cluster.launch_job(job, 1, "", body));
+    cluster.run_for(Duration::from_secs(2), |_, _, _| true);
+    cluster.launch_job(42, 1, "", "hop(data)\nput('other', 1)");
+    cluster.run_until_result_count(1);
+    cluster.call_shard(DATA_SHARD, ShardRequest::CancelJob { job: meshvm_protocol::JobNumber(41) });
+    cluster.run_until_result_count(2);
+    assert_eq!([41, 42].map(|job| cluster.read_outcome(job).status), [Status::Cancelled, Status::Completed]);
+    cluster.run_for(Duration::from_millis(500), |_, _, _| true);
+    cluster.run_tasks();
+    cluster.run_for(Duration::from_millis(100), |_, _, message| message.kind() != "state_request");
+    let (requested_bytes, link_queue_bytes) = (cluster.sum_gauge("inbox_bytes"), 1 << 20);
+    assert!((1..link_queue_bytes / 2).contains(&requested_bytes), "{requested_bytes}");
+    cluster.finish_programs(42);
+}
+
+#[test]
+fn waiting_import_does_not_delay_an_outdated_stop_of_another_partition() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let (map, partition) = (cluster.build_map(), cluster.find_partition(DATA_SHARD));
+    cluster.launch_outdated_stop(1, &partition);
+    let response = cluster.call_shard(DATA_SHARD, ShardRequest::OpenImport { nonce: 1 });
+    let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
+    let records = vec![build_record(&partition, "key", 2)];
+    let request =
+        Request::Shard(DATA_SHARD, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
+    cluster.pass_input(cluster.find_leader(DATA_SHARD).unwrap(), Input::Request { id: RequestId(2), request });
+    cluster.run_until(|cluster| cluster.sum_counter("writers_deferred") == 1, |_, _, _| true);
+    let other = (0..).map(|index| format!("other/{index}")).find(|name| map.locate_partition(name) == DATA_SHARD);
+    cluster.launch_outdated_stop(2, &other.unwrap());
+    assert_eq!(cluster.sum_counter("tasks_started"), 4);
+}
+
+#[test]
+fn endless_stop_does_not_block_the_other_long_stops_of_its_job() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    cluster.launch_job(1, 40, "", "hop(data)\nfor _ in range(2_000_000): pass");
+    cluster.run_until(|cluster| cluster.sum_counter("tasks_started") == 1, |_, _, _| true);
+    let leader = cluster.find_leader(DATA_SHARD).unwrap();
+    let _endless_task = cluster.get_member(leader).tasks.pop();
+    cluster.finish_programs(39);
 }

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::Participant;
 use crate::context::Context;
 use crate::error::Result;
-use crate::io::Timestamp;
+use crate::io::{NEXT_TICK, Timestamp, find_earliest};
 use crate::leader::custody::{Arrival, Inbox, Origin};
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::{Completion, Inbound, Proposal, Tail, WritePrefetch, Writer};
@@ -68,7 +68,7 @@ impl Participant {
     }
 
     pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
-        self.waiters.get_deadline()
+        find_earliest([self.waiters.get_deadline(), (!self.releases.is_empty()).then_some(NEXT_TICK)])
     }
 
     /// Takes the decision that `token` carries.

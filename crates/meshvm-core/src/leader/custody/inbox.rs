@@ -31,7 +31,7 @@ enum Progress {
     },
     Requested {
         deadline: Timestamp,
-        _reservation: Reservation,
+        _reservations: [Reservation; 2],
     },
     /// Queued, running or proposed.
     Admitted,
@@ -66,10 +66,20 @@ impl Queue {
     }
 }
 
+/// A parked stop for whose state there was no room.
+struct DroppedStop {
+    id: TransferId,
+    job: JobNumber,
+    /// They still count against the share of the queue, because further states would only be dropped too.
+    ready_bytes: usize,
+    reservation: Reservation,
+}
+
 /// The stops that wait while a delegate or a long stop has their partition. They run before it is taken again.
 #[derive(Default)]
 struct ParkedStops {
     arrivals: Vec<Arrival>,
+    dropped: Vec<DroppedStop>,
     /// Those that are queued again, and have not run yet.
     resumed_count: usize,
     /// Whether every stop of the partition is parked.
@@ -217,8 +227,12 @@ impl Inbox {
 
     /// Requests the state of an admitted transfer again, because it was dropped.
     pub(crate) fn request_again(&mut self, id: TransferId, context: &Context) {
+        self.queue_request(id, context.memory.waiting_tokens.reserve(ITEM_BYTES));
+    }
+
+    fn queue_request(&mut self, id: TransferId, reservation: Reservation) {
         let Some(admission) = self.admissions.get_mut(&id) else { return };
-        admission.progress = Progress::Waiting { _reservation: context.memory.waiting_tokens.reserve(ITEM_BYTES) };
+        admission.progress = Progress::Waiting { _reservation: reservation };
         let queue = self.queues.entry(admission.queue).or_default();
         if queue.waiting.is_empty() {
             self.starved.push_back(admission.queue);
@@ -246,6 +260,9 @@ impl Inbox {
         match self.admissions.get(&id) {
             None => StopWait::Delivery,
             Some(Admission { progress: Progress::Admitted, queue, .. }) => {
+                if self.parked.get(&queue.1).is_some_and(|parked| parked.dropped.iter().any(|stop| stop.id == id)) {
+                    return StopWait::State;
+                }
                 let mut ready = self
                     .queues
                     .get(queue)
@@ -309,8 +326,33 @@ impl Inbox {
         self.parked.entry(partition).or_default().arrivals.push(arrival);
     }
 
+    /// Like `park_arrival`, for a stop that may wait for long, and so must not keep other jobs out of the inbox.
+    pub(crate) fn park_writer(&mut self, mut arrival: Arrival, context: &Context) {
+        let memory = &context.memory;
+        match arrival.origin {
+            // An outdated long stop would lose the protection of its next run.
+            Origin::Transfer { token, .. }
+                if !memory.blocked_states.is_below_limit() && arrival.conflict_count == 0 =>
+            {
+                if !memory.waiting_tokens.is_below_limit() {
+                    return self.evict_arrival(arrival);
+                }
+                let (job, partition) = (token.transfer.program.job, arrival.get_queue_key());
+                let (ready_bytes, reservation) = (arrival.memory_bytes(), memory.waiting_tokens.reserve(ITEM_BYTES));
+                self.queues.entry((job, partition)).or_default().ready_bytes += ready_bytes;
+                let stop = DroppedStop { id: token.id, job, ready_bytes, reservation };
+                self.parked.entry(partition).or_default().dropped.push(stop);
+            }
+            _ => {
+                arrival.move_to_pool(&memory.blocked_states);
+                self.park_arrival(arrival);
+            }
+        }
+    }
+
     pub(crate) fn unpark_partition(&mut self, partition: QueueKey) {
         let Some(parked) = self.parked.get_mut(&partition) else { return };
+        let dropped = std::mem::take(&mut parked.dropped);
         parked.resumed_count += parked.arrivals.len();
         for mut arrival in std::mem::take(&mut parked.arrivals).into_iter().rev() {
             self.queues.entry((arrival.get_program().job, partition)).or_default().ready_bytes -=
@@ -318,13 +360,19 @@ impl Inbox {
             arrival.was_parked = true;
             self.enqueue_first(arrival);
         }
+        for DroppedStop { id, job, ready_bytes, reservation } in dropped.into_iter().rev() {
+            self.queues.entry((job, partition)).or_default().ready_bytes -= ready_bytes;
+            self.queue_request(id, reservation);
+            self.remove_if_unused((job, partition));
+        }
         self.remove_idle_partition(partition);
     }
 
     /// The other stops of such a partition are parked again when they run.
     pub(crate) fn unpark_cancelled_stops(&mut self, is_cancelled: impl Fn(JobNumber) -> bool) {
         let has_cancelled_stop = |parked: &ParkedStops| {
-            !parked.is_acquired && parked.arrivals.iter().any(|arrival| is_cancelled(arrival.get_program().job))
+            let jobs = parked.arrivals.iter().map(|arrival| arrival.get_program().job);
+            !parked.is_acquired && jobs.chain(parked.dropped.iter().map(|stop| stop.job)).any(&is_cancelled)
         };
         let partitions: Vec<_> =
             self.parked.iter().filter(|(_, parked)| has_cancelled_stop(parked)).map(|(&key, _)| key).collect();
@@ -349,11 +397,9 @@ impl Inbox {
     }
 
     fn remove_idle_partition(&mut self, partition: QueueKey) {
-        if self
-            .parked
-            .get(&partition)
-            .is_some_and(|parked| !parked.is_acquired && parked.resumed_count + parked.arrivals.len() == 0)
-        {
+        if self.parked.get(&partition).is_some_and(|parked| {
+            !parked.is_acquired && parked.resumed_count + parked.arrivals.len() + parked.dropped.len() == 0
+        }) {
             self.parked.remove(&partition);
         }
     }
@@ -404,6 +450,7 @@ impl Inbox {
             let blocked_bytes = if is_plain { blocked_bytes } else { 0 };
             if queue.ready_bytes + blocked_bytes + queue.requested_bytes / REQUEST_WINDOW_FACTOR
                 >= context.memory.partition_limit
+                || next_admission.is_some_and(|admission| !context.memory.can_request_state_from(admission.holder))
             {
                 full_queue_count += 1;
             } else if let Some(id) = queue.waiting.pop_front() {
@@ -416,8 +463,10 @@ impl Inbox {
                     blocked.push(admission.attempt);
                 } else if let Some(admission) = admission {
                     let deadline = context.now + context.routes.get_timeout() * REQUEST_TIMEOUT_FACTOR;
-                    let reservation = context.memory.requested_states.reserve(ITEM_BYTES + admission.state_bytes);
-                    admission.progress = Progress::Requested { deadline, _reservation: reservation };
+                    let node_pool = context.memory.requested_states_by_node.entry(admission.holder).or_default();
+                    let pools = [&context.memory.requested_states, node_pool];
+                    let reservations = pools.map(|pool| pool.reserve(ITEM_BYTES + admission.state_bytes));
+                    admission.progress = Progress::Requested { deadline, _reservations: reservations };
                     queue.requested_bytes += admission.state_bytes;
                     self.request_deadlines.push_back((deadline, id));
                     context.counters.states_requested += 1;

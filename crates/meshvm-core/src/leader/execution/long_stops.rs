@@ -23,7 +23,7 @@ use crate::locks::{Access, Holder, merge_scans};
 use crate::state::{Shard, split_trace};
 use crate::stop::{AccessTracker, Attempt, LoadedJob, ModuleCache, RunEnd, StopTask, TaskResult};
 use crate::store::{Key, RecordPage};
-use crate::token::TransferId;
+use crate::token::{QueueKey, TransferId};
 
 /// How far into a job's queue a worker looks for a stop that can start.
 const SEARCH_DEPTH_MAX: usize = 32;
@@ -31,6 +31,8 @@ const SEARCH_DEPTH_MAX: usize = 32;
 const RECALL_COUNT_MAX: usize = 8;
 /// An outdated run is interrupted after this. Its next run makes writers wait, so a short burst of them passes first.
 const OUTDATED_RUN_TIMEOUT: Duration = Duration::from_millis(500);
+/// For this long, a run excludes the other long stops of its job on its partition.
+const EXCLUSIVE_RUN_DURATION: Duration = Duration::from_secs(2);
 /// See `StopTask::assumed_magnitude`.
 const ASSUMED_MAGNITUDE: u64 = i64::MAX as u64 / 2;
 
@@ -68,6 +70,7 @@ struct RunningTask {
     attempt: Option<Attempt>,
     partition_prefix: Key,
     start_time: Timestamp,
+    is_exclusive: bool,
     /// It waits here while the tail is full, and for `prefetch`.
     result: Option<TaskResult>,
     prefetch: WritePrefetch,
@@ -81,6 +84,7 @@ impl RunningTask {
     fn poll_result(&mut self, shard: &Shard, context: &mut Context) -> bool {
         self.result.as_ref().is_some_and(|result| {
             let keys = result.run.writes.iter_from(&[]).map(|(key, _)| key);
+            let keys = keys.chain(result.run.tracker.iter().flat_map(|tracker| tracker.footprint.iter_modified_keys()));
             self.attempt.is_some() || self.prefetch.poll(keys, shard, context)
         })
     }
@@ -136,24 +140,34 @@ impl LongStops {
     }
 
     /// The stops of one job on one partition would usually outdate each other, so they run in turn.
-    fn find_startable_stop(&self, queue: &JobQueue, inbox: &Inbox, may_protect: bool) -> Option<usize> {
-        queue.stops.iter().take(SEARCH_DEPTH_MAX).position(|stop| {
-            let (job, partition) = (stop.arrival.get_program().job, stop.arrival.get_queue_key());
-            let mut others =
-                self.running.iter().map(|task| &task.stop).filter(|other| other.arrival.get_queue_key() == partition);
+    pub(crate) fn find_startable_stop(
+        &self,
+        job: JobNumber,
+        inbox: &Inbox,
+        may_protect: impl Fn(QueueKey) -> bool,
+    ) -> Option<usize> {
+        let queue = &self.queues[&job];
+        let protected_count = queue.stops.iter().take_while(|stop| stop.is_protected()).count();
+        queue.stops.iter().take(protected_count + SEARCH_DEPTH_MAX).position(|stop| {
+            let partition = stop.arrival.get_queue_key();
+            let mut tasks = self.running.iter().filter(|task| task.stop.arrival.get_queue_key() == partition);
+            let excludes_stop = |task: &RunningTask| {
+                (task.is_exclusive && task.stop.arrival.get_program().job == job)
+                    || (task.stop.is_protected() && stop.is_protected())
+            };
             !stop.is_deferred
-                && others.all(|other| {
-                    other.arrival.get_program().job != job && !(other.is_protected() && stop.is_protected())
-                })
-                && (!stop.is_protected() || (may_protect && !inbox.has_resumed_stops(partition)))
+                && !tasks.any(excludes_stop)
+                && (!stop.is_protected() || (may_protect(partition) && !inbox.has_resumed_stops(partition)))
         })
     }
 
-    /// Without `may_protect`, writers still wait for an earlier protected run, and go first.
-    pub(crate) fn iter_startable_jobs(&self, inbox: &Inbox, may_protect: bool) -> impl Iterator<Item = JobNumber> {
-        self.queues
-            .iter()
-            .filter_map(move |(&job, queue)| self.find_startable_stop(queue, inbox, may_protect).map(|_| job))
+    /// Without `may_protect`, writers of the partition still wait for an earlier protected run, and go first.
+    pub(crate) fn iter_startable_jobs(
+        &self,
+        inbox: &Inbox,
+        may_protect: impl Fn(QueueKey) -> bool,
+    ) -> impl Iterator<Item = JobNumber> {
+        self.queues.keys().copied().filter(move |&job| self.find_startable_stop(job, inbox, &may_protect).is_some())
     }
 
     /// Ignores the results of an earlier leader's tasks.
@@ -193,6 +207,7 @@ impl LongStops {
             inbox.unpark_cancelled_stops(|job| job_flags.is_cancelled(job));
         }
         for task in &mut self.running {
+            task.is_exclusive = context.now - task.start_time < EXCLUSIVE_RUN_DURATION;
             // The core never waits for a worker, whose priority is lower.
             if task.read_keys.try_lock().is_ok_and(|keys| !tail.watches.is_unchanged(task.id, &keys)) {
                 task.outdated_since.get_or_insert(context.now);
@@ -227,19 +242,16 @@ impl LongStops {
 }
 
 impl StopRunner<'_> {
-    /// Takes a stop of `job`, which `iter_startable_jobs` has named. Returns `None` if it needs no worker yet.
+    /// Takes the stop of `job` at the `index` of `find_startable_stop`. Returns `None` if it needs no worker yet.
     pub(crate) fn start_task(
         &mut self,
         job: JobNumber,
-        may_protect: bool,
+        index: usize,
         shard: &Shard,
         context: &mut Context,
     ) -> Result<Option<StopTask>> {
-        let long_stops = &mut self.executor.long_stops;
-        let index = long_stops.find_startable_stop(&long_stops.queues[&job], self.inbox, may_protect);
-        let stop = index
-            .and_then(|index| long_stops.queues.get_mut(&job)?.stops.remove(index))
-            .expect("the job has a startable stop");
+        let queue = self.executor.long_stops.queues.get_mut(&job);
+        let stop = queue.and_then(|queue| queue.stops.remove(index)).expect("the job has a stop at the index");
         let Some(loaded_job) = self.services.runtime.modules.find_job(job, shard)? else {
             self.executor.module_waits.add_arrival(stop.into_arrival(context), self.payloads, context);
             return Ok(None);
@@ -282,6 +294,7 @@ impl StopRunner<'_> {
             attempt,
             partition_prefix,
             start_time: context.now,
+            is_exclusive: true,
             result: None,
             prefetch: WritePrefetch::default(),
             read_keys: Arc::clone(&read_keys),

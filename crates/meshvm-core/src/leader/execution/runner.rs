@@ -221,11 +221,7 @@ impl StopRunner<'_> {
         let watches = &self.tail.watches;
         if watches.blocks_writes(&footprint.writes) || footprint.adds.keys().any(|key| watches.is_protected(key)) {
             context.counters.writers_deferred += 1;
-            // It may wait for long, so it should not keep other jobs out of the inbox.
-            if context.memory.blocked_states.is_below_limit() {
-                arrival.move_to_pool(&context.memory.blocked_states);
-            }
-            self.inbox.park_arrival(arrival);
+            self.inbox.park_writer(arrival, context);
             return Ok(0);
         }
         if attempt.is_none() && !footprint.adds.is_empty() {

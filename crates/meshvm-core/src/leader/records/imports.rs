@@ -109,8 +109,10 @@ impl Imports {
         self.blocked.into_iter().map(|import| import.batch).chain(deferred_batches).map(|batch| batch.request)
     }
 
-    pub(crate) fn has_deferred_batches(&self) -> bool {
-        !self.deferred.is_empty() || !self.deferred_import_ids.is_empty()
+    pub(crate) fn has_deferred_batches(&self, partition: QueueKey) -> bool {
+        let refused = self.refused.iter().filter(|batch| self.deferred_import_ids.contains(&batch.import_id));
+        let batches = self.deferred.iter().map(|(batch, ..)| &batch.records).chain(refused.map(|batch| &batch.records));
+        batches.flatten().any(|record| get_queue_key(record) == partition)
     }
 
     /// `resume_imports` then wakes the writers that have waited.

@@ -6,11 +6,16 @@ use crate::state::Shard;
 
 /// Each round loads one more level of the tree. The limit applies if the loaded pages are evicted at once.
 const ROUND_COUNT_MAX: u8 = 8;
+/// The keys that one call checks, at about 2 µs each.
+const STEP_KEY_COUNT: usize = 8192;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct WritePrefetch {
     last_load: LoadSequence,
     round_count: u8,
+    /// The next key of the current round, and the last load that this round has started.
+    key_index: usize,
+    round_load: Option<LoadSequence>,
 }
 
 impl WritePrefetch {
@@ -21,14 +26,25 @@ impl WritePrefetch {
         shard: &Shard,
         context: &mut Context,
     ) -> bool {
-        if self.last_load > context.disk.finished_load {
+        if self.key_index == 0 && self.last_load > context.disk.finished_load {
             return false;
         }
         if self.round_count == ROUND_COUNT_MAX {
             return true;
         }
-        let loads = keys.filter_map(|key| shard.table.prefetch_value(key, &context.disk.log));
-        let Some(load) = loads.max() else { return true };
+        let mut keys = keys.skip(self.key_index);
+        let loads =
+            keys.by_ref().take(STEP_KEY_COUNT).filter_map(|key| shard.table.prefetch_value(key, &context.disk.log));
+        self.round_load = self.round_load.max(loads.max());
+        if keys.next().is_some() {
+            self.key_index += STEP_KEY_COUNT;
+            return false;
+        }
+        self.key_index = 0;
+        let Some(load) = self.round_load.take() else {
+            self.round_count = ROUND_COUNT_MAX;
+            return true;
+        };
         context.counters.disk_waits += 1;
         context.disk.record_load_wait(load);
         (self.last_load, self.round_count) = (load, self.round_count + 1);
