@@ -38,6 +38,8 @@ const NEW_ENTRY_COUNT_MAX: usize = 200_000;
 /// are worth it. Periodic requests append a few entries also to an idle log.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const IDLE_GROWTH_BYTES_MAX: u64 = 64 << 10;
+/// Growth at the start of that time does not count. It is the end of a burst, and may be just below the limit.
+const BURST_END_DURATION: Duration = Duration::from_secs(2);
 const IDLE_LOG_BYTES_MIN: u64 = 4 << 20;
 /// A deletion takes little log, but may free a large value in the store.
 const IDLE_TOMBSTONE_COUNT_MIN: usize = 32;
@@ -241,6 +243,9 @@ impl Checkpointer {
 
     fn begin_if_due(&mut self, replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) {
         let end = context.disk.log.end();
+        if context.now - self.last_growth.1 < BURST_END_DURATION {
+            self.last_growth.0 = end;
+        }
         let has_grown = end - self.last_growth.0 >= IDLE_GROWTH_BYTES_MAX;
         let has_timed_out = !has_grown && context.now - self.last_growth.1 >= IDLE_TIMEOUT;
         if has_grown || has_timed_out {
