@@ -24,3 +24,5 @@ an absent record has fixed it, and is otherwise computed by subtraction. A diffe
 **Test.** `field_that_an_add_has_created_is_removed_although_the_backup_lacks_an_add` in the same file.
 
 **Cost.** One more variant.
+
+**Check of the test.** `add_that_a_backup_lacks_is_no_conflict` fails when every difference from the history is a conflict again.

@@ -9,3 +9,6 @@ peers. They rejoined together, which marked every shard until `cluster accept-di
 sequence in 38 had the same stall without a total loss, and was not examined.
 
 **Cost.** None.
+
+**Check of the test.** `empty_disk_outranks_all_earlier_processes_without_a_takeover` fails when an empty disk begins with
+generation 1.

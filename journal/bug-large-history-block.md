@@ -13,4 +13,5 @@ long stops and large commits first.
 
 **Test.** `history_of_a_large_stop_has_bounded_blocks` in `crates/meshvm/tests/export/history.rs`.
 
-**Cost.** The old values of a command are copied once more.
+**Cost.** The old values of a command are copied once more. After a stop with 250,000 small writes, an undo of 4 records took
+0.17 s in a debug build with the fix, and 0.22 s in a release build without it (one run each). The 29 s were not reproduced.

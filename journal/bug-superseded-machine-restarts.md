@@ -11,3 +11,5 @@ replacement that starts before the old process has ended succeeds later.
 **Test.** `replaced_process_that_returns_stops_and_says_why`.
 
 **Cost.** To use such a directory again, the operator deletes the file.
+
+**Check of the test.** The test fails when the node ignores the file: the restarted old process does not exit.

@@ -11,3 +11,5 @@ cached counts, which only a job without running programs gets.
 **Test.** `released_job_that_may_be_running_is_unreleased`.
 
 **Cost.** The first unnamed run after the upgrade asks every shard once about each such job. Not measured.
+
+**Check of the test.** The test fails when the migration keeps the stored phase.

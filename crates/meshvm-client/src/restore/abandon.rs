@@ -10,7 +10,9 @@ impl Client {
     /// Keeps what the restore has loaded. Its jobs are abandoned, because their homes may lack launches that have run.
     pub async fn abandon_restore(&self) -> Result<()> {
         let id = BackupId::EMPTY;
-        let Some(incomplete) = self.find_incomplete_restore(id).await? else {
+        let statuses = self.list_restore_statuses(id).await?.into_iter().map(|(_, status)| status);
+        let Some(incomplete) = statuses.filter(|status| status.is_incomplete).max_by_key(|status| status.run.number)
+        else {
             return Err(ClientError::InvalidArgument("the cluster has no incomplete restore".to_owned()));
         };
         let status = self.get_restore_status(id).await?;

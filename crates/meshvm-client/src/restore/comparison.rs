@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use meshvm_protocol::{
     JobEntry, JobNumber, JobPhase, LaunchSelection, ProgramState, Response, RestoreRequest, ShardId, ShardRequest,
 };
@@ -51,14 +51,19 @@ impl Client {
             }
         }
         let mut comparisons = stream::iter(expected_hashes)
-            .map(async |((job, home), hashes)| Result::<_>::Ok((job, self.has_programs(job, home, hashes).await?)))
+            .map(async |((job, home), hashes)| (job, self.has_programs(job, home, hashes).await))
             .buffer_unordered(EXPORT_CONCURRENCY);
-        while let Some((job, has_programs)) = comparisons.try_next().await? {
-            if !has_programs {
+        while let Some((job, has_programs)) = comparisons.next().await {
+            // The job may have been deleted since it was listed.
+            if !matches!(has_programs, Ok(true)) && !self.is_job_deleted(job).await? && !has_programs? {
                 return Ok(job_ids.get(&job).cloned());
             }
         }
         Ok(None)
+    }
+
+    async fn is_job_deleted(&self, number: JobNumber) -> Result<bool> {
+        Ok(!self.list_job_records().await?.iter().any(|job| job.number == number && job.phase < JobPhase::Deleting))
     }
 
     async fn has_programs(&self, job: JobNumber, home: ShardId, mut hashes: HashSet<u64>) -> Result<bool> {

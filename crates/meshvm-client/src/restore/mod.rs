@@ -57,8 +57,9 @@ impl Client {
 
     async fn enter_incarnation(&self, incarnation: Incarnation) -> Result<()> {
         let request = ShardRequest::Recover { incarnation, step: RecoveryStep::DropLocks };
-        self.broadcast_request(self.map().data_shards().collect(), request.clone()).await?;
-        self.send_request(ShardId::METADATA, request).await.map(drop)
+        // After a restart, a shard that is behind answers only this request, and a repeat begins at the metadata shard.
+        self.send_request(ShardId::METADATA, request.clone()).await?;
+        self.broadcast_request(self.map().data_shards().collect(), request).await.map(drop)
     }
 
     async fn list_restore_statuses(&self, id: BackupId) -> Result<Vec<(ShardId, RestoreStatus)>> {

@@ -2,7 +2,7 @@
 
 use meshvm_admin::ClusterOptions;
 use meshvm_protocol::{
-    BackupId, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, JobEntry, Response, RestorePhase,
+    BackupId, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, Incarnation, JobEntry, Response, RestorePhase,
     RestoreRequest, RestoreRun, RestoreScope, ShardId, ShardRequest,
 };
 use serde_json::{Value, json};
@@ -127,8 +127,58 @@ fn abandoned_restore_of_jobs_runs_none_of_their_programs_again() {
     target.test.cluster.kill().unwrap();
     target.test.cluster.start(TIMEOUT).unwrap();
     target.run_credit("credits", "0").assert_error("abandoned");
+    target.run_command("job undo credits").assert_error("restore was abandoned");
     target.run_credit("other", "0").assert_success();
     assert_eq!(target.get_cents(), Some(1));
+}
+
+#[test]
+fn restore_that_a_shard_has_returned_to_can_be_abandoned() {
+    let bank = Bank::start_with_shards(1);
+    for (shard, number, phase) in [
+        (1, 1, RestorePhase::Loading),
+        (0, 1, RestorePhase::Loading),
+        (0, 2, RestorePhase::Loading),
+        (0, 2, RestorePhase::Complete),
+    ] {
+        let request = RestoreRequest::Advance(RestoreRun { number, scope: RestoreScope::Records }, phase);
+        bank.send_request(ShardId(shard), ShardRequest::Restore(BackupId(2 - number), request)).unwrap();
+    }
+    bank.run_command("restore --abandon").assert_success();
+    bank.run_credit("credits", "0").assert_success();
+}
+
+#[test]
+fn restore_that_is_interrupted_between_two_incarnations_completes_after_a_restart() {
+    let (source, target) = (Bank::start_six_nodes(), Bank::start_with_shards(2));
+    source.lose_nodes(3);
+    source.import_partitions("restored");
+    let backup = source.create_backup("backup");
+    let advance = RestoreRequest::Advance(RestoreRun { number: 1, ..Default::default() }, RestorePhase::Loading);
+    let recover = ShardRequest::Recover { incarnation: Incarnation(1), step: Default::default() };
+    for request in [ShardRequest::Restore(read_backup_id(&backup), advance), recover] {
+        target.send_request(ShardId::METADATA, request).unwrap();
+    }
+    let cluster = &target.test.cluster;
+    cluster.kill().unwrap();
+    cluster.nodes().iter().for_each(|node| assert!(cluster.start_node(node.id).unwrap()));
+    target.test.wait_for_health("shard 0 serves", |health| health.shards[0].leader.is_some());
+    target.test.run_client(&["restore", &backup]).assert_success();
+    assert_eq!(target.count_records(), 100);
+}
+
+#[test]
+fn completed_restore_is_written_again_after_a_recovery() {
+    let (source, target) = (Bank::start_with_shards(1), Bank::start_six_nodes());
+    source.import_partitions("restored");
+    source.write_program("endless.py", "@atomic\ndef main(_):\n while True: pass");
+    source.run_command("run endless.py --input=0 --detach --job-id=endless --gas=1000000000000000").assert_success();
+    let backup = source.create_backup("backup");
+    source.test.cluster.kill().unwrap();
+    target.test.run_client(&["restore", &backup]).assert_success();
+    target.lose_nodes(3);
+    target.test.run_client(&["restore", &backup, "--overwrite"]).assert_success();
+    assert_eq!(target.count_records(), 100);
 }
 
 fn read_backup_id(backup: &str) -> BackupId {

@@ -1,6 +1,8 @@
 //! What commands report about jobs after a restore or a recovery.
 
 use meshvm_admin::ClusterOptions;
+use meshvm_client::{Result, Source, StoredBackup};
+use meshvm_protocol::{BackupId, Incarnation, JobEntry, JobNumber, LaunchedProgram, ProgramState};
 use serde_json::json;
 
 use crate::Bank;
@@ -55,7 +57,7 @@ fn repeated_detached_run_fails_if_programs_are_abandoned() {
     };
     // The homes of these programs survive.
     let commands = [0, 1].map(|input| {
-        let job = meshvm_protocol::JobNumber(input + 1);
+        let job = JobNumber(input + 1);
         let id = (0..100).find(|id| bank.client.map().locate_program(job, &id.to_string()).0 == 6).unwrap();
         let arguments = format!("--job-id=job-{input} --id={id} --input={input}");
         run_detached(&arguments).assert_success();
@@ -65,4 +67,36 @@ fn repeated_detached_run_fails_if_programs_are_abandoned() {
     bank.run_command("job results job-0").assert_success();
     bank.lose_nodes(3);
     assert_eq!(commands.map(|arguments| run_detached(&arguments).code), [Some(0), Some(1)]);
+}
+
+/// A backup with one launch of the job `credits`, which is deleted when the backup is read.
+struct DeletingBackup(Bank, JobNumber);
+
+impl StoredBackup for DeletingBackup {
+    fn get_id(&self) -> BackupId {
+        BackupId(1)
+    }
+
+    fn get_incarnation(&self) -> Incarnation {
+        Incarnation(0)
+    }
+
+    fn open_records(&self) -> Result<Source> {
+        unreachable!("a comparison reads no records")
+    }
+
+    fn read_job_blocks(&self) -> Result<impl Iterator<Item = Result<Vec<JobEntry>>>> {
+        self.0.run_command("job delete credits").assert_success();
+        let launch = LaunchedProgram { job: self.1, program_id: "0".to_owned(), input_hash: Default::default() };
+        Ok([Ok(vec![JobEntry::Program(launch, ProgramState::Running)])].into_iter())
+    }
+}
+
+#[test]
+fn job_that_is_deleted_during_the_comparison_is_not_behind_the_backup() {
+    let bank = Bank::start_with_shards(1);
+    bank.run_credit("credits", "0").assert_success();
+    let job = bank.get_job_number("credits");
+    let backup = DeletingBackup(bank, job);
+    assert_eq!(backup.0.runtime.block_on(backup.0.client.find_later_job(&backup)).unwrap(), None);
 }

@@ -106,7 +106,15 @@ pub(crate) fn handle_restore_request(
                 writes.delete(key.into());
                 Ok(ControlFlow::Continue(()))
             })?;
-            writes.put(keys::encode_restore(), StoredRestore { backup, phase, run, incarnation }.encode()[..].into());
+            let stored = StoredRestore::read(&tail.read(shard))?;
+            let abandons_jobs =
+                backup == BackupId::EMPTY && run.scope == RestoreScope::RecordsAndJobs && run != status.run;
+            let first_undoable_job = match abandons_jobs && stored.is_none_or(StoredRestore::is_loading) {
+                true => incarnation.get_first_number(),
+                false => stored.map_or(0, |stored| stored.first_undoable_job),
+            };
+            let stored = StoredRestore { backup, phase, run, incarnation, first_undoable_job };
+            writes.put(keys::encode_restore(), stored.encode()[..].into());
         }
         _ if status.phase != Some(RestorePhase::Loading) => {
             return Err(create_refusal("another `meshvm restore` has loaded this backup meanwhile"));

@@ -149,7 +149,8 @@ impl RecordPlan {
     fn add_own_write(plan: Option<Self>, effect: WriteEffect, is_sum: bool) -> Option<Self> {
         let mut plan = match effect {
             WriteEffect::Changed { before, after } => {
-                let mut plan = plan.map_or_else(
+                // A retry can follow an undo that a recovery has removed from the catalog.
+                let mut plan = plan.filter(|plan| !matches!(plan, Self::Reverted)).map_or_else(
                     || Self::Restore { original: before.clone(), latest_hash: 0, amounts: Some(Amounts::new()) },
                     |plan| match plan {
                         Self::Restore { amounts: None, .. } if is_sum => plan,
@@ -315,5 +316,13 @@ mod tests {
             panic!("the record is not reverted")
         };
         assert_eq!(document, encode_json(writes[0].0));
+    }
+
+    #[test]
+    fn write_of_a_retry_after_an_undo_is_reverted() {
+        let effect = WriteEffect::Changed { before: encode_counter(Some(1)), after: encode_counter(Some(2)) };
+        let plan = RecordPlan::add_own_write(Some(RecordPlan::Reverted), effect, false).unwrap();
+        let revert = plan.decide_revert(encode_counter(Some(2)).as_deref());
+        assert!(matches!(revert, Revert::Write { document, .. } if document == encode_counter(Some(1))));
     }
 }

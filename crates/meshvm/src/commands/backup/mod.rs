@@ -121,16 +121,21 @@ async fn choose_run(client: &Client, backup: &VerifiedBackup, overwrite: bool) -
         }
         VerifiedBackup::Current(backup) => (backup.get_id(), Some(backup)),
     };
+    let status = client.get_restore_status(id).await?;
+    // The data shards may be waiting for the incarnation of the backup.
+    if status.phase == Some(RestorePhase::Loading) {
+        return Ok(status.run);
+    }
     if let Some(status) = client.find_incomplete_restore(id).await? {
         ensure!(status.phase.is_some(), RequestError::RestoreIncomplete);
         return Ok(status.run);
     }
-    let status = client.get_restore_status(id).await?;
     // The earlier command may have been killed after its last request. Records written again would undo the writes of
     // the programs that it launched.
     if let Some(manifest) = backup.map(|backup| &backup.manifest)
         && (status.phase, status.run.scope) == (Some(RestorePhase::Complete), RestoreScope::RecordsAndJobs)
         && manifest.counts.queued_count > 0
+        && status.incarnation <= manifest.incarnation
         && status.last_job <= manifest.last_job.as_ref().map(|job| job.number)
     {
         eprintln!("an earlier command has completed the restore of this backup, so nothing is written again");
