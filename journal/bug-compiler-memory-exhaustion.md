@@ -13,3 +13,7 @@ Test: `source_that_would_multiply_in_memory_is_refused`.
 Cost: a generated program beyond these limits is refused. One within them can still take a few hundred megabytes for a second,
 outside the memory budget: 32,000 `with` statements around a `yield` added 329 MiB. Expected failure:
 `compiling_the_largest_sources_stays_within_the_memory_budget`.
+
+An attempt at the remainder failed. Freeing the intermediate representation before the snapshot lowered the peak of `meshvm check`
+by at most 26 MiB over ten worst-case sources, and the worst stayed at 373 MiB. Even 262,000 lines of one name take 193 MiB, so a
+lower limit on constructs cannot help. Not tried: compiling in a child process, or generating code statement by statement.

@@ -149,7 +149,8 @@ def is_mapping(value: Any) -> bool:
 
 def list_pairs(source: Any) -> Iterable[Any]:
     """Return the entries of `source` if it is a mapping, and otherwise `source`."""
-    if isinstance(source, dict) and find_special(source, "__iter__") is None:
+    overrides_reads = find_special(source, "_is_read_by_key") and find_special(source, "__getitem__") is not None
+    if isinstance(source, dict) and find_special(source, "__iter__") is None and not overrides_reads:
         return list(unwrap(source).items())
     return [(key, source[key]) for key in list(source.keys())] if is_mapping(source) else source
 

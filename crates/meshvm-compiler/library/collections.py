@@ -86,6 +86,8 @@ class defaultdict(_DerivedDict):
 
 
 class OrderedDict(_DerivedDict):
+    _is_read_by_key = True
+
     def __init__(self, source: Any = (), /, **entries: Any) -> None:
         update_dict(self, source, **entries)
 

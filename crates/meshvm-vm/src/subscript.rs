@@ -169,7 +169,12 @@ pub(crate) fn get_slice(heap: &mut Heap, object: Value, bounds: SliceBounds) -> 
             if indexes.step == 1 {
                 let items = Block { offset: source.offset + start.min(source.length), length };
                 let slice = heap.concatenate_blocks(kind, &[items], 1)?;
-                return heap.inherit_list_origin(slice, &heap.get_origins(object)?);
+                let origins = if length == 0 && heap.awaits_reread(object)? {
+                    heap.get_item_origins(object)?
+                } else {
+                    heap.get_origins(object)?
+                };
+                return heap.inherit_list_origin(slice, &origins);
             }
             let items = heap.allocate(length)?;
             for (offset, index) in items.to_range().zip(iterate_indexes(indexes)) {

@@ -67,7 +67,7 @@ fn update_from_arguments(heap: &mut Heap, dict: Value, source: Value, keywords: 
 /// `dict.update(source)`, where `source` is a dict or an iterable of pairs.
 pub(crate) fn update_dict(heap: &mut Heap, dict: Value, source: Value) -> Result<()> {
     let source = match heap.unwrap_instance(source) {
-        value if !heap.is_object(value) && heap.find_special(source, "__iter__")?.is_none() => value,
+        value if !heap.is_object(value) && !heap.has_any_special(source, &["__iter__", "__getitem__"])? => value,
         _ => return Err(Fault::NeedsFallback.into()),
     };
     // A list of entries has a direct origin if outdated entries follow current ones.

@@ -87,6 +87,16 @@ impl Heap {
         Ok(())
     }
 
+    /// Whether this stop has read `list` again without using its items. Its origin must then hide no earlier one.
+    pub(crate) fn awaits_reread(&mut self, list: Value) -> Result<bool> {
+        let first = self.get_origins(list)?.first().copied();
+        let Some(origin) = first.filter(|origin| is_direct(*origin) && !self.is_from_earlier_stop(*origin)) else {
+            return Ok(false);
+        };
+        let location_hash = self.read_location_hash(origin)?;
+        Ok(matches!(self.get_earlier_locations().get(&location_hash), Some(None)))
+    }
+
     /// Follows `get(key)`. A `record` that is missing or empty is reread at once, because it has no items to use.
     #[inline]
     pub(crate) fn record_read(&mut self, key: &str, record: Option<Value>) -> Result<()> {

@@ -260,6 +260,8 @@ fn value_that_receives_the_current_items_does_not_conflict() {
 fn stale_list_behind_a_prefix_conflicts() {
     let statements = [
         "value = [9] + stale + get('key')[len(stale):]",
+        "value = [9] + get('key')[:0] + stale",
+        "value = [9, *get('key')[1:], *stale]",
         "value = [] + stale + get('key')",
         "value = [9] + stale; value += get('key')",
         "value = [9] + stale; value.clear()",

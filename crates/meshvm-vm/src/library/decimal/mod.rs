@@ -100,6 +100,31 @@ fn compute(heap: &Heap, mut number: Decimal, operation: impl FnOnce(&mut Context
     }
 }
 
+/// For a negative integer `exponent`, CPython inverts `base` first and decNumber last, which can change the last digit.
+fn raise_to_power(context: &mut Context, base: &mut Decimal, exponent: &Decimal) {
+    let is_regular = base.is_finite() && !base.is_zero() && exponent.is_finite();
+    let integer =
+        is_regular.then(|| conversion::rescale(*exponent, 0, Rounding::Down)).filter(|integer| integer == exponent);
+    let Some(Ok(power @ ..0)) = integer.map(|integer| integer.to_string().parse::<i32>()) else {
+        return context.pow(base, exponent);
+    };
+    let count = power.unsigned_abs();
+    context.set_precision(PRECISION + count.ilog10() as usize + 4).expect("the precision is below the capacity");
+    let mut inverse = Decimal::from(1);
+    context.div(&mut inverse, base);
+    *base = inverse;
+    for bit in (0..count.ilog2()).rev() {
+        let factor = *base;
+        context.mul(base, &factor);
+        if count >> bit & 1 == 1 {
+            context.mul(base, &inverse);
+        }
+    }
+    context.set_precision(PRECISION).expect("the precision is below the capacity");
+    // Unlike `plus`, this rounds without changing the sign of a zero.
+    context.mul(base, &Decimal::from(1));
+}
+
 pub(super) fn apply_binary(
     heap: &mut Heap,
     operator: BinaryOperator,
@@ -127,8 +152,8 @@ pub(super) fn apply_binary(
         {
             return Err(new_invalid_operation("InvalidOperation"));
         }
-        BinaryOperator::Power if right.exponent() == 0 && right.digits() < 5 => (Context::pow, 40 * OPERATION_GAS),
-        BinaryOperator::Power => (Context::pow, estimate_series_gas(&left) + estimate_series_gas(&right)),
+        BinaryOperator::Power if right.exponent() == 0 && right.digits() < 5 => (raise_to_power, 40 * OPERATION_GAS),
+        BinaryOperator::Power => (raise_to_power, estimate_series_gas(&left) + estimate_series_gas(&right)),
         _ => return Ok(None),
     };
     heap.charge(gas + 4 * right.digits() as usize)?;

@@ -133,7 +133,7 @@ impl Formatter<'_> {
             return Ok(take_count(rest)?.unwrap_or(0) as i64);
         }
         let argument = self.take_argument()?;
-        self.heap.get_int(argument).map_err(|_| exception!(TypeError, "* wants int"))
+        self.heap.get_int(self.heap.unwrap_instance(argument)).map_err(|_| exception!(TypeError, "* wants int"))
     }
 
     fn format_int(&mut self, specification: Specification, code: char, value: Value) -> Result<String> {
@@ -141,7 +141,7 @@ impl Formatter<'_> {
         let int = if is_decimal {
             truncate_real(self.heap, self.heap.unwrap_instance(value))?
         } else {
-            value.is_int().then_some(value)
+            Some(self.heap.unwrap_instance(value)).filter(|value| value.is_int())
         };
         let Some(int) = int else {
             let (expected, actual) =
@@ -180,6 +180,7 @@ impl Formatter<'_> {
     }
 
     fn convert_character(&self, value: Value) -> Result<char> {
+        let value = self.heap.unwrap_instance(value);
         let item = if value.kind() == self.kind { get_single_item(self.heap, value)? } else { None };
         match (item, self.heap.get_saturated_int(value), self.kind) {
             (Some(item), ..) => Ok(item),
