@@ -18,7 +18,7 @@ struct PendingRequest {
     /// The shards that have the payload.
     sources: SmallVec<[ShardId; SOURCE_COUNT_MAX]>,
     request_count: usize,
-    deadline: Timestamp,
+    send_time: Timestamp,
 }
 
 impl PendingRequest {
@@ -30,18 +30,22 @@ impl PendingRequest {
             Some(&replica) => context.send(replica, Body::PayloadRequest { shard, reply_to: Some(reply_to), payload }),
             None => context.request_payload(shard, payload, Some(reply_to)),
         }
+        (self.request_count, self.send_time) = (self.request_count + 1, context.now);
+        self.get_deadline(payload, context)
+    }
+
+    /// Follows the current timeout, which grows while a slow answer arrives.
+    fn get_deadline(&self, payload: PayloadId, context: &Context) -> Timestamp {
         // A failover starts many rebuilds at once, so their answers queue.
         let timeout_factor = if matches!(payload, PayloadId::Link(..) | PayloadId::LaunchInput { .. }) { 2 } else { 1 };
-        self.request_count += 1;
-        self.deadline = context.now + timeout_factor * context.routes.get_timeout();
-        self.deadline
+        self.send_time + timeout_factor * context.routes.get_timeout()
     }
 }
 
 pub(crate) struct PayloadRequests {
     reply_to: ShardId,
     pending: FxHashMap<PayloadId, PendingRequest>,
-    /// Not later than any deadline in `pending`.
+    /// Not later than any deadline in `pending`, unless the timeout has fallen since.
     next_deadline: Option<Timestamp>,
 }
 
@@ -85,7 +89,7 @@ impl PayloadRequests {
         let mut failed_payloads = Vec::new();
         if self.next_deadline.is_some_and(|deadline| deadline <= context.now) {
             self.pending.retain(|&payload, request| {
-                if request.deadline > context.now {
+                if request.get_deadline(payload, context) > context.now {
                     return true;
                 }
                 let is_input = matches!(payload, PayloadId::InputPart { .. });
@@ -96,7 +100,8 @@ impl PayloadRequests {
                 request.send(payload, self.reply_to, context);
                 true
             });
-            self.next_deadline = self.pending.values().map(|request| request.deadline).min();
+            self.next_deadline =
+                self.pending.iter().map(|(&payload, request)| request.get_deadline(payload, context)).min();
         }
         failed_payloads
     }

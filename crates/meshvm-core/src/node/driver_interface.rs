@@ -1,6 +1,7 @@
 //! What the driver passes to a node, and what it must do in return.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use meshvm_protocol::{NodeId, Request, Response};
 
@@ -26,8 +27,10 @@ pub enum Input {
     PagesLoaded(LoadSequence),
     /// An optional hint that speeds up failover: the connection to this peer was refused or reset.
     PeerUnreachable(NodeId),
-    /// Another part of a long message, behind which this peer's heartbeats wait, has arrived.
-    ConsensusProgress(NodeId),
+    /// Another part of a long message, behind which this peer's heartbeats wait, has arrived. It has this many bytes so far.
+    ConsensusProgress(NodeId, usize),
+    /// The same on the transfer lane, where pings wait. The message has been arriving for this long.
+    TransferProgress(NodeId, Duration),
     /// An optional measurement of the node's anonymous memory in bytes. Near the budget, the queues shrink.
     MemoryMeasured(usize),
 }

@@ -119,9 +119,15 @@ impl Node {
             Input::StoreReplaced(store) => replace_store(store, &mut self.replicas, context),
             Input::PagesLoaded(load) => self.handle_loaded_pages(load)?,
             Input::MemoryMeasured(bytes) => context.memory.scale_limits(context.config.memory_budget_bytes, bytes),
-            Input::ConsensusProgress(node) => {
+            Input::ConsensusProgress(node, byte_count) => {
+                self.raft_services.node_lag.record_progress(byte_count);
                 self.raft_services.liveness.record_keepalive(node, context.now);
                 self.replicas.values_mut().for_each(|replica| replica.group.extend_leader_contact(node, context.now));
+                self.answer_delayed_mtu_probes(node);
+            }
+            Input::TransferProgress(node, duration) => {
+                context.router.record_progress(node, context.now);
+                context.routes.raise_hop_latency(duration);
             }
             Input::PeerUnreachable(node) => {
                 self.replicas.values_mut().for_each(|replica| replica.group.suspect_node(node, context));

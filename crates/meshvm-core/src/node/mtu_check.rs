@@ -5,6 +5,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use meshvm_protocol::NodeId;
+use rustc_hash::FxHashMap;
 
 use super::Node;
 use crate::io::Timestamp;
@@ -21,6 +23,7 @@ pub(super) struct MtuCheck {
     next_probe: Timestamp,
     probe_count: usize,
     unanswered_count: u64,
+    next_early_answers: FxHashMap<NodeId, Timestamp>,
 }
 
 impl MtuCheck {
@@ -34,6 +37,15 @@ impl MtuCheck {
 }
 
 impl Node {
+    /// A long message of `peer` is arriving, so its large packets are not lost. Its probes wait behind that message.
+    pub(super) fn answer_delayed_mtu_probes(&mut self, peer: NodeId) {
+        let next_answer = self.mtu_check.next_early_answers.entry(peer).or_default();
+        if self.context.now >= *next_answer {
+            *next_answer = self.context.now + PROBE_INTERVAL;
+            self.context.send(peer, Body::MtuProbe { is_answer: true, padding: Bytes::from_static(&PADDING) });
+        }
+    }
+
     pub(super) fn send_mtu_probe(&mut self) {
         let now = self.context.now;
         if now < self.mtu_check.next_probe {

@@ -13,6 +13,8 @@ const LAG_MAX: Duration = Duration::from_secs(2);
 const STALE_HEARTBEAT_DURATION: Duration = Duration::from_secs(1);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 const LASTING_LAG_DURATION: Duration = Duration::from_secs(10);
+/// Above the size of any batch of small entries.
+const LARGE_MESSAGE_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct LagDetector {
@@ -53,6 +55,13 @@ pub(crate) struct NodeLag {
 }
 
 impl NodeLag {
+    /// `byte_count` bytes of one message have arrived. A large entry delays every follower, so it shows no fault of this one.
+    pub(crate) fn record_progress(&mut self, byte_count: usize) {
+        if byte_count >= LARGE_MESSAGE_BYTES {
+            self.start_time = None;
+        }
+    }
+
     pub(crate) fn update_state<'a>(
         &mut self,
         groups: impl Iterator<Item = &'a Group> + Clone,

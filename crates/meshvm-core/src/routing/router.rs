@@ -224,6 +224,12 @@ impl Router {
         self.links.entry(peer).or_default().first_unanswered_ping = None;
     }
 
+    /// Counts a part of a long message from `peer` as the ping and the pong that wait behind it.
+    pub(crate) fn record_progress(&mut self, peer: NodeId, now: Timestamp) {
+        self.record_pong(peer);
+        self.enqueue(peer, Body::Pong.into(), now);
+    }
+
     fn enqueue(&mut self, peer: NodeId, message: PeerMessage, now: Timestamp) {
         if !message.is_deferrable() {
             self.message_rate.record_message(now);

@@ -74,6 +74,11 @@ impl Routes {
         self.hop_latency = (self.hop_latency * (LATENCY_SMOOTHING_DIVISOR - 1) + sample) / LATENCY_SMOOTHING_DIVISOR;
     }
 
+    /// One message has been arriving for `duration`. The average would follow only after many repetitions of it.
+    pub(crate) fn raise_hop_latency(&mut self, duration: Duration) {
+        self.hop_latency = self.hop_latency.max(duration.min(LATENCY_MAX));
+    }
+
     /// The time after which an answer from another shard is late.
     pub(crate) fn get_timeout(&self) -> Duration {
         self.get_timeout_min().max(LATENCY_TIMEOUT_FACTOR * self.hop_latency)

@@ -1,5 +1,6 @@
 //! Messages between nodes.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -366,6 +367,28 @@ impl PeerMessage {
             }
             _ => false,
         }
+    }
+
+    /// For a state, payload or batch, returns a hash that its repetitions share. A driver need not queue two of them.
+    pub fn compute_repetition_key(&self) -> Option<u64> {
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
+        let path = (self.relay.map(|header| (header.source, header.destination)), std::mem::discriminant(&self.body));
+        Some(match &self.body {
+            Body::Custody(shard, CustodyMessage::Offer { token, .. })
+            | Body::Delegate(shard, DelegateMessage::Offer(token, _)) => {
+                hasher.hash_one((path, self.kind(), shard, token.id, token.source_epoch))
+            }
+            Body::Custody(shard, CustodyMessage::PayloadResponse { payload, .. })
+            | Body::Delegate(shard, DelegateMessage::PayloadResponse { payload, .. }) => {
+                hasher.hash_one((path, self.kind(), shard, payload))
+            }
+            Body::Custody(_, CustodyMessage::Delegation(request))
+                if let DelegateRequest::Commit(batch) = &**request =>
+            {
+                hasher.hash_one((path, self.kind(), batch.id))
+            }
+            _ => return None,
+        })
     }
 
     /// The approximate encoded size.

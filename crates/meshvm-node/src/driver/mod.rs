@@ -156,7 +156,10 @@ impl Driver {
                 self.links.add_connection(hello, *halves);
                 Ok(())
             }
-            Event::ConsensusProgress(peer) => self.node.handle(now, Input::ConsensusProgress(peer)),
+            Event::ConsensusProgress(peer, byte_count) => {
+                self.node.handle(now, Input::ConsensusProgress(peer, byte_count))
+            }
+            Event::TransferProgress(peer, duration) => self.node.handle(now, Input::TransferProgress(peer, duration)),
             Event::PeerUnreachable(peer) => self.node.handle(now, Input::PeerUnreachable(peer)),
             Event::PageRequest(mut request, sender) => {
                 if let Some(load) = self.node.prefetch_page(&mut request) {

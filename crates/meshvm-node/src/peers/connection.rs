@@ -1,5 +1,7 @@
 //! One connection between two nodes. Both use it, so that TCP's acknowledgements travel with data.
 
+use std::time::{Duration, Instant};
+
 use meshvm_core::PeerMessage;
 use meshvm_protocol::NodeId;
 use meshvm_transport::{FrameReader, FrameWriter, TransportError};
@@ -12,6 +14,9 @@ use crate::quota::InboundQuota;
 
 /// The size of a full append of small entries. A leader whose link only trickles is still replaced.
 const PROGRESS_BYTES: usize = 256 << 10;
+const TRANSFER_PROGRESS_BYTES: usize = 64 << 10;
+/// A longer wait for the next bytes of a frame is a pause or a cut, which says nothing about the link's rate.
+const READ_DURATION_MAX: Duration = Duration::from_millis(50);
 
 /// Dropping it stops the task that reads, and closes the socket.
 pub(super) struct Connection {
@@ -49,6 +54,7 @@ async fn receive_messages(
     quota: &InboundQuota,
     inbox: &Inbox,
 ) -> Result<(), TransportError> {
+    let mut frame_duration = Duration::ZERO;
     loop {
         let (mut messages, mut bytes) = (Vec::new(), 0);
         while let Some((frame, length)) = reader.decode_buffered::<PeerFrame>()? {
@@ -58,12 +64,17 @@ async fn receive_messages(
             bytes += length.max(decoded.iter().map(PeerMessage::estimate_bytes).sum()) + size_of_val(decoded);
         }
         if !messages.is_empty() {
+            frame_duration = Duration::ZERO;
             inbox.push(Event::Messages { sender, messages, _permit: quota.acquire(bytes).await });
         }
-        let part_count = reader.count_buffered_bytes() / PROGRESS_BYTES;
+        let (earlier_bytes, start_time) = (reader.count_buffered_bytes(), Instant::now());
         reader.fill_buffer().await?;
-        if lane != TRANSFER_LANE && reader.count_buffered_bytes() / PROGRESS_BYTES > part_count {
-            inbox.push(Event::ConsensusProgress(sender));
+        frame_duration += start_time.elapsed().min(READ_DURATION_MAX) * u32::from(earlier_bytes > 0);
+        let has_new_part = |part_bytes| reader.count_buffered_bytes() / part_bytes > earlier_bytes / part_bytes;
+        if lane != TRANSFER_LANE && has_new_part(PROGRESS_BYTES) {
+            inbox.push(Event::ConsensusProgress(sender, reader.count_buffered_bytes()));
+        } else if lane == TRANSFER_LANE && has_new_part(TRANSFER_PROGRESS_BYTES) {
+            inbox.push(Event::TransferProgress(sender, frame_duration));
         }
     }
 }
@@ -71,6 +82,16 @@ async fn receive_messages(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn parts_of_a_long_frame_on_the_transfer_lane_are_reported() {
+        for (byte_count, expected) in [(TRANSFER_PROGRESS_BYTES, true), (TRANSFER_PROGRESS_BYTES - 1, false)] {
+            let reader = FrameReader::new(Box::new(std::io::Cursor::new(vec![1; byte_count])));
+            let (inbox, mut events) = Inbox::new();
+            receive_messages(NodeId(2), TRANSFER_LANE, reader, &InboundQuota::new(1), &inbox).await.unwrap_err();
+            assert_eq!(matches!(events.try_recv(), Ok(Event::TransferProgress(NodeId(2), _))), expected);
+        }
+    }
 
     #[tokio::test]
     async fn parts_of_a_long_frame_are_reported_only_on_the_lane_of_the_heartbeats() {
@@ -81,7 +102,7 @@ mod tests {
             let (inbox, mut events) = Inbox::new();
             let result = receive_messages(NodeId(2), lane, reader, &InboundQuota::new(1), &inbox).await;
             assert!(matches!(result, Err(TransportError::Closed)), "{result:?}");
-            let has_progress = matches!(events.try_recv(), Ok(Event::ConsensusProgress(NodeId(2))));
+            let has_progress = matches!(events.try_recv(), Ok(Event::ConsensusProgress(NodeId(2), PROGRESS_BYTES)));
             assert_eq!(has_progress, expected, "{byte_count} bytes on lane {lane}");
         }
     }

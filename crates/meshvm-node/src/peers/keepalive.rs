@@ -48,7 +48,7 @@ impl KeepaliveSchedule {
     }
 
     /// Returns the peers that need a keepalive now, and the time of the next call.
-    fn poll_peers(&self, now: Instant) -> (Vec<NodeId>, Instant) {
+    pub(super) fn poll_peers(&self, now: Instant) -> (Vec<NodeId>, Instant) {
         let get_due_time = |peer: &Peer| {
             let late_time = peer.heartbeat_deadline + self.heartbeat_interval / 4;
             let clamp = |last| late_time.min(last + RECONNECT_INTERVAL).max(last + self.heartbeat_interval / 2);

@@ -2,10 +2,11 @@
 
 use std::io;
 use std::mem;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshvm_core::PeerMessage;
+use meshvm_core::{PeerMessage, STALL_TIMEOUT};
 use meshvm_protocol::NodeId;
 use meshvm_transport::{FrameWriter, PeerHello, TransportError, connect_to_peer};
 use tokio::sync::mpsc;
@@ -13,7 +14,7 @@ use tokio::time::{Instant, interval_at, timeout};
 
 use super::connection::Connection;
 use super::frame::PeerFrame;
-use super::{Batch, Link, LinkContext, TRANSFER_LANE};
+use super::{Batch, CONSENSUS_LANE, Link, LinkContext, TRANSFER_LANE};
 use crate::inbox::Event;
 use crate::options::is_same_host;
 use crate::quota::OutboundQuota;
@@ -58,7 +59,13 @@ pub(super) fn start_link(context: &Arc<LinkContext>, peer: NodeId, lane: u8) -> 
         failure_count: 0,
     };
     tokio::spawn(task.run());
-    Link { quota, pending: Batch::default(), batches: batch_sender, accepted_connections: connection_sender }
+    Link {
+        quota,
+        pending: Batch::default(),
+        queued_keys: Vec::new(),
+        batches: batch_sender,
+        accepted_connections: connection_sender,
+    }
 }
 
 impl LinkTask {
@@ -195,18 +202,32 @@ impl LinkTask {
                 Err(error) => tracing::error!("cannot send {kind} to node {}: {error}", self.peer),
             }
             if writer.is_full() {
-                writer.flush().await?;
+                self.flush_frames(writer).await?;
             }
         }
         self.context.metrics.messages_sent.add(messages.len());
         self.context.metrics.network_bytes_sent.add(byte_count);
         if self.batches.is_empty() {
-            writer.flush().await?;
+            self.flush_frames(writer).await?;
         }
         if let Some(interval_count) = messages.last().and_then(PeerMessage::count_heartbeat_intervals) {
             self.context.keepalive_schedule.record_heartbeat(self.peer, interval_count, Instant::now());
         }
         Ok(())
+    }
+
+    /// Keepalives continue while heartbeats wait for the network, which is no stall of the core's thread.
+    async fn flush_frames(&mut self, writer: &mut FrameWriter) -> Result<(), TransportError> {
+        let mut flush = pin!(writer.flush());
+        loop {
+            match timeout(STALL_TIMEOUT / 4, &mut flush).await {
+                Ok(result) => return result,
+                Err(_) if self.lane == CONSENSUS_LANE => {
+                    self.context.keepalive_schedule.record_heartbeat(self.peer, 0, Instant::now())
+                }
+                Err(_) => {}
+            }
+        }
     }
 
     fn discard_batch(&self, batch: Batch) {

@@ -8,7 +8,7 @@ mod keepalive;
 mod link_task;
 
 use std::mem;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 use meshvm_core::{Lane, PeerMessage};
@@ -28,20 +28,26 @@ use crate::metrics::Metrics;
 use crate::quota::{InboundQuota, OutboundLimits, OutboundQuota};
 
 pub(crate) const LANE_COUNT: usize = 3;
+const CONSENSUS_LANE: u8 = 0;
 const TRANSFER_LANE: u8 = 1;
 /// The decoded messages of one lane that may wait for the core's thread.
 const INBOUND_BYTES_MAX: usize = 8 << 20;
+/// A smaller message is queued even if the queue has it already.
+const DEDUPLICATED_BYTES_MIN: usize = 64 << 10;
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Batch {
     messages: Vec<PeerMessage>,
     reserved_bytes: usize,
+    repetition_keys: Vec<Arc<u64>>,
 }
 
 struct Link {
     quota: Arc<OutboundQuota>,
     pending: Batch,
+    /// The `repetition_keys` of the batches that are not yet written or discarded.
+    queued_keys: Vec<Weak<u64>>,
     batches: mpsc::UnboundedSender<Batch>,
     accepted_connections: mpsc::UnboundedSender<Connection>,
 }
@@ -139,14 +145,21 @@ impl PeerLinks {
             self.ensure_transfer_connection(peer);
         }
         let lane = match message.lane() {
-            Lane::Consensus => 0,
+            Lane::Consensus => CONSENSUS_LANE,
             Lane::Transfer => TRANSFER_LANE,
             Lane::Keepalive => 2,
         };
         let link = self.links.entry((peer, lane)).or_insert_with(|| start_link(&self.context, peer, lane));
         let bytes = size_of_val(&message) + message.estimate_bytes();
-        if !link.quota.try_reserve(bytes) {
+        let key = (bytes >= DEDUPLICATED_BYTES_MIN).then(|| message.compute_repetition_key()).flatten().map(Arc::new);
+        let is_queued = key.is_some() && link.queued_keys.iter().any(|queued_key| queued_key.upgrade() == key);
+        if is_queued || !link.quota.try_reserve(bytes) {
             return self.context.metrics.messages_dropped.add(1);
+        }
+        if let Some(key) = key {
+            link.queued_keys.retain(|queued_key| queued_key.strong_count() > 0);
+            link.queued_keys.push(Arc::downgrade(&key));
+            link.pending.repetition_keys.push(key);
         }
         if link.pending.messages.is_empty() {
             self.due_links.push((peer, lane));
@@ -178,5 +191,51 @@ impl PeerLinks {
             // The task ends only with the runtime.
             let _ = link.batches.send(mem::take(&mut link.pending));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshvm_protocol::Member;
+
+    use super::*;
+
+    fn create_links() -> PeerLinks {
+        let members = (0..3).map(|port| Member { address: format!("a:{port}"), failure_domain: String::new() });
+        let map = ClusterMap::new(ClusterId(1), members.collect(), None).unwrap();
+        // Without `update_members` the links have no addresses, so their tasks discard each batch.
+        PeerLinks::new(&NodeOptions::new("".into(), NodeId(1), map), Inbox::new().0, Arc::default())
+    }
+
+    #[tokio::test]
+    async fn keepalives_are_due_while_a_consensus_write_is_blocked() {
+        let (mut links, (stream, _unread_stream)) = (create_links(), tokio::io::duplex(1));
+        let (reader, writer) = tokio::io::split(stream);
+        let hello =
+            PeerHello { cluster_id: ClusterId(1), source: NodeId(2), destination: NodeId(1), lane: CONSENSUS_LANE };
+        links.add_connection(hello, (FrameReader::new(Box::new(reader)), FrameWriter::new(Box::new(writer))));
+        let batch = Batch { messages: vec![PeerMessage::wrap_test_data("data".into())], ..Batch::default() };
+        links.links[&(NodeId(2), CONSENSUS_LANE)].batches.send(batch).unwrap();
+        let wait_for_keepalive = async {
+            while links.context.keepalive_schedule.poll_peers(Instant::now().into()).0 != [NodeId(2)] {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(10), wait_for_keepalive).await.expect("no keepalive is due");
+    }
+
+    #[tokio::test]
+    async fn large_message_is_queued_once_per_link_until_it_has_left_the_queue() {
+        let mut links = create_links();
+        let message = PeerMessage::wrap_test_data(vec![0; DEDUPLICATED_BYTES_MIN].into());
+        for peer in [2, 2, 3, 2] {
+            links.send([(NodeId(peer), message.clone())].into_iter());
+        }
+        assert_eq!(links.message_counts[message.kind()], 2);
+        while links.links[&(NodeId(2), TRANSFER_LANE)].queued_keys[0].strong_count() > 0 {
+            tokio::task::yield_now().await;
+        }
+        links.send([(NodeId(2), message.clone())].into_iter());
+        assert_eq!(links.message_counts[message.kind()], 3);
     }
 }

@@ -195,9 +195,39 @@ fn leader_stays_while_its_heartbeats_wait_behind_a_long_message() {
     let mut cluster = Cluster::elect_first_leader();
     let is_delivered = |sender, _, _: &PeerMessage| sender != FIRST_LEADER;
     for _ in 0..50 {
-        [CANDIDATE, VOTER].into_iter().for_each(|id| cluster.pass_input(id, Input::ConsensusProgress(FIRST_LEADER)));
+        [CANDIDATE, VOTER].into_iter().for_each(|id| cluster.pass_input(id, Input::ConsensusProgress(FIRST_LEADER, 0)));
         cluster.run_for(STALL_TIMEOUT / 20, is_delivered);
     }
     assert_eq!(cluster.get_replica(CANDIDATE).leader, Some(FIRST_LEADER));
     cluster.run_until(|cluster| cluster.is_leader(CANDIDATE) || cluster.is_leader(VOTER), is_delivered);
+}
+
+/// The messages of `FIRST_LEADER` wait for 20 s behind one that makes progress.
+fn simulate_long_message(cluster: &mut Cluster) {
+    for part_count in 1..=200 {
+        [CANDIDATE, VOTER]
+            .into_iter()
+            .for_each(|id| cluster.pass_input(id, Input::ConsensusProgress(FIRST_LEADER, part_count << 18)));
+        cluster.run_for(STALL_TIMEOUT / 20, |sender, _, _| sender != FIRST_LEADER);
+    }
+    for (sender, recipient, message) in std::mem::take(&mut cluster.undelivered) {
+        cluster.pass_input(recipient, Input::Message { sender, message });
+    }
+    cluster.run_for(STALL_TIMEOUT, |_, _, _| true);
+}
+
+#[test]
+fn leader_stays_while_its_mtu_probes_wait_behind_a_long_message() {
+    let mut cluster = Cluster::elect_first_leader();
+    let epoch = cluster.get_replica(FIRST_LEADER).epoch;
+    simulate_long_message(&mut cluster);
+    assert_eq!(cluster.get_replica(FIRST_LEADER).epoch, epoch);
+}
+
+#[test]
+fn receiver_of_a_long_message_keeps_its_leaderships() {
+    let mut cluster = Cluster::elect_first_leader();
+    let election_count = cluster.sum_counter("elections_started");
+    simulate_long_message(&mut cluster);
+    assert_eq!(cluster.sum_counter("elections_started"), election_count, "a leadership has moved");
 }
