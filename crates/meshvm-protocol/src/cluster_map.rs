@@ -58,6 +58,9 @@ pub struct ClusterMap {
     replicas: Vec<ReplicaSet>,
     #[serde(default, deserialize_with = "crate::format::deserialize_since::<2, _, _>")]
     pub tokens: TokenTable,
+    /// The founding that has committed this version. It binds a node that has nothing but the map of its join.
+    #[serde(default, deserialize_with = "crate::format::deserialize_since::<3, _, _>")]
+    pub founding: Option<crate::FoundingId>,
 }
 
 impl ClusterMap {
@@ -92,6 +95,7 @@ impl ClusterMap {
             dead_nodes: BTreeSet::new(),
             replicas: replicas.collect(),
             tokens: TokenTable::default(),
+            founding: None,
             members,
         })
     }

@@ -75,6 +75,7 @@ impl Authority {
 
     fn propose_successor(&mut self, mut map: ClusterMap, replica: &mut Replica, context: &mut Context) {
         map.version += 1;
+        map.founding = context.founding;
         tracing::info!(version = map.version, move_count = map.count_moves(), "proposing a cluster map");
         context.counters.maps_proposed += 1;
         self.proposal = (replica.group.epoch(), map.version);

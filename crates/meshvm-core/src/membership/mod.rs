@@ -246,12 +246,14 @@ pub(crate) fn encode_map(map: &ClusterMap) -> EncodedMap {
     EncodedMap { version: map.version, data: encode(map).into() }
 }
 
-/// An encoded map does not name its format version. One of version 1 ends before the tokens.
+/// An encoded map does not name its format version. One of version 1 ends before the tokens, and one of version 2 before
+/// the founding.
 pub(crate) fn decode_map(data: &[u8]) -> Result<ClusterMap> {
-    decode(data).or_else(|error| {
+    let decode_version = |version| {
         let mut rest = data;
-        decode_as_version(1, || decode_next(&mut rest)).ok().filter(|_| rest.is_empty()).ok_or(error)
-    })
+        decode_as_version(version, || decode_next(&mut rest)).ok().filter(|_| rest.is_empty())
+    };
+    decode(data).or_else(|error| [2, 1].into_iter().find_map(decode_version).ok_or(error))
 }
 
 fn list_affected_nodes(old: &ClusterMap, new: &ClusterMap) -> BTreeSet<NodeId> {

@@ -13,9 +13,12 @@ use crate::routing::Routes;
 use crate::wire::{Body, FoundingRefusal, PeerMessage};
 
 impl Node {
+    fn has_any_vote(&self) -> bool {
+        self.replicas.values().any(|replica| replica.group.has_ever_joined())
+    }
+
     fn get_bound_founding(&self) -> Option<FoundingId> {
-        let has_vote = self.replicas.values().any(|replica| replica.group.has_ever_joined());
-        self.context.founding.filter(|_| has_vote || self.context.map.version > 0)
+        self.context.founding.filter(|_| self.has_any_vote() || self.context.map.version > 0)
     }
 
     /// An id that an empty node has only heard may be that of the lost cluster, so it is not reported.
@@ -88,7 +91,8 @@ impl Node {
     fn check_founding_refusal(&self, peer: NodeId, is_peer_later: bool, refusal: FoundingRefusal) -> Result<()> {
         let is_starting = self.replicas.values().all(|replica| replica.group.is_rejoining());
         let node = self.context.node;
-        if is_peer_later && is_starting && refusal.has_recovered {
+        // The map of a join outlasts a quarantine, so a second one would not help.
+        if is_peer_later && is_starting && refusal.has_recovered && self.has_any_vote() {
             Err(crate::recovery::report_lost_directory(peer))
         } else if is_peer_later && (is_starting || refusal.has_leader) {
             Err(FoundingConflict { earlier_node: node, later_node: peer }.into())

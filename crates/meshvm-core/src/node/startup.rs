@@ -223,7 +223,8 @@ impl Startup {
         }
         context.recovery_history = self.recovery_history;
         let has_vote = self.replicas.values().any(|replica| replica.vote.is_some());
-        context.founding = self.founding.or(has_vote.then_some(FoundingId::UPGRADED));
+        let upgraded_founding = (has_vote || context.map.version > 0).then_some(FoundingId::UPGRADED);
+        context.founding = self.founding.or(context.map.founding).or(upgraded_founding);
         let mut raft_services = RaftServices::new(&context);
         let replicas = self.replicas.into_iter().map(|(id, ReplayedReplica { shard, entries, vote, mark })| {
             (

@@ -85,7 +85,7 @@ impl Replica {
             if context.map.tokens.map_version > map.tokens.map_version {
                 map.tokens = context.map.tokens.clone();
             }
-            map.version = number;
+            (map.version, map.founding) = (number, context.founding);
             map.tokens.revoke_all(number);
             self.shard.ledger.map = Some(encode_map(&map));
             self.shard.ledger.last_job = history.get_job_number_base();

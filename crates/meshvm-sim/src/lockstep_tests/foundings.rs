@@ -71,3 +71,19 @@ fn empty_node_that_has_heard_the_lost_founding_rejoins_the_current_one() {
     cluster.pass_input(VOTER, Input::Message { sender: FIRST_LEADER, message });
     cluster.run_until(|cluster| cluster.get_replica(VOTER).role == ReplicaRole::Follower, |_, _, _| true);
 }
+
+/// A quarantine leaves a node only the map of its join.
+#[test]
+fn map_from_the_join_of_a_lost_cluster_does_not_spread() {
+    let mut cluster = Cluster::elect_first_leader();
+    cluster.add_joiner();
+    let lost_map = cluster.get_map().clone();
+    *cluster.get_member(JOINER) = Member::default();
+    ALL_NODES.into_iter().for_each(|id| cluster.get_member(id).node = None);
+    replace_cluster(&mut cluster);
+    cluster.start_with_map(JOINER, lost_map);
+    let is_refusal = |message: &PeerMessage| format!("{message:?}").contains("FoundingRefusal");
+    cluster.run_for(SETTLING_DURATION, |_, _, message| !is_refusal(message));
+    assert!(!cluster.get_map().members.contains_key(&JOINER), "the cluster has the lost map");
+    assert!(cluster.undelivered.iter().any(|(_, recipient, message)| *recipient == JOINER && is_refusal(message)));
+}

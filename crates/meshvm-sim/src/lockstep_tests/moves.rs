@@ -8,7 +8,7 @@ use super::catch_up::SHARD;
 use super::*;
 
 impl Cluster {
-    fn get_map(&self) -> &ClusterMap {
+    pub(super) fn get_map(&self) -> &ClusterMap {
         self.members[0].node.as_ref().unwrap().map()
     }
 
@@ -17,7 +17,7 @@ impl Cluster {
         self.pass_input(self.find_leader(ShardId::METADATA).unwrap(), Input::Request { id: RequestId(2), request });
     }
 
-    fn add_joiner(&mut self) {
+    pub(super) fn add_joiner(&mut self) {
         self.request_change(MembershipChange::Join(build_member(JOINER.0)));
         self.run_until(|cluster| cluster.get_map().members.contains_key(&JOINER), |_, _, _| true);
         self.start_with_map(JOINER, self.get_map().clone());
