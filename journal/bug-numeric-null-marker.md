@@ -1,8 +1,8 @@
-# B229: `--null` ignored the numbers of Parquet, tables and flat JSON Lines
+# B229, B281: `--null` ignored the numbers of Parquet, tables and flat JSON Lines
 
-- **Found by:** the independent test of the fixes to files, as a lead.
+- **Found by:** the independent test of the fixes to files, as a lead. A later one found the cases of B281.
 - **Symptom:** With `--null=-999`, CSV stored `null` and the same table in another format stored -999.
 - **Cause:** `is_null` compared only strings.
-- **Fix:** A number is compared by its JSON text, and a whole float also without `.0`. So the marker `0000` matches no
-  number.
+- **Fix:** Numbers and decimals are compared by value, unless the marker is a code such as `0000`. Comparing their JSON text
+  was tried first, and missed float32, decimals and exponents (B281).
 - **Test:** `numeric_null_marker_applies_to_every_format`.

@@ -7,3 +7,6 @@
   (`retry_counts.rs`).
 - **Test:** `retries_outlive_the_lost_programs_that_they_have_replaced`.
 - **Cost:** The status or listing of such a job reads all its results.
+
+The independent test of this fix found B288: a retry that had selected its programs before the recovery replaced lost results,
+which still counted as unknown. Once that retry has finished, it is counted by id too. The same test covers it.

@@ -174,7 +174,7 @@ def test_parameters_of_none_are_those_of_the_job(client: Client, tmp_path: Path)
 
 
 def test_run_that_a_builtin_calls_within_a_statement_keeps_its_results(client: Client, tmp_path: Path) -> None:
-    run_batch = partial(client.run, write_program(tmp_path, "def main(number): return number"), new_job=True)
+    run_batch = partial(client.run, write_program(tmp_path, "def main(number): return number"), job_id="mapped")
     batches = [[{"id": str(number), "input": number}] for number in range(2)]
     results: list[Result] = []
     results.extend(chain.from_iterable(map(run_batch, batches)))

@@ -5,7 +5,7 @@ use meshvm_protocol::{JobCounts, JobRecord, Status};
 use crate::job_results::count_final_results;
 use crate::{Client, Result, ResultCounts};
 
-/// A job and those of its retries that a recovery has abandoned.
+/// A job and its first `retry_count` retries, which include all that a recovery has abandoned.
 struct AbandonedResults {
     retry_count: usize,
     latest: ResultCounts,
@@ -55,16 +55,19 @@ impl Client {
     /// `None` if no retry is abandoned.
     async fn read_abandoned_results(&self, job: &JobRecord, retries: &[JobRecord]) -> Result<Option<AbandonedResults>> {
         let mut snapshots = Vec::new();
-        for retry in retries.iter().rev() {
-            let snapshot = self.read_job_snapshot(retry).await?;
-            if snapshot.is_abandoned() || !snapshots.is_empty() {
-                snapshots.push((retry.clone(), snapshot));
-            }
+        for retry in retries {
+            snapshots.push((retry.clone(), self.read_job_snapshot(retry).await?));
         }
+        let Some(index) = snapshots.iter().rposition(|(_, snapshot)| snapshot.is_abandoned()) else { return Ok(None) };
         // The catalog does not count calls, so the job's total may be too low.
-        let Some(missing_count_min) = snapshots.first().map(|(_, snapshot)| snapshot.unknown_count) else {
-            return Ok(None);
-        };
+        let missing_count_min = if job.accepts_calls { snapshots[index].1.unknown_count } else { 0 };
+        // The next retry may have selected its programs before the recovery.
+        let is_next_finished = snapshots.get(index + 1).is_some_and(|(_, snapshot)| {
+            snapshot.is_launch_complete
+                && snapshot.shards.iter().all(|(_, shard)| shard.finished_count() == shard.launched_count)
+        });
+        snapshots.truncate(index + 1 + usize::from(is_next_finished));
+        snapshots.reverse();
         let (retry_count, snapshot) = (snapshots.len(), self.read_job_snapshot(job).await?);
         let id_count = count_final_results(&snapshot.shards) + snapshot.unknown_count;
         snapshots.push((job.clone(), snapshot));

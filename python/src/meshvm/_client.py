@@ -7,6 +7,7 @@ import multiprocessing.util
 import os
 import sys
 import weakref
+from collections import deque
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from datetime import timedelta
@@ -124,8 +125,7 @@ class Client:
         holds until the iteration has ended. A call that is a statement by itself waits for every result, and raises
         `MeshvmError` unless all programs have completed.
         """
-        is_discarded = _is_return_value_discarded(sys._getframe().f_back)
-        return _create_run(self, self._start_run("run", program, inputs, options), is_discarded)
+        return _create_run(self, self._start_run("run", program, inputs, options), sys._getframe().f_back)
 
     def dry_run(self, program: FilePath, inputs: Inputs = None, **options: Unpack[DryRunOptions]) -> Stream[Result]:
         """Run each program against the current records, and stream its result with `writes`. No write is applied."""
@@ -235,7 +235,6 @@ class Run(Stream[Result]):
         super().__init__(reader, Result.from_json)
         self.job = Job(client, reader.read_summary("job_id")["job_id"])
         self._unread_count: int = reader.summary.pop("expected_count", 0)
-        self._has_discarded_results = False
         self._register_finalizer("job %s is launched, but its results were not read")
 
     def __iter__(self) -> Iterator[Result]:
@@ -248,11 +247,6 @@ class Run(Stream[Result]):
             self._register_finalizer("job %s is not released, because its iterator was neither exhausted nor closed")
         return result
 
-    def wait(self) -> dict[str, Any]:
-        """Discard the unread results, wait for the end of the run, and return its summary."""
-        self._has_discarded_results = False
-        return super().wait()
-
     def _register_finalizer(self, warning: str) -> None:
         arguments = (self._reader, warning, os.getpid(), _get_exception_ids())
         self._finalizer = weakref.finalize(self, _complete_launch, *arguments)
@@ -262,9 +256,6 @@ class Run(Stream[Result]):
 
     def _begin_reading(self) -> CallReader:
         self._finalizer.detach()
-        if self._has_discarded_results:
-            self._reader = self.job.stream_results()._reader
-            self._has_discarded_results, self._unread_count = False, -1
         return self._reader
 
 
@@ -310,8 +301,9 @@ class Job:
         It is resumed and ended like `Client.run`.
         """
         operands = [self.id] if program is None else [self.id, program]
-        is_discarded = _is_return_value_discarded(sys._getframe().f_back)
-        return _create_run(self.client, self.client._start_call("retry-job", *operands, options=options), is_discarded)
+        return _create_run(
+            self.client, self.client._start_call("retry-job", *operands, options=options), sys._getframe().f_back
+        )
 
     def get_source(self) -> dict[str, Any]:
         """Return the output of `meshvm job source --json`: `file_name`, `source`, `modules` and `parameters`."""
@@ -351,23 +343,45 @@ def _split_path_and_rows(rows: Rows) -> tuple[FilePath, object]:
     return (rows, None) if isinstance(rows, str | os.PathLike) else ("-", rows)
 
 
-def _is_return_value_discarded(caller: FrameType | None) -> bool:
-    if caller is None:
-        return False
+def _is_return_value_discarded(caller: FrameType) -> bool:
     following = (item.opname for item in dis.get_instructions(caller.f_code) if item.offset > caller.f_lasti)
     return next(following, None) == "POP_TOP"
 
 
-def _create_run(client: Client, reader: CallReader, is_discarded: bool) -> Run:
-    """Also end the run if its results are in a file, or if the caller discards them."""
+def _is_direct_call(caller: FrameType) -> bool:
+    """Whether the current expression of `caller` is `x.run(...)` or `x.retry(...)`, unlike `runs.extend(map(...))`."""
+    *earlier, call = (item for item in dis.get_instructions(caller.f_code) if item.offset <= caller.f_lasti)
+    starts = [
+        item.positions and item.positions.col_offset is not None and (item.positions.lineno, item.positions.col_offset)
+        for item in [
+            call,
+            *(
+                item
+                for item in earlier
+                if item.opname in ("LOAD_ATTR", "LOAD_METHOD") and item.argval in ("run", "retry")
+            ),
+        ]
+    ]
+    return bool(starts[0]) and starts[0] in starts[1:]
+
+
+def _create_run(client: Client, reader: CallReader, caller: FrameType | None) -> Run:
+    """Also end the run if its results are in a file, or if `caller` discards the value of its call."""
     run = Run(client, reader)
-    if not is_discarded:
+    if not caller or not _is_return_value_discarded(caller):
         return run._begin_reading().finish(lambda: run) if "result_count" in reader.summary else run
-    has_output_file = "result_count" in reader.summary
-    if error := run._begin_reading().finish(lambda: _find_failures(reader.read_summary())):
+    # The discarded value may be that of a builtin, which has called the method and still uses `run`.
+    keeps_results, lines = not _is_direct_call(caller), deque[bytes]()
+
+    def read_failures() -> MeshvmError | None:
+        while keeps_results and reader.read_event():
+            pass
+        lines.extend(reader.lines)
+        return _find_failures(reader.read_summary())
+
+    if error := run._begin_reading().finish(read_failures):
         raise error
-    # The discarded value may be that of a builtin which has called the method, as in `runs.extend(map(...))`.
-    run._has_discarded_results = not has_output_file
+    reader.lines, run._unread_count = lines, -1
     return run
 
 

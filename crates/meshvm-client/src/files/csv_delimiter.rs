@@ -19,14 +19,14 @@ pub(super) fn choose_delimiter(text: &str, name_indexes: &[usize], options: &Csv
     // A syntax error ends the rows of a candidate, and must not make another one win.
     let row_count = candidates.iter().map(|(_, block)| block.iter_rows().count()).min().unwrap_or(0);
     // If `options.columns` omits a column, decimal commas can give the rows the expected length by chance.
-    let count_unexplained =
-        |block, delimiter: u8| count_unexplained_delimiters(block, row_count, &[delimiter.into()], name_indexes);
     if let [(b',', comma_block), others @ ..] = &candidates[..]
+        && row_count > 0
         && others.iter().any(|(delimiter, block)| {
-            b";\t".contains(delimiter)
-                && block.iter_rows().take(row_count).all(|row| row.len() > column_count)
-                && count_unexplained(block, b',') == 0
-                && count_unexplained(comma_block, *delimiter) > 0
+            block.iter_rows().take(row_count).all(|row| row.len() > column_count)
+                && comma_block
+                    .iter_rows()
+                    .take(row_count)
+                    .all(|row| splits_decimal_numbers(row, char::from(*delimiter)))
         })
     {
         candidates.remove(0);
@@ -48,8 +48,17 @@ pub(super) fn choose_delimiter(text: &str, name_indexes: &[usize], options: &Csv
     } else if delimiters.contains(&'\t') {
         return Ok(b'\t');
     }
-    let count_unexplained =
-        |block: &RowBlock| count_unexplained_delimiters(block, row_count, &delimiters, name_indexes);
+    // Another candidate within a cell may be punctuation, as in `fragile; keep dry`, or part of a number, as in `a;1,5`.
+    let is_plausible = |(index, cell): (usize, &str)| {
+        let is_number = |separator| normalize_number(cell, separator, Notation::Declared).is_some();
+        cell.split(&delimiters[..]).skip(1).all(|part| part.starts_with(' '))
+            || !name_indexes.contains(&index)
+                && (is_number(DecimalSeparator::Comma) || is_number(DecimalSeparator::Point))
+    };
+    let count_unexplained = |block: &RowBlock| -> usize {
+        let cells = block.iter_rows().take(row_count).flat_map(|row| row.iter_cells().enumerate());
+        cells.filter(|&cell| !is_plausible(cell)).map(|(_, cell)| cell.matches(&delimiters[..]).count()).sum()
+    };
     let unexplained_count_min = candidates.iter().map(|(_, block)| count_unexplained(block)).min();
     candidates.retain(|(_, block)| Some(count_unexplained(block)) == unexplained_count_min);
     match candidates[..] {
@@ -60,20 +69,15 @@ pub(super) fn choose_delimiter(text: &str, name_indexes: &[usize], options: &Csv
     }
 }
 
-/// Counts the `delimiters` within the cells of the first `row_count` rows that are neither punctuation, as in
-/// `fragile; keep dry`, nor part of a number, as in `a;1,5`.
-fn count_unexplained_delimiters(
-    block: &RowBlock,
-    row_count: usize,
-    delimiters: &[char],
-    name_indexes: &[usize],
-) -> usize {
-    let is_plausible = |(index, cell): (usize, &str)| {
-        let is_number = |separator| normalize_number(cell, separator, Notation::Declared).is_some();
-        cell.split(delimiters).skip(1).all(|part| part.starts_with(' '))
-            || !name_indexes.contains(&index)
-                && (is_number(DecimalSeparator::Comma) || is_number(DecimalSeparator::Point))
-    };
-    let cells = block.iter_rows().take(row_count).flat_map(|row| row.iter_cells().enumerate());
-    cells.filter(|&cell| !is_plausible(cell)).map(|(_, cell)| cell.matches(delimiters).count()).sum()
+/// Whether every comma of `row` is between digits, and `delimiter` seems to separate those numbers. A `|` may also join
+/// the parts of a key, so it must occur in each cell.
+fn splits_decimal_numbers(row: Row, delimiter: char) -> bool {
+    let is_digit = |character: char| character.is_ascii_digit();
+    let mut pairs = row.iter_cells().zip(row.iter_cells().skip(1));
+    pairs.all(|(cell, next_cell)| {
+        cell.ends_with(is_digit)
+            && next_cell.starts_with(is_digit)
+            && cell.contains(delimiter)
+            && (delimiter != '|' || next_cell.contains(delimiter))
+    })
 }

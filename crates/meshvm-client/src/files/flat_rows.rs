@@ -10,6 +10,10 @@ use super::csv_rows::truncate_text;
 use super::rows::RowLayout;
 use super::template::find_column;
 
+fn trim_fraction(number: &str) -> &str {
+    if number.contains('.') { number.trim_end_matches('0').trim_end_matches('.') } else { number }
+}
+
 impl RowLayout {
     /// Replaces the row in `document` with its payload, and fills `names`.
     pub(super) fn split_flat_row(&self, document: &mut Vec<u8>, names: &mut [String]) -> Result<(), String> {
@@ -20,11 +24,14 @@ impl RowLayout {
             template.render(name, |placeholder_index, name| {
                 let index = indexes[placeholder_index];
                 let describe = |problem| format!("the {field} column {:?} is {problem}", titles[index]);
-                self.append_name(values[index], name).map_err(describe)
+                self.append_name(titles[index], values[index], name).map_err(describe)
             })?;
         }
-        let mut values: Vec<_> =
-            values.into_iter().map(|value| Cow::from(if self.is_null(value) { NIL } else { value })).collect();
+        let mut values: Vec<_> = titles
+            .iter()
+            .zip(values)
+            .map(|(title, value)| Cow::from(if self.is_null(title, value) { NIL } else { value }))
+            .collect();
         for ((name, column_type), currency) in self.column_types.iter().zip(&self.currencies) {
             if let Some(index) = find_column(&titles, name) {
                 let is_decimal = self.decimal_titles.iter().any(|title| title == titles[index]);
@@ -49,22 +56,29 @@ impl RowLayout {
         Ok(())
     }
 
-    /// Compares a number by its JSON text, that of a whole float also without `.0`.
-    fn is_null(&self, value: &[u8]) -> bool {
+    /// A float or decimal matches a marker of equal value, unless that is a code such as `0000`.
+    fn is_null(&self, title: &str, value: &[u8]) -> bool {
         if self.null_markers.is_empty() {
             return false;
         }
-        let mut json = Vec::new();
-        if matches!(read_item(value), Ok(Item::Int(_) | Item::Float(_))) && write_json(value, &mut json).is_ok() {
-            let text = str::from_utf8(&json).expect("JSON is UTF-8");
-            return self.is_null_marker(text) || text.strip_suffix(".0").is_some_and(|text| self.is_null_marker(text));
+        let is_code = |marker: &&String| matches!(marker.as_bytes(), [b'0', b'0'..=b'9', ..]);
+        let mut markers = self.null_markers.iter().filter(|marker| !is_code(marker));
+        match (read_item(value), read_str(value)) {
+            (Ok(Item::Int(number)), _) => markers.any(|marker| trim_fraction(marker).parse() == Ok(number)),
+            // A float32 has been widened.
+            (Ok(Item::Float(number)), _) => markers.filter_map(|marker| marker.parse::<f64>().ok()).any(|marker| {
+                [marker, f64::from(marker as f32)].contains(&number) || marker.is_nan() && number.is_nan()
+            }),
+            (_, Ok(text)) if self.decimal_titles.iter().any(|decimal_title| decimal_title == title) => {
+                markers.any(|marker| trim_fraction(marker) == trim_fraction(text))
+            }
+            (_, text) => text.is_ok_and(|text| self.is_null_marker(text)),
         }
-        read_str(value).is_ok_and(|text| self.is_null_marker(text))
     }
 
-    fn append_name(&self, value: &[u8], name: &mut String) -> Result<(), String> {
+    fn append_name(&self, title: &str, value: &[u8], name: &mut String) -> Result<(), String> {
         match read_item(value).map_err(|error| error.to_string())? {
-            _ if value == NIL || self.is_null(value) => return Err("null".to_owned()),
+            _ if value == NIL || self.is_null(title, value) => return Err("null".to_owned()),
             Item::Str([]) => return Err("empty".to_owned()),
             Item::Str(text) => name.push_str(&String::from_utf8_lossy(text)),
             Item::Int(number) => write!(name, "{number}").expect("writing to a String cannot fail"),

@@ -79,7 +79,7 @@ async fn delimiter_of_a_file_without_a_header_follows_from_all_rows() {
 
 #[tokio::test]
 async fn decimal_commas_are_not_the_delimiter_if_too_few_columns_are_listed() {
-    for text in ["a;1,5;2\nb;3,5;4\n", "a\t1,5\t2\nb\t3,5\t4\n"] {
+    for text in ["a;1,5;2\nb;3,5;4\n", "a|1,5|2\n", "a;1,5 kg;2\n", "a; 1,5; 2\n", "a\t1,5\t2\nb\t3,5\t4\n"] {
         let error = import_values(text, &create_options(&["key", "x"])).await.unwrap_err();
         assert!(error.contains("the row has 3 cells"), "{text:?}: {error}");
     }

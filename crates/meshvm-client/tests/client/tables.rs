@@ -74,11 +74,21 @@ async fn numeric_null_marker_applies_to_every_format() {
         ("count", Arc::new(Int32Array::from(vec![-999, 0]))),
         ("weight", Arc::new(Float64Array::from(vec![-999.0, -999.5]))),
     ]);
+    let narrow_parquet = encode_parquet(vec![
+        ("key", Arc::new(StringArray::from(vec!["a", "b"]))),
+        ("count", Arc::new(Float32Array::from(vec![-999.9, 0.0]))),
+        ("weight", Arc::new(Float64Array::from(vec![1e20, 0.0]))),
+        ("price", Arc::new(Decimal128Array::from(vec![-99900, -99950]).with_precision_and_scale(9, 2).unwrap())),
+    ]);
     let csv = "key,count,weight\na,-999,-999\nb,0,-999.5\n";
     let json = "{\"key\":\"a\",\"count\":-999,\"weight\":NaN}\n{\"key\":\"b\",\"count\":0,\"weight\":-999.5}\n";
     let mut options = FileOptions::default();
     options.csv.partition_template = "p".parse().ok();
-    options.csv.null_markers = ["-999", "NaN", "0000"].map(str::to_owned).into();
+    options.csv.null_markers = ["-999", "NaN", "0000", "-999.9", "1e20"].map(str::to_owned).into();
+    let records = import_bytes(&narrow_parquet, &options).await.0;
+    for value in [r#"{"count":null,"weight":null,"price":null}"#, r#"{"count":0.0,"weight":0.0,"price":"-999.50"}"#] {
+        assert!(records.contains(value), "{records}");
+    }
     for (index, file) in [csv.as_bytes(), json.as_bytes(), &parquet].into_iter().enumerate() {
         assert_eq!(import_bytes(file, &options).await, (expected.to_owned(), None), "file {index}");
     }

@@ -301,6 +301,8 @@ fn map_of_format_version_1_is_decoded() {
         ["a", "b", "c"].map(|name| meshvm_protocol::Member { address: name.into(), failure_domain: name.into() });
     let map = ClusterMap::new(Default::default(), members.into(), None).unwrap();
     let data = encode(&map);
-    assert_eq!(decode_map(data.strip_suffix(&encode(&map.tokens)[..]).unwrap()).unwrap(), map);
-    assert!(decode_map(&data[..data.len() - 1]).is_err());
+    for later_fields in [encode(&(&map.tokens, map.founding)), encode(&map.founding)] {
+        assert_eq!(decode_map(data.strip_suffix(&later_fields[..]).unwrap()).unwrap(), map);
+    }
+    assert!(decode_map(&data[..data.len() - 2]).is_err());
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshvm_client::Client;
+use meshvm_client::{Client, Inputs, JobRetry, Source};
 use meshvm_protocol::{JobEvent, Response, ShardRequest};
 
 use crate::support::{TIMEOUT, TestCluster, send_request};
@@ -130,6 +130,8 @@ fn retries_outlive_the_lost_programs_that_they_have_replaced() {
     for command in [
         "run program.py --job-id a --inputs numbers.jsonl",
         "job retry a",
+        "run program.py --job-id d --inputs numbers.jsonl",
+        "job retry d",
         "run write.py --job-id b --inputs numbers.jsonl",
         "run program.py --retry-failed b --repeat-writes",
         "run write.py --job-id c --inputs numbers.jsonl",
@@ -137,7 +139,21 @@ fn retries_outlive_the_lost_programs_that_they_have_replaced() {
     ] {
         assert_eq!(run_command(command).parse_json_lines().len(), ID_COUNT);
     }
+    let (runtime, addresses) = (tokio::runtime::Runtime::new().unwrap(), [test.cluster.nodes()[0].address.clone()]);
+    let client = runtime.block_on(Client::connect(&addresses, Default::default())).unwrap();
+    let retry = JobRetry { job_id: "d".to_owned(), ..Default::default() };
+    let mut plan = runtime.block_on(client.plan_retry(&retry)).unwrap().unwrap();
     recover_without_one_home(test);
+
+    // This retry has selected its programs before the recovery, so it replaces the lost results too.
+    plan.options.is_detached = true;
+    let source = Source::open(&test.sandbox.get_path("numbers.jsonl")).unwrap();
+    runtime.block_on(async {
+        let inputs = Inputs::read(source, &Default::default()).await.unwrap();
+        client.start_run(plan.definition, inputs, plan.options).await.unwrap().finish().await.unwrap();
+    });
+    assert_eq!(run_command("job results d").parse_json_lines().len(), ID_COUNT);
+    assert_eq!(run_command("job status d --json").parse_json()["unknown_count"], 0);
 
     let result_count = run_command("job results a").parse_json_lines().len();
     assert!((1..ID_COUNT).contains(&result_count), "{result_count} results");
