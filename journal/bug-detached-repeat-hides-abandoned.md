@@ -12,3 +12,5 @@ exits with 1.
 **Test.** `repeated_detached_run_fails_if_programs_are_abandoned` in `crates/meshvm/tests/export/restored_jobs.rs`.
 
 **Cost.** One more round of requests in a repeat.
+
+[B278](bug-detached-repeat-fails-falsely.md) has replaced this count with a check of the run's own results, and the exit status with 2.

@@ -153,14 +153,12 @@ impl RunEnding {
 }
 
 impl Client {
-    async fn count_abandoned_programs(&self, job: &JobRecord) -> Result<u64> {
+    async fn is_job_abandoned(&self, job: &JobRecord) -> Result<bool> {
         // Launches need only their homes, so an unavailable shard must not fail the run of a job that is intact.
         let requests = self.map().data_shards().take(ABANDONMENT_QUERY_COUNT).map(|shard| {
             Box::pin(self.collect_progress(vec![shard], ShardRequest::GetJobProgress { job: job.number }))
         });
-        let is_abandoned =
-            futures_util::future::select_ok(requests).await?.0.iter().any(|(_, progress)| progress.is_abandoned);
-        Ok(if is_abandoned { self.read_job_snapshot(job).await?.unknown_count } else { 0 })
+        Ok(futures_util::future::select_ok(requests).await?.0.iter().any(|(_, progress)| progress.is_abandoned))
     }
 
     /// Creates or resumes the job and launches its programs in the background.
@@ -223,12 +221,22 @@ impl Client {
                 missing_results.clone(),
             ));
         }
+        // Only the results tell whether the abandoned programs of a job are those of this run.
+        let checks_results = options.is_detached && !is_retry && self.is_job_abandoned(&job).await?;
+        if checks_results {
+            let (own_sender, mut own_batches) = mpsc::channel(1);
+            sender = own_sender;
+            batches.spawn(async move {
+                while own_batches.recv().await.is_some() {}
+                Ok(())
+            });
+        }
         batches.spawn(launch_inputs(
             state.clone(),
             launches,
             type_causes,
             options.rate,
-            (!options.is_detached).then_some(sender),
+            (!options.is_detached || checks_results).then_some(sender),
         ));
         batches.spawn(close_when_launched(state.clone(), job.clone(), key, ids.program_count));
 
@@ -346,11 +354,6 @@ impl JobRun {
         while self.next_batch().await?.is_some() {}
         let missing_results = match (&self.job.retried_job, self.is_detached) {
             (Some(job_id), true) => self.ending.client.find_missing_results(job_id).await?,
-            // An abandoned job accepts no new launch.
-            (None, true) if self.state.new_count.load(Relaxed) < self.program_count => MissingResults {
-                abandoned_count: self.ending.client.count_abandoned_programs(&self.job).await?,
-                ..Default::default()
-            },
             (None, true) => MissingResults::default(),
             (_, false) => self.missing_results.get().copied().unwrap_or(MissingResults {
                 abandoned_count: self.program_count.saturating_sub(self.counts.result_count),

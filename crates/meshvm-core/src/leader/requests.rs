@@ -4,8 +4,8 @@
 //! point. So even a read or a refusal is confirmed by a quorum, and a zombie leader answers nothing.
 
 use meshvm_protocol::{
-    Call, CutRequest, HistoryRequest, HistoryResponse, JobNumber, Response, RestoreRequest, ShardId, ShardRequest,
-    StopWait,
+    Call, CutRequest, HistoryRequest, HistoryResponse, JobNumber, RequestError, Response, RestoreRequest, ShardId,
+    ShardRequest, StopWait, UndoRequest,
 };
 
 use super::Leader;
@@ -180,6 +180,12 @@ impl Leader {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<(), Failure> {
+        // A recovery can make the catalog forget the deletion.
+        if let HistoryRequest::Undo(UndoRequest { jobs, .. }) | HistoryRequest::ReadWrites { jobs, .. } = &request
+            && jobs.iter().any(|&job| shard.ledger.job_flags.has_purge(job))
+        {
+            return Err(Failure::Confirmed(RequestError::JobDeleted));
+        }
         let (locks, tail) = (&mut self.participant.locks, &mut self.tail);
         let response = Response::History(match request {
             HistoryRequest::Undo(request) => {

@@ -115,7 +115,10 @@ impl Shard {
             Command::Acknowledge(keys) => keys.iter().for_each(|key| _ = self.ledger.outbox.unacknowledged.remove(key)),
             Command::CollectLinks(links) => links.into_iter().for_each(|link| self.delete_link(link)),
             Command::CancelJob { job, closes } => self.ledger.job_flags.cancel(job, closes),
-            Command::PurgeJob(job) => self.delete_job(job),
+            Command::PurgeJob(job) => {
+                self.ledger.job_flags.record_purge(job);
+                self.delete_job(job);
+            }
         }
         Ok(Applied::Other)
     }

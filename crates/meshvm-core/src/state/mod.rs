@@ -101,20 +101,31 @@ pub(crate) enum RetainedInput {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct JobFlags {
+    /// A purge removes its job, which stays in `closed`.
     cancelled: RangeSet<u64>,
     closed: RangeSet<u64>,
 }
 
 impl JobFlags {
     pub(crate) fn cancel(&mut self, job: JobNumber, closes: bool) {
-        self.cancelled.insert(job.0..job.0 + 1);
+        if !self.is_closed(job) {
+            self.cancelled.insert(job.0..job.0 + 1);
+        }
         if closes {
             self.closed.insert(job.0..job.0 + 1);
         }
     }
 
     pub(crate) fn is_cancelled(&self, job: JobNumber) -> bool {
-        self.cancelled.contains(&job.0)
+        self.cancelled.contains(&job.0) || self.is_closed(job)
+    }
+
+    pub(crate) fn record_purge(&mut self, job: JobNumber) {
+        self.cancelled.remove(job.0..job.0 + 1);
+    }
+
+    pub(crate) fn has_purge(&self, job: JobNumber) -> bool {
+        self.is_closed(job) && !self.cancelled.contains(&job.0)
     }
 
     pub(crate) fn is_closed(&self, job: JobNumber) -> bool {

@@ -2,8 +2,8 @@
 
 use meshvm_admin::ClusterOptions;
 use meshvm_protocol::{
-    BackupId, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, Incarnation, JobEntry, Response, RestorePhase,
-    RestoreRequest, RestoreRun, RestoreScope, ShardId, ShardRequest,
+    BackupId, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, Incarnation, JobEntry, JobNumber, Response,
+    RestorePhase, RestoreRequest, RestoreRun, RestoreScope, ShardId, ShardRequest,
 };
 use serde_json::{Value, json};
 
@@ -179,6 +179,30 @@ fn completed_restore_is_written_again_after_a_recovery() {
     target.lose_nodes(3);
     target.test.run_client(&["restore", &backup, "--overwrite"]).assert_success();
     assert_eq!(target.count_records(), 100);
+}
+
+#[test]
+fn repeat_needs_overwrite_if_programs_may_have_written_to_a_loading_shard() {
+    let bank = Bank::start_with_shards(2);
+    let (partition, home) = (bank.find_partition(FIRST_SHARD), ShardId(2));
+    bank.import_records([json!({"partition": partition, "key": "balance", "value": {"cents": 0}})].into_iter());
+    let id = read_backup_id(&bank.create_backup("backup"));
+    // As after a recovery that has set the first shard back.
+    let steps = bank.client.map().all_shards().map(|shard| (shard, RestorePhase::Loading));
+    for (shard, phase) in steps.chain([ShardId::METADATA, home].map(|shard| (shard, RestorePhase::Complete))) {
+        let request = RestoreRequest::Advance(RestoreRun { number: 1, scope: RestoreScope::Records }, phase);
+        bank.send_request(shard, ShardRequest::Restore(id, request)).unwrap();
+    }
+    let is_at_home = |id: &u32| bank.client.map().locate_program(JobNumber(1), &id.to_string()) == home;
+    let program_id = (0..100).find(is_at_home).unwrap();
+    bank.run_command(&format!("run credit.py --job-id credits --id {program_id} --input \"{partition}\""))
+        .assert_success();
+    let get_cents = || bank.run_command(&format!("get {partition} balance")).parse_json()["cents"].clone();
+    let repeat = bank.run_command("restore backup");
+    assert_eq!(get_cents(), 1);
+    repeat.assert_error("--overwrite");
+    bank.run_command("restore backup --overwrite").assert_success();
+    assert_eq!((get_cents(), bank.count_records()), (json!(0), 1));
 }
 
 fn read_backup_id(backup: &str) -> BackupId {

@@ -1,11 +1,12 @@
 //! What commands report about jobs after a restore or a recovery.
 
-use meshvm_admin::ClusterOptions;
+use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{Result, Source, StoredBackup};
 use meshvm_protocol::{BackupId, Incarnation, JobEntry, JobNumber, LaunchedProgram, ProgramState};
 use serde_json::json;
 
 use crate::Bank;
+use crate::support::TIMEOUT;
 
 #[test]
 fn repeated_undo_reports_a_conflict_where_a_restore_has_replaced_its_revert() {
@@ -56,17 +57,15 @@ fn repeated_detached_run_fails_if_programs_are_abandoned() {
         bank.run_command(&format!("run endless.py --detach --max-hops=4000000000 --gas=1000000000000000 {arguments}"))
     };
     // The homes of these programs survive.
-    let commands = [0, 1].map(|input| {
-        let job = JobNumber(input + 1);
-        let id = (0..100).find(|id| bank.client.map().locate_program(job, &id.to_string()).0 == 6).unwrap();
-        let arguments = format!("--job-id=job-{input} --id={id} --input={input}");
-        run_detached(&arguments).assert_success();
-        assert_eq!(bank.get_job_number(&format!("job-{input}")), job);
-        arguments
-    });
-    bank.run_command("job results job-0").assert_success();
+    let mut ids = (0..1000).filter(|id| bank.client.map().locate_program(JobNumber(1), &id.to_string()).0 == 6);
+    let [finite, endless] = [0, 1].map(|input| format!("--job-id=job --id={} --input={input}", ids.next().unwrap()));
+    run_detached(&finite).assert_success();
+    assert_eq!(bank.get_job_number("job"), JobNumber(1));
+    bank.run_command("job results job").assert_success();
+    run_detached(&endless).assert_success();
     bank.lose_nodes(3);
-    assert_eq!(commands.map(|arguments| run_detached(&arguments).code), [Some(0), Some(1)]);
+    run_detached(&finite).assert_success();
+    run_detached(&endless).assert_error("abandoned");
 }
 
 /// A backup with one launch of the job `credits`, which is deleted when the backup is read.
@@ -99,4 +98,53 @@ fn job_that_is_deleted_during_the_comparison_is_not_behind_the_backup() {
     let job = bank.get_job_number("credits");
     let backup = DeletingBackup(bank, job);
     assert_eq!(backup.0.runtime.block_on(backup.0.client.find_later_job(&backup)).unwrap(), None);
+}
+
+impl Bank {
+    /// Starts six nodes, and runs the job `pay` on 60 partitions. Its programs fail unless `parameters` is true.
+    fn start_with_payments(parameters: bool) -> Self {
+        let bank = Self::start_empty(ClusterOptions { shard_count: Some(6), ..ClusterOptions::new(6) });
+        let source = "from meshvm import get_parameters\ndef main(n):\n assert get_parameters()\n hop(str(n))\n add('k', 'n', 1)";
+        bank.write_program("pay.py", source);
+        bank.write_lines("inputs.jsonl", (0..60).map(|index| json!({"id": index, "input": index})));
+        let run = bank.run_command(&format!("run pay.py --job-id pay --inputs inputs.jsonl --parameters {parameters}"));
+        assert_eq!(run.parse_json_lines().len(), 60);
+        bank
+    }
+
+    /// Runs `command`, and recovers the metadata shard from a replica that has missed it.
+    fn run_and_forget_command(&self, command: &str) {
+        let cluster = &self.test.cluster;
+        self.run_command("cluster wait --timeout=180").assert_success();
+        // The replica logs the commit of the earlier entries with this one.
+        self.run_command("job retention off").assert_success();
+        self.run_command("cluster wait --timeout=180").assert_success();
+        cluster.nodes()[0].kill().unwrap();
+        self.run_command(command).assert_success();
+        cluster.nodes()[1..3].iter().for_each(|node| node.wipe().unwrap());
+        cluster.nodes()[..3].iter().for_each(|node| assert!(cluster.start_node(node.id).unwrap()));
+        let is_lost = || Ok(self.run_command("cluster recover").stderr.contains("shard 0 restarts"));
+        wait_until("the shards need a recovery", TIMEOUT, is_lost).unwrap();
+        self.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
+    }
+}
+
+#[test]
+fn job_whose_deletion_the_catalog_has_lost_has_no_partial_undo_or_changes() {
+    let bank = Bank::start_with_payments(true);
+    bank.run_and_forget_command("job delete pay");
+    for command in ["job undo pay", "job changes pay"] {
+        bank.run_command(command).assert_error("was deleted");
+    }
+    bank.run_command("job delete pay").assert_success();
+}
+
+#[test]
+#[should_panic(expected = "the forgotten retry has written again")]
+fn retry_that_the_catalog_has_lost_does_not_run_again() {
+    let (bank, command) = (Bank::start_with_payments(false), "job retry pay --parameters true --retry-number 1");
+    bank.run_and_forget_command(command);
+    bank.run_command(command);
+    let records = bank.run_command("export").assert_success().parse_json_lines();
+    assert!(records.iter().all(|record| record["value"]["n"] == 1), "the forgotten retry has written again");
 }

@@ -126,9 +126,17 @@ async fn choose_run(client: &Client, backup: &VerifiedBackup, overwrite: bool) -
     if status.phase == Some(RestorePhase::Loading) {
         return Ok(status.run);
     }
-    if let Some(status) = client.find_incomplete_restore(id).await? {
-        ensure!(status.phase.is_some(), RequestError::RestoreIncomplete);
-        return Ok(status.run);
+    if let Some(incomplete) = client.find_incomplete_restore(id).await? {
+        ensure!(incomplete.phase.is_some(), RequestError::RestoreIncomplete);
+        // Only the metadata shard keeps the programs of other homes away from a loading shard.
+        ensure!(
+            overwrite || status.is_incomplete || (status.phase.is_none() && status.last_job.is_none()),
+            "a recovery has left shards in this restore, and jobs may have written to them since; pass --overwrite to \
+             replace those writes, or keep them with `meshvm restore --abandon`"
+        );
+        if status.is_incomplete || status.run != incomplete.run {
+            return Ok(incomplete.run);
+        }
     }
     // The earlier command may have been killed after its last request. Records written again would undo the writes of
     // the programs that it launched.
