@@ -14,9 +14,10 @@ Tests: `ordered_dict_changes_its_first_entry_in_constant_time`, `lru_cache_evict
 
 Cost: if such an import prevents the snapshot, the program is compiled a second time, as before.
 
-A later or conditional import still carried its table. Such a module is now part of the snapshot if it imports none of the program's
-other files and no parameters. Its top level is then free, because a program may never import it. Such a
-program is compiled once more. Tests: `table_that_another_function_imports_does_not_travel`,
-`table_that_is_never_imported_has_no_effect_and_costs_no_gas`.
+Still open: a later or conditional import. Running it early would reorder its effects, and charge programs for tables that they
+never import. `table_that_another_function_imports_does_not_travel` shows that.
 
-A late module that imports other files cannot run early: its table can depend on what the program has done to their variables.
+**Failed attempt (B289).** c3eb7a4 put a late module into the snapshot if it imported no other file and no parameters. The
+independent test of that fix found wrong results: a module that catches the error of an early `get` kept its default and lost
+its write, and one that was never imported patched a library class. That is worse than an explicit `MemoryError`, so it was
+undone. `module_that_is_never_imported_has_no_effect` guards against it.

@@ -47,7 +47,7 @@ pub(crate) struct SourceFile {
     /// If there are any, `statements` is empty.
     pub(crate) syntax_errors: Vec<Refusal>,
     /// The dotted names that may be modules which this file imports.
-    pub(crate) imported_names: IndexSet<String>,
+    imported_names: IndexSet<String>,
 }
 
 impl SourceFile {
@@ -68,15 +68,6 @@ impl SourceFile {
             Err(refusals) => (Suite::default(), refusals),
         };
         Self { path, name, source, statements, syntax_errors, imported_names: IndexSet::new() }
-    }
-
-    /// Returns the dotted names that functions and compound statements import.
-    pub(crate) fn list_nested_imports(&self) -> IndexSet<String> {
-        let mut collector = ImportCollector { file: self, names: IndexSet::new() };
-        let statements =
-            self.statements.iter().filter(|statement| !matches!(statement, Stmt::Import(_) | Stmt::ImportFrom(_)));
-        statements.for_each(|statement| collector.visit_stmt(statement));
-        collector.names
     }
 
     pub(crate) fn locate_refusal(&self, refusal: Refusal) -> CompileError {
@@ -154,6 +145,26 @@ pub(crate) fn parse_files(source: &str, read_file: &mut dyn FnMut(&str) -> Optio
         index += 1;
     }
     files
+}
+
+/// Returns whether each file may be part of a cycle of imports: a cycle reaches it, and it imports such a file.
+pub(crate) fn find_circular_files(files: &[SourceFile]) -> Vec<bool> {
+    let indexes: BTreeMap<_, _> = files.iter().enumerate().map(|(index, file)| (&file.name, index)).collect();
+    let list_imports = |index: usize| {
+        let imports = files[index].imported_names.iter().filter_map(|name| indexes.get(name).copied());
+        imports.filter(move |imported| *imported != index)
+    };
+    let mut importer_counts = vec![0_usize; files.len()];
+    (0..files.len()).flat_map(list_imports).for_each(|index| importer_counts[index] += 1);
+    let mut pending: Vec<_> = (0..files.len()).filter(|index| importer_counts[*index] == 0).collect();
+    while let Some(importer) = pending.pop() {
+        for index in list_imports(importer) {
+            importer_counts[index] -= 1;
+            pending.extend((importer_counts[index] == 0).then_some(index));
+        }
+    }
+    let is_reached = |index: usize| importer_counts[index] > 0;
+    (0..files.len()).map(|index| is_reached(index) && list_imports(index).any(is_reached)).collect()
 }
 
 /// Returns the modules that `source` imports, directly or indirectly. `read_file` returns the text at a relative path,

@@ -10,7 +10,6 @@ mod error;
 mod expansion_limits;
 mod files;
 mod fold;
-mod import_graph;
 mod ir;
 mod lower;
 mod parse;
@@ -57,24 +56,12 @@ fn compile_files(files: &[files::SourceFile], parameters: &str) -> Result<Vec<u8
     if !syntax_errors.is_empty() {
         return Err(syntax_errors);
     }
-    let generate_program = |hoists_imports, hoisted_files: &[usize], snapshot_gas_max| {
-        let module = lower::lower_program(files, parameters, hoists_imports, hoisted_files)?;
-        let has_hoisted_imports = module.has_hoisted_imports;
-        let program = codegen::generate_program(module, snapshot_gas_max).map_err(|refusal| vec![refusal])?;
-        Ok::<_, Vec<_>>((has_hoisted_imports && program.snapshot_bytes == 0, program))
+    let generate_bytes = |hoists_imports| {
+        let module = lower::lower_program(files, parameters, hoists_imports)?;
+        let (bytes, has_snapshot) = codegen::generate_program(&module).map_err(|refusal| vec![refusal])?;
+        Ok::<_, Vec<_>>((bytes, module.has_hoisted_imports && !has_snapshot))
     };
     // A hoisted module that prints, raises or exceeds a limit would cost the main file its snapshot too.
-    let (has_hoisting_failed, mut program) = generate_program(true, &[], u64::MAX)?;
-    if has_hoisting_failed {
-        (_, program) = generate_program(false, &[], u64::MAX)?;
-    }
-    // A program may never import these files, so it does not pay for them.
-    let late_files = import_graph::list_independent_late_files(files);
-    if let Some(gas) = program.top_level_gas.filter(|_| !late_files.is_empty())
-        && let Ok((_, hoisted)) = generate_program(!has_hoisting_failed, &late_files, gas)
-        && hoisted.snapshot_bytes > program.snapshot_bytes
-    {
-        return Ok(hoisted.bytes);
-    }
-    Ok(program.bytes)
+    let (bytes, has_hoisting_failed) = generate_bytes(true)?;
+    Ok(if has_hoisting_failed { generate_bytes(false)?.0 } else { bytes })
 }

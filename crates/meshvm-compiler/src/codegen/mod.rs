@@ -21,33 +21,10 @@ use assembler::Assembler;
 use control::Enclosure;
 use pool::Pool;
 
-pub(crate) struct EncodedProgram {
-    pub(crate) bytes: Vec<u8>,
-    /// Zero if there is no snapshot.
-    pub(crate) snapshot_bytes: usize,
-    /// `None` if the top level cannot have a snapshot.
-    pub(crate) top_level_gas: Option<u64>,
-}
-
-/// The snapshot charges a program at most `snapshot_gas_max`.
-pub(crate) fn generate_program(module: Module, snapshot_gas_max: u64) -> Result<EncodedProgram> {
-    let mut bytes = encode_program(module)?;
-    let code_bytes = bytes.len();
-    check_limit("bytes of bytecode", code_bytes, PROGRAM_BYTES_MAX)?;
-    let top_level_gas = match meshvm_vm::append_snapshot(&mut bytes, snapshot_gas_max) {
-        // Otherwise only a cluster would refuse this program.
-        Err(error @ LoadError::TooComplex { .. }) => {
-            return Err(Refusal::at_offset(TextSize::default(), error.to_string()));
-        }
-        result => result.ok().flatten(),
-    };
-    Ok(EncodedProgram { snapshot_bytes: bytes.len() - code_bytes, bytes, top_level_gas })
-}
-
-/// Consumes `module`, so that its memory is free for the snapshot.
-fn encode_program(module: Module) -> Result<Vec<u8>> {
+/// Returns the encoded program, and whether it has a snapshot.
+pub(crate) fn generate_program(module: &Module) -> Result<(Vec<u8>, bool)> {
     let mut pool = Pool::default();
-    let functions = module.functions.iter().map(|function| generate_function(&module, function, &mut pool));
+    let functions = module.functions.iter().map(|function| generate_function(module, function, &mut pool));
     let functions = functions.collect::<Result<Vec<_>>>()?;
     check_limit("functions", functions.len(), bytecode::FunctionIndex::MAX.into())?;
     check_limit("distinct constants", pool.constants.len(), bytecode::CONSTANT_COUNT_MAX)?;
@@ -59,7 +36,15 @@ fn encode_program(module: Module) -> Result<Vec<u8>> {
         fallbacks: module.fallbacks.iter().map(|(name, function)| (name.clone(), function.0 as u16)).collect(),
         is_atomic: module.is_atomic,
     };
-    Ok(program.encode())
+    let mut bytes = program.encode();
+    let code_bytes = bytes.len();
+    check_limit("bytes of bytecode", code_bytes, PROGRAM_BYTES_MAX)?;
+    // Otherwise only a cluster would refuse this program.
+    if let Err(error @ LoadError::TooComplex { .. }) = meshvm_vm::append_snapshot(&mut bytes) {
+        return Err(Refusal::at_offset(TextSize::default(), error.to_string()));
+    }
+    let has_snapshot = bytes.len() > code_bytes;
+    Ok((bytes, has_snapshot))
 }
 
 /// Indices are truncated to 16 bits during generation; these checks refuse any program in which that happened.

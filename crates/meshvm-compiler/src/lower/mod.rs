@@ -38,7 +38,6 @@ pub(crate) fn lower_program(
     files: &[SourceFile],
     parameters: &str,
     hoists_imports: bool,
-    hoisted_files: &[usize],
 ) -> std::result::Result<Module, Vec<Refusal>> {
     let mut survey = Survey::default();
     files.iter().for_each(|file| survey.visit_body(&file.statements));
@@ -61,7 +60,7 @@ pub(crate) fn lower_program(
     };
     lowerer.module.defines_comparisons =
         lowerer.survey.mentions_any(&["__eq__", "__ne__", "__lt__", "__le__", "__gt__", "__ge__"]);
-    lowerer.lower_entry_point(hoists_imports, hoisted_files);
+    lowerer.lower_entry_point(hoists_imports);
     lowerer.check_unknown_attributes();
     if lowerer.refusals.is_empty() { Ok(lowerer.module) } else { Err(lowerer.refusals) }
 }

@@ -13,7 +13,7 @@ use super::scope::Symbol;
 use super::unit::{MAIN_FILE, Origin, Phase};
 use crate::bindings::{Bindings, find_first_reads, get_bound_name, get_clauses, get_defaults, is_script_guard};
 use crate::fold::is_worth_propagating;
-use crate::ir::{Constant, ExpressionKind, Function, FunctionId, Signature, Statement, StatementKind, VariableId};
+use crate::ir::{Constant, ExpressionKind, Function, Signature, Statement, StatementKind, VariableId};
 use crate::source::{Refusal, Result};
 
 const MAIN_HINT: &str = "define `def main(request):` at the top level; its return value is the program's result";
@@ -43,8 +43,8 @@ pub(crate) fn get_simple_assignment(statement: &Stmt) -> Option<(&str, &Expr)> {
 
 impl<'a> Lowerer<'a> {
     /// Lowers the whole program. The entry point runs the top level of the main file and returns `main(request)`.
-    pub(super) fn lower_entry_point(&mut self, hoists_imports: bool, hoisted_files: &[usize]) {
-        for (unit, is_circular) in self.units.iter_mut().zip(crate::import_graph::find_circular_files(self.files)) {
+    pub(super) fn lower_entry_point(&mut self, hoists_imports: bool) {
+        for (unit, is_circular) in self.units.iter_mut().zip(crate::files::find_circular_files(self.files)) {
             unit.is_circular = is_circular;
         }
         self.declare_file(MAIN_FILE);
@@ -53,10 +53,6 @@ impl<'a> Lowerer<'a> {
             let statement_count = body.len();
             self.hoist_imports_of_main(&mut body);
             self.module.has_hoisted_imports = body.len() > statement_count;
-        }
-        for index in hoisted_files {
-            self.declare_file(*index);
-            body.push(Statement::evaluate(Constant::Function(FunctionId(*index)).at_line(0).call_with(Vec::new())));
         }
         let request = self.create_temporary("request");
         // Line 0 keeps this frame out of the tracebacks of `main`.

@@ -24,18 +24,13 @@ const IDLE_HEAP_COUNT_MAX: usize = 3;
 
 /// Runs the top level of the module `bytes`, which has no snapshot, and appends the resulting state to it. Appends
 /// nothing if the top level hops, prints, raises or exceeds a limit: each program then runs it.
-///
-/// Returns the gas that the snapshot charges a program, which is at most `gas_max`, or `None` in those cases.
-pub fn append_snapshot(bytes: &mut Vec<u8>, gas_max: u64) -> Result<Option<u64>, LoadError> {
-    let snapshot = encode_snapshot(Module::load(bytes)?, gas_max);
-    let (snapshot, gas_used) =
-        snapshot.filter(|(snapshot, _)| bytes.len() + snapshot.len() <= PROGRAM_BYTES_MAX).unzip();
-    bytes.extend(snapshot.unwrap_or_default());
-    Ok(gas_used)
+pub fn append_snapshot(bytes: &mut Vec<u8>) -> Result<(), LoadError> {
+    let snapshot = encode_snapshot(Module::load(bytes)?);
+    bytes.extend(snapshot.filter(|snapshot| bytes.len() + snapshot.len() <= PROGRAM_BYTES_MAX).unwrap_or_default());
+    Ok(())
 }
 
-/// The encoding is empty for a top level that is not worth a snapshot.
-fn encode_snapshot(mut module: Module, gas_max: u64) -> Option<(Vec<u8>, u64)> {
+fn encode_snapshot(mut module: Module) -> Option<Vec<u8>> {
     let address = module.truncate_entry_point()?;
     let (module, mut machine) = (Arc::new(module), Machine::new());
     machine
@@ -49,7 +44,7 @@ fn encode_snapshot(mut module: Module, gas_max: u64) -> Option<(Vec<u8>, u64)> {
             Err(fault) => interpreter.handle_fault(&module, *fault).ok()?,
         }
     }
-    let (gas_used, base) = (interpreter.get_usage().gas_used.min(gas_max), interpreter.get_frame().base);
+    let (gas_used, base) = (interpreter.get_usage().gas_used, interpreter.get_frame().base);
     let mut stack = interpreter.stack[..interpreter.get_stack_length(&module)].to_vec();
     for (register, value) in stack[base..].iter_mut().enumerate() {
         if !module.functions[0].liveness.is_live(address, register) {
@@ -64,13 +59,10 @@ fn encode_snapshot(mut module: Module, gas_max: u64) -> Option<(Vec<u8>, u64)> {
     collector.copy_reachable(heap, objects_start, options, &mut stack).ok()?;
     collector.commit(heap);
     let objects = &heap.words[objects_start..];
-    if stop.output_bytes > 0 {
+    if stop.output_bytes > 0 || (objects.is_empty() && gas_used < TOP_LEVEL_GAS_MIN) {
         return None;
     }
-    if objects.is_empty() && gas_used < TOP_LEVEL_GAS_MIN {
-        return Some((Vec::new(), gas_used));
-    }
-    Some((Snapshot { gas_used, address, stack }.encode(objects_start, objects)?, gas_used))
+    Snapshot { gas_used, address, stack }.encode(objects_start, objects)
 }
 
 /// Otherwise each program would decode, and then carry, a table that came from `json.loads`.
