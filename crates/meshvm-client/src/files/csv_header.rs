@@ -149,12 +149,13 @@ impl Header {
                 }
                 _ => true,
             };
-            // A number shows data, unless titles are numbers too, such as years, or several names are their own titles.
+            // A number shows data, unless it is as long as a numeric title, or several names are their own titles.
             let is_number = |cell: &str| is_digits(&cell.replace(['.', ',', '-'], ""));
             let is_own_title = |&index: &usize| self.is_name_column(index) && row.get_cell(index) == self.titles[index];
             let is_data = || {
-                row.iter_cells().any(is_number)
-                    && !self.titles.iter().any(|title| is_number(title))
+                let resembles_title =
+                    |cell: &str| self.titles.iter().any(|title| is_number(title) && title.len() == cell.len());
+                row.iter_cells().any(|cell| is_number(cell) && !resembles_title(cell))
                     && (0..self.titles.len()).filter(is_own_title).count() < 2
             };
             if has_key_titles && !is_data() || 2 * row.iter_cells().filter(is_title).count() > self.titles.len().max(2)

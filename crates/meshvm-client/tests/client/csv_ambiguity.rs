@@ -147,6 +147,7 @@ async fn second_header_with_the_key_title_in_another_case_is_refused() {
 
 #[tokio::test]
 async fn second_header_with_numeric_titles_is_refused() {
+    assert_eq!(import_values("key,2024\nkey,5\n", &create_options(&[])).await.as_deref(), Ok(r#"{"2024":5}"#));
     for (text, options) in [
         ("key,202401,202402\na,1,2\nkey,202403,202404\n", create_options(&[])),
         ("partition,key,total\np,a,1\npartition,key,2024\n", CsvOptions::default()),
