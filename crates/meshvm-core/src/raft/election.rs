@@ -18,6 +18,10 @@ const FAILOVER_STAGGER: Duration = Duration::from_millis(40);
 const STARTUP_STAGGER: Duration = Duration::from_millis(400);
 const PRE_VOTE_INTERVAL: Duration = Duration::from_millis(40);
 const BACKOFF_DOUBLING_COUNT_MAX: u32 = 4;
+/// A peer's vote waits for the sync in progress and for its own. The third is a margin.
+const VOTE_SYNC_COUNT: u32 = 3;
+/// A leader gives way to followers whose disks are at least this many times as fast as its own.
+const DISK_SPEED_RATIO_MIN: u32 = 2;
 /// The minimum time between two leadership changes of a shard that no failure forced.
 const LEADER_DWELL_TIME: Duration = Duration::from_secs(2);
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -34,10 +38,14 @@ pub(super) struct Election {
     /// The last epoch in which this replica was seen as a candidate or as the leader.
     observed_role: Option<(Epoch, StateRole)>,
     failed_campaign_count: u32,
+    /// How many of those campaigns received a vote after their timeout, and the epoch of the last one.
+    late_votes: (u32, Epoch),
     /// The epoch in which this replica has waited for a pre-candidate, since it last heard from a leader.
     deferred_epoch: Option<Epoch>,
     /// When this replica last voted, for itself or another.
     last_vote: Option<Timestamp>,
+    /// The last tick at which the epoch or the vote was not durable, since the last contact with a leader.
+    last_unsynced_vote: Option<Timestamp>,
     /// Since the last contact with a leader, a replica with an older log has campaigned.
     has_seen_outdated_candidate: bool,
     /// The epoch in which this replica has first requested or granted a pre-vote, since it last heard from a leader.
@@ -61,7 +69,7 @@ impl Election {
         }
         self.last_leader_contact = Some(raft_services.liveness.get_contact_time(leader, context.now));
         self.next_campaign = context.now;
-        self.failed_campaign_count = 0;
+        (self.failed_campaign_count, self.late_votes, self.last_unsynced_vote) = Default::default();
         self.deferred_epoch = None;
         (self.last_vote, self.has_seen_outdated_candidate) = (None, false);
     }
@@ -148,7 +156,28 @@ impl Group {
         let has_just_voted = self.election.last_vote.is_some_and(|time| context.now - time < silence_min);
         let has_live_leader =
             self.is_leader() || has_just_voted || self.get_leader_silence(raft_services, context.now) < silence_min;
-        request.position >= self.get_floor() && !(request.kind == RaftKind::PreVote && has_live_leader)
+        // Another campaign would void the vote that is being synced.
+        let refuses_pre_vote = has_live_leader || self.has_unsynced_vote(context);
+        request.position >= self.get_floor() && !(request.kind == RaftKind::PreVote && refuses_pre_vote)
+    }
+
+    fn has_unsynced_vote(&self, context: &Context) -> bool {
+        self.last_vote_position > context.disk.synced_position
+    }
+
+    /// Whether the election of this epoch may still be waiting for the peers' disks, if they are as slow as this one.
+    fn awaits_vote_syncs(&self, context: &Context) -> bool {
+        let timeout = VOTE_SYNC_COUNT * context.disk.estimate_sync_duration();
+        self.election.last_unsynced_vote.is_some_and(|time| context.now - time <= timeout)
+    }
+
+    /// A vote that arrives after the campaign's timeout shows that the voter's disk needs a longer one.
+    pub(super) fn detect_late_vote(&mut self, response: &RaftMessage) {
+        let (count, last_epoch) = self.election.late_votes;
+        let is_late = response.epoch == self.epoch() && self.raw.raft.state == StateRole::PreCandidate;
+        if is_late && response.reject_hint.is_none() && response.epoch > last_epoch {
+            self.election.late_votes = (count + 1, response.epoch);
+        }
     }
 
     /// Shortens the timeout if the sender of a pre-vote has lost the leader too, but lacks entries.
@@ -206,12 +235,16 @@ impl Group {
             self.election.next_campaign =
                 self.election.next_campaign.max(context.now + raft_services.liveness.get_timeout());
         }
+        if self.has_unsynced_vote(context) {
+            self.election.last_unsynced_vote = Some(context.now);
+        }
         let timeout = match self.election.has_seen_outdated_candidate {
             true => raft_services.liveness.get_confirmation_timeout(),
             false => raft_services.liveness.get_timeout() + FAILOVER_STAGGER * self.get_successor_rank(context),
         };
         if self.get_leader_silence(raft_services, context.now) > timeout
             && context.now >= self.election.next_campaign
+            && !self.awaits_vote_syncs(context)
             && self.may_campaign(context)
             && !raft_services.is_stopping
         {
@@ -235,7 +268,8 @@ impl Group {
                 tracing::info!(shard = %self.shard, epoch = %role.0, "campaigning");
                 context.counters.elections_started += 1;
                 // Votes wait for the disks, and a retry discards them, so the timeout grows until it is enough.
-                let factor = 1 << self.election.failed_campaign_count.min(BACKOFF_DOUBLING_COUNT_MAX);
+                let doubling_count = self.election.failed_campaign_count.min(BACKOFF_DOUBLING_COUNT_MAX);
+                let factor = 2_u32.saturating_pow(doubling_count + self.election.late_votes.0);
                 let timeout = raft_services.liveness.get_timeout() * factor;
                 self.election.next_campaign = context.now + timeout + context.draw_jitter(timeout);
                 self.election.failed_campaign_count += 1;
@@ -244,14 +278,24 @@ impl Group {
             StateRole::Leader => {
                 // A whole election can pass between two ticks.
                 context.counters.elections_started += u64::from(previous_role != Some((role.0, StateRole::Candidate)));
-                self.election.failed_campaign_count = 0;
+                (self.election.failed_campaign_count, self.election.late_votes) = Default::default();
                 self.election.next_handover = context.now + LEADER_DWELL_TIME;
             }
             StateRole::Follower | StateRole::PreCandidate => {}
         }
     }
 
-    /// Resigns if no quorum is heard, if the followers commit what this node's disk does not sync, if they take
+    /// Whether followers that acknowledge entries much faster than this node's current sync form a quorum without it.
+    fn has_faster_quorum(&self, raft_services: &RaftServices, context: &Context) -> bool {
+        let delay_max = context.disk.get_sync_delay(context.now) / DISK_SPEED_RATIO_MIN;
+        self.configurations.get_effective().has_quorum(|&node: &NodeId| {
+            let peer = self.peers.iter().find(|peer| peer.node == node);
+            raft_services.liveness.is_alive(node, context.now)
+                && peer.is_some_and(|peer| peer.acknowledgement_delay.get_duration(context.now) < delay_max)
+        })
+    }
+
+    /// Resigns if no quorum is heard, if this node's log stalls while those of the followers do not, if they take
     /// entries while this node's checkpoint is stalled, or if this node's reads hang.
     fn check_leader_health(&mut self, raft_services: &RaftServices, context: &Context) {
         // Followers that cannot hear the leader elect another anyway, so resigning early would gain nothing.
@@ -262,7 +306,8 @@ impl Group {
         let has_quorum = self.configurations.get_effective().has_quorum(is_heard);
         let log = &self.raw.raft.raft_log;
         let is_disk_stalled = (log.committed > log.persisted || self.awaits_commit_sync(context))
-            && context.disk.get_sync_delay(context.now) > STALL_TIMEOUT;
+            && context.disk.get_sync_delay(context.now) > STALL_TIMEOUT
+            && self.has_faster_quorum(raft_services, context);
         // The leader proposes an entry every second meanwhile, which followers that wait for a checkpoint drop.
         let is_checkpoint_stalled =
             log.committed == log.last_index() && context.memory.is_checkpoint_stalled(context.now);

@@ -10,6 +10,7 @@ use meshvm_protocol::{Configuration, Epoch, NodeId, ShardId};
 use raft::eraftpb::HardState;
 use raft::{INVALID_ID, RaftState, RawNode, StateRole};
 
+use super::acknowledgement_delay::AcknowledgementDelay;
 use super::configuration::{Configurations, convert_configuration};
 use super::election::Election;
 use super::lag::LagDetector;
@@ -40,12 +41,20 @@ pub(super) struct Peer {
     lagging_at: Option<u64>,
     /// Of its match index, while this replica leads.
     pub lag: LagDetector,
+    pub acknowledgement_delay: AcknowledgementDelay,
 }
 
 impl Peer {
     pub(super) fn list(configuration: &Configuration, own_node: NodeId) -> Vec<Self> {
         let nodes = configuration.iter_members().filter(|&node| node != own_node);
-        nodes.map(|node| Self { node, lagging_at: None, lag: LagDetector::default() }).collect()
+        nodes
+            .map(|node| Self {
+                node,
+                lagging_at: None,
+                lag: LagDetector::default(),
+                acknowledgement_delay: AcknowledgementDelay::default(),
+            })
+            .collect()
     }
 }
 
@@ -74,6 +83,8 @@ pub(crate) struct Group {
     pub(super) written_position: LogPosition,
     /// The end of the record that made a blank disk a member of the shard, if this process logged it.
     pub(super) first_vote_position: LogPosition,
+    /// The end of the last record that changed the epoch or the vote in it.
+    pub(super) last_vote_position: LogPosition,
     unsynced: VecDeque<Unsynced>,
     /// Of each recent `LogRecord::Commit`, the first index that it adds, and its end.
     pub(super) unsynced_commits: Vec<(u64, LogPosition)>,
@@ -110,6 +121,7 @@ impl Group {
             nonce,
             written_position: 0,
             first_vote_position: 0,
+            last_vote_position: 0,
             unsynced: VecDeque::new(),
             unsynced_commits: Vec::new(),
             entry_copies: Vec::new(),
@@ -268,6 +280,7 @@ impl Group {
                 return;
             }
             _ if self.is_granted_vote(&message) && nonce != self.nonce => return,
+            RaftKind::VoteResponse => self.detect_late_vote(&message),
             // The match index came from a delayed acknowledgement of a replica that the node has since deleted.
             RaftKind::AppendResponse
                 if self.is_learner(sender)
@@ -365,7 +378,12 @@ impl Group {
             if self.is_leader() {
                 let match_index = self.get_match_index(self.peers[peer_index].node);
                 self.peers[peer_index].lag.record_heartbeat(committed_index, match_index, context.now);
+                let is_waiting = match_index < self.get_last_entry().index
+                    && raft_services.liveness.is_alive(self.peers[peer_index].node, context.now);
+                self.peers[peer_index].acknowledgement_delay.record_heartbeat(match_index, is_waiting, context.now);
                 self.retry_follower(peer_index, raft_services, context);
+            } else {
+                self.peers[peer_index].acknowledgement_delay = AcknowledgementDelay::default();
             }
         }
     }
@@ -475,6 +493,9 @@ impl Group {
         if self.rejoin.is_none() && self.saved_vote != Some(vote) {
             LogRecord::Vote { shard: self.shard, vote }.append_to(&context.disk.log, Bytes::new());
             self.written_position = context.disk.log.end();
+            if self.saved_vote.is_some_and(|saved| (saved.epoch, saved.candidate) != (vote.epoch, vote.candidate)) {
+                self.last_vote_position = self.written_position;
+            }
             if self.saved_vote.replace(vote).is_none() {
                 self.first_vote_position = self.written_position;
             }

@@ -4,6 +4,7 @@
 //! all their shards, and `election` decides when to campaign. An idle group therefore does no Raft work, and a run
 //! is reproducible from a seed.
 
+mod acknowledgement_delay;
 mod configuration;
 mod conversion;
 mod divergence;

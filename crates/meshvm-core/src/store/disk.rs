@@ -58,6 +58,7 @@ pub(crate) struct Disk {
     last_sync_progress: Timestamp,
     /// The same for loads.
     last_load_progress: Timestamp,
+    recent_sync_durations: [Duration; 2],
 }
 
 impl Disk {
@@ -70,12 +71,19 @@ impl Disk {
             awaited_load: Cell::new(0),
             last_sync_progress: now,
             last_load_progress: now,
+            recent_sync_durations: Default::default(),
         }
     }
 
     pub(crate) fn record_sync(&mut self, position: LogPosition, now: Timestamp) {
         self.synced_position = self.synced_position.max(position);
+        self.recent_sync_durations = [self.recent_sync_durations[1], self.get_sync_delay(now)];
         self.last_sync_progress = now;
+    }
+
+    /// The shorter of the last two syncs, because one that hung does not predict the next.
+    pub(crate) fn estimate_sync_duration(&self) -> Duration {
+        self.recent_sync_durations[0].min(self.recent_sync_durations[1])
     }
 
     pub(crate) fn record_load(&mut self, load: LoadSequence, now: Timestamp) {

@@ -21,6 +21,7 @@ mod remote_inputs;
 mod replacements;
 mod replica_problems;
 mod requests;
+mod slow_disks;
 mod snapshots;
 mod stalled_loads;
 mod tokens;
@@ -55,6 +56,10 @@ struct Member {
     node: Option<Node>,
     disk: Disk,
     is_disk_stalled: bool,
+    sync_duration: Duration,
+    /// The start time and the log position of the sync in progress.
+    pending_sync: Option<(Timestamp, u64)>,
+    synced_position: u64,
     is_checkpoint_stalled: bool,
     unwritten_checkpoint: Option<Checkpoint>,
     /// The long stops that wait for `run_tasks`.
@@ -135,7 +140,7 @@ impl Cluster {
             startup.replay_record(position, record).unwrap();
         }
         member.node = Some(startup.finish(Box::new(member.disk.clone()), now).unwrap());
-        member.is_disk_stalled = false;
+        (member.is_disk_stalled, member.pending_sync) = (false, None);
     }
 
     fn pass_input(&mut self, id: NodeId, input: Input) {
@@ -147,17 +152,31 @@ impl Cluster {
         self.now += STEP_DURATION;
         for sender in [FIRST_LEADER, CANDIDATE, VOTER, JOINER] {
             let (now, mut effects) = (Timestamp(self.now), Effects::default());
-            let Member { node: Some(node), disk, is_disk_stalled, tasks, unwritten_checkpoint, .. } =
-                self.get_member(sender)
+            let Member {
+                node: Some(node),
+                disk,
+                is_disk_stalled,
+                sync_duration,
+                pending_sync,
+                synced_position,
+                tasks,
+                unwritten_checkpoint,
+                ..
+            } = self.get_member(sender)
             else {
                 continue;
             };
             node.step(now, &mut effects).unwrap();
             *unwritten_checkpoint = effects.checkpoint.or(unwritten_checkpoint.take());
             tasks.append(&mut effects.tasks);
-            if !*is_disk_stalled {
-                disk.sync_log(disk.end(), true);
-                node.handle(now, Input::LogSynced(disk.end())).unwrap();
+            let (start_time, position) =
+                pending_sync.take().filter(|_| !sync_duration.is_zero()).unwrap_or((now, disk.end()));
+            if !*is_disk_stalled && now - start_time >= *sync_duration {
+                disk.sync_log(position, true);
+                node.handle(now, Input::LogSynced(position)).unwrap();
+                *synced_position = position;
+            } else if position != *synced_position {
+                *pending_sync = Some((start_time, position));
             }
             self.responses.extend(effects.responses);
             for (recipient, message) in effects.messages {
