@@ -45,7 +45,7 @@ use self::atomic::{Coordinator, Participant};
 use self::custody::{Custody, LinkCollector};
 use self::delegation::{Delegation, DelegationServer};
 pub(crate) use self::execution::read_input_part;
-use self::execution::{Executor, RemoteInputs, StopRunner};
+use self::execution::{Executor, RemoteInputs, StartableStop, StopRunner};
 use self::export::CutRequests;
 use self::history::Undos;
 pub(crate) use self::jobs::read_last_job;
@@ -135,11 +135,15 @@ impl Leader {
         self.custody.inbox.has_runnable_stops(context)
     }
 
-    /// Iterates over the jobs that have a long stop which a worker could run now.
-    pub(crate) fn iter_startable_jobs(&self) -> impl Iterator<Item = JobNumber> {
+    /// Iterates over the long stops that a worker could run now, one for each job.
+    pub(crate) fn iter_startable_stops(&self) -> impl Iterator<Item = StartableStop> {
         self.executor
             .long_stops
-            .iter_startable_jobs(&self.custody.inbox, |partition| !self.imports.has_deferred_batches(partition))
+            .iter_startable_stops(&self.custody.inbox, |partition| !self.imports.has_deferred_batches(partition))
+    }
+
+    pub(crate) fn interrupt_overlapping_task(&self, job: JobNumber) -> bool {
+        self.executor.long_stops.interrupt_overlapping_task(job)
     }
 
     pub(crate) fn start_task(
@@ -150,8 +154,8 @@ impl Leader {
         context: &mut Context,
     ) -> Result<Option<StopTask>> {
         let may_protect = |partition| !self.imports.has_deferred_batches(partition);
-        let index = self.executor.long_stops.find_startable_stop(job, &self.custody.inbox, may_protect);
-        self.borrow_runner(services).start_task(job, index.expect("the job has a startable stop"), shard, context)
+        let stop = self.executor.long_stops.find_startable_stop(job, &self.custody.inbox, may_protect);
+        self.borrow_runner(services).start_task(job, stop.expect("the job has a startable stop").index, shard, context)
     }
 
     /// Returns `None` for the task of an earlier leader.

@@ -61,14 +61,21 @@ impl Node {
         }
         context.counters.inline_gas += gas;
         while context.memory.can_run_stop() {
-            let jobs: Vec<_> = leaders.iter().flat_map(|(leader, _)| leader.iter_startable_jobs()).collect();
+            let stops: Vec<_> = leaders.iter().flat_map(|(leader, _)| leader.iter_startable_stops()).collect();
+            let jobs: Vec<_> = stops.iter().map(|stop| stop.job).collect();
             let Some(job) = self.services.workers.choose_job(&jobs, context.config.worker_count, context.now) else {
+                for stop in stops.iter().filter(|stop| !stop.is_overlapping) {
+                    leaders.iter().any(|(leader, _)| leader.interrupt_overlapping_task(stop.job));
+                }
                 break;
             };
-            let candidates =
-                leaders.iter_mut().filter(|(leader, _)| leader.iter_startable_jobs().any(|other| other == job));
-            let next_leader = candidates.min_by_key(|(_, shard)| (shard.id <= self.last_task_shard, shard.id));
-            let (leader, shard) = next_leader.expect("a leader has named the job");
+            let candidates = leaders.iter_mut().filter_map(|(leader, shard)| {
+                let stop = leader.iter_startable_stops().find(|stop| stop.job == job)?;
+                Some((stop, leader, shard))
+            });
+            let next_leader = candidates
+                .min_by_key(|(stop, _, shard)| (stop.is_overlapping, shard.id <= self.last_task_shard, shard.id));
+            let (_, leader, shard) = next_leader.expect("a leader has named the job");
             self.last_task_shard = shard.id;
             tasks.extend(leader.start_task(job, &mut self.services, shard, context)?);
         }

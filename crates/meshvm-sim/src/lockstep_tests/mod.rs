@@ -13,6 +13,7 @@ mod lost_disks;
 mod lost_histories;
 mod marks;
 mod moves;
+mod overlapping_runs;
 mod overrides;
 mod partition_copies;
 mod programs;

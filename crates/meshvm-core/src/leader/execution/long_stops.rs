@@ -70,7 +70,8 @@ struct RunningTask {
     attempt: Option<Attempt>,
     partition_prefix: Key,
     start_time: Timestamp,
-    is_exclusive: bool,
+    /// `None` after `EXCLUSIVE_RUN_DURATION`.
+    exclusive_since: Option<Timestamp>,
     /// It waits here while the tail is full, and for `prefetch`.
     result: Option<TaskResult>,
     prefetch: WritePrefetch,
@@ -96,7 +97,19 @@ pub(crate) struct LongStops {
     running: Vec<RunningTask>,
 }
 
+pub(crate) struct StartableStop {
+    pub job: JobNumber,
+    /// In the job's queue.
+    pub index: usize,
+    /// Whether its job has a run on its partition already.
+    pub is_overlapping: bool,
+}
+
 impl LongStop {
+    fn get_job_and_partition(&self) -> (JobNumber, QueueKey) {
+        (self.arrival.get_program().job, self.arrival.get_queue_key())
+    }
+
     fn is_protected(&self) -> bool {
         !self.protected_accesses.is_empty()
     }
@@ -110,6 +123,15 @@ impl LongStop {
 fn has_capacity(job: JobNumber, quotas: &mut JobQuotas, context: &Context) -> bool {
     context.memory.long_stops.is_below_limit()
         && quotas.get_usage(job).long_stops.used() < context.memory.job_delay_limit
+}
+
+/// Returns the latest task of `job` that runs beside an earlier one of that job on the same partition.
+fn find_overlapping_task(running: &[RunningTask], job: JobNumber) -> Option<&RunningTask> {
+    running.iter().enumerate().rev().find_map(|(index, task)| {
+        let key = task.stop.get_job_and_partition();
+        (key.0 == job && running[..index].iter().any(|earlier| earlier.stop.get_job_and_partition() == key))
+            .then_some(task)
+    })
 }
 
 impl LongStops {
@@ -140,34 +162,51 @@ impl LongStops {
     }
 
     /// The stops of one job on one partition would usually outdate each other, so they run in turn.
+    /// One may overlap a run that is no longer exclusive, if the job has no other stop to start.
     pub(crate) fn find_startable_stop(
         &self,
         job: JobNumber,
         inbox: &Inbox,
         may_protect: impl Fn(QueueKey) -> bool,
-    ) -> Option<usize> {
+    ) -> Option<StartableStop> {
         let queue = &self.queues[&job];
         let protected_count = queue.stops.iter().take_while(|stop| stop.is_protected()).count();
-        queue.stops.iter().take(protected_count + SEARCH_DEPTH_MAX).position(|stop| {
+        let mut overlapping_stop = None;
+        for (index, stop) in queue.stops.iter().enumerate().take(protected_count + SEARCH_DEPTH_MAX) {
             let partition = stop.arrival.get_queue_key();
             let mut tasks = self.running.iter().filter(|task| task.stop.arrival.get_queue_key() == partition);
             let excludes_stop = |task: &RunningTask| {
-                (task.is_exclusive && task.stop.arrival.get_program().job == job)
+                (task.exclusive_since.is_some() && task.stop.arrival.get_program().job == job)
                     || (task.stop.is_protected() && stop.is_protected())
             };
-            !stop.is_deferred
-                && !tasks.any(excludes_stop)
-                && (!stop.is_protected() || (may_protect(partition) && !inbox.has_resumed_stops(partition)))
-        })
+            if stop.is_deferred
+                || tasks.any(excludes_stop)
+                || (stop.is_protected() && (!may_protect(partition) || inbox.has_resumed_stops(partition)))
+            {
+                continue;
+            }
+            let is_overlapping = self.running.iter().any(|task| task.stop.get_job_and_partition() == (job, partition));
+            let startable_stop = StartableStop { job, index, is_overlapping };
+            if !is_overlapping {
+                return Some(startable_stop);
+            }
+            overlapping_stop.get_or_insert(startable_stop);
+        }
+        overlapping_stop
+    }
+
+    /// Frees a worker for a stop of `job` on another partition. Returns whether the job has an overlapping task.
+    pub(crate) fn interrupt_overlapping_task(&self, job: JobNumber) -> bool {
+        find_overlapping_task(&self.running, job).inspect(|task| task.handle.0.store(true, Ordering::Relaxed)).is_some()
     }
 
     /// Without `may_protect`, writers of the partition still wait for an earlier protected run, and go first.
-    pub(crate) fn iter_startable_jobs(
+    pub(crate) fn iter_startable_stops(
         &self,
         inbox: &Inbox,
         may_protect: impl Fn(QueueKey) -> bool,
-    ) -> impl Iterator<Item = JobNumber> {
-        self.queues.keys().copied().filter(move |&job| self.find_startable_stop(job, inbox, &may_protect).is_some())
+    ) -> impl Iterator<Item = StartableStop> {
+        self.queues.keys().filter_map(move |&job| self.find_startable_stop(job, inbox, &may_protect))
     }
 
     /// Ignores the results of an earlier leader's tasks.
@@ -207,7 +246,7 @@ impl LongStops {
             inbox.unpark_cancelled_stops(|job| job_flags.is_cancelled(job));
         }
         for task in &mut self.running {
-            task.is_exclusive = context.now - task.start_time < EXCLUSIVE_RUN_DURATION;
+            task.exclusive_since.take_if(|time| context.now - *time >= EXCLUSIVE_RUN_DURATION);
             // The core never waits for a worker, whose priority is lower.
             if task.read_keys.try_lock().is_ok_and(|keys| !tail.watches.is_unchanged(task.id, &keys)) {
                 task.outdated_since.get_or_insert(context.now);
@@ -223,6 +262,13 @@ impl LongStops {
                 let (resumed, long): (VecDeque<_>, _) = queue.stops.drain(..).partition(|stop| stop.is_deferred);
                 resumed.into_iter().for_each(|stop| inbox.enqueue(stop.into_arrival(context)));
                 queue.stops = long;
+            }
+            if let Some(task) = find_overlapping_task(&self.running, job) {
+                // Moves the stops of other partitions within `SEARCH_DEPTH_MAX`.
+                let partition = task.stop.arrival.get_queue_key();
+                queue.stops.make_contiguous().sort_by_key(|stop| {
+                    stop.arrival.get_queue_key() == partition && !stop.is_protected() && !stop.has_claims
+                });
             }
             let recall_count = if job_flags.is_cancelled(job) {
                 queue.stops.drain(..).for_each(|stop| inbox.enqueue(stop.into_arrival(context)));
@@ -294,7 +340,7 @@ impl StopRunner<'_> {
             attempt,
             partition_prefix,
             start_time: context.now,
-            is_exclusive: true,
+            exclusive_since: Some(context.now),
             result: None,
             prefetch: WritePrefetch::default(),
             read_keys: Arc::clone(&read_keys),
@@ -328,6 +374,12 @@ impl StopRunner<'_> {
                 self.executor.long_stops.running.iter_mut().position(|task| task.poll_result(shard, context))
         {
             let task = self.executor.long_stops.running.remove(index);
+            // The result may outdate the runs that overlap it, and their repeats go before further stops.
+            for later in &mut self.executor.long_stops.running[index..] {
+                if later.stop.get_job_and_partition() == task.stop.get_job_and_partition() {
+                    later.exclusive_since = Some(context.now);
+                }
+            }
             self.finish_task(task, shard, context)?;
         }
         Ok(())

@@ -12,6 +12,7 @@ use meshvm_protocol::StopWait;
 
 use self::cached_stops::CachedStops;
 use self::long_stops::LongStops;
+pub(crate) use self::long_stops::StartableStop;
 use self::module_waits::ModuleWaits;
 use self::previews::Previews;
 pub(crate) use self::remote_input::{RemoteInputs, read_input_part};

@@ -1,0 +1,50 @@
+//! Long stops that run beside an earlier one of their job on the same partition.
+
+use super::programs::DATA_SHARD;
+use super::*;
+
+impl Cluster {
+    fn run_until_task_count(&mut self, task_count: u64) {
+        self.run_until(|cluster| cluster.sum_counter("tasks_started") >= task_count, |_, _, _| true);
+    }
+}
+
+#[test]
+fn overlapping_run_yields_its_worker_to_a_stop_on_another_partition() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let map = cluster.build_map();
+    let other = (0..).map(|index| format!("other/{index}")).find(|name| map.locate_partition(name) == DATA_SHARD);
+    let body = format!(
+        "hop(home)\nadd('key', 'count', 1)\nis_last = get('key')['count'] == 40\n\
+         for _ in range(50 * is_last): hop(home)\n\
+         hop('{}' if is_last else data)\nfor _ in range(2_000_000): pass\nassert is_last",
+        other.unwrap()
+    );
+    cluster.launch_job(1, 40, "", &body);
+    cluster.run_until_task_count(2);
+    let leader = cluster.find_leader(DATA_SHARD).unwrap();
+    let _endless_task = cluster.get_member(leader).tasks.remove(0);
+    cluster.run_for(Duration::from_secs(1), |_, _, _| true);
+    cluster.finish_programs(1);
+    assert_eq!((cluster.sum_counter("tasks_preempted"), cluster.read_outcome(1).error), (1, None));
+}
+
+#[test]
+fn outdated_overlapping_run_is_repeated_before_further_stops_start() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    cluster.launch_job(
+        1,
+        3,
+        "",
+        "hop(data)\ncount = get('key') or 0\nfor _ in range(2_000_000): pass\nput('key', count + 1)",
+    );
+    cluster.run_until_task_count(2);
+    let leader = cluster.find_leader(DATA_SHARD).unwrap();
+    let overlapping_task = cluster.get_member(leader).tasks.pop();
+    cluster.run_for(Duration::from_secs(3), |_, _, _| true);
+    cluster.finish_programs(1);
+    assert_eq!(cluster.sum_counter("tasks_started"), 2);
+    cluster.get_member(leader).tasks.extend(overlapping_task);
+    cluster.finish_programs(3);
+    assert_eq!(cluster.sum_counter("tasks_started"), 4);
+}
