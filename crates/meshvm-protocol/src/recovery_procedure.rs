@@ -300,7 +300,8 @@ fn find_survivor(
     // A learner cannot campaign, even if only it has the entries that the voters wait for.
     let has_candidate = members.iter().any(|&(node, state)| configuration.has_voter(node) && can_win(state));
     let is_lost = is_forced || has_unreported_loss || !has_candidate;
-    let has_quorum = members.iter().filter(|(_, state)| !state.has_seen_loss).count() >= 2;
+    // An empty replica may not have learned of the loss yet, while the last leader has not resigned.
+    let has_quorum = members.iter().filter(|(_, state)| !state.has_seen_loss && state.last_entry.1 > 0).count() >= 2;
     if !is_lost && has_quorum && has_leader {
         return Ok(None);
     }
@@ -390,6 +391,21 @@ mod tests {
             let survivor = find_leaderless_survivor(&build_map(), ShardId(1), diverged_node);
             assert_eq!(survivor.map(|survivor| survivor.node), diverged_node);
         }
+    }
+
+    #[test]
+    fn leader_whose_followers_are_empty_does_not_show_that_its_shard_is_intact() {
+        let (map, shard) = (build_map(), ShardId(1));
+        let states = BTreeMap::from([1, 2, 3].map(|id| {
+            let mut replica = build_unconfirmed_replica(&map, shard, AuditState::AwaitingLeader);
+            (replica.audit, replica.is_unconfirmed, replica.is_leader) = (None, false, id == 1);
+            if id > 1 {
+                replica.last_entry = Default::default();
+            }
+            (NodeId(id), build_node_state(NodeId(id), replica))
+        }));
+        let survivor = find_survivor(&map, shard, &states, &extend_history(&states, Incarnation(0)), false);
+        assert!(matches!(survivor, Err(RecoveryError::ShardNotReady { .. })), "{survivor:?}");
     }
 
     #[test]
