@@ -1,7 +1,7 @@
 //! A cluster is founded again with the same members.
 
 use meshvm_core::FatalError;
-use meshvm_protocol::{FoundingState, NodeRecoveryState, ReplicaRole, select_founding};
+use meshvm_protocol::{FoundingState, NodeRecoveryState, ReplicaRole, RequestError, select_founding};
 
 use super::*;
 
@@ -31,7 +31,11 @@ fn replace_cluster(cluster: &mut Cluster) {
 fn initialization_does_not_reuse_the_id_of_a_cluster_that_has_lost_all_disks() {
     let mut cluster = Cluster::elect_first_leader();
     let old_state = get_node_state(&mut cluster, VOTER).founding;
+    let FoundingState::Bound(old_id) = old_state else { panic!("{old_state:?}") };
+    let request = ShardRequest::InFounding(old_id, ShardRequest::GetRetention.into());
+    assert!(matches!(cluster.call_shard(ShardId::METADATA, request.clone()), Response::Retention(_)));
     replace_cluster(&mut cluster);
+    assert_eq!(cluster.call_shard(ShardId::METADATA, request), Response::Error(RequestError::CatalogReplaced));
     let states = ALL_NODES.map(|id| get_node_state(&mut cluster, id).founding);
     assert!(matches!(states[0], FoundingState::Bound(_)) && states[0] != old_state, "{states:?}");
     assert_eq!(states, [states[0]; 3]);

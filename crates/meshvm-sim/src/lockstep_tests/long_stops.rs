@@ -123,6 +123,27 @@ impl Cluster {
 }
 
 #[test]
+fn short_writer_outdates_a_long_stop_once_and_waits_for_its_repeat() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let list_counts = |cluster: &Cluster| {
+        ["tasks_started", "tasks_outdated", "writers_deferred", "results_committed"]
+            .map(|name| cluster.sum_counter(name))
+    };
+    let body = "hop(data)\nvalue = get('key')\nfor _ in range(2_000_000): pass\nput('key', [value])";
+    cluster.launch_job(1, 1, "", body);
+    for (job, expected_counts) in [(2, [1, 0, 0, 1]), (3, [2, 1, 1, 1])] {
+        cluster.run_until(|cluster| cluster.sum_counter("tasks_started") == expected_counts[0], |_, _, _| true);
+        cluster.launch_job(job, 1, "", &format!("hop(data)\nvalue = get('key')\nput('key', {job})\nprint(value)"));
+        cluster.run_for(Duration::from_millis(200), |_, _, _| true);
+        assert_eq!(list_counts(&cluster), expected_counts);
+        cluster.run_tasks();
+    }
+    cluster.run_until_result_count(3);
+    assert_eq!(list_counts(&cluster), [2, 1, 1, 3]);
+    assert_eq!(cluster.read_outcome(3).output, "[2]\n");
+}
+
+#[test]
 fn writers_that_wait_for_a_long_stop_leave_the_inbox_to_other_jobs() {
     let mut cluster = Cluster::initialize(2, Config { memory_budget_bytes: 16 << 20, ..Config::default() });
     cluster.launch_outdated_stop(1, &cluster.find_partition(DATA_SHARD));

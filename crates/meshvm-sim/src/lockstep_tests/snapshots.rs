@@ -65,6 +65,16 @@ fn upload_outlasts_the_pauses_of_a_low_rate() {
 
 #[test]
 fn source_keeps_the_log_but_not_the_store_until_the_snapshot_is_durable() {
+    assert_eq!(count_repeated_snapshots(2, 11_000, 16), 0);
+}
+
+#[test]
+fn snapshot_of_each_shard_is_repeated_once_if_the_log_exceeds_its_limit_before_it_is_durable() {
+    assert_eq!(count_repeated_snapshots(4, VALUE_BYTES, 5), 2);
+}
+
+/// Imports `import_count` values while the receiver's checkpoint is stalled, and then completes the rebuild.
+fn count_repeated_snapshots(import_count: usize, value_bytes: usize, interval_seconds: u64) -> u64 {
     let (mut cluster, receiver) = wipe_follower(Config::default());
     cluster.get_member(receiver).is_checkpoint_stalled = true;
     cluster.run_for(Duration::from_secs(4), |_, _, _| true);
@@ -73,15 +83,15 @@ fn source_keeps_the_log_but_not_the_store_until_the_snapshot_is_durable() {
 
     // Each view of the store refers to the disk, and holds a reader of LMDB in a real node.
     let reference_count = Rc::strong_count(&cluster.get_member(source).disk.0);
-    for index in 0..2 {
-        cluster.import_texts([vec![(index, draw_text(index, 11_000))]]);
+    for index in 0..import_count {
+        cluster.import_texts([vec![(index, draw_text(index, value_bytes))]]);
         assert_eq!(Rc::strong_count(&cluster.get_member(source).disk.0), reference_count);
-        (0..2).for_each(|_| cluster.run_for(Duration::from_secs(8), |_, _, _| true));
+        (0..interval_seconds).for_each(|_| cluster.run_for(Duration::from_secs(1), |_, _, _| true));
     }
     cluster.get_member(receiver).is_checkpoint_stalled = false;
     complete_rebuild(&mut cluster, receiver, |cluster| cluster.step_nodes(|_, _, _| true));
     cluster.run_for(Duration::from_secs(2), |_, _, _| true);
-    assert_eq!(cluster.sum_counter("snapshots_installed"), installed_count);
+    cluster.sum_counter("snapshots_installed") - installed_count
 }
 
 #[test]

@@ -204,3 +204,23 @@ fn new_cluster_and_single_restart_need_no_audit() {
         check_scenarios([build_scenario(4, [build_node_fault(500, 2, FaultKind::WipeDisk, 100)])], &["fault WipeDisk"]);
     assert_eq!(totals.get("audit"), None);
 }
+
+/// A shard is on three consecutive nodes of the six, so each shard has one failure.
+#[test]
+fn disk_loss_during_the_restart_of_a_node_of_other_shards_needs_no_operator() {
+    for (node, delay_ms) in (1..=6).flat_map(|node| [0, 15, 100, 400].map(|delay_ms| (node, delay_ms))) {
+        let faults = [
+            build_node_fault(20, node, FaultKind::Crash, 10),
+            build_node_fault(20 + delay_ms, (node + 2) % 6 + 1, FaultKind::WipeDisk, 10),
+        ];
+        // `Mode::WithinPromise` would turn the loss into a crash. The operator acts from `heal_time` on.
+        let (mode, heal_time) = (Mode::BeyondPromise, get_time(10_000));
+        let mut scenario =
+            Scenario { mode, heal_time, node_count: 6, data_shard_count: 6, ..build_scenario(0, faults) };
+        scenario.jobs[0].batches[0].1 = build_programs(20, ProgramInput { stop_count: 100, ..Default::default() });
+        let report = run_scenario(&scenario, false).unwrap();
+        let is_in_time = |time: &&Duration| (faults[1].time..heal_time).contains(time);
+        let counts = (report.counters["fault WipeDisk"], report.result_times.values().filter(is_in_time).count());
+        assert_eq!(counts, (1, 20), "node {node}, delay {delay_ms} ms");
+    }
+}

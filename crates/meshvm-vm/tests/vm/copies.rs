@@ -313,7 +313,8 @@ fn comprehension_of_the_current_record_stays_current_when_it_is_extended() {
 #[test]
 fn value_of_constant_size_has_a_bounded_state_and_is_checked_against_its_first_and_last_records() {
     let top_three = ("[]", "[0]", "merged = sorted(merged + record)[-3:]");
-    for (empty, record, merge) in MERGES.into_iter().chain([top_three]) {
+    let sum = ("Counter()", "{'count': 1}", "merged.update(record)");
+    for (empty, record, merge) in MERGES.into_iter().chain([top_three, sum]) {
         let mut runner = Runner::new(&format!(
             "{HEADER}
     put_many({{str(index): {record} for index in range(1000, 9000)}})
@@ -387,9 +388,56 @@ fn stale_slice_of_a_concatenation_with_the_current_record_conflicts() {
 #[test]
 #[should_panic(expected = "lost update")]
 fn small_value_is_checked_against_records_beyond_its_origin_limit() {
-    let statement = "put_many({f'n{index}': {} for index in range(4200)}); value = {}
-    for record in [record for _, record in scan('n')] + [stale, get('other'), get('n999')]: value.update(record)";
+    assert!(has_conflict_beyond_origin_limit("[stale, get('other'), get('n999')]"), "lost update");
+}
+
+#[test]
+fn small_value_is_checked_against_its_penultimate_record() {
+    assert!(has_conflict_beyond_origin_limit("[stale, get('other')]"), "lost update");
+}
+
+fn has_conflict_beyond_origin_limit(last_records: &str) -> bool {
+    let statement = format!(
+        "put_many({{f'n{{index}}': {{}} for index in range(4200)}}); value = {{}}
+    for record in [record for _, record in scan('n')] + {last_records}: value.update(record)"
+    );
+    has_conflict("{'weight': 1}", "{'weight': 2}", &statement)
+}
+
+#[test]
+#[should_panic(expected = "lost update")]
+fn stale_items_that_replace_the_popped_current_ones_conflict() {
+    assert!(has_conflict("[1]", "[2]", "value = get('key'); value.pop(); value[:0] = stale"), "lost update");
+}
+
+#[test]
+#[should_panic(expected = "lost update")]
+fn stale_items_that_replace_the_current_ones_in_a_list_subclass_conflict() {
+    let statement = "value = Items(get('key')); value.clear(); value.extend(iter(stale))";
+    assert!(has_conflict("[1]", "[2]", statement), "lost update");
+}
+
+#[test]
+#[should_panic(expected = "lost update")]
+fn stale_copy_conflicts_after_an_unrelated_reread() {
+    let statement = "value = OrderedDict(stale); list(get('key'))";
     assert!(has_conflict("{'weight': 1}", "{'weight': 2}", statement), "lost update");
+}
+
+#[test]
+#[should_panic(expected = "lost update")]
+fn stale_copy_conflicts_after_its_only_item_is_removed_and_added_again() {
+    assert!(has_conflict("[1]", "[2]", "value = [*stale]; value.append(value.pop())"), "lost update");
+}
+
+#[test]
+#[should_panic(expected = "lost update")]
+fn extended_list_is_checked_at_the_state_limit() {
+    let statement = "put_many({f'n{index}': [0] for index in range(10_000)}); value = [9]; value += stale
+    for _, record in scan('n'): value += record
+    text = 'x' * 8_100_000; hop('a'); assert text";
+    assert!(has_conflict("[1]", "[2]", &statement.replace("8_100_000", "1")));
+    assert!(has_conflict("[1]", "[2]", statement), "lost update");
 }
 
 #[test]

@@ -65,8 +65,47 @@ fn special_method_of_a_builtin_type_rejects_another_type() {
 }
 
 #[test]
+#[should_panic(expected = "the memo has other keys")]
+fn memo_of_deepcopy_stays_empty_for_an_immutable_value() {
+    let result =
+        evaluate(&join_statements(&["import copy", "memo = {}", "copy.deepcopy(1, memo)", "return len(memo)"]));
+    assert!(result == "0" || result.starts_with("UnsupportedError"), "the memo has other keys: {result}");
+}
+
+#[test]
+#[should_panic(expected = "RecursionError")]
+fn repr_abbreviates_a_container_that_its_item_shows_again() {
+    let result = evaluate(&join_statements(&[
+        "class Parcel: __repr__ = lambda self: repr(parcels)",
+        "parcels = [Parcel()]",
+        "return repr(parcels)",
+    ]));
+    assert!(result == r#""[[...]]""# || result.starts_with("UnsupportedError"), "{result}");
+}
+
+/// CPython 3.11 raises `OverflowError` while it formats the message of this `ValueError`.
+#[test]
+fn non_ascii_format_character_in_bytes_raises_value_error() {
+    for template in [r"b'%\xff'", r"b'%.\xff'"] {
+        let result = evaluate(&format!("return {template} % 1"));
+        assert!(result.starts_with("ValueError: unsupported format character"), "{template}: {result}");
+    }
+}
+
+#[test]
 fn circular_import_cannot_read_a_constant_before_its_assignment() {
-    let modules = [("a.py", "import b\nRATE = 1"), ("b.py", "import a\nCOPY = a.RATE")];
+    assert_unbound_in_circular_import("RATE = 1");
+}
+
+#[test]
+#[should_panic(expected = "the constant was visible")]
+fn circular_import_cannot_read_an_imported_name_before_its_import() {
+    assert_unbound_in_circular_import("from math import pi as RATE");
+}
+
+fn assert_unbound_in_circular_import(definition: &str) {
+    let source = format!("import b\n{definition}");
+    let modules = [("a.py", source.as_str()), ("b.py", "import a\nCOPY = a.RATE")];
     let modules = modules.map(|(path, text)| (path.to_owned(), text.to_owned())).into();
     let bytes = meshvm_compiler::compile_with_modules("import a\ndef main(request): pass", &modules).unwrap();
     let mut runner = Runner { module: Arc::new(Module::load(&bytes).unwrap()), ..crate::new_runner("pass") };

@@ -95,9 +95,39 @@ fn disks_that_are_restored_in_place_need_a_witness_or_the_operator() {
     assert_restored_disks_need_the_operator(RESTORE_IN_PLACE);
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum ClientEvidence {
+    AdminResult,
+    WriterResult,
+    AdminLaunch,
+}
+
 #[test]
 fn open_result_stream_fails_if_its_shard_has_lost_a_result() {
-    let test = &start_with_options(ClusterOptions { shard_count: Some(1), ..ClusterOptions::new(3) });
+    check_open_result_stream(ClientEvidence::AdminResult);
+}
+
+#[test]
+#[should_panic(expected = "the shard serves without an entry that a client has seen")]
+fn shard_stalls_if_it_has_lost_a_result_that_a_writer_has_read() {
+    check_open_result_stream(ClientEvidence::WriterResult);
+}
+
+#[test]
+#[should_panic(expected = "the shard serves without an entry that a client has seen")]
+fn shard_stalls_if_it_has_lost_an_acknowledged_launch() {
+    check_open_result_stream(ClientEvidence::AdminLaunch);
+}
+
+fn check_open_result_stream(evidence: ClientEvidence) {
+    let directory = tempfile::tempdir().unwrap();
+    let credentials = (evidence == ClientEvidence::WriterResult).then(|| {
+        meshvm_transport::create_credentials(directory.path(), &[]).unwrap();
+        directory.path().to_owned()
+    });
+    let test = &start_with_options(ClusterOptions { shard_count: Some(1), credentials, ..ClusterOptions::new(3) });
+    let token = (evidence == ClientEvidence::WriterResult)
+        .then(|| test.run_client(&["token", "create", "nightly", "--role=writer"]).assert_success().stdout);
     let source = "from meshvm import get, hop\ndef main(gate):\n    hop('gates')\n    while not get(gate):\n        hop('gates')\n";
     test.sandbox.write_file("gate.py", source);
     test.sandbox.write_file(
@@ -105,7 +135,9 @@ fn open_result_stream_fails_if_its_shard_has_lost_a_result() {
         ["a", "b"].map(|gate| serde_json::json!({"id": gate, "input": gate}).to_string()).join("\n"),
     );
     let start_run = |job_id| {
-        test.spawn_client(&[
+        let mut command = test.cluster.build_client_command();
+        command.envs(token.iter().map(|token| ("MESHVM_TOKEN", token.trim())));
+        test.sandbox.spawn_command(command.args([
             "run",
             "gate.py",
             "--inputs=gates.jsonl",
@@ -113,7 +145,7 @@ fn open_result_stream_fails_if_its_shard_has_lost_a_result() {
             "--request-timeout=600",
             "--job-id",
             job_id,
-        ])
+        ]))
     };
     let wait_for_count = |job_id, name: &str, expected: u64| {
         wait_until(name, TIMEOUT, || {
@@ -128,24 +160,37 @@ fn open_result_stream_fails_if_its_shard_has_lost_a_result() {
         test.run_client(&["import", "gate.jsonl"]).assert_success();
     };
     test.cluster.get_node(NodeId(3)).kill().unwrap();
-    let mut reader = start_run("job");
-    wait_for_count("job", "launched_count", 2);
-    copy_disks(test, [1, 2]);
-    open_gate("a");
-    reader.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let mut reader;
+    if evidence == ClientEvidence::AdminLaunch {
+        let arguments = r#"run gate.py --id=a --input="a" --max-hops=100000000 --job-id=job --detach"#;
+        test.run_client(&Vec::from_iter(arguments.split(' '))).assert_success();
+        copy_disks(test, [1, 2]);
+        reader = start_run("job");
+        wait_for_count("job", "launched_count", 2);
+        restore_disks(test, [1, 2], RESTORE_IN_PLACE);
+    } else {
+        reader = start_run("job");
+        wait_for_count("job", "launched_count", 2);
+        copy_disks(test, [1, 2]);
+        open_gate("a");
+        reader.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
 
-    // The reader next sees as many results as it has read, but another one.
-    kill_process(Pid::from_child(&reader), Signal::STOP).unwrap();
-    restore_disks(test, [1, 2], RESTORE_IN_PLACE);
-    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
-    open_gate("b");
-    wait_for_count("job", "finished_count", 1);
-    kill_process(Pid::from_child(&reader), Signal::CONT).unwrap();
+        // The reader next sees as many results as it has read, but another one.
+        kill_process(Pid::from_child(&reader), Signal::STOP).unwrap();
+        restore_disks(test, [1, 2], RESTORE_IN_PLACE);
+        test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+        open_gate("b");
+        wait_for_count("job", "finished_count", 1);
+        kill_process(Pid::from_child(&reader), Signal::CONT).unwrap();
+    }
     wait_until("the reader has exited", TIMEOUT, || Ok(reader.try_wait()?.is_some())).unwrap();
     wait_for_exit(reader).assert_error("has lost results or launches");
 
     let export = test.run_client(&["export", "--request-timeout=2"]);
-    assert_eq!(export.stdout, "", "the shard serves without a result that a client has");
+    assert!(
+        export.code != Some(0) && export.stdout.is_empty(),
+        "the shard serves without an entry that a client has seen"
+    );
     test.wait_for_health("the shard says why it stalls", |health| has_problem(&health.shards[1], "other nodes prove"));
     test.run_client(&["cluster", "recover", "--accept-data-loss"]).assert_success();
     run_job(test, "after").assert_success();
