@@ -20,9 +20,23 @@ A disk recorded a commit only with the next entry. The override applied no stop 
 | A leader logs the commit, and only results wait for that sync. | The first fix. A hop left earlier, so another node could return the result of a stop that the disk lacked. |
 | A leader logs the commit, and applies the entry after that sync. | Chosen. Nothing can depend on an entry before it is applied, which is the model's rule. |
 
-A recovery still follows the loss of two disks, and the survivor may be the replica that lagged. Two rare cases equal that one, and have no test.
-A follower marks nothing while the voters change. And a marked entry can be replaced if its leader loses it in a power cut, and
-then rejoins without the follower's disk; a later recovery from that disk applies it.
+A recovery still follows the loss of two disks, and the survivor may be the replica that lagged.
+
+## During a move
+
+A follower marked nothing while the voters changed, and a lockstep test lost a returned result that way. It now marks an entry if it forms a quorum with
+the leader in every configuration of its log, as the two voters that stay do (`override_keeps_a_result_while_a_third_voter_leaves`). That is the
+model's rule, but the model has no moves.
+
+**Open:** the leader or the surviving follower is the voter that leaves or joins (`override_keeps_a_result_while_the_leader_leaves`). The two are no quorum, so
+the follower's disk is the same whether the entry commits or the other two voters replace it, and no rule for marking can be right.
+The leader would have to hold each stop until a follower has logged its commit. That was not tried.
+
+## After `accept-disks --without-node`
+
+A marked entry can be replaced if its leader loses it in a power cut, and then rejoins without the follower's disk. A later recovery from that disk applies it.
+That loses no further write: the entry had no result, and the disk never had its replacement. But a record can then have the write of the stop's first run,
+although the result came from its second. This follows from the code, and has no test.
 
 ## Tests
 

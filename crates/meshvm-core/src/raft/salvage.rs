@@ -16,15 +16,17 @@ use crate::error::Result;
 use crate::state::{ControlEntry, has_program_effects};
 
 impl Group {
-    /// Whether the last of `entries` is from the current leader, which forms a quorum of three voters with this follower.
+    /// Whether the last of `entries` is from the current leader, which forms a quorum with this follower in the committed
+    /// configuration and in every later one.
     pub(super) fn forms_quorum(&self, entries: &[Entry], context: &Context) -> bool {
-        let (configuration, leader) = (&self.configurations.committed, NodeId(self.raw.raft.leader_id as u32));
+        let leader = NodeId(self.raw.raft.leader_id as u32);
+        let mut configurations = (entries.iter().filter_map(|entry| ControlEntry::read_configuration(&entry.data)))
+            .chain(self.configurations.pending.iter().copied())
+            .chain([self.configurations.committed]);
         entries.last().is_some_and(|entry| entry.term == self.epoch().0)
             && leader != context.node
-            && [leader, context.node].into_iter().all(|node| configuration.has_voter(node))
-            && configuration.joiner.is_none_or(|joiner| !joiner.is_voter)
-            && self.configurations.pending.is_empty()
-            && entries.iter().all(|entry| ControlEntry::read_configuration(&entry.data).is_none())
+            && configurations
+                .all(|configuration| configuration.has_quorum(|node| [leader, context.node].contains(node)))
     }
 
     /// Logs `committed_index` unless a recovery would apply the first unapplied entry anyway, which must be committed.

@@ -32,7 +32,8 @@ const CHUNK_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// While a receiver waits for its disk, the source's log may grow by this many checkpoint intervals.
 const DISK_WAIT_INTERVAL_COUNT_MAX: u64 = 3;
 /// During a whole transfer, it may grow by that much, and by this multiple of the bytes that the receiver has got.
-const LOG_BYTES_PER_RECEIVED_BYTE: u64 = 4;
+/// The receiver's downloads share its rate, and all of them must outlast a log that grows at four times that rate.
+const LOG_BYTES_PER_RECEIVED_BYTE: u64 = 4 * DOWNLOAD_COUNT_MAX as u64;
 
 struct Upload {
     index: u64,

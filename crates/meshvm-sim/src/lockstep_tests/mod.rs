@@ -18,6 +18,7 @@ mod overrides;
 mod partition_copies;
 mod programs;
 mod purges;
+mod rebuild_load;
 mod remote_inputs;
 mod replacements;
 mod replica_problems;

@@ -1,7 +1,7 @@
 //! A crash at one exact point of an operator's override.
 
 use meshvm_core::FatalError;
-use meshvm_protocol::{Incarnation, RecoveryHistory, ShardOverride};
+use meshvm_protocol::{Incarnation, NodeState, RecoveryHistory, ShardOverride};
 
 use super::requests::JOB;
 use super::*;
@@ -63,6 +63,31 @@ fn crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica() {
 }
 
 /// The disk is that of the instant before the result left its node.
+fn check_result_survives_override(cluster: &mut Cluster, shard: ShardId) {
+    let launch = cluster.build_launch(shard, "def main(value):\n    return value\n", &1.into());
+    assert!(matches!(cluster.call_shard(shard, launch), Response::Launched { .. }));
+    let (id, request) = (RequestId(2), ShardRequest::ReadResults { job: JOB, first_index: 0 });
+    let leader = cluster.find_leader(shard).unwrap();
+    cluster.pass_input(leader, Input::Request { id, request: Request::Shard(shard, request.clone()) });
+    let mut images = cluster.copy_disks();
+    for _ in 0..STEP_COUNT_MAX {
+        if !cluster.responses.contains_key(&id) {
+            images = cluster.copy_disks();
+            cluster.step_nodes(|_, _, _| true);
+        }
+    }
+    let expected = cluster.responses[&id].clone();
+    assert!(matches!(expected, Response::Results { .. }), "{expected:?}");
+
+    cluster.restart_from_copy(FIRST_LEADER, &images);
+    cluster.members[0].unwritten_checkpoint = Some(cluster.override_shard(shard));
+    for _ in 0..STEP_COUNT_MAX {
+        [FIRST_LEADER, CANDIDATE].into_iter().for_each(|id| cluster.write_pending_checkpoint(id));
+        cluster.step_nodes(|_, _, _| true);
+    }
+    assert_eq!(cluster.call_shard(shard, request), expected, "the result of node {leader} is lost");
+}
+
 #[test]
 fn override_keeps_a_result_that_a_client_has_received() {
     for is_leader in [false, true] {
@@ -72,29 +97,48 @@ fn override_keeps_a_result_that_a_client_has_received() {
             .find(|&shard| cluster.find_leader(shard) == Some(if is_leader { FIRST_LEADER } else { CANDIDATE }))
             .unwrap();
         cluster.get_member(VOTER).node = None;
-        let launch = cluster.build_launch(shard, "def main(value):\n    return value\n", &1.into());
-        assert!(matches!(cluster.call_shard(shard, launch), Response::Launched { .. }));
-        let (id, request) = (RequestId(2), ShardRequest::ReadResults { job: JOB, first_index: 0 });
-        let leader = cluster.find_leader(shard).unwrap();
-        cluster.pass_input(leader, Input::Request { id, request: Request::Shard(shard, request.clone()) });
-        let mut images = cluster.copy_disks();
-        for _ in 0..STEP_COUNT_MAX {
-            if !cluster.responses.contains_key(&id) {
-                images = cluster.copy_disks();
-                cluster.step_nodes(|_, _, _| true);
-            }
-        }
-        let expected = cluster.responses[&id].clone();
-        assert!(matches!(expected, Response::Results { .. }), "{expected:?}");
-
-        cluster.restart_from_copy(FIRST_LEADER, &images);
-        cluster.members[0].unwritten_checkpoint = Some(cluster.override_shard(shard));
-        for _ in 0..STEP_COUNT_MAX {
-            [FIRST_LEADER, CANDIDATE].into_iter().for_each(|id| cluster.write_pending_checkpoint(id));
-            cluster.step_nodes(|_, _, _| true);
-        }
-        assert_eq!(cluster.call_shard(shard, request), expected, "is_leader is {is_leader}");
+        check_result_survives_override(&mut cluster, shard);
     }
+}
+
+/// Launches the program at times around the promotion of the joiner.
+fn override_during_move(leaving_voter: NodeId) {
+    for step_count in (0..48).step_by(3) {
+        let (mut cluster, shard) = (Cluster::elect_first_leader(), ShardId(1));
+        assert_eq!(cluster.find_leader(shard), Some(CANDIDATE));
+        cluster.add_joiner();
+        let paused_node = cluster.get_member(JOINER).node.take();
+        cluster.run_for(Duration::from_millis(200), |_, _, _| true);
+        cluster.request_change(MembershipChange::SetState(leaving_voter, NodeState::Draining));
+        cluster.run_for(Duration::from_millis(200), |_, _, _| true);
+        cluster.responses.clear();
+        cluster.get_member(JOINER).node = paused_node;
+        let has_joiner_entries = |cluster: &Cluster| {
+            let state = cluster.members[3].node.as_ref().unwrap().get_recovery_state().unwrap();
+            state.replicas.iter().any(|replica| replica.shard == shard && replica.last_entry.1 > 0)
+        };
+        let deadline = cluster.now + Duration::from_secs(60);
+        while !has_joiner_entries(&cluster) {
+            assert!(cluster.now < deadline, "the joiner has no entry");
+            cluster.step_nodes(|_, _, _| true);
+            cluster.write_checkpoints(&[FIRST_LEADER, CANDIDATE, VOTER, JOINER]);
+        }
+        (0..step_count).for_each(|_| cluster.step_nodes(|_, _, _| true));
+        println!("step_count is {step_count}");
+        check_result_survives_override(&mut cluster, shard);
+    }
+}
+
+#[test]
+fn override_keeps_a_result_while_a_third_voter_leaves() {
+    override_during_move(VOTER);
+}
+
+/// B38
+#[test]
+#[should_panic(expected = "is lost")]
+fn override_keeps_a_result_while_the_leader_leaves() {
+    override_during_move(CANDIDATE);
 }
 
 #[test]
