@@ -17,7 +17,8 @@ Cost: if such an import prevents the snapshot, the program is compiled a second 
 Still open: a later or conditional import. Running it early would reorder its effects, and charge programs for tables that they
 never import. `table_that_another_function_imports_does_not_travel` shows that.
 
-**Failed attempt (B289).** c3eb7a4 put a late module into the snapshot if it imported no other file and no parameters. The
+**Failed attempt (B289, B296).** c3eb7a4 put a late module into the snapshot if it imported no other file and no parameters. The
 independent test of that fix found wrong results: a module that catches the error of an early `get` kept its default and lost
-its write, and one that was never imported patched a library class. That is worse than an explicit `MemoryError`, so it was
+its write, and one that was never imported patched a library class. A comment could change the code, too.
+That is worse than an explicit `MemoryError`, so it was
 undone. `module_that_is_never_imported_has_no_effect` guards against it.

@@ -151,8 +151,16 @@ pub(crate) fn parse_files(source: &str, read_file: &mut dyn FnMut(&str) -> Optio
 pub(crate) fn find_circular_files(files: &[SourceFile]) -> Vec<bool> {
     let indexes: BTreeMap<_, _> = files.iter().enumerate().map(|(index, file)| (&file.name, index)).collect();
     let list_imports = |index: usize| {
-        let imports = files[index].imported_names.iter().filter_map(|name| indexes.get(name).copied());
-        imports.filter(move |imported| *imported != index)
+        let SourceFile { name: own_name, imported_names, .. } = &files[index];
+        // A file's own packages have begun before it, so they count only if it imports one of their variables.
+        let mut started_names = BTreeSet::from_iter(list_module_chain(own_name));
+        for (package, _) in
+            imported_names.iter().filter(|name| !indexes.contains_key(name)).filter_map(|name| name.rsplit_once('.'))
+        {
+            started_names.remove(package);
+        }
+        let names = imported_names.iter().filter(move |name| !started_names.contains(name.as_str()));
+        names.filter_map(|name| indexes.get(name).copied()).filter(move |imported| *imported != index)
     };
     let mut importer_counts = vec![0_usize; files.len()];
     (0..files.len()).flat_map(list_imports).for_each(|index| importer_counts[index] += 1);

@@ -32,28 +32,29 @@ class OriginTracker:
 
     _objects: dict[int, tuple[Any, Origin]] = field(default_factory=dict)
     """Lists, dicts and the keys of dicts, by `id`."""
-    _key_ids: dict[int, set[int]] = field(default_factory=dict)
+    _key_ids: dict[int, list[int]] = field(default_factory=dict)
     """For the `id` of a key, those of all keys that were tracked with it."""
 
     def set_origin(self, value: Any, origin: Origin) -> None:
         if isinstance(value, dict):
-            # Reinserting closes the gaps of removed keys, which would make a running iterator skip entries.
-            if not self._has_removed_keys(value):
+            # Reinserting would end the iterators of an OrderedDict, and make others skip entries if it closed a gap.
+            if not isinstance(value, OrderedDict) and not self._has_removed_keys(value):
                 entries = [(str(_TextCopy(name)) if type(name) is str else name, item) for name, item in value.items()]
-                dict_type: Any = OrderedDict if isinstance(value, OrderedDict) else dict
-                dict_type.clear(value)
-                for name, item in entries:
-                    dict_type.__setitem__(value, name, item)
-                key_ids = {id(name) for name in value if type(name) is str and name}
+                dict.clear(value)
+                dict.update(value, entries)
+                key_ids = [id(name) for name in value if type(name) is str and name]
                 self._key_ids.update(dict.fromkeys(key_ids, key_ids))
             self._objects.update({id(name): (name, origin) for name in value if id(name) in self._key_ids})
         if isinstance(value, dict | list):
             self._objects[id(value)] = (value, origin)
 
     def _has_removed_keys(self, value: dict[Any, Any]) -> bool:
-        key_ids = set(map(id, value))
-        groups = {id(group): group for key_id in key_ids if (group := self._key_ids.get(key_id))}
-        return not all(group <= key_ids for group in groups.values())
+        """A key that has moved was removed too."""
+        present_ids: dict[int, list[int]] = {}
+        for key_id in map(id, value):
+            if group := self._key_ids.get(key_id):
+                present_ids.setdefault(id(group), []).append(key_id)
+        return any(key_ids != self._key_ids[key_ids[0]] for key_ids in present_ids.values())
 
     def find_origin(self, value: Any, partition: str | None, key: str) -> Origin | None:
         """Return the latest origin of `value` in the record `key` of `partition`."""

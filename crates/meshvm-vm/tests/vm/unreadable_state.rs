@@ -155,3 +155,19 @@ def main(request):
         r#"[[0,-1,-2,1e+300,1,0.0,true,"a",1e+300],[1,[2],[1],[0],7],1099999,[null,null,null,1,1],499996]"#
     );
 }
+
+#[test]
+#[should_panic(expected = "MemoryError")]
+fn scalars_that_were_read_several_hops_earlier_stay_in_the_input() {
+    let source = "
+from meshvm import hop
+def main(request):
+    first = request[0]
+    for _ in range(3):
+        hop('a')
+    text = 'x' * 1_500_000
+    hop('b')
+    return first + request[-1] + len(text)";
+    let request = format!("[{}]", format_rows(900_000, |_| "1000".to_owned()));
+    assert_eq!(format_result(&Runner::new(source).run(&request)), "1502000");
+}

@@ -103,6 +103,23 @@ fn circular_import_cannot_read_an_imported_name_before_its_import() {
     assert_unbound_in_circular_import("from math import pi as RATE");
 }
 
+#[test]
+fn modules_that_their_package_imports_keep_their_constants() {
+    let modules = [
+        ("package/__init__.py", "from .rules import run_rule"),
+        ("package/reader.py", "def read_rows():\n    try:\n        yield 7\n    finally:\n        print(1)"),
+        (
+            "package/rules.py",
+            "from .reader import read_rows\nalias = read_rows\ndef run_rule():\n    for row in alias():\n        return row",
+        ),
+    ];
+    let modules = modules.map(|(path, text)| (path.to_owned(), text.to_owned())).into();
+    let source = "from package import run_rule\ndef main(request): return run_rule()";
+    let bytes = meshvm_compiler::compile_with_modules(source, &modules).unwrap();
+    let mut runner = Runner { module: Arc::new(Module::load(&bytes).unwrap()), ..crate::new_runner("pass") };
+    assert_eq!(crate::support::format_result(&runner.run("null")), "7");
+}
+
 fn assert_unbound_in_circular_import(definition: &str) {
     let source = format!("import b\n{definition}");
     let modules = [("a.py", source.as_str()), ("b.py", "import a\nCOPY = a.RATE")];
