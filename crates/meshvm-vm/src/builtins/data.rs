@@ -107,7 +107,7 @@ fn get_key<'a>(heap: &'a Heap, parameter: &str, key: Value) -> Result<&'a str> {
 
 fn get_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, key: Value) -> Result<Value> {
     let record = read_record(heap, stop, host, key)?;
-    heap.record_read(&stop.key_buffer, record).map(|()| record.unwrap_or(Value::NONE))
+    heap.record_read(key, record).map(|()| record.unwrap_or(Value::NONE))
 }
 
 fn read_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, key: Value) -> Result<Option<Value>> {
@@ -161,13 +161,43 @@ fn scan_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, arguments
         let mut visitor = RecordVisitor::new(heap, records, limit, end_before.as_deref());
         host.scan(&stop.key_buffer, start_after.as_deref(), &mut visitor);
         visitor.finish()?;
+        // The first stop with data access has no origins from earlier stops.
+        if heap.symbols.can_put && stop.hop_count > 1 {
+            record_scan(heap, &stop.key_buffer, start_after.as_deref(), end_before.as_deref(), records, limit)?;
+        }
     }
     heap.new_list(records)
 }
 
+/// Records the rereads among the `records` that a scan has returned, and the key range that it has covered.
+fn record_scan(
+    heap: &mut Heap,
+    prefix: &str,
+    start_after: Option<&str>,
+    end_before: Option<&str>,
+    records: &[Value],
+    limit: usize,
+) -> Result<()> {
+    for pair in records {
+        let [key, record] = heap.read_fields(*pair)?;
+        heap.record_read(key, Some(record))?;
+    }
+    let get_successor = |key: &[u8]| [key, &[0]].concat();
+    let start = start_after.map(|key| get_successor(key.as_bytes())).unwrap_or_default().max(prefix.into());
+    // No UTF-8 key contains the byte 0xff.
+    let prefix_end = [prefix.as_bytes(), &[0xff]].concat();
+    let end = match (records.get(limit - 1), end_before) {
+        (Some(last), _) => get_successor(heap.get_bytes(heap.read_fields::<1>(*last)?[0])?),
+        (None, Some(end_before)) => prefix_end.min(end_before.into()),
+        (None, None) => prefix_end,
+    };
+    heap.rereads.record_scan(start..end);
+    Ok(())
+}
+
 /// Raises `ConflictError` if an earlier stop read `value` from the record `key`, which has changed since.
 fn check_conflict(heap: &Heap, partition: &str, host: &mut dyn Host, key: &str, value: Value) -> Result<()> {
-    let Some(origin) = heap.find_earlier_origin(value, key)? else { return Ok(()) };
+    let Some((origin, is_direct)) = heap.find_earlier_origin(value, key)? else { return Ok(()) };
     heap.charge(ACCESS_GAS)?;
     let (mut change, mut document_bytes) = ((!origin.has_content(MISSING_DOCUMENT)).then_some("been deleted"), 0);
     host.get(key, &mut |document| {
@@ -175,6 +205,9 @@ fn check_conflict(heap: &Heap, partition: &str, host: &mut dyn Host, key: &str, 
     });
     heap.charge_bytes(document_bytes)?;
     let Some(change) = change else { return Ok(()) };
+    if document_bytes == MISSING_DOCUMENT.len() && !is_direct && heap.rereads.has_scanned(key) {
+        return Ok(());
+    }
     Err(exception!(
         ConflictError,
         "the record '{key}' of partition '{partition}' has {change} since this program read it in an earlier stop; \
@@ -250,9 +283,10 @@ fn write_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[record
 
 fn delete_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[key, ..]: &Arguments) -> Result<Value> {
     stop.begin_access(heap)?;
-    let key = get_key(heap, "key", key)?;
-    stop.count_writes(1, key.len())?;
-    host.delete(key);
+    get_key(heap, "key", key)?.clone_into(&mut stop.key_buffer);
+    stop.count_writes(1, stop.key_buffer.len())?;
+    heap.invalidate_write_back(&stop.key_buffer);
+    host.delete(&stop.key_buffer);
     Ok(Value::NONE)
 }
 
@@ -278,7 +312,7 @@ fn add_to_field(
         if let Some(gas) = counter_gas {
             heap.charge(ACCESS_GAS + gas)?;
             heap.charge_bytes(stop.key_buffer.len())?;
-            return finish_add(stop, host, amount);
+            return finish_add(heap, stop, host, amount);
         }
         record
     } else {
@@ -305,11 +339,13 @@ fn add_to_field(
         heap.new_int(heap.get_int(current)?.checked_add(heap.get_int(amount)?).ok_or_else(new_overflow_error)?)?;
     heap.set_dict_item(record, field, sum)?;
     encode_record(heap, stop, key, record)?;
-    finish_add(stop, host, heap.get_int(amount)?)
+    let amount = heap.get_int(amount)?;
+    finish_add(heap, stop, host, amount)
 }
 
-fn finish_add(stop: &mut Stop, host: &mut dyn Host, amount: i64) -> Result<Value> {
+fn finish_add(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, amount: i64) -> Result<Value> {
     stop.count_writes(1, stop.key_buffer.len() + stop.document_buffer.len())?;
+    heap.invalidate_write_back(&stop.key_buffer);
     host.finish_add(&stop.key_buffer, &stop.field_buffer, amount, &stop.document_buffer);
     Ok(Value::NONE)
 }

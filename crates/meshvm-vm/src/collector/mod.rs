@@ -194,8 +194,8 @@ impl Collector {
         if let Some(copy) = self.span_copies.get(&value) {
             return Ok(*copy);
         }
-        let copy = if value.has_tag(Kind::RecordSource) {
-            let offset = self.append_bytes(bytemuck::bytes_of(&heap.read_origin(value)?))?;
+        let copy = if let Some(origin) = heap.resolve_origin(value)? {
+            let offset = self.append_bytes(bytemuck::bytes_of(&origin))?;
             Value::from_span(Kind::Origin, Span { offset, length: size_of::<Origin>(), ..span })
         } else {
             let buffer = heap.get_append_buffer(value).filter(|_| !self.options.trims_capacity);

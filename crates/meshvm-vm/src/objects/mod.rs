@@ -17,6 +17,7 @@ mod record;
 mod rereads;
 mod text;
 mod types;
+mod write_backs;
 
 pub(crate) use big_int::{check_bit_count, convert_int_to_float, get_int_hash_key};
 pub(crate) use characters::{CharacterIndexes, count_characters, is_character_start};

@@ -42,7 +42,7 @@ pub(super) fn mark_indirect(trie: Value) -> Value {
     if is_direct(trie) { Value::from_span(trie.kind(), Span { is_known_ascii: true, ..trie.to_span() }) } else { trie }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Origin {
     /// The hash of the partition and the key.
@@ -61,7 +61,7 @@ impl Heap {
         self.partition_hash = XxHash3_64::oneshot(partition.as_bytes());
     }
 
-    fn hash_location(&self, key: &[u8]) -> u64 {
+    pub(super) fn hash_location(&self, key: &[u8]) -> u64 {
         XxHash3_64::oneshot_with_seed(self.partition_hash, key)
     }
 
@@ -190,8 +190,9 @@ impl Heap {
         }
     }
 
-    /// The origin of `value` if an earlier stop read it from, or wrote it to, `key` of the current partition.
-    pub(crate) fn find_earlier_origin(&self, value: Value, key: &str) -> Result<Option<Origin>> {
+    /// The origin of `value` if an earlier stop read it from, or wrote it to, `key` of the current partition, and
+    /// whether it is direct.
+    pub(crate) fn find_earlier_origin(&self, value: Value, key: &str) -> Result<Option<(Origin, bool)>> {
         let origins = self.get_origins(value)?;
         if origins.iter().all(|trie| trie.has_tag(Kind::RecordSource)) {
             return Ok(None);
@@ -200,17 +201,26 @@ impl Heap {
         let origin = self.find_origin(&origins, location_hash)?.map(|(_, origin)| origin).filter(|origin| {
             self.is_from_earlier_stop(*origin) && (is_direct(*origin) || !self.rereads.contains(location_hash))
         });
-        origin.map(|origin| self.read_origin(origin)).transpose()
+        origin.map(|origin| Ok((self.read_latest_origin(origin)?, is_direct(origin)))).transpose()
     }
 
     /// Records that `value` has been written to `key` as `document`, if it came from that record.
     pub(crate) fn refresh_origin(&mut self, value: Value, key: &str, document: &[u8]) -> Result<()> {
+        self.invalidate_write_back(key);
         let mut origins = self.get_origins(value)?;
         if origins.is_empty() {
             return Ok(());
         }
         let origin = self.compute_origin(key.as_bytes(), document);
         let Some((index, previous)) = self.find_origin(&origins, origin.location_hash)? else { return Ok(()) };
+        // An indirect origin from an earlier stop becomes direct when its entries overwrite current ones.
+        if !is_direct(previous) || self.is_from_earlier_stop(previous) {
+            if previous.has_tag(Kind::RecordSource) {
+                self.charge_bytes(previous.to_span().length)?;
+            }
+            let replaced = self.read_origin(previous)?;
+            self.rereads.write_backs.insert(replaced, origin);
+        }
         let origin = self.new_origin(origin)?;
         let origin = if is_direct(previous) { origin } else { mark_indirect(origin) };
         origins[index] = self.merge_tries(origins[index], origin, Precedence::Source)?;

@@ -3,15 +3,20 @@
 //! Items carry no origins, so any value may have received those items. A *reread* therefore makes all indirect origins
 //! of its record current. Testing whether a record exists, or reading its length or a field of a dict, is no reread.
 
+use std::ops::Range;
+
 use rustc_hash::FxHashMap;
 
 use super::origin::{Origin, is_direct, mark_indirect};
+use super::write_backs::WriteBacks;
 use crate::fault::Result;
 use crate::heap::Heap;
 use crate::value::{Kind, Value};
 
 /// Stands for the content of a record that does not exist. No document is empty.
 pub(crate) const MISSING_DOCUMENT: &[u8] = &[];
+/// Further scans of a stop widen its last range.
+const SCANNED_RANGE_COUNT_MAX: usize = 256;
 
 #[derive(Clone, Copy, Debug)]
 struct Reread {
@@ -24,6 +29,9 @@ struct Reread {
 pub(crate) struct Rereads {
     /// Has an entry for the location of each origin from an earlier stop, which bounds its size. `None` until needed.
     locations: Option<FxHashMap<u64, Option<Reread>>>,
+    /// The key ranges of the scans of this stop. An origin has no key, so only `put` can look a record up in them.
+    scanned_ranges: Vec<Range<Vec<u8>>>,
+    pub(super) write_backs: WriteBacks,
 }
 
 impl Rereads {
@@ -37,6 +45,21 @@ impl Rereads {
 
     pub(crate) fn get_buffer_bytes(&self) -> usize {
         self.locations.as_ref().map_or(0, |locations| locations.capacity() * size_of::<(u64, Option<Reread>)>())
+            + self.scanned_ranges.iter().map(|range| range.start.capacity() + range.end.capacity()).sum::<usize>()
+            + self.write_backs.get_buffer_bytes()
+    }
+
+    pub(crate) fn record_scan(&mut self, range: Range<Vec<u8>>) {
+        let is_full = self.scanned_ranges.len() == SCANNED_RANGE_COUNT_MAX;
+        let range = match self.scanned_ranges.pop_if(|_| is_full) {
+            Some(last) => last.start.min(range.start)..last.end.max(range.end),
+            None => range,
+        };
+        self.scanned_ranges.push(range);
+    }
+
+    pub(crate) fn has_scanned(&self, key: &str) -> bool {
+        self.scanned_ranges.iter().any(|range| (&range.start[..]..&range.end[..]).contains(&key.as_bytes()))
     }
 }
 
@@ -97,31 +120,41 @@ impl Heap {
         Ok(matches!(self.get_earlier_locations().get(&location_hash), Some(None)))
     }
 
-    /// Follows `get(key)`. A `record` that is missing or empty is reread at once, because it has no items to use.
+    /// Follows a read of `key`. A `record` that is missing, `None` or empty is reread at once, because it has no items to use.
     #[inline]
-    pub(crate) fn record_read(&mut self, key: &str, record: Option<Value>) -> Result<()> {
-        if let Some(record) = record {
-            let is_empty = (record.has_tag(Kind::Dict) || record.has_tag(Kind::List))
-                && self.read_fields(record)? == [Value::ZERO];
-            return if is_empty { self.record_reread(record) } else { Ok(()) };
-        }
-        let origin = self.compute_origin(key.as_bytes(), MISSING_DOCUMENT);
+    pub(crate) fn record_read(&mut self, key: Value, record: Option<Value>) -> Result<()> {
+        let document = match record {
+            None => MISSING_DOCUMENT,
+            Some(record) if record == Value::NONE => meshvm_document::NIL,
+            Some(record) => {
+                let is_empty = (record.has_tag(Kind::Dict) || record.has_tag(Kind::List))
+                    && self.read_fields(record)? == [Value::ZERO];
+                return if is_empty { self.record_reread(record) } else { Ok(()) };
+            }
+        };
+        let origin = self.compute_origin(self.get_bytes(self.unwrap_instance(key))?, document);
         if let Some(entry) = self.get_earlier_locations().get_mut(&origin.location_hash) {
             *entry = Some(Reread { source: Value::NONE, origin });
         }
         Ok(())
     }
 
-    /// The result of a reread that replaces `word`, if that is an outdated indirect origin.
+    /// The result of a write-back or reread that replaces `word`, if that is an outdated indirect origin.
     fn find_newer_origin(&self, word: Value) -> Option<Origin> {
         let origin = self.try_read_earlier_origin(word).filter(|_| !is_direct(word))?;
-        self.rereads.find_origin(origin.location_hash).filter(|newer_origin| *newer_origin != origin)
+        let write_backs = &self.rereads.write_backs;
+        // A write-back of the reread version must not make an older version current.
+        let is_current = |reread: &Origin| write_backs.find_replacement(*reread).is_none_or(|other| other == *reread);
+        let reread = self.rereads.find_origin(origin.location_hash).filter(is_current);
+        write_backs.find_replacement(origin).or(reread).filter(|newer_origin| *newer_origin != origin)
     }
 
     /// Before a hop, updates the indirect origins that `roots` reach, so that the rereads need not travel.
     pub(crate) fn apply_rereads(&mut self, roots: &[Value]) -> Result<()> {
         let has_rereads = self.rereads.locations.iter().flatten().any(|(_, reread)| reread.is_some());
-        if !has_rereads || self.iterate_earlier_origins().all(|(word, _)| self.find_newer_origin(word).is_none()) {
+        if (!has_rereads && self.rereads.write_backs.is_empty())
+            || self.iterate_earlier_origins().all(|(word, _)| self.find_newer_origin(word).is_none())
+        {
             return Ok(());
         }
         let patched_offsets: Vec<_> = self.patches.iterate_value_offsets().collect();

@@ -85,3 +85,81 @@ fn update_keeps_other_fields() {
     assert_eq!(evaluate("hop('a'); put('k', 1); update('k', {})"), "TypeError: the record must be dict, not int");
     assert_eq!(evaluate("hop('a'); update('k', [])"), "TypeError: fields must be dict, not list");
 }
+
+/// The key of a record, an indirect copy of it, and a write of that copy through a temporary.
+const TEMPORARY_WRITES: [(&str, &str, &str); 3] = [
+    ("list", "[*get('list')]", "parcel.append(2); put('list', parcel[-9:])"),
+    ("list", "[9, *get('list')]", "parcel.append(2); put_many({'list': list(parcel)})"),
+    ("key", "dict([*get('rate').items(), *get('key').items()])", "parcel['count'] += 1; put('key', {**parcel})"),
+];
+
+#[test]
+fn put_of_a_temporary_refreshes_its_indirect_source() {
+    for (key, copy, write) in TEMPORARY_WRITES {
+        let changes = [
+            write.to_owned(),
+            format!("{write}; {write}; hop('b'); hop('a'); {write}"),
+            format!("parcel = {copy}; {write}; [[0] * 99 for _ in range(9999)]; {write}"),
+            format!("put('{key}', [7]); sum(get('{key}')); {write}"),
+            format!("parcel = {copy}; old = get('{key}'); {write}; put('{key}', old); parcel = {copy}"),
+        ];
+        for change in changes {
+            assert_eq!(write_back(copy, &change, write), "written", "{copy}; {change}");
+        }
+    }
+    let merge = "parcel['count'] += 1; put('key', {**get('key'), **parcel})";
+    assert_eq!(write_back("dict(get('key').items())", merge, merge), "written");
+}
+
+#[test]
+fn put_of_a_temporary_hides_no_other_change() {
+    for (key, copy, write) in TEMPORARY_WRITES {
+        let changes = [
+            format!("{write}; put('{key}', [7])"),
+            format!("{write}; delete('{key}')"),
+            format!("{write}; hop('a'); put('{key}', [7])"),
+            format!("put('{key}', [7]); put('{key}', [*get('{key}'), 8])"),
+        ];
+        for change in &changes {
+            assert_eq!(write_back(copy, change, write), "conflict", "{copy}; {change}");
+        }
+        for change in &changes[..3] {
+            assert_eq!(write_back(copy, "pass", &format!("{change}; {write}")), "conflict", "{copy}; {change}");
+        }
+    }
+    let (_, copy, write) = TEMPORARY_WRITES[2];
+    assert_eq!(write_back(copy, "pass", &format!("{write}; {CHANGE}; {write}")), "conflict");
+    assert_eq!(write_back("get('list')", "put('list', [*parcel, 2])", "put('list', parcel)"), "conflict");
+}
+
+/// Executes `read` in the stop that puts an indirect copy of the record `list`.
+fn write_back_after_read(change: &str, read: &str) -> String {
+    write_back("[*get('list')]", change, &format!("{read}; put('list', parcel)"))
+}
+
+#[test]
+fn scan_rereads_the_empty_and_missing_records_of_its_range() {
+    let covering = ["", "'l'", "'list'", "start_after='key'", "end_before='m'", "limit=3", "'l', limit=1"];
+    let disjoint = ["'k'", "'lists'", "start_after='list'", "end_before='list'", "limit=2", "limit=0"];
+    for change in ["put('list', [])", "put('list', {})", "put('list', None)", "delete('list')"] {
+        for (scans, expected) in [(&covering[..], "written"), (&disjoint, "conflict")] {
+            for arguments in scans {
+                let read = format!("scan({arguments})");
+                assert_eq!(write_back_after_read(change, &read), expected, "{change}; {read}");
+            }
+        }
+        for read in ["get('list')", "[scan(prefix) for prefix in [*map(str, range(300)), 'l', 'z']]"] {
+            assert_eq!(write_back_after_read(change, read), "written", "{change}; {read}");
+        }
+        assert_eq!(write_back("get('list')", change, "scan(); put('list', parcel)"), "conflict", "{change}");
+    }
+    assert_eq!(write_back_after_read("put('list', [])", "scan(); hop('a')"), "written");
+    assert_eq!(write_back_after_read("put('list', [2])", "scan()"), "conflict");
+    assert_eq!(write_back_after_read("scan(); delete('list')", "pass"), "conflict");
+}
+
+#[test]
+#[should_panic(expected = "false conflict")]
+fn scan_in_an_earlier_stop_rereads_a_missing_record() {
+    assert_eq!(write_back_after_read("delete('list')", "scan(); hop('a')"), "written", "false conflict");
+}

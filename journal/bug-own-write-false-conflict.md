@@ -1,0 +1,14 @@
+# B293: the only writer of a record got a false ConflictError from its own put
+
+- **Found by:** the independent test of the fixes to the VM and to execution. The fix of B3 caused it.
+- **Symptom:** After `recent = deque(get(key))`, the second `put(key, list(recent))` raised `ConflictError`. 0.2.0 completes it.
+- **Cause:** `put` refreshed only the origin of its argument, a temporary. The deque kept the first version.
+- **Fix:** A `put` of a value with an indirect origin, or with one from an earlier stop, replaces that origin in every value that has
+  it indirectly. The collector applies this to the values of the stop, and the hop to older ones, so nothing more travels.
+- **Rejected:** Counting every `put` as a [reread](bug-refilled-dict-false-conflict.md). An `update`, or a `put` of an unrelated value,
+  would then make a copy current that lacks another program's change.
+- **Tests:** `put_of_a_temporary_refreshes_its_indirect_source`, `put_of_a_temporary_hides_no_other_change`.
+- **Cost:** Of two indirect copies of one version, the second overwrites the program's own `put` of the first, as in 0.2.0. The hop
+  after such a `put` scans the words of the state, and a `put` of an indirect copy from the same stop pays gas to hash its record.
+- **Limit:** Any other write of the program is a change, as the manual says. That includes a `put` of a plain copy from the same
+  stop, such as `{**get(key), **value}`, unless `value` comes from an earlier stop and is merged once in this one.
