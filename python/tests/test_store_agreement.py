@@ -37,7 +37,12 @@ MERGE_ORDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="B249
         ("del record['a']; return [put('k', record) or name for name in record]", ["b", "c"]),
         (f"name = min(record); record[name] = record.pop(name); {PUT_LOOP}", ["b", "c", "a"]),
         (f"import collections; record = collections.OrderedDict(record); {PUT_LOOP}", ["a", "b", "c"]),
-        pytest.param(f"record.update(d=4, e=5, f=6); del record['d']; {PUT_LOOP}", list("abcef"), marks=UNTRACKED_GAP),
+        pytest.param(
+            "record.update(d=4, e=5, f=6); del record['d']\n"
+            "return [name == 'e' and put('k', record) or name for name in record]",
+            list("abcef"),
+            marks=UNTRACKED_GAP,
+        ),
         ("return all(type(name) is str for name in record)", True),
         ("import calendar; return calendar.CENTS", 1),
         ("@dataclass\nclass Row:\n    grams: int\nreturn Row(1).grams", 1),
