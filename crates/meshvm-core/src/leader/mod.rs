@@ -137,9 +137,9 @@ impl Leader {
 
     /// Iterates over the long stops that a worker could run now, one for each job.
     pub(crate) fn iter_startable_stops(&self) -> impl Iterator<Item = StartableStop> {
-        self.executor
-            .long_stops
-            .iter_startable_stops(&self.custody.inbox, |partition| !self.imports.has_deferred_batches(partition))
+        self.executor.long_stops.iter_startable_stops(&self.custody.inbox, |partition, time| {
+            !self.imports.has_preceding_batch(partition, time, &self.tail)
+        })
     }
 
     pub(crate) fn interrupt_overlapping_task(&self, job: JobNumber) -> bool {
@@ -153,7 +153,7 @@ impl Leader {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<Option<StopTask>> {
-        let may_protect = |partition| !self.imports.has_deferred_batches(partition);
+        let may_protect = |partition, time| !self.imports.has_preceding_batch(partition, time, &self.tail);
         let stop = self.executor.long_stops.find_startable_stop(job, &self.custody.inbox, may_protect);
         self.borrow_runner(services).start_task(job, stop.expect("the job has a startable stop").index, shard, context)
     }

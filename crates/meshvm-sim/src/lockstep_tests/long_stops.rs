@@ -109,6 +109,20 @@ fn stops_wait_while_their_module_does_not_fit_and_then_run_without_a_worker() {
 }
 
 impl Cluster {
+    /// Sends the first batch of a new import, and runs until it is deferred.
+    fn send_deferred_batch(&mut self, records: Vec<meshvm_protocol::Record>) {
+        let deferred_count = self.sum_counter("writers_deferred") + 1;
+        let response = self.call_shard(DATA_SHARD, ShardRequest::OpenImport { nonce: deferred_count });
+        let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
+        let request =
+            Request::Shard(DATA_SHARD, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
+        self.pass_input(
+            self.find_leader(DATA_SHARD).unwrap(),
+            Input::Request { id: RequestId(1 + deferred_count), request },
+        );
+        self.run_until(|cluster| cluster.sum_counter("writers_deferred") == deferred_count, |_, _, _| true);
+    }
+
     /// Launches a long stop that reads `key` of `partition`, and outdates its run. The tasks of other jobs keep running.
     fn launch_outdated_stop(&mut self, job: u64, partition: &str) {
         let (leader, task_count) = (self.find_leader(DATA_SHARD).unwrap(), self.sum_counter("tasks_started"));
@@ -168,15 +182,27 @@ fn waiting_import_does_not_delay_an_outdated_stop_of_another_partition() {
     let mut cluster = Cluster::initialize(2, Config::default());
     let (map, partition) = (cluster.build_map(), cluster.find_partition(DATA_SHARD));
     cluster.launch_outdated_stop(1, &partition);
-    let response = cluster.call_shard(DATA_SHARD, ShardRequest::OpenImport { nonce: 1 });
-    let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
-    let records = vec![build_record(&partition, "key", 2)];
-    let request =
-        Request::Shard(DATA_SHARD, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
-    cluster.pass_input(cluster.find_leader(DATA_SHARD).unwrap(), Input::Request { id: RequestId(2), request });
-    cluster.run_until(|cluster| cluster.sum_counter("writers_deferred") == 1, |_, _, _| true);
+    cluster.send_deferred_batch(vec![build_record(&partition, "key", 2)]);
     let other = (0..).map(|index| format!("other/{index}")).find(|name| map.locate_partition(name) == DATA_SHARD);
     cluster.launch_outdated_stop(2, &other.unwrap());
+    assert_eq!(cluster.sum_counter("tasks_started"), 4);
+}
+
+#[test]
+fn outdated_stop_precedes_later_batches_that_wait_for_another_partition() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let (map, partition) = (cluster.build_map(), cluster.find_partition(DATA_SHARD));
+    let other =
+        (0..).map(|index| format!("other/{index}")).find(|name| map.locate_partition(name) == DATA_SHARD).unwrap();
+    let records = vec![build_record(&partition, "key", 2), build_record(&other, "imported", 2)];
+    cluster.launch_outdated_stop(1, &partition);
+    cluster.send_deferred_batch(records.clone());
+    cluster.launch_outdated_stop(2, &other);
+    cluster.run_for(Duration::from_secs(2), |_, _, _| true);
+    cluster.send_deferred_batch(records);
+    assert_eq!(cluster.sum_counter("tasks_started"), 3);
+    // Only the first batch reaches its timeout.
+    cluster.run_for(Duration::from_secs(3), |_, _, _| true);
     assert_eq!(cluster.sum_counter("tasks_started"), 4);
 }
 

@@ -44,6 +44,8 @@ struct LongStop {
     is_deferred: bool,
     /// What its outdated run has accessed.
     protected_accesses: Vec<Access>,
+    /// When it arrived, or when its last outdated run ended.
+    waiting_since: Timestamp,
     quota: Reservation,
 }
 
@@ -158,7 +160,17 @@ impl LongStops {
         let quota = quotas.get_usage(number).long_stops.reserve(arrival.memory_bytes());
         let index =
             if has_claims { queue.stops.iter().take_while(|stop| stop.has_claims).count() } else { queue.stops.len() };
-        queue.stops.insert(index, LongStop { arrival, has_claims, is_deferred, protected_accesses: Vec::new(), quota });
+        queue.stops.insert(
+            index,
+            LongStop {
+                arrival,
+                has_claims,
+                is_deferred,
+                protected_accesses: Vec::new(),
+                waiting_since: context.now,
+                quota,
+            },
+        );
     }
 
     /// The stops of one job on one partition would usually outdate each other, so they run in turn.
@@ -167,7 +179,7 @@ impl LongStops {
         &self,
         job: JobNumber,
         inbox: &Inbox,
-        may_protect: impl Fn(QueueKey) -> bool,
+        may_protect: impl Fn(QueueKey, Timestamp) -> bool,
     ) -> Option<StartableStop> {
         let queue = &self.queues[&job];
         let protected_count = queue.stops.iter().take_while(|stop| stop.is_protected()).count();
@@ -181,7 +193,8 @@ impl LongStops {
             };
             if stop.is_deferred
                 || tasks.any(excludes_stop)
-                || (stop.is_protected() && (!may_protect(partition) || inbox.has_resumed_stops(partition)))
+                || (stop.is_protected()
+                    && (!may_protect(partition, stop.waiting_since) || inbox.has_resumed_stops(partition)))
             {
                 continue;
             }
@@ -204,7 +217,7 @@ impl LongStops {
     pub(crate) fn iter_startable_stops(
         &self,
         inbox: &Inbox,
-        may_protect: impl Fn(QueueKey) -> bool,
+        may_protect: impl Fn(QueueKey, Timestamp) -> bool,
     ) -> impl Iterator<Item = StartableStop> {
         self.queues.keys().filter_map(move |&job| self.find_startable_stop(job, inbox, &may_protect))
     }
@@ -419,6 +432,7 @@ impl StopRunner<'_> {
             return self.finish_run(stop.into_arrival(context), loaded_job, attempt, run, shard, context).map(drop);
         } else {
             context.counters.tasks_outdated += 1;
+            stop.waiting_since = context.now;
             stop.arrival.conflict_count = stop.arrival.conflict_count.saturating_add(1);
             stop.protected_accesses = if stop.arrival.conflict_count == 1 {
                 list_accesses(tracker)

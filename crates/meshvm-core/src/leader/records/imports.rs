@@ -109,10 +109,16 @@ impl Imports {
         self.blocked.into_iter().map(|import| import.batch).chain(deferred_batches).map(|batch| batch.request)
     }
 
-    pub(crate) fn has_deferred_batches(&self, partition: QueueKey) -> bool {
-        let refused = self.refused.iter().filter(|batch| self.deferred_import_ids.contains(&batch.import_id));
-        let batches = self.deferred.iter().map(|(batch, ..)| &batch.records).chain(refused.map(|batch| &batch.records));
-        batches.flatten().any(|record| get_queue_key(record) == partition)
+    /// Whether a waiting batch goes before the protected run of a stop on `partition`. A batch that arrived after
+    /// `waiting_since` does so only if it can proceed, since it may wait for an endless run on another partition.
+    pub(crate) fn has_preceding_batch(&self, partition: QueueKey, waiting_since: Timestamp, tail: &Tail) -> bool {
+        let has_partition = |records: &[Record]| records.iter().any(|record| get_queue_key(record) == partition);
+        let mut refused = self.refused.iter().filter(|batch| self.deferred_import_ids.contains(&batch.import_id));
+        refused.any(|batch| has_partition(&batch.records))
+            || self.deferred.iter().any(|(batch, deadline, _)| {
+                has_partition(&batch.records)
+                    && (*deadline <= waiting_since + LOCK_TIMEOUT || find_protected_record(batch, tail).is_none())
+            })
     }
 
     /// `resume_imports` then wakes the writers that have waited.
