@@ -9,8 +9,13 @@
   for the bytes other than the int fields' values, which no shared add changes.
 - **Not built:** Sharing the lock only while no int can change its encoded length would make a counter near 0 exclusive.
 - **Remainder:** The limits of 16 MiB on the writes of a stop and of an attempt count the record's length as the program saw it, which can
-  differ by 8 bytes for each field with pending adds. Counting 9 bytes per int would refuse programs that work with 0.2.0, and
-  counting 1 would let a log entry exceed its bound.
+  differ by 8 bytes for each field with pending adds. Counting 9 bytes per int would refuse programs that work with 0.2.0.
+- **Failed attempt:** Both limits counted 1 byte for each int field of a record with a pending add. That only moved the boundary,
+  because an `add` to a record above 512 KiB is a write, which counts in full. On three nodes, two atomic programs each added 1 to a field
+  of 127 in 40 records of exactly 512 KiB. In sequence the second failed, and at once both completed. One attempt also committed
+  40 MiB, while `ENTRY_BYTES_MAX` and the leaders' memory assume 16 MiB.
+- **Not built:** An exact fix repeats an attempt that comes near a limit with exclusive locks for its adds, also those of its earlier
+  stops. That needs a new reason for an abort, and a flag and a second size in the attempt's stored state.
 - **Test:** `gas_of_add_does_not_depend_on_the_ints_of_its_record`.
   `write_limit_does_not_depend_on_the_ints_of_a_record` is expected to fail.
 - **Cost:** Such an `add` takes a little less gas than before.
