@@ -12,3 +12,5 @@
   after such a `put` scans the words of the state, and a `put` of an indirect copy from the same stop pays gas to hash its record.
 - **Limit:** Any other write of the program is a change, as the manual says. That includes a `put` of a plain copy from the same
   stop, such as `{**get(key), **value}`, unless `value` comes from an earlier stop and is merged once in this one.
+  The temporary has one direct origin, which does not show that it has received `value`. Refreshing after every direct `put` is the
+  rejected rule. Expected failure: `merge_into_the_current_record_refreshes_a_copy_from_the_same_stop`.

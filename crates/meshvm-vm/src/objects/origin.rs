@@ -22,6 +22,8 @@ use crate::heap::{Heap, WORD_BYTES};
 use crate::value::{Kind, Span, Value};
 
 const METADATA_FIELD: usize = 2;
+/// Equals the content of no record, because MessagePack does not use this byte.
+const INVALID_DOCUMENT: &[u8] = &[0xc1];
 pub(super) const DIRECT_COUNT_MAX: usize = 4;
 /// The direct origins, and two tries of indirect ones.
 const TRIE_COUNT_MAX: usize = DIRECT_COUNT_MAX + 2;
@@ -190,6 +192,18 @@ impl Heap {
         }
     }
 
+    /// Whether the direct `origins` from earlier stops have different contents for `location_hash`.
+    fn has_two_versions(&self, origins: &[Value], location_hash: u64) -> Result<bool> {
+        let mut first = None;
+        for origin in origins.iter().filter(|origin| is_direct(**origin) && self.is_from_earlier_stop(**origin)) {
+            let origin = self.read_origin(*origin)?;
+            if origin.location_hash == location_hash && *first.get_or_insert(origin) != origin {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The origin of `value` if an earlier stop read it from, or wrote it to, `key` of the current partition, and
     /// whether it is direct.
     pub(crate) fn find_earlier_origin(&self, value: Value, key: &str) -> Result<Option<(Origin, bool)>> {
@@ -198,6 +212,9 @@ impl Heap {
             return Ok(None);
         }
         let location_hash = self.hash_location(key.as_bytes());
+        if self.has_two_versions(&origins, location_hash)? {
+            return Ok(Some((self.compute_origin(key.as_bytes(), INVALID_DOCUMENT), true)));
+        }
         let origin = self.find_origin(&origins, location_hash)?.map(|(_, origin)| origin).filter(|origin| {
             self.is_from_earlier_stop(*origin) && (is_direct(*origin) || !self.rereads.contains(location_hash))
         });

@@ -1,5 +1,7 @@
 //! Passing origins on to the values that receive the items of a dict or list.
 
+use rustc_hash::FxHashSet;
+
 use super::origin::{DIRECT_COUNT_MAX, Origins, is_direct, mark_direct, mark_indirect};
 use super::origin_trie::Precedence;
 use crate::fault::Result;
@@ -40,30 +42,56 @@ impl Heap {
 
     /// Adds the origins of `source` to those of `target`.
     pub(crate) fn add_origins(&mut self, target: Value, source: Value, transfer: Transfer) -> Result<()> {
-        let added = self.get_origins(source)?;
-        if added.is_empty() || !self.symbols.can_put {
+        self.transfer_origins(target, target, source, transfer)
+    }
+
+    /// Like [`Self::add_origins`]. `base` has the items that `target` has without those of `source`.
+    fn transfer_origins(&mut self, target: Value, base: Value, source: Value, transfer: Transfer) -> Result<()> {
+        let source_origins = self.get_origins(source)?;
+        if source_origins.is_empty() || !self.symbols.can_put {
             return Ok(());
         }
         let convert = |origin| if transfer == Transfer::DirectEntries { origin } else { mark_indirect(origin) };
-        let (origins, added) = (self.get_origins(target)?, added.into_iter().map(convert).collect::<Origins>());
+        let (origins, added) =
+            (self.get_origins(target)?, source_origins.iter().copied().map(convert).collect::<Origins>());
         if origins.is_empty() {
             return self.set_origins(target, &added);
         }
         let overwrites = matches!(transfer, Transfer::DirectEntries | Transfer::Entries);
         let (mut direct, mut added_tries) = (Origins::new(), Origins::new());
         for origin in origins.iter().copied().filter(|origin| is_direct(*origin)) {
-            let duplicate = self.find_origin(&added, self.read_location_hash(origin)?)?;
-            match duplicate.map(|(_, other)| other).filter(|_| transfer != Transfer::AddedItems) {
-                Some(other) if is_direct(other) || !self.is_from_earlier_stop(other) => direct.push(mark_direct(other)),
-                // The indirect origin of the source takes over.
-                Some(other) if mark_direct(other) != origin && (overwrites || !self.is_from_earlier_stop(origin)) => {}
-                _ => direct.push(origin),
+            let duplicate = self.find_origin(&source_origins, self.read_location_hash(origin)?)?;
+            let Some((_, other)) = duplicate.filter(|_| transfer != Transfer::AddedItems) else {
+                direct.push(origin);
+                continue;
+            };
+            let is_earlier = self.is_from_earlier_stop(origin);
+            if is_direct(convert(other)) || !self.is_from_earlier_stop(other) {
+                // An indirect copy may lack entries, so it cannot make those of the target current.
+                direct.push(if overwrites && is_earlier && !is_direct(other) { origin } else { mark_direct(other) });
+            } else if !overwrites {
+                // Otherwise, the indirect origin of the source takes over.
+                direct.extend(is_earlier.then_some(origin));
+            } else if (is_earlier && self.read_origin(origin)? == self.read_origin(other)?)
+                || !self.may_share_key(base, source)?
+            {
+                direct.push(origin);
+            } else {
+                // Either of two versions from earlier stops can be the outdated one.
+                direct.extend([mark_direct(other)].into_iter().chain(is_earlier.then_some(origin)));
             }
         }
+        direct.dedup();
+        added_tries.extend(direct.drain(direct.len().min(DIRECT_COUNT_MAX)..).map(mark_indirect));
+        let retained = direct.clone();
         for origin in added {
-            if !(is_direct(origin) || (overwrites && self.is_older_than_duplicate(origin, &origins)?)) {
+            let becomes_direct = is_direct(origin)
+                || (overwrites
+                    && self.is_older_than_duplicate(origin, &origins)?
+                    && self.may_share_key(base, source)?);
+            if !becomes_direct {
                 added_tries.push(origin);
-            } else if self.find_origin(&direct, self.read_location_hash(origin)?)?.is_none() {
+            } else if self.find_origin(&retained, self.read_location_hash(origin)?)?.is_none() {
                 added_tries.extend(direct.drain(direct.len().min(DIRECT_COUNT_MAX - 1)..).map(mark_indirect));
                 direct.push(mark_direct(origin));
             }
@@ -73,6 +101,40 @@ impl Heap {
         let item_count = self.count_source_items(target)? + self.count_source_items(source)?;
         direct.extend(self.merge_indirect_origins(tries, added_tries, precedence, item_count)?);
         self.set_origins(target, &direct)
+    }
+
+    /// The str keys of a dict, or of the tuples in a list. `None` for another `container`.
+    fn list_entry_keys(&mut self, container: Value) -> Result<Option<Vec<Value>>> {
+        let keys: Vec<_> = match container.kind() {
+            Kind::Dict | Kind::DictItems => {
+                let entries = self.get_entry_block(container)?;
+                self.read(entries)?.iter().step_by(2).copied().collect()
+            }
+            Kind::List if let Some(items) = self.try_get_item_block(container) => {
+                let read_key = |item: &Value| {
+                    item.has_tag(Kind::Tuple).then(|| self.read(item.to_block()).ok()?.first().copied())?
+                };
+                self.read(items)?.iter().map(|item| read_key(item).unwrap_or(Value::NONE)).collect()
+            }
+            _ => return Ok(None),
+        };
+        self.charge(keys.len())?;
+        let keys = keys.into_iter().map(|key| self.unwrap_instance(key)).filter(|key| key.has_tag(Kind::Str));
+        keys.map(|key| self.charge_bytes(key.to_span().length).map(|()| Some(key))).collect()
+    }
+
+    /// Whether an entry of `source` may overwrite one of `base`.
+    fn may_share_key(&mut self, base: Value, source: Value) -> Result<bool> {
+        let (base, source) = (self.get_item_source(base), self.get_item_source(source));
+        let Some(keys) = self.list_entry_keys(source)? else { return Ok(true) };
+        if base.has_tag(Kind::Dict) {
+            return keys
+                .into_iter()
+                .try_fold(false, |found, key| Ok(found || self.get_dict_item(base, key)?.is_some()));
+        }
+        let Some(base_keys) = self.list_entry_keys(base)? else { return Ok(true) };
+        let keys = keys.into_iter().map(|key| self.get_bytes(key)).collect::<Result<FxHashSet<_>>>()?;
+        base_keys.into_iter().try_fold(false, |found, key| Ok(found || keys.contains(self.get_bytes(key)?)))
     }
 
     /// Whether `trie` is one origin from an earlier stop, and `origins` have one from this stop with its location.
@@ -130,18 +192,25 @@ impl Heap {
     pub(crate) fn add_operand_origins(&mut self, target: Value, base: Value, source: Value) -> Result<()> {
         let transfer = if self.count_source_items(base)? == 0 {
             Transfer::AllItems
-        } else if self.has_dict_entries(base) && self.has_dict_entries(source) {
+        } else if self.has_dict_entries(base) && self.has_dict_entries(source) && !self.is_list_record(source)? {
             Transfer::Entries
         } else {
             Transfer::AddedItems
         };
-        self.add_origins(target, source, transfer)
+        self.transfer_origins(target, base, source, transfer)
     }
 
     /// Whether `container` ends with the `items()` of a dict. A list record contains no tuples.
     fn has_dict_entries(&self, container: Value) -> bool {
         let last_item = self.try_get_item_block(container).and_then(|items| self.read(items).ok()?.last());
         container.has_tag(Kind::DictItems) || last_item.is_some_and(|item| item.has_tag(Kind::Tuple))
+    }
+
+    /// Whether `list` is a plain copy of a list record. A list of entries with a direct origin starts with a tuple.
+    fn is_list_record(&self, list: Value) -> Result<bool> {
+        let first_item = self.try_get_item_block(list).and_then(|items| self.read(items).ok()?.first());
+        Ok(first_item.is_some_and(|item| !item.has_tag(Kind::Tuple))
+            && self.get_origins(list)?.into_iter().any(is_direct))
     }
 
     /// Follows `dict.clear()`. Only the origin of the record that `dict` is a copy of remains, as an indirect one.

@@ -163,3 +163,64 @@ fn scan_rereads_the_empty_and_missing_records_of_its_range() {
 fn scan_in_an_earlier_stop_rereads_a_missing_record() {
     assert_eq!(write_back_after_read("delete('list')", "scan(); hop('a')"), "written", "false conflict");
 }
+
+#[test]
+fn some_current_entries_leave_the_record_stale() {
+    let change = "update('key', {'count': 1, 'note': 1}); parcel['note'] = 0";
+    for entries in ["list(get('key').items())[-1:]", "dict(list(get('key').items())[1:])", "[*get('key').items()][:0]"]
+    {
+        for hop in ["pass", "hop('a')"] {
+            for merge in ["parcel.update(part)", "parcel |= part", "parcel = {**parcel, **dict(part)}"] {
+                let merge = format!("part = {entries}; {hop}; {merge}");
+                let write = format!("{merge}; put('key', parcel)");
+                assert_eq!(write_back("get('key')", change, &write), "conflict", "{write}");
+                assert_eq!(write_back("get('key')", "pass", &write), "written", "{write}");
+                let write = format!("{merge}; put('key', {{**rate, **parcel}})");
+                assert_eq!(write_back("get('key')", change, &write), "conflict", "{write}");
+                let write = format!("{merge}; parcel |= get('key'); parcel['note'] = 2; put('key', parcel)");
+                let write = format!("{write}; hop('a'); put('key', parcel)");
+                assert_eq!(write_back("get('key')", change, &write), "written", "{write}");
+            }
+        }
+    }
+    assert_eq!(write_back("get('key')", CHANGE, "parcel.update(get('key').items()); put('key', parcel)"), "written");
+}
+
+#[test]
+fn stale_entries_conflict_only_if_they_overwrite_current_ones() {
+    let merges = [
+        "current.update(parcel)",
+        "current = {**current, **dict(parcel)}",
+        "current = dict(current, **dict(parcel))",
+        "current |= parcel; current = {**rate, **current}",
+    ];
+    for (change, expected) in [("put('key', {'note': 1})", "written"), (CHANGE, "conflict")] {
+        for merge in merges {
+            for hop in ["pass", "hop('a')"] {
+                let write = format!("current = get('key'); {hop}; {merge}; put('key', current)");
+                assert_eq!(write_back("list(get('key').items())", change, &write), expected, "{write}");
+            }
+        }
+        let write = "put('key', dict([*get('key').items()] + parcel))";
+        assert_eq!(write_back("list(get('key').items())", change, write), expected);
+    }
+}
+
+#[test]
+fn list_record_with_an_appended_tuple_is_no_list_of_entries() {
+    for change in ["put('list', [])", "put('list', [2])"] {
+        for merge in ["current = current + parcel", "current.extend(parcel)"] {
+            let appends = "current = get('list'); current.append(('retry', 1)); parcel.append(('retry', 2))";
+            let write = format!("{appends}; {merge}; put('list', current)");
+            assert_eq!(write_back("get('list')", change, &write), "written", "{change}; {merge}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "false conflict")]
+fn merge_into_the_current_record_refreshes_a_copy_from_the_same_stop() {
+    let merge = "parcel['count'] += 1; put('key', {**get('key'), **parcel})";
+    let change = format!("parcel = dict(get('key').items()); {merge}");
+    assert_eq!(write_back("None", &change, merge), "written", "false conflict");
+}
