@@ -28,7 +28,10 @@ Tests: `unsupported.rs`. Cost: modules in a cycle of imports get no constant fol
   know its owner. Expected failure: `special_method_of_a_builtin_type_rejects_another_type`.
 - A module in a cycle keeps its imported names as constants: making them variables refused valid uses of `TYPE_CHECKING`. It keeps all
   constants if it has a generator with cleanup code, which a `for` loop closes only if its function is constant.
+  Expected failure: `circular_import_cannot_read_an_imported_name_before_its_import`.
 - The memo of `deepcopy` has other keys. CPython's are addresses, and its manual calls the memo opaque.
+  Expected failure: `memo_of_deepcopy_stays_empty_for_an_immutable_value`.
 - The `repr` of a container that an item's `__repr__` shows again raises `RecursionError`.
+  Expected failure: `repr_abbreviates_a_container_that_its_item_shows_again`.
 
 The case in bytes formatting is [a bug of CPython](library-modules.md#testing).

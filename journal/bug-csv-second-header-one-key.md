@@ -10,3 +10,4 @@
   numbers gets a warning with its line.
 - **Test:** `second_header_with_the_key_title_in_another_case_is_refused`;
   `second_header_with_the_key_title_in_another_column_is_refused` is expected to fail.
+- **Second reading:** Confirmed. The same bytes are a valid file and a concatenation, so any rule is wrong for one of them.

@@ -13,3 +13,6 @@
 - **No fix is possible** if the program uses the current items, and removes them after it has added the stale ones.
   `(get(key) + taken)[-limit:]` is a valid update of a bounded queue in 0.2.0, and executes the same operations on the same values.
   Expected failure: `stale_slice_of_a_concatenation_with_the_current_record_conflicts`.
+- **Second reading:** Confirmed for that slice. Two cases that this fix caught are lost updates again since B252, and are expected failures:
+  `stale_items_that_replace_the_popped_current_ones_conflict` and `stale_items_that_replace_the_current_ones_in_a_list_subclass_conflict`.
+  The argument covers the first. It does not cover the second, which only copies and clears the current items.

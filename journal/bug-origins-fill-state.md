@@ -16,3 +16,5 @@
 - **No fix is possible** for a write to a record beyond the limits. Telling `put("top", top)` from a write to one of its n sources
   needs state in proportion to n, and the state is limited. Keeping all origins was this bug, and a lossy summary gives false
   conflicts. Expected failure: `small_value_is_checked_against_records_beyond_its_origin_limit`.
+- **Second reading:** Confirmed only from about 180,000 records, whose origins fill a state. The origins of that test's 4,200 take
+  200 KB, so the limit of 4,096 is a choice of cost. A state at its limit loses checks too: `extended_list_is_checked_at_the_state_limit` is expected to fail.

@@ -12,9 +12,12 @@ connections of a node's HTTP API now name the version of its tokens, and a node 
 The request waits until its node has the map, and the revocation then ends it. Every `DELETE` was exempt from that; now only a
 token's own revocation is.
 
-**No fix exists** for what such a node answers by itself, which is its status, map and metrics. It cannot be told from a member whose peers are
+**Still open** is what such a node answers by itself, which is its status, map and metrics. It cannot be told from a member whose peers are
 down. That one must accept valid tokens, as `revocation_reaches_open_connections_gateways_and_restarted_nodes` requires, or monitoring
 would fail in every outage. The expected failure is `node_that_has_missed_its_removal_refuses_a_revoked_token`.
+
+The second reading refutes that no fix exists. A restarted node could refuse named tokens until a quorum has confirmed its map. That costs
+availability: until then, only the cluster's token reads its metrics. It has not been tried. A node that is cut off without a restart would need a lease.
 
 **Tests.** `test_removed_node_refuses_named_tokens` and `test_node_that_misses_its_removal_and_a_revocation_writes_nothing`.
 

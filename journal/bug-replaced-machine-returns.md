@@ -45,6 +45,7 @@ No message crosses, so any rule that stops one side also stops the cluster after
 node 1, which would make it a single point of failure. Only the disk can tell the cases apart: a file copy is recognized, and
 then needs an intact witness or the operator, but a block-level clone is identical.
 The expected failure is `clones_of_two_running_nodes_form_no_second_quorum`.
+The second reading confirms this: a hardware id would not help, since a volume that moves to another machine is an ordinary restart.
 
 ## Tests
 

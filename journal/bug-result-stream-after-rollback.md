@@ -16,7 +16,8 @@ If a result is gone and the client is an admin, as all are without credentials, 
 | Stall the shard for a missing launch | That count is derived from the client's inputs, so an error in it would abandon all programs. |
 | Stall the shard on any client's word | Any token that may read results could then stop a shard until `cluster recover`. |
 
-**Test.** `open_result_stream_fails_if_its_shard_has_lost_a_result`.
+**Test.** `open_result_stream_fails_if_its_shard_has_lost_a_result`. The last two rows stay open, with the expected failures
+`shard_stalls_if_it_has_lost_an_acknowledged_launch` and `shard_stalls_if_it_has_lost_a_result_that_a_writer_has_read`.
 
 **Cost.** The client hashes each result. In a cluster that has ever had overlapping restarts, a change of a home's leader makes open streams read that
 home's results again.

@@ -30,12 +30,43 @@ except for the two rows that name them.
 
 5bcc47c has had a test and a planted bug since dcd5260: `crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica`.
 
+## Changes since 0.2.0
+
+Another reader, who wrote none of them, read every existing test that changed from d5d442c to 24246d3, and the earlier ones named here.
+Those without a row only follow a changed interface, gain cases, or are expected failures that now pass.
+
+### Restored or tightened
+
+| Change | Outcome |
+|---|---|
+| Two cases of B179 were replaced in `copies.rs` | The old test was right: both are lost updates again. They are expected failures, as are three more triggers that [the fix of B252](bug-refilled-dict-false-conflict.md) leaves unchecked. |
+| `small_value_is_checked_against_records_beyond_its_origin_limit`: one more record | The old case had begun to pass. It is now a plain test. |
+| A sum of `Counter`s may take 40 bytes per record, not 0 | The old limit required the lost update of its third record. The sum is now also in the test of a bounded state. |
+| `long_stops_and_short_writers_*`: two of eight seeds (2e963bd) | Both versions depend on the seeds. `short_writer_outdates_a_long_stop_once_and_waits_for_its_repeat` constructs the event, and fails if the writer is not deferred. |
+| `initialization_does_not_reuse_the_id_*` compared only the ids | The old test was wrong to refuse a request that names no founding, as a new client's does. A request for the lost founding must now be refused. |
+| `source_keeps_the_log_*`: 22 KB, not 80 KB (fca464c) | Keeping the log without a limit was B203. The new test waits longer, and fails if the keepalives are ignored. The old workload runs again, and must end with one more snapshot per shard. |
+| K39: a disk loss during the restart of a node that shares no shard with it | `disk_loss_during_the_restart_of_a_node_of_other_shards_needs_no_operator` passes for 24 combinations of node and delay. The seeds keep their rule per cluster. |
+| K44: a non-ASCII format character in bytes | CPython 3.11.7 raises `OverflowError` while it formats its own `ValueError`. A test now requires the `ValueError`. |
+
+### Confirmed
+
+| Change | Reason |
+|---|---|
+| `placement.rs`: contention of 2,000 ms, not 1,600 | It must outlast the programs, and the fix of B38 adds a sync of up to 2 ms to each of 200 hops. Some runs take 1.82 s. The ratios and the 6 MiB are the same, with a quarter more contention. |
+| `directory_of_the_replaced_cluster_*` requires an exit, not a rebuild | A node that emptied itself could destroy the last copy of the other cluster. The old assertion stays, and later writes are now checked. |
+| `import_and_scan_fail_if_*` | It has lost a `job list` that helped the commands, and also runs without the metadata shard. |
+| B164's expected failure | It put back an old marker, which a power cut can no longer leave. `nothing_commits_before_the_sync_marker_is_durable` fails without the marker's sync. |
+| `many_small_values_*` checks no size | The old limit of 20 bytes per record was below the documented 46. The new test has the symptom, a state at its limit. |
+| `log.rs`: damage to synced records is reported | The old tests required B164. Every offset is still damaged, and an unsynced end must still be cut. A log that ends before its replay position is now corrupt. |
+| B138's panic test | It asserted the lost write. Its workload is the same. |
+| `interrupt_restore` (f2b8faa) and `defer_accesses` | The wait asks the metadata shard for the same error. The deferral no longer expires during the test. |
+| B142's test, against the script that found it | The script compares the time at which a stop ended, which no promise names. The test allows no stale stop after the hop's arrival. It has no paused process. |
+| `repeated_detached_run_fails_if_programs_are_abandoned`: one job, not two | That is the harder case, and the error's text is now checked. |
+
 ## Less strict, and not restored
 
 | Change | What is unchecked |
 |---|---|
-| K39: a disk loss is a single failure only once all other nodes have recovered | The two seeds did have two failures in one shard, so the old count was wrong. But the new rule is per cluster, and the promise is per shard. A loss during the restart of a node that shares no shard with it is checked for duplicates, and may stall. |
-| K40: any violation is accepted after a rollback without evidence | No protocol can detect that rollback, so the test cannot require it. But the exemption covers the rest of the run, also on other shards. The classifier shares `find_contradiction` with the audit, so it misses what that misses. After a recovery, earlier jobs are checked only for duplicates and budgets. |
-| K42: the variant with a large heap | Not reached. The remaining variants now allow no abandoned fetch, and 6 MiB per run. |
-| K43: at most 2,000 programs in the isolation benchmark (9c542de) | It is a benchmark, and an open loop above capacity cannot end. At the limit, its latencies omit the delay of the launch. Why the measured job starved was not investigated. |
-| K44: a non-ASCII format character in bytes | CPython 3.11 raises `OverflowError`, by a bug of its own. No test compares that exception class. |
+| K40: any violation is accepted after a rollback without evidence | Confirmed. No protocol can detect that rollback, and a repeated program carries its effects to every shard, so the exemption cannot be per shard. Later rollbacks with evidence must still be detected. The classifier shares `find_contradiction` with the audit, so it misses what that misses. After a recovery, earlier jobs are checked only for duplicates and budgets. |
+| K42: the variant with a large heap | It is in no commit of `placement.rs`. A new one, with 512 KiB of hashes and 24 seeds, has ratios of 0.98 to 1.01 against the limit of 1.5. But it takes 290 s, and fails the test's other limits: a run sends 650 MB, against 790 MB when always moving, and up to 93 more states than it has hops. The cause was not investigated, and the variant is not kept. |
+| K43: at most 2,000 programs in the isolation benchmark (9c542de) | Confirmed. It is a benchmark, and an open loop above capacity cannot end. At the limit, its latencies omit the delay of the launch. Why the measured job starved was not investigated. |
