@@ -208,6 +208,29 @@ def test_many_long_rows_that_wait_for_a_lock_block_no_long_row(node: Node) -> No
         assert request.getresponse().status == 200
 
 
+class LostWriteError(Exception):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True, raises=LostWriteError, reason="B311: the end of the connection waits behind unread rows"
+)
+def test_disconnected_import_overwrites_no_later_write(node: Node) -> None:
+    begin_blocked_imports(node, [])
+    feed = node.begin_feed(b"")
+    feed.sock.settimeout(3)
+    with pytest.raises(TimeoutError):
+        send_chunk(feed, encode_rows("locked", 10_000, 10_000))
+    feed.close()
+    row = b'{"partition":"locked","key":"00001","value":"later"}\n'
+    node.send_request("POST /v1/records", row)
+    node.send_request("POST /v1/jobs/lock/cancel")
+    for _ in range(300):
+        if row not in node.send_request("GET /v1/records?partition=locked&prefix=00001"):
+            raise LostWriteError
+        time.sleep(0.1)
+
+
 def test_csv_sample_with_short_and_long_lines_imports_unchanged(node: Node) -> None:
     notes = [f"n{index}" * (100_000 if index % 100 == 99 else 500) for index in range(500)]
     rows = "".join(f"p,k{index:03},{note}\n" for index, note in enumerate(notes))

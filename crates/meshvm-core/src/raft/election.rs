@@ -355,7 +355,9 @@ impl Group {
                 .min_by_key(|&node| self.get_match_index(node) + HANDOVER_LAG_MAX < self.raw.raft.raft_log.committed);
         }
         let is_alive = |node| raft_services.liveness.is_alive(node, context.now);
-        if self.election.blocked_move_start.is_some_and(|time| context.now - time > DESTINATION_TIMEOUT) {
+        // Only a node that has led for the rebuild timeout reports a destination as dead.
+        let turn_duration = context.config.rebuild_timeout + DESTINATION_TIMEOUT;
+        if self.election.blocked_move_start.is_some_and(|time| context.now - time > turn_duration) {
             let voters = self
                 .iter_peers()
                 .filter(|&node| self.is_voter(node) && is_alive(node) && !raft_services.stopping_peers.contains(&node));

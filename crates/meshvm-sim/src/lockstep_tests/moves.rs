@@ -121,3 +121,17 @@ fn drain_ends_although_the_leader_cannot_reach_the_only_destination() {
         cluster.write_checkpoints(&[FIRST_LEADER, CANDIDATE, VOTER, JOINER]);
     }
 }
+
+#[test]
+fn dead_destination_is_detected_before_the_voters_take_turns() {
+    let mut cluster = Cluster::initialize(1, Config { rebuild_timeout: Duration::from_secs(12), ..Config::default() });
+    cluster.add_joiner();
+    cluster.get_member(JOINER).node = None;
+    // No leader has observed the whole silence.
+    cluster.run_for(Duration::from_secs(9), |_, _, _| true);
+    let paused_node = cluster.get_member(FIRST_LEADER).node.take();
+    cluster.run_for(Duration::from_secs(2), |_, _, _| false);
+    cluster.get_member(FIRST_LEADER).node = paused_node;
+    (0..6).for_each(|_| cluster.run_for(Duration::from_secs(5), |_, _, _| true));
+    assert!(cluster.get_map().dead_nodes.contains(&JOINER), "{:?}", cluster.get_map());
+}

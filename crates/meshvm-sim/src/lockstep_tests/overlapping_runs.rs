@@ -48,3 +48,30 @@ fn outdated_overlapping_run_is_repeated_before_further_stops_start() {
     cluster.finish_programs(3);
     assert_eq!(cluster.sum_counter("tasks_started"), 4);
 }
+
+#[test]
+#[should_panic(expected = "every overlapping run was interrupted")]
+fn overlapping_run_ends_beside_a_stream_of_stops_on_another_partition() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let map = cluster.build_map();
+    let other = (0..).map(|index| format!("other/{index}")).find(|name| map.locate_partition(name) == DATA_SHARD);
+    let body = format!(
+        "hop(home)\nadd('key', 'count', 1)\nis_last = get('key')['count'] == 3\n\
+         while is_last: [hop(home) for _ in range(30)]; hop('{}'); sum(0 for _ in range(500_000))\n\
+         hop(data)\nfor _ in range(2_000_000): pass",
+        other.unwrap()
+    );
+    cluster.launch_job(1, 3, "", &body);
+    cluster.run_until_task_count(1);
+    let leader = cluster.find_leader(DATA_SHARD).unwrap();
+    let _endless_task = cluster.get_member(leader).tasks.remove(0);
+    // The overlapping run needs 3 s, and the runs on the other partition end at once.
+    for _ in 0..20 {
+        cluster.run_for(Duration::from_secs(3), |_, _, _| true);
+        cluster.run_tasks();
+    }
+    let (result_count, interruption_count) =
+        (cluster.sum_counter("results_committed"), cluster.sum_counter("tasks_preempted"));
+    assert!(result_count > 0 || interruption_count < 5, "every overlapping run was interrupted");
+    assert_eq!(result_count, 1);
+}

@@ -72,3 +72,14 @@ fn election_follows_at_once_when_all_logs_stop_hanging() {
     ALL_NODES.into_iter().for_each(|id| cluster.get_member(id).is_disk_stalled = false);
     run_with_timeout(&mut cluster, Duration::from_secs(2), |cluster| cluster.find_leader(ShardId::METADATA).is_some());
 }
+
+/// Its requests may wait for a sync before they reach the log, as those of a paced job do.
+#[test]
+fn leader_without_new_entries_is_replaced_if_its_log_is_stalled() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let leader = cluster.find_leader(ShardId::METADATA).unwrap();
+    cluster.get_member(leader).is_disk_stalled = true;
+    cluster.import_record(&cluster.find_partition(DATA_SHARD), "key", 1);
+    let has_resigned = |cluster: &Cluster| cluster.get_replica(leader).leader != Some(leader);
+    cluster.run_until(has_resigned, |_, _, _| true);
+}

@@ -327,5 +327,7 @@ impl Tail {
 
 /// Whether work on this node may be waiting for its disk, without an entry in any log.
 fn is_waiting_for_disk(context: &Context) -> bool {
-    context.memory.must_await_checkpoint() || context.disk.has_load_wait()
+    context.memory.must_await_checkpoint()
+        || context.disk.has_load_wait()
+        || context.disk.get_sync_delay(context.now) > crate::wire::STALL_TIMEOUT
 }
