@@ -78,6 +78,7 @@ impl ShardRequest {
             | Self::OpenImport { .. }
             | Self::Import { .. }
             | Self::Merge { .. }
+            | Self::ConfirmBatch { .. }
             | Self::CloseImport { .. } => AccessRole::Writer,
             Self::SetRetention(_)
             | Self::PurgeJob { .. }

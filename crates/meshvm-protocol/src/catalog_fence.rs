@@ -50,6 +50,7 @@ impl ShardRequest {
                 | Self::OpenImport { .. }
                 | Self::Import { .. }
                 | Self::Merge { .. }
+                | Self::ConfirmBatch { .. }
                 | Self::CloseImport { .. }
                 | Self::ReadRecords(_)
                 | Self::Cut(..)

@@ -212,6 +212,12 @@ pub enum ShardRequest {
         job: JobNumber,
         boot_id: u64,
     },
+    /// Repeats an `Import` or `Merge` that returned `BatchOutdated`, without its records. May also return `BatchMissing`.
+    ConfirmBatch {
+        import_id: u128,
+        batch_index: u64,
+        known_index: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -389,6 +395,8 @@ pub enum Response {
     BatchOutdated {
         applied_index: u64,
     },
+    /// The leader does not have the records for `ConfirmBatch`, so the client sends them again.
+    BatchMissing,
 }
 
 impl Response {

@@ -9,6 +9,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesOrdered;
 use meshvm_protocol::{BackupId, Record, RequestError, Response, RestoreRequest, ShardId, ShardRequest};
+use tokio::sync::watch;
 
 use super::ImportProgress;
 use crate::batching::{Batch, BatchReceiver, IMPORT_BATCH_LENGTH_MAX, PIPELINE_DEPTH};
@@ -57,17 +58,34 @@ impl ImportSession {
             self.update_imports(|imports| imports.insert(shard, OpenImport { import_id, unacknowledged_batch_count }))
         };
         let last_index = &AtomicU64::new(0);
-        let send_batch = |batch_index, batch: Batch<Record>| async move {
+        // The index of the last outdated batch, until it is imported.
+        let outdated_index = &watch::Sender::new(None);
+        let send_batch = |batch_index: u64, batch: Batch<Record>| async move {
+            let follows_outdated_batch = |index: &Option<u64>| index.is_some_and(|index| index < batch_index);
+            let (mut receiver, mut is_retained) = (outdated_index.subscribe(), false);
             loop {
+                // The retries of this batch would delay the confirmation of its predecessor on a slow link.
+                let _ = receiver.wait_for(|index| !follows_outdated_batch(index)).await;
                 let (known_index, records) = (last_index.load(Relaxed), batch.items.clone());
                 let request = match is_merge {
+                    _ if is_retained => ShardRequest::ConfirmBatch { import_id, batch_index, known_index },
                     true => ShardRequest::Merge { import_id, batch_index, known_index, records },
                     false => ShardRequest::Import { import_id, batch_index, known_index, records },
                 };
-                match client.send_request(shard, request).await? {
-                    Response::BatchOutdated { applied_index } => last_index.store(applied_index, Relaxed),
+                let response = tokio::select! {
+                    response = client.send_request(shard, request) => response?,
+                    _ = receiver.wait_for(follows_outdated_batch) => continue,
+                };
+                match response {
+                    Response::BatchMissing if is_retained => is_retained = false,
+                    Response::BatchOutdated { applied_index } => {
+                        last_index.store(applied_index, Relaxed);
+                        outdated_index.send_replace(Some(batch_index));
+                        is_retained = true;
+                    }
                     Response::BatchImported { applied_index } => {
                         last_index.store(applied_index, Relaxed);
+                        outdated_index.send_if_modified(|index| index.take_if(|index| *index == batch_index).is_some());
                         drop(batch.permit);
                         return Ok(batch.items.len() as u64);
                     }

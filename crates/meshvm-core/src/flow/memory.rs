@@ -96,6 +96,8 @@ pub(crate) struct Memory {
     pub uncommitted_stops: Pool,
     /// Launches and imports that are not committed yet.
     pub uncommitted_requests: Pool,
+    /// Outdated import batches that wait for `ConfirmBatch`.
+    pub retained_batches: Pool,
     /// Ghosts whose acknowledgement is expected soon.
     pub moving_ghosts: Pool,
     /// Ghosts of transfers to a congested or silent destination.
@@ -155,6 +157,7 @@ impl Memory {
             long_stops: Pool::new(share(16)),
             uncommitted_stops: Pool::new(share(10)),
             uncommitted_requests: Pool::new(share(16)),
+            retained_batches: Pool::new(share(32)),
             moving_ghosts: Pool::new(share(12)),
             waiting_ghosts: Pool::new(share(8)),
             delegated_states: Pool::new(share(12)),
@@ -198,6 +201,7 @@ impl Memory {
             &mut self.requested_states,
             &mut self.uncommitted_stops,
             &mut self.uncommitted_requests,
+            &mut self.retained_batches,
             &mut self.moving_ghosts,
             &mut self.waiting_ghosts,
             &mut self.delegated_states,

@@ -72,6 +72,7 @@ impl Leader {
                 | ShardRequest::Call(_)
                 | ShardRequest::Import { .. }
                 | ShardRequest::Merge { .. }
+                | ShardRequest::ConfirmBatch { .. }
                 | ShardRequest::ReadRecords(_)
                 | ShardRequest::Restore(..)
                 | ShardRequest::History(_)
@@ -164,6 +165,21 @@ impl Leader {
             | ShardRequest::Merge { import_id, batch_index, known_index, records } => {
                 let batch = ImportBatch { request: id, import_id, batch_index, known_index, records, is_merge };
                 self.imports.handle_import(batch, &mut self.participant.locks, &mut self.tail, shard, context)?
+            }
+            ShardRequest::ConfirmBatch { import_id, batch_index, known_index } => {
+                match self.imports.take_retained_batch(import_id, batch_index) {
+                    Some(batch) => {
+                        let batch = ImportBatch { request: id, known_index, ..batch };
+                        self.imports.handle_import(
+                            batch,
+                            &mut self.participant.locks,
+                            &mut self.tail,
+                            shard,
+                            context,
+                        )?
+                    }
+                    None => context.respond(id, Response::BatchMissing),
+                }
             }
             ShardRequest::ReadRecords(query) => {
                 self.reads.handle_read(id, query, &mut self.participant.locks, &mut self.tail, shard, context)?

@@ -98,12 +98,16 @@ impl Context {
         records: Vec<Record>,
     ) -> Result<(), Violation> {
         let shard = self.map.locate_partition(&records[0].partition);
-        let mut known_index = 0;
+        let (mut known_index, mut is_retained) = (0, false);
         loop {
-            let request = ShardRequest::Import { import_id, batch_index, known_index, records: records.clone() };
+            let request = match is_retained {
+                true => ShardRequest::ConfirmBatch { import_id, batch_index, known_index },
+                false => ShardRequest::Import { import_id, batch_index, known_index, records: records.clone() },
+            };
             match self.call_shard(shard, request).await {
                 Response::BatchImported { .. } => return Ok(()),
-                Response::BatchOutdated { applied_index } => known_index = applied_index,
+                Response::BatchOutdated { applied_index } => (known_index, is_retained) = (applied_index, true),
+                Response::BatchMissing => is_retained = false,
                 response => return Err(reject_response("Import", &response)),
             }
         }

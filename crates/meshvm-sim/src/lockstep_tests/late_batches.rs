@@ -23,6 +23,40 @@ impl Cluster {
         }
     }
 
+    fn confirm_first_batch(&mut self, import_id: u128, known_index: u64) -> Response {
+        self.call_shard(DATA_SHARD, ShardRequest::ConfirmBatch { import_id, batch_index: 0, known_index })
+    }
+
+    /// Opens imports, and then writes key "0". Returns a request id and the id of each.
+    fn open_outdated_imports(&mut self, count: u64) -> Vec<(RequestId, u128)> {
+        let imports = Vec::from_iter((0..count).map(|index| (RequestId(1000 + index), self.open_late_import())));
+        self.import_record(&self.find_partition(DATA_SHARD), "0", 1);
+        imports
+    }
+
+    fn send_conflicting_batch(&mut self, (id, import_id): (RequestId, u128)) {
+        let records = vec![build_record(&self.find_partition(DATA_SHARD), "0", -1)];
+        let request =
+            Request::Shard(DATA_SHARD, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
+        self.pass_input(self.find_leader(DATA_SHARD).unwrap(), Input::Request { id, request });
+    }
+
+    /// Runs for one round trip of the clients, which then confirm their refused batches. Removes the imported ones.
+    fn confirm_refused_batches(&mut self, imports: &mut Vec<(RequestId, u128)>) {
+        self.run_for(Duration::from_millis(300), |_, _, _| true);
+        imports.retain(|&(id, import_id)| match self.responses.remove(&id) {
+            Some(Response::BatchOutdated { applied_index: known_index }) => {
+                let request =
+                    Request::Shard(DATA_SHARD, ShardRequest::ConfirmBatch { import_id, batch_index: 0, known_index });
+                self.pass_input(self.find_leader(DATA_SHARD).unwrap(), Input::Request { id, request });
+                true
+            }
+            Some(Response::BatchImported { .. }) => false,
+            Some(response) => panic!("the batch returned {response:?}"),
+            None => true,
+        });
+    }
+
     /// Writes more keys than a leader remembers.
     fn write_other_keys(&mut self) {
         let import_id = self.open_late_import();
@@ -72,4 +106,56 @@ fn repeated_batch_precedes_the_programs_that_keep_writing_its_key() {
         assert!(cluster.sum_counter("results_committed") < program_count as u64);
         cluster.run_until_result_count(program_count as u64);
     }
+}
+
+#[test]
+fn confirmation_is_validated_and_needs_no_records_after_the_protection_has_ended() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let (import_id, partition) = (cluster.open_late_import(), cluster.find_partition(DATA_SHARD));
+    assert_eq!(cluster.confirm_first_batch(import_id, 0), Response::BatchMissing);
+    cluster.import_record(&partition, "0", 1);
+    let known_index = cluster.send_first_batch(import_id, 0, 0..1).unwrap_err();
+    cluster.import_record(&partition, "0", 2);
+    let response = cluster.confirm_first_batch(import_id, known_index);
+    let Response::BatchOutdated { applied_index } = response else { panic!("ConfirmBatch returned {response:?}") };
+    assert!(matches!(cluster.confirm_first_batch(import_id, applied_index), Response::BatchImported { .. }));
+}
+
+fn assert_program_ends_between_batches(decorator: &str, body: &str) {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let mut imports = cluster.open_outdated_imports(12);
+    let later_imports = imports.split_off(2);
+    imports.iter().for_each(|&import| cluster.send_conflicting_batch(import));
+    cluster.launch_job(1, 1, decorator, body);
+    for import in later_imports {
+        cluster.send_conflicting_batch(import);
+        imports.push(import);
+        cluster.confirm_refused_batches(&mut imports);
+        cluster.run_for(Duration::from_millis(100), |_, _, _| true);
+        cluster.run_tasks();
+    }
+    assert!(imports.len() <= 6, "{} batches are pending", imports.len());
+    assert_eq!(cluster.sum_counter("results_committed"), 1, "the program has no result");
+}
+
+#[test]
+fn writer_runs_between_the_batches_of_conflicting_imports() {
+    for decorator in ["", "@atomic"] {
+        assert_program_ends_between_batches(decorator, "hop(data)\nput('0', 1)");
+    }
+}
+
+#[test]
+fn long_writer_runs_between_the_batches_of_conflicting_imports() {
+    assert_program_ends_between_batches("", "hop(data)\nfor _ in range(1_000_000): pass\nput('0', 1)");
+}
+
+#[test]
+#[should_panic(expected = "batches are pending")]
+fn conflicting_batches_share_a_round_trip() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let mut imports = cluster.open_outdated_imports(8);
+    imports.iter().for_each(|&import| cluster.send_conflicting_batch(import));
+    (0..3).for_each(|_| cluster.confirm_refused_batches(&mut imports));
+    assert!(imports.is_empty(), "{} batches are pending", imports.len());
 }

@@ -82,13 +82,24 @@ struct RunningTask {
     handle: TaskHandle,
 }
 
+fn iter_modified_keys(result: &TaskResult) -> impl Iterator<Item = &[u8]> {
+    let keys = result.run.writes.iter_from(&[]).map(|(key, _)| key);
+    keys.chain(result.run.tracker.iter().flat_map(|tracker| tracker.footprint.iter_modified_keys()))
+}
+
 impl RunningTask {
+    /// Whether the result waits for a refused import batch. If it were discarded, each further run could meet another.
+    fn is_blocked_by_import(&self, tail: &Tail) -> bool {
+        self.result.as_ref().is_some_and(|result| {
+            tail.watches.has_import_conflict(iter_modified_keys(result))
+                && tail.watches.is_unchanged(self.id, &result.accessed_keys)
+        })
+    }
+
     /// Returns whether `finish_task` may take the result. An atomic stop reads no old values before its commit.
     fn poll_result(&mut self, shard: &Shard, context: &mut Context) -> bool {
         self.result.as_ref().is_some_and(|result| {
-            let keys = result.run.writes.iter_from(&[]).map(|(key, _)| key);
-            let keys = keys.chain(result.run.tracker.iter().flat_map(|tracker| tracker.footprint.iter_modified_keys()));
-            self.attempt.is_some() || self.prefetch.poll(keys, shard, context)
+            self.attempt.is_some() || self.prefetch.poll(iter_modified_keys(result), shard, context)
         })
     }
 }
@@ -382,9 +393,13 @@ impl StopRunner<'_> {
 
     /// Validates the results that workers have delivered, and proposes the valid ones.
     pub(crate) fn finish_tasks(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
+        // No pool counts the memory of a result, so only a few may wait.
+        let result_count = self.executor.long_stops.running.iter().filter(|task| task.result.is_some()).count();
+        let may_wait = result_count <= context.config.worker_count;
         while context.memory.can_run_stop()
-            && let Some(index) =
-                self.executor.long_stops.running.iter_mut().position(|task| task.poll_result(shard, context))
+            && let Some(index) = self.executor.long_stops.running.iter_mut().position(|task| {
+                !(may_wait && task.is_blocked_by_import(self.tail)) && task.poll_result(shard, context)
+            })
         {
             let task = self.executor.long_stops.running.remove(index);
             // The result may outdate the runs that overlap it, and their repeats go before further stops.

@@ -2,7 +2,7 @@
 //! atomic programs cannot starve it.
 //!
 //! The client of a batch may have died. So a batch that would overwrite a write of which its client cannot know is refused.
-//! A live client repeats it at once, and the other writers of its keys wait for that.
+//! A live client confirms it at once, and the other writers of its keys wait for that.
 
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -32,6 +32,8 @@ use crate::token::{AttemptId, QueueKey};
 const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long the other writers of its keys wait for the repeat of an outdated batch.
 const REPEAT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the records of an outdated batch are kept for `ConfirmBatch`.
+const RETENTION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A small batch can update large records, so it is merged in parts that end after this many bytes.
 const MERGE_PART_BYTES: usize = 8 << 20;
 const EMPTY_MAP: &[u8] = &[0x80];
@@ -70,8 +72,34 @@ struct RefusedBatch {
     records: Vec<Record>,
     /// The owner of its claims, if it has waited for a lock.
     owner: Option<Owner>,
+    deferral: Option<Deferral>,
     deadline: Timestamp,
     _reservation: Reservation,
+}
+
+struct RetainedBatch {
+    batch: ImportBatch,
+    deadline: Timestamp,
+    _reservation: Reservation,
+}
+
+struct DeferredBatch {
+    batch: ImportBatch,
+    deferral: Deferral,
+    _reservation: Reservation,
+}
+
+#[derive(Clone, Copy)]
+struct Deferral {
+    deadline: Timestamp,
+    /// Whether a long stop protected one of the batch's keys at its arrival.
+    is_caused_by_task: bool,
+}
+
+impl Deferral {
+    fn is_before(self, time: Timestamp) -> bool {
+        self.deadline <= time + LOCK_TIMEOUT
+    }
 }
 
 struct BlockedImport {
@@ -86,11 +114,10 @@ struct BlockedImport {
 #[derive(Default)]
 pub(crate) struct Imports {
     blocked: Vec<BlockedImport>,
-    /// Batches that would outdate a protected long stop or batch, each with its deadline.
-    deferred: Vec<(ImportBatch, Timestamp, Reservation)>,
+    /// Batches that would outdate a protected long stop or batch.
+    deferred: Vec<DeferredBatch>,
+    retained: Vec<RetainedBatch>,
     refused: Vec<RefusedBatch>,
-    /// The imports in `refused` that have been in `deferred`.
-    deferred_import_ids: Vec<u128>,
     last_serial: u64,
 }
 
@@ -99,37 +126,51 @@ impl Imports {
         self.blocked
             .iter()
             .map(|import| import.deadline)
-            .chain(self.deferred.iter().map(|&(_, deadline, _)| deadline))
+            .chain(self.deferred.iter().map(|batch| batch.deferral.deadline))
+            .chain(self.retained.iter().map(|batch| batch.deadline))
             .chain(self.refused.iter().map(|batch| batch.deadline))
             .min()
     }
 
     pub(crate) fn into_requests(self) -> impl Iterator<Item = RequestId> {
-        let deferred_batches = self.deferred.into_iter().map(|(batch, ..)| batch);
+        let deferred_batches = self.deferred.into_iter().map(|deferred| deferred.batch);
         self.blocked.into_iter().map(|import| import.batch).chain(deferred_batches).map(|batch| batch.request)
     }
 
     /// Whether a waiting batch goes before the protected run of a stop on `partition`. A batch that arrived after
-    /// `waiting_since` does so only if it can proceed, since it may wait for an endless run on another partition.
+    /// `waiting_since` does so only if it has waited for a run, since imports can defer each other without end, and if
+    /// it can proceed, since it may wait for an endless run on another partition.
     pub(crate) fn has_preceding_batch(&self, partition: QueueKey, waiting_since: Timestamp, tail: &Tail) -> bool {
         let has_partition = |records: &[Record]| records.iter().any(|record| get_queue_key(record) == partition);
-        let mut refused = self.refused.iter().filter(|batch| self.deferred_import_ids.contains(&batch.import_id));
+        let mut refused = self.refused.iter().filter(|batch| {
+            batch.deferral.is_some_and(|deferral| deferral.is_caused_by_task || deferral.is_before(waiting_since))
+        });
         refused.any(|batch| has_partition(&batch.records))
-            || self.deferred.iter().any(|(batch, deadline, _)| {
+            || self.deferred.iter().any(|DeferredBatch { batch, deferral, .. }| {
                 has_partition(&batch.records)
-                    && (*deadline <= waiting_since + LOCK_TIMEOUT || find_protected_record(batch, tail).is_none())
+                    && (deferral.is_before(waiting_since)
+                        || (deferral.is_caused_by_task && find_protected_record(batch, tail).is_none()))
             })
+    }
+
+    pub(crate) fn take_retained_batch(&mut self, import_id: u128, batch_index: u64) -> Option<ImportBatch> {
+        let index = self
+            .retained
+            .iter()
+            .position(|RetainedBatch { batch, .. }| (batch.import_id, batch.batch_index) == (import_id, batch_index))?;
+        Some(self.retained.swap_remove(index).batch)
     }
 
     /// `resume_imports` then wakes the writers that have waited.
     fn end_protection(&mut self, import_id: u128, tail: &mut Tail, now: Timestamp) {
         tail.watches.imports.end_protection(import_id);
+        self.retained.retain(|retained| retained.batch.import_id != import_id);
         self.refused.iter_mut().filter(|batch| batch.import_id == import_id).for_each(|batch| batch.deadline = now);
     }
 
     fn refuse_outdated_batch(
         &mut self,
-        mut batch: ImportBatch,
+        batch: ImportBatch,
         owner: Option<Owner>,
         tail: &mut Tail,
         shard: &Shard,
@@ -139,15 +180,26 @@ impl Imports {
         self.end_protection(batch.import_id, tail, context.now);
         tail.watches.imports.begin_watch(batch.get_version(applied_index), batch.iter_keys());
         tail.respond_after_commit(batch.request, Response::BatchOutdated { applied_index }, 0, context);
-        batch.records.iter_mut().for_each(|record| record.value = Bytes::new());
-        let byte_count = batch.records.iter().map(measure_record).sum();
+        let records =
+            Vec::from_iter(batch.records.iter().map(|record| Record { value: Bytes::new(), ..record.clone() }));
+        let byte_count = records.iter().map(measure_record).sum();
         self.refused.push(RefusedBatch {
             import_id: batch.import_id,
-            records: batch.records,
+            records,
+            deferral: None,
             owner,
             deadline: context.now + REPEAT_TIMEOUT,
             _reservation: context.memory.uncommitted_requests.reserve(byte_count),
         });
+        if let Some(reservation) =
+            context.memory.retained_batches.try_reserve(batch.records.iter().map(measure_record).sum())
+        {
+            self.retained.push(RetainedBatch {
+                batch,
+                deadline: context.now + RETENTION_TIMEOUT,
+                _reservation: reservation,
+            });
+        }
     }
 
     fn release_refused_batches(
@@ -158,11 +210,11 @@ impl Imports {
         context: &mut Context,
     ) {
         let now = context.now;
+        self.retained.retain(|batch| now < batch.deadline);
         for batch in Vec::from_iter(self.refused.extract_if(.., |batch| batch.deadline <= now)) {
             if self.refused.iter().all(|later| later.import_id != batch.import_id) {
                 tail.watches.imports.end_protection(batch.import_id);
             }
-            self.deferred_import_ids.retain(|&import_id| import_id != batch.import_id);
             batch.records.iter().for_each(|record| inbox.unpark_partition(get_queue_key(record)));
             if let Some(owner) = batch.owner {
                 remove_claims(&batch.records, owner, &mut participant.locks);
@@ -187,7 +239,9 @@ impl Imports {
         }
         context.counters.writers_deferred += 1;
         let reservation = context.memory.uncommitted_requests.reserve(batch.records.iter().map(measure_record).sum());
-        self.deferred.push((batch, context.now + LOCK_TIMEOUT, reservation));
+        let is_caused_by_task = batch.iter_keys().any(|key| tail.watches.is_protected_by_task(&key));
+        let deferral = Deferral { deadline: context.now + LOCK_TIMEOUT, is_caused_by_task };
+        self.deferred.push(DeferredBatch { batch, deferral, _reservation: reservation });
         Ok(())
     }
 
@@ -278,14 +332,24 @@ impl Imports {
         context: &mut Context,
     ) -> Result<()> {
         self.release_refused_batches(participant, tail, inbox, context);
-        for (batch, deadline, reservation) in std::mem::take(&mut self.deferred) {
-            match find_protected_record(&batch, tail) {
+        for deferred in std::mem::take(&mut self.deferred) {
+            let (batch, may_wait) = (&deferred.batch, context.now < deferred.deferral.deadline);
+            match find_protected_record(batch, tail) {
+                // The writers that have waited for one protection run before the next begins.
+                None if may_wait
+                    && batch.records.iter().any(|record| inbox.has_resumed_stops(get_queue_key(record)))
+                    && batch.is_outdated(tail, shard)? =>
+                {
+                    self.deferred.push(deferred)
+                }
                 None => {
                     let refused_count = self.refused.len();
-                    self.admit_batch(batch, &mut participant.locks, tail, shard, context)?;
-                    self.deferred_import_ids.extend(self.refused.get(refused_count).map(|batch| batch.import_id));
+                    self.admit_batch(deferred.batch, &mut participant.locks, tail, shard, context)?;
+                    if let Some(refused) = self.refused.get_mut(refused_count) {
+                        refused.deferral = Some(deferred.deferral);
+                    }
                 }
-                Some(_) if context.now < deadline => self.deferred.push((batch, deadline, reservation)),
+                Some(_) if may_wait => self.deferred.push(deferred),
                 Some(Record { partition, key, .. }) => {
                     let reason =
                         format!("another import or a long stop is using key {key:?} of partition {partition:?}");

@@ -59,7 +59,15 @@ impl Watches {
     }
 
     pub(crate) fn is_protected(&self, key: &Key) -> bool {
-        self.tasks.iter().any(|watch| watch.protected_keys.contains(key)) || self.imports.is_protected(key)
+        self.is_protected_by_task(key) || self.imports.is_protected(key)
+    }
+
+    pub(crate) fn is_protected_by_task(&self, key: &Key) -> bool {
+        self.tasks.iter().any(|watch| watch.protected_keys.contains(key))
+    }
+
+    pub(crate) fn has_import_conflict<'a>(&self, mut keys: impl Iterator<Item = &'a [u8]>) -> bool {
+        self.imports.has_protected_keys() && keys.any(|key| self.imports.is_protected(key))
     }
 
     pub(crate) fn blocks_writes(&self, writes: &Memtable) -> bool {
