@@ -7,8 +7,10 @@ undo` left the first payment.
 
 **Cause.** Only the catalog links a retry to its job. Shard 0 restarted from a replica that had the job and not the retry.
 
-**Open.** No fix has been attempted. The data shards have the forgotten job number, but not whose retry it was. A fix needs that
-link in each launch, or a record of the forgotten numbers in the catalog.
+**Fix.** For an abandoned job, the client asks the data shards which later jobs have written. One that the catalog lacks may have
+been a retry, unless it has launched ids that had not failed. A retry then needs `--repeat-writes`, and an undo is refused.
 
-**Test.** `retry_that_the_catalog_has_lost_does_not_run_again` in `crates/meshvm/tests/export/restored_jobs.rs` is expected to
-fail.
+**Test.** `retry_that_the_catalog_has_lost_does_not_run_again` in `crates/meshvm/tests/export/restored_jobs.rs`.
+
+**Cost.** An unrelated forgotten job causes the same refusals if it has only such ids, or has lost all its launches. `job changes`
+still omits the writes of the forgotten retry, because nothing shows whose they are.

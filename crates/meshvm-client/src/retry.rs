@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use futures_util::TryStreamExt;
 use meshvm_protocol::{
-    JobCounts, JobDefinition, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX, RequestError, RetryClaim, RetryLink,
-    RunPhase, Status,
+    HistoryRequest, HistoryResponse, JobCounts, JobDefinition, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX,
+    RequestError, RetryClaim, RetryLink, RunPhase, Status,
 };
 
 use crate::catalog::{generate_job_id, refuse_deleted, refuse_retry};
@@ -151,6 +151,9 @@ impl Client {
     /// Without `waits`, the programs that are running are left out, unless they are cancelled and so about to end.
     async fn find_failures(&self, job: &JobRecord, retries: &[JobRecord], waits: bool) -> Result<Failures> {
         let mut failures = self.read_failures(job, retries, waits).await?;
+        if self.may_have_forgotten_retry(job).await? {
+            failures.written_ids.extend(failures.statuses.keys().cloned());
+        }
         let (mut names, mut visited_names) = (self.list_predecessors(job).await?, HashSet::new());
         while let Some(name) = names.pop() {
             let predecessor = self.get_job(&name).await?;
@@ -168,6 +171,43 @@ impl Client {
             }
         }
         Ok(failures)
+    }
+
+    /// Whether the data shards have writes of a job that the catalog has lost, and that may have been a retry of `job`.
+    pub(crate) async fn may_have_forgotten_retry(&self, job: &JobRecord) -> Result<bool> {
+        if !self.read_job_snapshot(job).await?.is_abandoned() {
+            return Ok(false);
+        }
+        let mut forgotten_jobs = BTreeSet::new();
+        for shard in Vec::from_iter(self.map().data_shards()) {
+            let request = HistoryRequest::ListOtherJobs { job: job.number };
+            let HistoryResponse::Jobs(numbers) = self.request_history(shard, request).await? else {
+                return Err(ClientError::unexpected_response("a list of job numbers"));
+            };
+            forgotten_jobs.extend(numbers.into_iter().filter(|&number| number > job.number));
+        }
+        for record in self.list_job_records().await? {
+            forgotten_jobs.remove(&record.number);
+        }
+        if forgotten_jobs.is_empty() {
+            return Ok(false);
+        }
+        let failures = self.read_failures(job, &[], false).await?;
+        if failures.statuses.is_empty() {
+            return Ok(false);
+        }
+        for number in forgotten_jobs {
+            let homes = self.get_progress_by_shard(number).await?;
+            // A retry has only ids of failed programs, unless their homes are lost.
+            let launched_count: u64 = homes.iter().map(|(_, home)| home.launched_count).sum();
+            let launches = self.find_launches(number, failures.statuses.keys().cloned().collect()).await?;
+            let has_only_failed_ids = launched_count <= launches.len() as u64 + failures.unknown_count
+                || job.accepts_calls && !launches.is_empty();
+            if has_only_failed_ids && homes.iter().any(|(_, home)| home.is_abandoned) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the names of the jobs that `job` retries separately, except some whose retried programs had not written.

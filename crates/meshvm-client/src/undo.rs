@@ -54,6 +54,12 @@ impl Client {
         refuse_retry(&job)?;
         let mut jobs = self.list_recorded_jobs(&job).await?;
         self.refuse_unfinished(&job, &jobs).await?;
+        if !job.is_closed_by_undo() && self.may_have_forgotten_retry(&job).await? {
+            return Err(ClientError::InvalidArgument(format!(
+                "job {job_id:?} cannot be undone, because a recovery has lost a job that has written and may have been a \
+                 retry of it"
+            )));
+        }
         // If any shard lacks an old value, no shard reverts anything, and the job stays open.
         self.spawn_undo(job_id, jobs.clone(), UndoMode::Prepare).next_conflicts().await?;
         if is_dry_run {

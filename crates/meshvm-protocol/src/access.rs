@@ -120,7 +120,7 @@ impl SubmissionRequest {
 impl HistoryRequest {
     fn get_required_role(&self) -> AccessRole {
         match self {
-            Self::ReadProgramIds { .. } | Self::ReadWrites { .. } => AccessRole::Reader,
+            Self::ListOtherJobs { .. } | Self::ReadProgramIds { .. } | Self::ReadWrites { .. } => AccessRole::Reader,
             Self::Undo(request) => match request.mode {
                 UndoMode::Prepare | UndoMode::DryRun => AccessRole::Reader,
                 UndoMode::Revert => AccessRole::Writer,

@@ -113,6 +113,8 @@ pub enum HistoryRequest {
     ReadWrites { jobs: Vec<JobNumber>, cursor: Bytes, is_finished: bool },
     /// Returns `Undo`.
     Undo(UndoRequest),
+    /// Returns `Jobs`: those other than `job` whose writes are in the history.
+    ListOtherJobs { job: JobNumber },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,4 +151,5 @@ pub enum HistoryResponse {
     ProgramIds(Vec<ProgramIdBlock>),
     Writes { blocks: Vec<HistoryBlock>, next_cursor: Option<Bytes> },
     Undo(UndoPage),
+    Jobs(Vec<JobNumber>),
 }

@@ -16,7 +16,10 @@ impl Client {
             return Err(ClientError::InvalidArgument("the cluster has no incomplete restore".to_owned()));
         };
         let status = self.get_restore_status(id).await?;
-        let run = RestoreRun { number: status.next_number, scope: incomplete.run.scope };
+        // The recovery that returns a shard to a completed restore abandons its jobs, and later jobs may be running.
+        let was_completed = !status.is_incomplete && status.run.number >= incomplete.run.number;
+        let scope = if was_completed { RestoreScope::Records } else { incomplete.run.scope };
+        let run = RestoreRun { number: status.next_number, scope };
         let prepare = async {
             match run.scope {
                 RestoreScope::RecordsAndJobs => {

@@ -11,7 +11,7 @@ use meshvm_protocol::{
 use super::Leader;
 use super::export::{check_catalog_fence, get_or_create_catalog_id, handle_restore_request};
 use super::failure::{Failure, create_invalid_failure};
-use super::history::{read_program_ids, read_writes};
+use super::history::{list_other_jobs, read_program_ids, read_writes};
 use super::jobs::{
     LaunchBatch, WaitingCall, answer_trace_request, decide_catalog_request, find_result_end, read_definition,
     read_launches, read_retained_launches,
@@ -206,6 +206,10 @@ impl Leader {
         let response = Response::History(match request {
             HistoryRequest::Undo(request) => {
                 return self.undos.handle_request(id, request, locks, tail, shard, context);
+            }
+            HistoryRequest::ListOtherJobs { job } => {
+                tail.seal_history();
+                HistoryResponse::Jobs(list_other_jobs(job, &tail.read(shard))?.into_keys().collect())
             }
             HistoryRequest::ReadProgramIds { job, start_after } => {
                 HistoryResponse::ProgramIds(read_program_ids(job, start_after, &tail.read(shard))?)

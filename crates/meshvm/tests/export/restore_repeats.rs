@@ -29,6 +29,33 @@ impl Bank {
         self.client.map().all_shards().try_for_each(|shard| self.send_request(shard, request.clone()).map(drop))
     }
 
+    /// Completes the restore of `backup` on `completed_shards`. The others are empty and loading, as after a recovery.
+    fn start_with_outdated_shards(source: &Bank, backup: &str, completed_shards: &[ShardId]) -> Self {
+        let bank = Self::start_with_shards(2);
+        bank.advance_restore(backup, RestoreScope::RecordsAndJobs, RestorePhase::Loading).unwrap();
+        bank.load_catalog(source, backup);
+        let run = RestoreRun { number: 1, scope: RestoreScope::RecordsAndJobs };
+        let request =
+            ShardRequest::Restore(read_backup_id(backup), RestoreRequest::Advance(run, RestorePhase::Complete));
+        for &shard in completed_shards {
+            bank.send_request(shard, request.clone()).unwrap();
+        }
+        bank
+    }
+
+    fn load_catalog(&self, source: &Bank, backup: &str) {
+        let opener = CutOpener::new(CutId(1), CutScope::RecordsAndJobs, CUT_TIMEOUT_MAX);
+        let cut = source.run_rounds_on(source.client.map().all_shards().collect(), opener);
+        let request = ShardRequest::Cut(cut, CutRequest::ReadJobs(Default::default()));
+        let Ok(Response::JobPage(page)) = source.send_request(ShardId::METADATA, request) else { panic!() };
+        let entries = page.entries.into_iter().filter_map(|entry| match entry {
+            JobEntry::Catalog(entry) => Some(entry),
+            _ => None,
+        });
+        let request = ShardRequest::Restore(read_backup_id(backup), RestoreRequest::LoadCatalog(entries.collect()));
+        self.send_request(ShardId::METADATA, request).unwrap();
+    }
+
     fn count_records(&self) -> usize {
         self.run_command("export").assert_success().parse_json_lines().len()
     }
@@ -111,16 +138,7 @@ fn abandoned_restore_of_jobs_runs_none_of_their_programs_again() {
     let backup = source.create_backup("backup");
     target.interrupt_restore(&backup, FIRST_SHARD, || true);
     // The catalog is loaded, and the launch is not.
-    let opener = CutOpener::new(CutId(1), CutScope::RecordsAndJobs, CUT_TIMEOUT_MAX);
-    let cut = source.run_rounds_on(source.client.map().all_shards().collect(), opener);
-    let request = ShardRequest::Cut(cut, CutRequest::ReadJobs(Default::default()));
-    let Ok(Response::JobPage(page)) = source.send_request(ShardId::METADATA, request) else { panic!() };
-    let entries = page.entries.into_iter().filter_map(|entry| match entry {
-        JobEntry::Catalog(entry) => Some(entry),
-        _ => None,
-    });
-    let request = ShardRequest::Restore(read_backup_id(&backup), RestoreRequest::LoadCatalog(entries.collect()));
-    target.send_request(ShardId::METADATA, request).unwrap();
+    target.load_catalog(&source, &backup);
     std::fs::remove_dir_all(backup).unwrap();
 
     target.run_command("restore --abandon").assert_success();
@@ -203,6 +221,44 @@ fn repeat_needs_overwrite_if_programs_may_have_written_to_a_loading_shard() {
     repeat.assert_error("--overwrite");
     bank.run_command("restore backup --overwrite").assert_success();
     assert_eq!((get_cents(), bank.count_records()), (json!(0), 1));
+}
+
+#[test]
+fn abandoning_a_restore_that_had_completed_keeps_later_jobs() {
+    let source = Bank::start_with_shards(1);
+    let bank =
+        Bank::start_with_outdated_shards(&source, &source.create_backup("backup"), &[ShardId(2), ShardId::METADATA]);
+    let id = (0..100).map(|id| id.to_string()).find(|id| bank.client.map().locate_program(JobNumber(1), id).0 == 2);
+    bank.write_program("empty.py", "def main(_):\n pass");
+    let run_program = |id: &str| bank.run_command(&format!("call later empty.py --input=0 --id={id}"));
+    run_program(&id.unwrap()).assert_success();
+    bank.run_command("restore --abandon").assert_success();
+    run_program("next").assert_success();
+    bank.run_command("job undo later").assert_success();
+}
+
+#[test]
+fn repeat_of_a_restore_that_had_completed_loads_the_lost_results_and_history() {
+    let source = Bank::start_with_shards(1);
+    (0..8).for_each(|id| _ = source.run_credit("credits", &id.to_string()).assert_success());
+    let backup = source.create_backup("backup");
+    let bank = Bank::start_with_outdated_shards(&source, &backup, &[ShardId::METADATA]);
+    bank.test.run_client(&["restore", &backup, "--overwrite"]).assert_success();
+    assert_eq!(bank.run_command("job results credits").assert_success().parse_json_lines().len(), 8);
+    bank.run_command("job undo credits").assert_success();
+    assert_eq!(bank.count_records(), 0);
+}
+
+#[test]
+#[should_panic(expected = "the copy accepts the undo")]
+fn backup_keeps_the_refusal_to_undo_a_job_of_an_abandoned_restore() {
+    let (source, target) = (Bank::start_with_shards(1), Bank::start_with_shards(1));
+    source.run_credit("credits", "0").assert_success();
+    let backup = source.create_backup("backup");
+    target.advance_restore(&backup, RestoreScope::RecordsAndJobs, RestorePhase::Loading).unwrap();
+    target.load_catalog(&source, &backup);
+    target.run_command("restore --abandon").assert_success();
+    target.assert_copy_refuses_undo("credits");
 }
 
 fn read_backup_id(backup: &str) -> BackupId {

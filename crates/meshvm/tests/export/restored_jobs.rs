@@ -112,6 +112,15 @@ impl Bank {
         bank
     }
 
+    /// Checks that the undo of `job_id` is refused, also in a new cluster with a backup of this one.
+    pub(crate) fn assert_copy_refuses_undo(&self, job_id: &str) {
+        let command = format!("job undo {job_id}");
+        assert_eq!(self.run_command(&command).code, Some(2));
+        let (backup, copy) = (self.create_backup("copy"), Self::start_with_shards(1));
+        copy.test.run_client(&["restore", &backup]).assert_success();
+        assert_eq!(copy.run_command(&command).code, Some(2), "the copy accepts the undo");
+    }
+
     /// Runs `command`, and recovers the metadata shard from a replica that has missed it.
     fn run_and_forget_command(&self, command: &str) {
         let cluster = &self.test.cluster;
@@ -140,11 +149,19 @@ fn job_whose_deletion_the_catalog_has_lost_has_no_partial_undo_or_changes() {
 }
 
 #[test]
-#[should_panic(expected = "the forgotten retry has written again")]
+#[should_panic(expected = "the copy accepts the undo")]
+fn backup_keeps_the_refusal_to_undo_a_purged_job() {
+    let bank = Bank::start_with_payments(true);
+    bank.run_and_forget_command("job delete pay");
+    bank.assert_copy_refuses_undo("pay");
+}
+
+#[test]
 fn retry_that_the_catalog_has_lost_does_not_run_again() {
     let (bank, command) = (Bank::start_with_payments(false), "job retry pay --parameters true --retry-number 1");
     bank.run_and_forget_command(command);
-    bank.run_command(command);
+    bank.run_command(command).assert_error("--repeat-writes");
+    bank.run_command("job undo pay").assert_error("may have been a retry");
     let records = bank.run_command("export").assert_success().parse_json_lines();
     assert!(records.iter().all(|record| record["value"]["n"] == 1), "the forgotten retry has written again");
 }

@@ -107,8 +107,9 @@ pub(crate) fn handle_restore_request(
                 Ok(ControlFlow::Continue(()))
             })?;
             let stored = StoredRestore::read(&tail.read(shard))?;
-            let abandons_jobs =
-                backup == BackupId::EMPTY && run.scope == RestoreScope::RecordsAndJobs && run != status.run;
+            let has_jobs = run.scope == RestoreScope::RecordsAndJobs
+                || stored.is_some_and(|stored| stored.run.scope == RestoreScope::RecordsAndJobs);
+            let abandons_jobs = backup == BackupId::EMPTY && has_jobs && run != status.run;
             let first_undoable_job = match abandons_jobs && stored.is_none_or(StoredRestore::is_loading) {
                 true => incarnation.get_first_number(),
                 false => stored.map_or(0, |stored| stored.first_undoable_job),

@@ -18,7 +18,7 @@ use crate::state::history::{
 use crate::store::{Key, Memtable, TableReader, keys};
 
 /// Returns the first key of each job other than `job` that needs the history. One that is being purged does not.
-fn list_other_jobs(job: JobNumber, reader: &TableReader<'_>) -> Result<BTreeMap<JobNumber, Key>> {
+pub(crate) fn list_other_jobs(job: JobNumber, reader: &TableReader<'_>) -> Result<BTreeMap<JobNumber, Key>> {
     let mut first_keys = BTreeMap::new();
     reader.scan(&keys::get_history_span_prefix(), &[], |key, value| {
         let (span, other_job): (HistorySpan, _) =

@@ -134,7 +134,9 @@ async fn choose_run(client: &Client, backup: &VerifiedBackup, overwrite: bool) -
             "a recovery has left shards in this restore, and jobs may have written to them since; pass --overwrite to \
              replace those writes, or keep them with `meshvm restore --abandon`"
         );
-        if status.is_incomplete || status.run != incomplete.run {
+        let has_only_restored_jobs = incomplete.run.scope == RestoreScope::RecordsAndJobs
+            && backup.is_some_and(|backup| status.last_job <= backup.manifest.last_job.as_ref().map(|job| job.number));
+        if status.is_incomplete || status.run != incomplete.run || has_only_restored_jobs {
             return Ok(incomplete.run);
         }
     }

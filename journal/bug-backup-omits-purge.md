@@ -1,0 +1,12 @@
+# B309: a backup omits that the history of a job is purged
+
+**Found by** the independent test of recovery.
+
+**Symptom.** A recovery lost the deletion of a job. After a backup and its restore, `job undo` reverted 7 of 60 records and
+exited with 0.
+
+**Cause.** The purge (B283) is only in `JobFlags`, which a restore derives from the catalog.
+
+**Open.** No fix has been attempted. A backup needs a mark for each job that cannot be undone.
+
+**Test.** `backup_keeps_the_refusal_to_undo_a_purged_job` in `crates/meshvm/tests/export/restored_jobs.rs` is expected to fail.
