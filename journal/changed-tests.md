@@ -27,6 +27,9 @@ except for the two rows that name them.
 | K45: half the pages in the memory monitor test (ad46f15) | The kernel's count is approximate. The required size rose from 32 to 64 MiB, and the release counts are the same. |
 | K45: timing assumptions (3b74c24, 9811219) | Waits on state replace races, and no assertion is weaker. The rebuild test now requires a snapshot for every rebuilt replica. |
 | K45: the first cluster map is not compared (3c3b971) | The simulator itself gives that map to every node. Every later version is compared. |
+| `defer_accesses` and its three callers (6338ae5) | One cut expired after 16 s. Each cut now opens before its predecessor closes, and the assertions are the same. |
+| Raw import requests with `known_index` (6b96c63) | `BatchImported` replaces `Done`. `BatchOutdated` is neither that response nor an error, so it cannot pass for an expected refusal. |
+| `repeated_detached_run_fails_if_programs_are_abandoned` (1b767a0) | Both runs now share a job, which is the harder case, and the message is checked. B278 has changed the exit status. |
 
 5bcc47c has had a test and a planted bug since dcd5260: `crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica`.
 
