@@ -295,8 +295,27 @@ impl Group {
         })
     }
 
+    /// Whether a node with a lasting lag gets acknowledgements too late to drain for a handover, as behind a slow inbound
+    /// link, while followers without such a lag form a quorum.
+    fn is_handover_stalled(&self, raft_services: &RaftServices, context: &Context) -> bool {
+        let (log, configuration) = (&self.raw.raft.raft_log, self.configurations.get_effective());
+        let is_late = |node| {
+            let mut peers = self.peers.iter().filter(|peer| peer.node == node);
+            peers.any(|peer| peer.acknowledgement_delay.get_duration(context.now) > STALL_TIMEOUT)
+        };
+        let is_healthy_follower = |&node: &NodeId| {
+            node != context.node
+                && raft_services.liveness.is_alive(node, context.now)
+                && !raft_services.stopping_peers.contains(&node)
+        };
+        raft_services.node_lag.is_continuous
+            && log.committed < log.last_index()
+            && !configuration.has_quorum(|&node: &NodeId| !is_late(node))
+            && configuration.has_quorum(is_healthy_follower)
+    }
+
     /// Resigns if no quorum is heard, if this node's log stalls while those of the followers do not, if they take
-    /// entries while this node's checkpoint is stalled, or if this node's reads hang.
+    /// entries while this node's checkpoint is stalled, if this node's reads hang, or if its handover is stalled.
     fn check_leader_health(&mut self, raft_services: &RaftServices, context: &Context) {
         // Followers that cannot hear the leader elect another anyway, so resigning early would gain nothing.
         let timeout = 2 * raft_services.liveness.get_timeout();
@@ -312,9 +331,13 @@ impl Group {
         let is_checkpoint_stalled =
             log.committed == log.last_index() && context.memory.is_checkpoint_stalled(context.now);
         let is_load_stalled = context.disk.is_load_stalled(context.now);
-        if !has_quorum || is_disk_stalled || is_load_stalled || is_checkpoint_stalled {
+        let is_handover_stalled = self.is_handover_stalled(raft_services, context);
+        if !has_quorum || is_disk_stalled || is_load_stalled || is_checkpoint_stalled || is_handover_stalled {
             let (shard, epoch) = (self.shard, self.epoch());
-            tracing::warn!(%shard, %epoch, has_quorum, is_disk_stalled, is_checkpoint_stalled, is_load_stalled, "resigning");
+            tracing::warn!(
+                %shard, %epoch, has_quorum, is_disk_stalled, is_checkpoint_stalled, is_load_stalled, is_handover_stalled,
+                "resigning"
+            );
             self.raw.raft.become_follower(self.raw.raft.term, INVALID_ID);
             self.election.last_leader_contact = None;
             self.election.next_campaign = context.now + raft_services.liveness.get_timeout();

@@ -52,6 +52,8 @@ pub(crate) struct NodeLag {
     next_update: Timestamp,
     start_time: Option<Timestamp>,
     pub is_lasting: bool,
+    /// Behind in most shards throughout the last `LASTING_LAG_DURATION`, in which no large message has arrived.
+    pub is_continuous: bool,
 }
 
 impl NodeLag {
@@ -75,8 +77,7 @@ impl NodeLag {
         let followers = groups.filter(|group| !group.is_leader());
         let behind_count = followers.clone().filter(|group| group.lag.is_behind(now)).count();
         self.start_time = (2 * behind_count > followers.count()).then(|| self.start_time.unwrap_or(now));
-        self.is_lasting = loses_large_packets
-            || (self.is_lasting && behind_count > 0)
-            || self.start_time.is_some_and(|time| now - time > LASTING_LAG_DURATION);
+        self.is_continuous = self.start_time.is_some_and(|time| now - time > LASTING_LAG_DURATION);
+        self.is_lasting = loses_large_packets || (self.is_lasting && behind_count > 0) || self.is_continuous;
     }
 }

@@ -231,3 +231,41 @@ fn receiver_of_a_long_message_keeps_its_leaderships() {
     simulate_long_message(&mut cluster);
     assert_eq!(cluster.sum_counter("elections_started"), election_count, "a leadership has moved");
 }
+
+#[test]
+fn lagging_leader_resigns_if_its_acknowledgements_wait_behind_a_backlog() {
+    let mut cluster = Cluster::initialize(3, Config::default());
+    let request = Request::Shard(ShardId::METADATA, ShardRequest::GetRetention);
+    cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(2), request });
+    for is_replaced in [false, true] {
+        for _ in 0..80 {
+            for sender in [CANDIDATE, VOTER] {
+                cluster.pass_input(FIRST_LEADER, Input::ConsensusProgress(sender, 256 << 10));
+            }
+            cluster.run_for(STALL_TIMEOUT / 20, |_, recipient, message| {
+                recipient != FIRST_LEADER || message.kind() != "consensus"
+            });
+        }
+        assert_eq!(cluster.is_leader(CANDIDATE) || cluster.is_leader(VOTER), is_replaced);
+    }
+}
+
+#[test]
+#[should_panic(expected = "B312: a leadership has moved")]
+fn leaders_stay_while_all_nodes_send_long_messages() {
+    let mut cluster = Cluster::initialize(3, Config::default());
+    let election_count = cluster.sum_counter("elections_started");
+    for part_count in 1..=200 {
+        for recipient in ALL_NODES {
+            for sender in ALL_NODES.into_iter().filter(|&sender| sender != recipient) {
+                cluster.pass_input(recipient, Input::ConsensusProgress(sender, part_count << 18));
+            }
+        }
+        cluster.run_for(STALL_TIMEOUT / 20, |_, _, message| message.lane() != meshvm_core::Lane::Consensus);
+    }
+    for (sender, recipient, message) in std::mem::take(&mut cluster.undelivered) {
+        cluster.pass_input(recipient, Input::Message { sender, message });
+    }
+    cluster.run_for(STALL_TIMEOUT, |_, _, _| true);
+    assert_eq!(cluster.sum_counter("elections_started"), election_count, "B312: a leadership has moved");
+}
