@@ -332,7 +332,7 @@ impl Group {
             log.committed == log.last_index() && context.memory.is_checkpoint_stalled(context.now);
         let is_load_stalled = context.disk.is_load_stalled(context.now);
         let is_handover_stalled = self.is_handover_stalled(raft_services, context);
-        if !has_quorum || is_disk_stalled || is_load_stalled || is_checkpoint_stalled || is_handover_stalled {
+        if !has_quorum || is_disk_stalled || is_load_stalled || is_handover_stalled || is_checkpoint_stalled {
             let (shard, epoch) = (self.shard, self.epoch());
             tracing::warn!(
                 %shard, %epoch, has_quorum, is_disk_stalled, is_checkpoint_stalled, is_load_stalled, is_handover_stalled,
