@@ -50,11 +50,15 @@ impl RollbackCheck {
                 client.collect_progress(vec![shard], ShardRequest::GetJobProgress { job }).await?.remove(0);
             let has_results = progress.finished_count() >= self.result_count
                 && (!checks_results || self.read_hash(client, shard, job).await? == self.result_hash);
+            let has_loss = !has_results || (progress.launched_count < self.launch_count && !progress.is_abandoned);
+            if has_loss && is_job_purged(client, shard, job).await {
+                return Err(RequestError::JobDeleted.into());
+            }
             if !has_results {
                 // Only an admin may stall a shard. The loss is this command's error in any case.
                 let _ = client.send_request(shard, ShardRequest::ReportLostResults { job, boot_id }).await;
             }
-            if !has_results || (progress.launched_count < self.launch_count && !progress.is_abandoned) {
+            if has_loss {
                 return Err(if progress.is_abandoned {
                     RequestError::JobAbandoned.into()
                 } else {
@@ -76,6 +80,11 @@ impl RollbackCheck {
         }
         Ok(current.result_hash)
     }
+}
+
+async fn is_job_purged(client: &Client, shard: ShardId, job: JobNumber) -> bool {
+    let response = client.send_request(shard, ShardRequest::ReadResults { job, first_index: 0 }).await;
+    matches!(response, Err(ClientError::Refused(RequestError::JobDeleted)))
 }
 
 fn create_rollback_error(shard: ShardId) -> ClientError {

@@ -91,7 +91,8 @@ impl RecoveryPlan {
         }
         let replicas = || states.values().flat_map(|state| &state.replicas);
         let latest = replicas().map(|replica| replica.incarnation).max().unwrap_or_default();
-        let history = extend_history(&states, latest);
+        // The map of a join may be all that remains of a recovery.
+        let history = extend_history(&states, latest.max(Incarnation::from_number(map.version)));
         let incarnation = history.get_incarnation();
         let survivors =
             map.all_shards().filter_map(|shard| find_survivor(&map, shard, &states, &history, false).transpose());

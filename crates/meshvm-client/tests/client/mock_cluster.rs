@@ -42,6 +42,8 @@ pub(crate) struct State {
     /// The launches that arrived at any node, with repeats.
     pub(crate) received_launch_count: usize,
     pub(crate) received_definition_count: usize,
+    /// Once this is set, a home answers its first read with an empty page of a marked shard, and then purges the job.
+    pub(crate) purged_shards: Option<Vec<ShardId>>,
     pub(crate) jobs: Vec<JobRecord>,
     records: BTreeMap<(String, String), Record>,
     next_batch_indexes: HashMap<(u128, ShardId), u64>,
@@ -232,6 +234,13 @@ impl State {
             }
             ShardRequest::FindResultEnd { job, .. } => {
                 Response::ResultEnd { end_index: self.results[&(job, shard)].len() as u64, pending_serials: 0..0 }
+            }
+            ShardRequest::ReadResults { job, .. } if let Some(purged_shards) = &mut self.purged_shards => {
+                if purged_shards.contains(&shard) {
+                    return Response::Error(RequestError::JobDeleted);
+                }
+                purged_shards.extend(self.results.remove(&(job, shard)).map(|_| shard));
+                Response::Results(Vec::new(), Some(1))
             }
             ShardRequest::ReadResults { job, first_index } => {
                 let results = self.results.entry((job, shard)).or_default();

@@ -198,3 +198,15 @@ async fn file_that_changes_after_validation_is_refused() {
     assert!(run.next_batch().await.unwrap_err().to_string().contains("the file changed"));
     assert_eq!(cluster.lock_state().received_launch_count, 0);
 }
+
+#[tokio::test]
+async fn deletion_after_a_page_is_not_reported_as_a_rollback() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    let mut run = start_run(&client, Some("a"), create_inputs(0..1)).await;
+    collect_ids(&mut run).await;
+    run.finish().await.unwrap();
+    cluster.lock_state().purged_shards = Some(Vec::new());
+    let error = client.open_results("a").await.unwrap().next_batch().await.err().unwrap();
+    assert!(matches!(error, ClientError::Refused(RequestError::JobDeleted)), "{error}");
+}

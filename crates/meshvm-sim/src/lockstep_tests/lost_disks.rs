@@ -72,6 +72,10 @@ impl RecoveryTransport for LockstepTransport<'_> {
 fn recover_cluster(cluster: &mut Cluster, images: &[DiskImage; 3]) {
     cluster.members = Default::default();
     ALL_NODES.into_iter().for_each(|id| cluster.restart_from_copy(id, images));
+    recover_running_nodes(cluster);
+}
+
+fn recover_running_nodes(cluster: &mut Cluster) {
     cluster.run_for(Duration::from_secs(5), |_, _, _| true);
     let (map, deadline) = (cluster.build_map(), cluster.now + RECOVERY_TIMEOUT);
     let transport = LockstepTransport { cluster: RefCell::new(cluster), deadline };
@@ -97,6 +101,20 @@ fn job_number_is_not_reused_after_the_loss_of_all_disks() {
         create_job(&mut cluster, name)
     });
     assert_ne!(first_number, second_number, "two jobs have the same number");
+}
+
+#[test]
+fn recovery_follows_one_of_which_only_the_map_of_a_join_remains() {
+    let mut cluster = Cluster::elect_first_leader();
+    recover_cluster(&mut cluster, &Default::default());
+    let mut map = cluster.get_map().clone();
+    map.version += 1;
+    cluster.members = Default::default();
+    [FIRST_LEADER, CANDIDATE].into_iter().for_each(|id| cluster.start_node(id));
+    cluster.start_with_map(VOTER, map.clone());
+    recover_running_nodes(&mut cluster);
+    assert!(cluster.get_map().version > map.version);
+    create_job(&mut cluster, "later");
 }
 
 /// The leader of `DATA_SHARD` loses power just after it has sent a result to `HOME`. Only its disk survives.
