@@ -10,3 +10,5 @@
 - **Tests:** `waiting_import_does_not_delay_an_outdated_stop_of_another_partition` and
   `outdated_stop_precedes_later_batches_that_wait_for_another_partition`.
 - **Cost:** One pass over the waiting batches for each outdated stop that could start.
+
+The independent test of the first fix reported the batch that spans two partitions as B302.

@@ -166,8 +166,7 @@ fn restore_that_a_shard_has_returned_to_can_be_abandoned() {
     bank.run_credit("credits", "0").assert_success();
 }
 
-#[test]
-fn restore_that_is_interrupted_between_two_incarnations_completes_after_a_restart() {
+fn restart_between_two_incarnations() -> (Bank, Bank, String) {
     let (source, target) = (Bank::start_six_nodes(), Bank::start_with_shards(2));
     source.lose_nodes(3);
     source.import_partitions("restored");
@@ -181,6 +180,19 @@ fn restore_that_is_interrupted_between_two_incarnations_completes_after_a_restar
     cluster.kill().unwrap();
     cluster.nodes().iter().for_each(|node| assert!(cluster.start_node(node.id).unwrap()));
     target.test.wait_for_health("shard 0 serves", |health| health.shards[0].leader.is_some());
+    (source, target, backup)
+}
+
+#[test]
+#[should_panic(expected = "served no request")]
+fn restore_that_is_interrupted_between_two_incarnations_is_abandoned_after_a_restart() {
+    let (_source, target, _) = restart_between_two_incarnations();
+    target.test.run_client(&["restore", "--abandon", "--request-timeout=5"]).assert_success();
+}
+
+#[test]
+fn restore_that_is_interrupted_between_two_incarnations_completes_after_a_restart() {
+    let (_source, target, backup) = restart_between_two_incarnations();
     target.test.run_client(&["restore", &backup]).assert_success();
     assert_eq!(target.count_records(), 100);
 }

@@ -165,3 +165,14 @@ fn retry_that_the_catalog_has_lost_does_not_run_again() {
     let records = bank.run_command("export").assert_success().parse_json_lines();
     assert!(records.iter().all(|record| record["value"]["n"] == 1), "the forgotten retry has written again");
 }
+
+#[test]
+#[should_panic(expected = "the changes of the forgotten retry are missing")]
+fn changes_of_a_job_with_a_lost_retry_are_complete_or_refused() {
+    let bank = Bank::start_with_payments(false);
+    bank.run_and_forget_command("job retry pay --parameters true --retry-number 1");
+    let record_count = bank.run_command("export").assert_success().parse_json_lines().len();
+    let changes = bank.run_command("job changes pay");
+    let is_complete = changes.parse_json_lines().len() >= record_count;
+    assert!(is_complete || changes.code != Some(0), "the changes of the forgotten retry are missing");
+}
