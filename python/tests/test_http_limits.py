@@ -13,7 +13,7 @@ import socket
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
@@ -208,27 +208,56 @@ def test_many_long_rows_that_wait_for_a_lock_block_no_long_row(node: Node) -> No
         assert request.getresponse().status == 200
 
 
+@pytest.mark.parametrize(("row_count", "key"), [(3, "00001"), (10_000, "00001"), (10_000, "00300")])
+def test_disconnected_import_overwrites_no_later_write(node: Node, row_count: int, key: str) -> None:
+    """The connection ends after `row_count` rows, or behind unread ones. Key "00300" is in a later batch."""
+    begin_blocked_imports(node, [])
+    feed = node.begin_feed(b"")
+    feed.sock.settimeout(3)
+    with suppress(TimeoutError):
+        send_chunk(feed, encode_rows("locked", row_count, 10_000))
+        time.sleep(1)
+    feed.close()
+    row = b'{"partition":"locked","key":"%s","value":"later"}\n' % key.encode()
+    node.send_request("POST /v1/records", row)
+    node.send_request("POST /v1/jobs/lock/cancel")
+    for _ in range(50):
+        assert node.send_request(f"GET /v1/records?partition=locked&prefix={key}")[:100] == row
+        time.sleep(0.1)
+
+
 class LostWriteError(Exception):
     pass
 
 
-@pytest.mark.xfail(
-    strict=True, raises=LostWriteError, reason="B311: the end of the connection waits behind unread rows"
-)
-def test_disconnected_import_overwrites_no_later_write(node: Node) -> None:
-    begin_blocked_imports(node, [])
-    feed = node.begin_feed(b"")
-    feed.sock.settimeout(3)
-    with pytest.raises(TimeoutError):
-        send_chunk(feed, encode_rows("locked", 10_000, 10_000))
+@pytest.mark.xfail(strict=True, raises=LostWriteError, reason="B311: the end of a connection follows its rows")
+def test_rows_in_transit_at_a_disconnect_overwrite_no_later_write(node: Node) -> None:
+    node.send_request("POST /v1/records", ROW % 0)
+    feed, so_max_pacing_rate = node.begin_feed(b""), 47
+    feed.sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+    feed.sock.setsockopt(socket.SOL_SOCKET, so_max_pacing_rate, 20_000)
+    feed.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # The kernel does not pace the first segments.
+    for _ in range(20):
+        send_chunk(feed, ROW % 0)
+        time.sleep(0.05)
+    send_chunk(feed, encode_rows("slow", 300, 1000))
     feed.close()
-    row = b'{"partition":"locked","key":"00001","value":"later"}\n'
-    node.send_request("POST /v1/records", row)
-    node.send_request("POST /v1/jobs/lock/cancel")
-    for _ in range(300):
-        if row not in node.send_request("GET /v1/records?partition=locked&prefix=00001"):
-            raise LostWriteError
-        time.sleep(0.1)
+    node.send_request("POST /v1/records", b'{"partition":"slow","key":"00200","value":"later"}')
+    wait_until(lambda: node.send_request("GET /v1/records?partition=slow&prefix=00201"))
+    if node.send_request("GET /v1/record?partition=slow&key=00200") != b'"later"':
+        raise LostWriteError
+
+
+def test_import_that_has_read_ahead_stores_every_row(node: Node) -> None:
+    begin_blocked_imports(node, [])
+    rows = encode_rows("locked", 15_000, 10_000)
+    with ThreadPoolExecutor(1) as executor:
+        response = executor.submit(node.send_request, "POST /v1/records", rows)
+        time.sleep(3)
+        node.send_request("POST /v1/jobs/lock/cancel")
+        assert json.loads(response.result())["record_count"] == 15_000
+    assert node.send_request("GET /v1/records?partition=locked") == rows
 
 
 def test_csv_sample_with_short_and_long_lines_imports_unchanged(node: Node) -> None:

@@ -85,7 +85,7 @@ pub use files::{
     ColumnType, CsvOptions, DecimalSeparator, FileArguments, FileFormat, FileOptions, ImportArguments, QuoteStyle,
     RecordBatches, Source, Template, parse_column_type, write_masked_record,
 };
-pub use import::{ImportProgress, ImportQuota, ImportSummary};
+pub use import::{ImportProgress, ImportQuota, ImportSummary, SourceCheck};
 pub use inputs::Inputs;
 pub use job_control::{JobStatus, LockWaitStatus};
 pub use job_list::{JobFilter, JobList, JobListing, JobOutcome, JobQuery};

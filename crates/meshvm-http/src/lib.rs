@@ -14,6 +14,7 @@ mod operations;
 mod overview;
 mod probes;
 mod query;
+mod read_ahead;
 mod records;
 mod tokens;
 mod upload;
@@ -34,6 +35,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use crate::error::ApiError;
 use crate::json_body::BodyQuota;
 pub use crate::metrics::MetricSources;
+use crate::read_ahead::SpoolQuota;
 use crate::upload::ImportSlots;
 
 const OPENAPI_DESCRIPTION: &str = include_str!("openapi.json");
@@ -54,6 +56,7 @@ struct Api {
     client: OnceCell<Client>,
     import_slots: ImportSlots,
     import_quota: Arc<ImportQuota>,
+    spool_quota: SpoolQuota,
     json_bodies: BodyQuota,
     parsers: Arc<Semaphore>,
     /// Bounds the large launches whose ids are in memory, by the sizes of their bodies. Ids take up to 5 times as much.
@@ -83,6 +86,7 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
     let api = Arc::new(Api {
         node_address,
         import_quota: ImportQuota::new(metric_sources.data_directory.clone()),
+        spool_quota: SpoolQuota::new(metric_sources.data_directory.clone()),
         metric_sources,
         options,
         client: OnceCell::new(),

@@ -11,12 +11,14 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use meshvm_client::{FileFormat, ImportArguments, ImportProgress, ImportSummary, OutputFormat, Source, TableKind};
 use serde::Deserialize;
+use tokio::sync::mpsc;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use crate::ApiState;
 use crate::download::Download;
 use crate::error::ApiError;
 use crate::query::parse_arguments;
+use crate::read_ahead::BodyForwarder;
 use crate::upload::{BodyState, LASTING_IMPORT_COUNT_MAX};
 
 const CURL_HINT: &str = "send the file itself as the body, as `curl --data-binary @FILE` does";
@@ -87,18 +89,29 @@ pub(crate) async fn import_records(
     } else if content_type.starts_with(b"text/csv") {
         options.format = Some(FileFormat::Csv);
     }
+    let forwarder = BodyForwarder::new(request.into_body(), &api.spool_quota);
     let (client, mut slot) = (api.get_client().await?, api.import_slots.acquire_slot().await);
-    let (progress, body_state) = (ImportProgress::default(), Arc::<BodyState>::default());
-    let (frames, _reader_guard) = body_state.clone().observe_body(request.into_body());
-    let body = SyncIoBridge::new(StreamReader::new(frames));
+    let ((frame_sender, frames), (check_sender, checks)) = (mpsc::channel(1), mpsc::unbounded_channel());
+    let (progress, body_state) = (ImportProgress::with_source_checks(check_sender), Arc::<BodyState>::default());
+    let body = SyncIoBridge::new(StreamReader::new(body_state.clone().observe_body(frames)));
     let source = Source::from_reader("the request body", body).with_quota(api.import_quota.clone());
-    let mut import = pin!(client.import_records(source, &options, &progress));
+    let mut import = pin!(async {
+        let mut import = pin!(client.import_records(source, &options, &progress));
+        tokio::select! {
+            summary = &mut import => Ok(summary?),
+            () = api.import_slots.wait_for_refusal(&mut slot, &body_state) => {
+                progress.request_stop();
+                let message = format!("this node has {LASTING_IMPORT_COUNT_MAX} other slow imports; use another node");
+                import.await.map_err(|error| ApiError::from(error).with_field("message", message))
+            }
+        }
+    });
     let summary = tokio::select! {
         summary = &mut import => summary?,
-        () = api.import_slots.wait_for_refusal(&mut slot, &body_state) => {
+        Err(error) = forwarder.forward_frames(frame_sender, checks) => {
             progress.request_stop();
-            let message = format!("this node has {LASTING_IMPORT_COUNT_MAX} other slow imports; use another node");
-            import.await.map_err(|error| ApiError::from(error).with_field("message", message))?
+            let _ = import.await;
+            return Err(error.with_field("record_count", progress.record_count()));
         }
     };
     if summary.record_count == 0 && body_state.is_unterminated_line() {

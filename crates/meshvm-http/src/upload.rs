@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
-use axum::body::{Body, Bytes};
+use axum::body::Bytes;
 use futures_util::{Stream, StreamExt, stream};
-use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::time::sleep;
 
 const NEW_IMPORT_COUNT_MAX: usize = 64;
@@ -59,17 +59,16 @@ pub(crate) struct BodyState {
 }
 
 impl BodyState {
-    /// Returns the frames and a guard. Dropping that fails them, so a silent client keeps no thread after its response.
+    /// The frames end with `None`. They fail if the sender is dropped earlier, so a silent client keeps no thread after
+    /// its response.
     pub(crate) fn observe_body(
         self: Arc<Self>,
-        body: Body,
-    ) -> (impl Stream<Item = io::Result<Bytes>> + Send + Unpin, oneshot::Receiver<()>) {
-        let (mut frames, (mut sender, guard)) = (body.into_data_stream(), oneshot::channel());
-        let observed_frames = stream::poll_fn(move |context| {
-            if sender.poll_closed(context).is_ready() {
-                return Poll::Ready(Some(Err(io::ErrorKind::ConnectionAborted.into())));
-            }
-            let frame = frames.poll_next_unpin(context);
+        mut frames: mpsc::Receiver<Option<Bytes>>,
+    ) -> impl Stream<Item = io::Result<Bytes>> + Send + Unpin {
+        stream::poll_fn(move |context| {
+            let frame = frames
+                .poll_recv(context)
+                .map(|frame| frame.ok_or_else(|| io::Error::from(io::ErrorKind::ConnectionAborted)).transpose());
             self.is_waiting_for_client.store(frame.is_pending(), Relaxed);
             if let Poll::Ready(Some(Ok(bytes))) = &frame
                 && !self.has_control_byte.load(Relaxed)
@@ -77,9 +76,9 @@ impl BodyState {
                 self.has_text.fetch_or(!bytes.trim_ascii().is_empty(), Relaxed);
                 self.has_control_byte.store(bytes.iter().any(|&byte| byte < b' ' && byte != b'\t'), Relaxed);
             }
-            frame.map_err(io::Error::other)
-        });
-        (observed_frames, guard)
+            frame
+        })
+        .fuse()
     }
 
     pub(crate) fn is_unterminated_line(&self) -> bool {

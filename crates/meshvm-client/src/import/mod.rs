@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use meshvm_protocol::{BackupId, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, ShardId};
 use serde::Serialize;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
 
 use self::duplicates::{DuplicateCounter, hash_name};
 use self::pending_block::PendingBlock;
@@ -36,14 +36,30 @@ const RECORD_SHAPE: RowShape<2> = RowShape {
     needs_payload: true,
 };
 
+/// Asks whether the sender of an import's rows is still alive. Dropping it ends the import.
+pub type SourceCheck = oneshot::Sender<()>;
+
 /// Observes and stops a running import.
 #[derive(Clone, Debug, Default)]
 pub struct ImportProgress {
     record_count: Arc<AtomicU64>,
     stop_signal: watch::Sender<bool>,
+    source_checks: Option<mpsc::UnboundedSender<SourceCheck>>,
 }
 
 impl ImportProgress {
+    /// For an import on behalf of another process. Each batch first waits for the answer to a check.
+    pub fn with_source_checks(source_checks: mpsc::UnboundedSender<SourceCheck>) -> Self {
+        Self { source_checks: Some(source_checks), ..Self::default() }
+    }
+
+    async fn check_source(&self) -> Result<()> {
+        let Some(source_checks) = &self.source_checks else { return Ok(()) };
+        let (check, answer) = oneshot::channel();
+        let _ = source_checks.send(check);
+        answer.await.map_err(|_| ClientError::ImportInterrupted)
+    }
+
     /// The rows that are durably stored.
     pub fn record_count(&self) -> u64 {
         self.record_count.load(Relaxed)

@@ -57,7 +57,7 @@ impl ImportSession {
         let record_state = |unacknowledged_batch_count| {
             self.update_imports(|imports| imports.insert(shard, OpenImport { import_id, unacknowledged_batch_count }))
         };
-        let last_index = &AtomicU64::new(0);
+        let (last_index, progress) = (&AtomicU64::new(0), &self.progress);
         // The index of the last outdated batch, until it is imported.
         let outdated_index = &watch::Sender::new(None);
         let send_batch = |batch_index: u64, batch: Batch<Record>| async move {
@@ -67,6 +67,8 @@ impl ImportSession {
                 // The retries of this batch would delay the confirmation of its predecessor on a slow link.
                 let _ = receiver.wait_for(|index| !follows_outdated_batch(index)).await;
                 let (known_index, records) = (last_index.load(Relaxed), batch.items.clone());
+                // The batch claims that its source has outlived `known_index`.
+                progress.check_source().await?;
                 let request = match is_merge {
                     _ if is_retained => ShardRequest::ConfirmBatch { import_id, batch_index, known_index },
                     true => ShardRequest::Merge { import_id, batch_index, known_index, records },
@@ -99,20 +101,20 @@ impl ImportSession {
         let mut is_queue_open = true;
         loop {
             tokio::select! {
-                            batch = queue.receive_batch(), if is_queue_open && requests.len() < PIPELINE_DEPTH => match batch {
-                                Some(batch) => {
-                                    record_state(requests.len() + 1)?;
-            requests.push_back(send_batch(batch_index, batch));
-            batch_index += 1;
-                                }
-                                None => is_queue_open = false,
-                            },
-                            Some(record_count) = requests.next() => {
-                                self.progress.record_count.fetch_add(record_count?, Relaxed);
-                                record_state(requests.len())?;
-                            }
-                            else => break,
-                        }
+                batch = queue.receive_batch(), if is_queue_open && requests.len() < PIPELINE_DEPTH => match batch {
+                    Some(batch) => {
+                        record_state(requests.len() + 1)?;
+                        requests.push_back(send_batch(batch_index, batch));
+                        batch_index += 1;
+                    }
+                    None => is_queue_open = false,
+                },
+                Some(record_count) = requests.next() => {
+                    self.progress.record_count.fetch_add(record_count?, Relaxed);
+                    record_state(requests.len())?;
+                }
+                else => break,
+            }
         }
         // Every record is stored, unless the cluster is lost. After another failure, later imports displace this one.
         if let Err(error @ ClientError::Refused(RequestError::CatalogReplaced)) =

@@ -1,0 +1,201 @@
+//! Finds the end of an upload's connection behind its unread bytes. A shard refuses a late batch unless its sender is alive,
+//! but the sender of an upload's batches is this node. So an import that has stalled reads ahead before its next batch.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::body::{Body, BodyDataStream, Bytes};
+use futures_util::stream::Fuse;
+use futures_util::{FutureExt, StreamExt};
+use meshvm_client::SourceCheck;
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::error::ApiError;
+
+/// An import has stalled once a frame has waited for this long.
+const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// More than the socket buffers of both ends. Linux's defaults allow 4 MiB and 32 MiB.
+const READ_AHEAD_BYTES: usize = 48 << 20;
+/// How long a read-ahead waits for the client in total.
+const READ_AHEAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// Lets the server see an end of the connection that follows the body.
+const DISCONNECT_DELAY: Duration = Duration::from_millis(100);
+const SPOOL_FRAME_BYTES: u64 = 256 << 10;
+/// The spools of a node together take at most this fraction of the free space.
+const FREE_SPACE_DIVISOR: u64 = 8;
+
+pub(crate) struct SpoolQuota {
+    directory: PathBuf,
+    used_bytes: AtomicU64,
+}
+
+impl SpoolQuota {
+    pub(crate) fn new(directory: PathBuf) -> Self {
+        Self { directory, used_bytes: AtomicU64::new(0) }
+    }
+
+    fn has_room(&self) -> bool {
+        rustix::fs::statvfs(&self.directory)
+            .is_ok_and(|status| self.used_bytes.load(Relaxed) < status.f_bavail * status.f_frsize / FREE_SPACE_DIVISOR)
+    }
+}
+
+struct Segment<'a> {
+    quota: &'a SpoolQuota,
+    file: Arc<File>,
+    read_offset: u64,
+    length: u64,
+}
+
+impl Drop for Segment<'_> {
+    fn drop(&mut self) {
+        self.quota.used_bytes.fetch_sub(self.length, Relaxed);
+    }
+}
+
+/// A queue of bytes in unnamed files.
+struct Spool<'a> {
+    quota: &'a SpoolQuota,
+    segments: VecDeque<Segment<'a>>,
+}
+
+impl Spool<'_> {
+    async fn push_frame(&mut self, frame: Bytes) -> Result<(), ApiError> {
+        // A segment that is being read gets no more frames, so that it is freed.
+        if self.segments.back().is_none_or(|segment| segment.read_offset > 0) {
+            let directory = self.quota.directory.clone();
+            let file = Arc::new(access_file(move || tempfile::tempfile_in(directory)).await?);
+            self.segments.push_back(Segment { quota: self.quota, file, read_offset: 0, length: 0 });
+        }
+        let segment = self.segments.back_mut().expect("`segments` is not empty");
+        let (file, offset) = (segment.file.clone(), segment.length);
+        segment.length += frame.len() as u64;
+        self.quota.used_bytes.fetch_add(frame.len() as u64, Relaxed);
+        access_file(move || file.write_all_at(&frame, offset)).await
+    }
+
+    async fn pop_frame(&mut self) -> Result<Option<Bytes>, ApiError> {
+        let Some(segment) = self.segments.front_mut() else { return Ok(None) };
+        let (file, offset) = (segment.file.clone(), segment.read_offset);
+        let mut frame = vec![0; (segment.length - offset).min(SPOOL_FRAME_BYTES) as usize];
+        segment.read_offset += frame.len() as u64;
+        if segment.read_offset == segment.length {
+            self.segments.pop_front();
+        }
+        access_file(move || file.read_exact_at(&mut frame, offset).map(|()| Some(frame.into()))).await
+    }
+}
+
+async fn access_file<T: Send + 'static>(
+    operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Result<T, ApiError> {
+    let outcome = spawn_blocking(operation).await.map_err(ApiError::internal)?;
+    outcome.map_err(|error| ApiError::internal(format!("cannot use the temporary file of the request body: {error}")))
+}
+
+fn describe_body_error(error: axum::Error) -> ApiError {
+    ApiError::invalid(format!("cannot read the request body: {error}"))
+}
+
+pub(crate) struct BodyForwarder<'a> {
+    frames: Fuse<BodyDataStream>,
+    spool: Spool<'a>,
+    /// The frame that waits for the import, which precedes `spool`.
+    next_frame: Option<Bytes>,
+    /// When the connection was last read.
+    read_at: Instant,
+    /// Whether the import has stalled since the last read-ahead.
+    has_stalled: bool,
+}
+
+impl<'a> BodyForwarder<'a> {
+    pub(crate) fn new(body: Body, quota: &'a SpoolQuota) -> Self {
+        Self {
+            frames: body.into_data_stream().fuse(),
+            spool: Spool { quota, segments: VecDeque::new() },
+            next_frame: None,
+            read_at: Instant::now(),
+            has_stalled: false,
+        }
+    }
+
+    /// Sends the frames and then `None`, and answers `checks`. Returns only after a failure.
+    pub(crate) async fn forward_frames(
+        mut self,
+        sender: mpsc::Sender<Option<Bytes>>,
+        mut checks: mpsc::UnboundedReceiver<SourceCheck>,
+    ) -> Result<Infallible, ApiError> {
+        let mut is_end_sent = false;
+        self.note_stall();
+        loop {
+            if self.next_frame.is_none() {
+                self.take_spooled_frame().await?;
+            }
+            let needs_frame = self.next_frame.is_none() && !self.frames.is_done();
+            tokio::select! {
+                frame = self.frames.next(), if needs_frame => {
+                    (self.next_frame, self.read_at) = (frame.transpose().map_err(describe_body_error)?, Instant::now());
+                }
+                Ok(permit) = sender.reserve(), if !needs_frame && !is_end_sent => {
+                    self.note_stall();
+                    is_end_sent = self.next_frame.is_none();
+                    permit.send(self.next_frame.take());
+                }
+                Some(check) = checks.recv() => {
+                    if !needs_frame {
+                        self.note_stall();
+                    }
+                    if std::mem::take(&mut self.has_stalled) {
+                        self.read_ahead().await?;
+                    }
+                    let _ = check.send(());
+                }
+                else => return std::future::pending().await,
+            }
+        }
+    }
+
+    fn note_stall(&mut self) {
+        // After the end of the body, the server itself sees the end of the connection.
+        self.has_stalled |= !self.frames.is_done() && self.read_at.elapsed() >= STALL_TIMEOUT;
+    }
+
+    /// Also reads the connection, whose frames are smaller, so the spool shrinks.
+    async fn take_spooled_frame(&mut self) -> Result<(), ApiError> {
+        self.next_frame = self.spool.pop_frame().await?;
+        if self.next_frame.is_some() {
+            if let Some(Some(frame)) = self.frames.next().now_or_never() {
+                self.spool.push_frame(frame.map_err(describe_body_error)?).await?;
+            }
+            self.read_at = Instant::now();
+        }
+        Ok(())
+    }
+
+    /// Reads all that a dead client can have left in the connection.
+    async fn read_ahead(&mut self) -> Result<(), ApiError> {
+        let (mut byte_count, mut remaining_time) = (0, READ_AHEAD_TIMEOUT);
+        while byte_count < READ_AHEAD_BYTES && !remaining_time.is_zero() && self.spool.quota.has_room() {
+            let started_at = Instant::now();
+            let Ok(frame) = timeout(remaining_time, self.frames.next()).await else { break };
+            remaining_time = remaining_time.saturating_sub(started_at.elapsed());
+            let Some(frame) = frame.transpose().map_err(describe_body_error)? else {
+                sleep(DISCONNECT_DELAY).await;
+                break;
+            };
+            byte_count += frame.len();
+            self.spool.push_frame(frame).await?;
+        }
+        self.read_at = Instant::now();
+        Ok(())
+    }
+}
