@@ -19,8 +19,7 @@ No fix is possible for values that are built item by item, or pass through a tup
 built itself always overwrites", and names that as the way to overwrite on purpose. So the same program is a lost update or valid,
 depending only on its intent. The second reading confirms this, as long as 0.2.0's programs must keep working.
 
-The argument does not cover the checks that the fix of B252 has ended. Their expected failures are `stale_copy_conflicts_after_an_unrelated_reread`
-and `stale_copy_conflicts_after_its_only_item_is_removed_and_added_again`.
+[The cases](conflict-cases.md) has the argument for the checks that the fix of B252 has ended.
 
 ## Test
 `copies.rs` of the VM. 41 of its 44 kinds of copy did not conflict before, and neither did a merge of 100 records.
@@ -29,4 +28,4 @@ and `stale_copy_conflicts_after_its_only_item_is_removed_and_added_again`.
 
 ## Cost
 A value carries about 46 bytes for each distinct record that it was merged from,
-[up to a limit](bug-origins-fill-state.md). `clear()` drops all origins but the first.
+[up to the limit of the state](bug-origins-fill-state.md). `clear()` drops all origins but the first.

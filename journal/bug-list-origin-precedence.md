@@ -13,6 +13,9 @@
 - **No fix is possible** if the program uses the current items, and removes them after it has added the stale ones.
   `(get(key) + taken)[-limit:]` is a valid update of a bounded queue in 0.2.0, and executes the same operations on the same values.
   Expected failure: `stale_slice_of_a_concatenation_with_the_current_record_conflicts`.
-- **Second reading:** Confirmed for that slice. Two cases that this fix caught are lost updates again since B252, and are expected failures:
-  `stale_items_that_replace_the_popped_current_ones_conflict` and `stale_items_that_replace_the_current_ones_in_a_list_subclass_conflict`.
-  The argument covers the first. It does not cover the second, which only copies and clears the current items.
+- **Remainder:** Since B252, copying the current list and formatting any current record counted as rereads, although the program
+  got no item. So `items = Items(get(key)); items.clear(); items.extend(stale)` lost an update, and so did a stale copy after
+  `print(get(key))`. A whole copy of an unused list now defers the reread to the first access to an item, or to the hop that it
+  survives. `repr` records none. Tests: `copy_of_the_current_list_is_a_reread_only_if_its_items_are_used`,
+  `formatting_the_current_record_is_no_reread`. Cost: such a copy is expanded at its first use, and its hop traverses the state once.
+- [The cases](conflict-cases.md) lists what stays open, and why.

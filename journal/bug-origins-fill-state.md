@@ -3,18 +3,18 @@
 - **Found by:** the independent test of the fix of B3, which caused it.
 - **Symptom:** `top = sorted(top + values)[-3:]` over 240,000 records ended with `MemoryError`.
 - **Cause:** A value kept the origin of every record that it was ever merged from.
-- **Fix:** A program without `put` and `put_many` merges no origins. In other programs,
-  a value keeps 4,096 origins, or one per item up to 65,536, and that of its last operand. This undoes a part of the
-  fix of B3; 0.2.0 kept four. An exact check of any number of records needs state for each. Refusing to write a value that has
-  lost origins would fail `put("top", top)`, which works in 0.2.0.
-- **Test:** `value_of_constant_size_has_a_bounded_state_and_is_checked_against_its_first_and_last_records` and
+- **Fix:** A program without `put` and `put_many` merges no origins. A state that exceeds its limit drops
+  [indirect origins](bug-refilled-dict-false-conflict.md), those of the values with the most first. Within a stop, so do values
+  with 16 or more when the heap exceeds 64 MiB.
+- **Undone:** The first fix also limited a value to 4,096 origins, or one per item up to 65,536. A second reading found that this
+  lost updates although the state had room, so the limit is gone.
+- **Tests:** `small_value_is_checked_against_each_of_thousands_of_records` failed with the limit.
+  `origins_of_one_small_value_do_not_exceed_the_state_limit`, `many_small_values_do_not_fill_the_state_with_origins` and
   `program_without_put_accumulates_no_origins`.
-- **Cost:** Trie nodes hold a count, so an origin takes about 46 bytes instead of 40.
-- **Remainder:** Many small values that together came from about 180,000 records still filled the state. A state that exceeds
-  its limit now drops [indirect origins](bug-refilled-dict-false-conflict.md), those of the values with the most first. Within a
-  stop, so do values with 16 or more when the heap exceeds 64 MiB. Test: `many_small_values_do_not_fill_the_state_with_origins`.
-- **No fix is possible** for a write to a record beyond the limits. Telling `put("top", top)` from a write to one of its n sources
-  needs state in proportion to n, and the state is limited. Keeping all origins was this bug, and a lossy summary gives false
-  conflicts. Expected failure: `small_value_is_checked_against_records_beyond_its_origin_limit`.
-- **Second reading:** Confirmed only from about 180,000 records, whose origins fill a state. The origins of that test's 4,200 take
-  200 KB, so the limit of 4,096 is a choice of cost. A state at its limit loses checks too: `extended_list_is_checked_at_the_state_limit` is expected to fail.
+- **Cost:** A small value that is merged from n records carries 46 n bytes, and [their keys](bug-scan-is-no-reread.md), at every hop:
+  427 KB for 8,000 records instead of at most 205 KB. Each hop pays 1 gas per 64 bytes. Two tests that asserted the limit now assert
+  56 bytes per record, and one of them checks all 8,000 records instead of four.
+- **No fix is possible** at the state's limit, which about 180,000 origins reach by themselves. Telling `put("top", top)` from a
+  write to one of its n sources needs state in proportion to n. Keeping all origins was this bug, a lossy summary gives false
+  conflicts, and refusing to write a value that has lost origins would fail `put("top", top)`, which works in 0.2.0.
+  Expected failure: `extended_list_is_checked_at_the_state_limit`.

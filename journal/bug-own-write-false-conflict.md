@@ -10,7 +10,8 @@
 - **Tests:** `put_of_a_temporary_refreshes_its_indirect_source`, `put_of_a_temporary_hides_no_other_change`.
 - **Cost:** Of two indirect copies of one version, the second overwrites the program's own `put` of the first, as in 0.2.0. The hop
   after such a `put` scans the words of the state, and a `put` of an indirect copy from the same stop pays gas to hash its record.
-- **Limit:** Any other write of the program is a change, as the manual says. That includes a `put` of a plain copy from the same
-  stop, such as `{**get(key), **value}`, unless `value` comes from an earlier stop and is merged once in this one.
-  The temporary has one direct origin, which does not show that it has received `value`. Refreshing after every direct `put` is the
-  rejected rule. Expected failure: `merge_into_the_current_record_refreshes_a_copy_from_the_same_stop`.
+- **Remainder:** `put(key, {**get(key), **value})` refreshed `value` only if that came from an earlier stop and was merged once. The
+  temporary has the origin of `value` behind its direct one, and `put` looked only at the first. It now replaces that second origin
+  if both have the same version, so no other program's change lies between them. A later merge in the stop sees the replacement.
+  Test: `merge_into_the_current_record_refreshes_a_copy_from_the_same_stop`.
+- **Limit:** Any other write of the program is a change, as the manual says.

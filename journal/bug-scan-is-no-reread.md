@@ -10,6 +10,10 @@
 - **Test:** `scan_rereads_the_empty_and_missing_records_of_its_range`.
 - **Cost:** After such a scan, an indirect copy overwrites an emptied or deleted record, as in 0.2.0. From its second hop on, a
   program with `put` passes over the result of each scan once more. Beyond 256 scans in a stop, the last range is widened.
-- **Open:** A missing record is reread only for a `put` in the stop of the scan. An origin holds a hash of its key, so the hop cannot
-  tell which origins lie in the range. A fix needs the keys or the ranges in the state, and was not attempted. Expected failure:
-  `scan_in_an_earlier_stop_rereads_a_missing_record`.
+- **Remainder:** A missing record was reread only for a `put` in the stop of the scan, because an origin held only a hash of its key.
+  In a program with `put` and `scan` it now holds the key too, and a scan rereads each such key of its range that it does not return.
+  Ranges in the state were rejected: they grow with every scan, and do not show whether the scan preceded the read.
+  Test: `scan_in_an_earlier_stop_rereads_a_missing_record`.
+- **Cost of the keys:** Each record that such a program carries over a hop takes its key's length more, rounded up to 8 bytes. A state
+  at its limit drops the keys first (`keys_of_origins_do_not_count_against_the_state_limit`). For those origins, and for those that
+  0.2.0 has created, the scan counts only within its stop.

@@ -27,6 +27,8 @@ pub(crate) struct Symbols {
     pub runtime: crate::classes::Runtime,
     /// Whether the module refers to `put` or `put_many`, the only functions that check the origins of a value.
     pub can_put: bool,
+    /// Whether the module refers to `scan`.
+    pub can_scan: bool,
 }
 
 #[derive(Debug, Default)]

@@ -163,6 +163,14 @@ pub(crate) fn get_slice(heap: &mut Heap, object: Value, bounds: SliceBounds) -> 
                 step: scale(indexes.step)?,
             })
         }
+        Kind::List
+            if length > 0
+                && indexes.step == 1
+                && heap.read_fields(object)? == [Value::from_usize(length)]
+                && heap.defer_reread(object)?.is_some() =>
+        {
+            crate::builtins::copy_sequence(heap, kind, object)
+        }
         _ => {
             // An empty slice uses no item, and so must not count as a reread.
             let source = if length == 0 { Block::default() } else { heap.get_item_block(object)? };
@@ -193,6 +201,9 @@ pub(crate) fn set_slice(heap: &mut Heap, list: Value, bounds: SliceBounds, sourc
     let item_count = heap.get_length(list)?;
     let indexes = resolve_slice(heap, bounds, item_count)?;
     let (start, length) = (indexes.start as usize, indexes.get_length() as usize);
+    if item_count == 0 && indexes.step == 1 && heap.defer_reread(source)?.is_some() {
+        return crate::builtins::extend_list(heap, list, source);
+    }
     let (container, replacement) = (heap.get_item_source(source), heap.collect_items(source)?);
     if indexes.step != 1 && replacement.len() != length {
         let count = replacement.len();

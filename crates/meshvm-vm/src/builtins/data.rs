@@ -191,8 +191,7 @@ fn record_scan(
         (None, Some(end_before)) => prefix_end.min(end_before.into()),
         (None, None) => prefix_end,
     };
-    heap.rereads.record_scan(start..end);
-    Ok(())
+    heap.record_scanned_range(start..end, records)
 }
 
 /// Raises `ConflictError` if an earlier stop read `value` from the record `key`, which has changed since.

@@ -36,6 +36,11 @@ pub(crate) fn copy_sequence(heap: &mut Heap, kind: Kind, iterable: Value) -> Res
         if iterable.has_tag(Kind::List) { heap.get_origins(iterable)? } else { heap.get_item_origins(iterable)? };
     let items = match iterable.kind() {
         Kind::Tuple if kind == Kind::Tuple => return Ok(iterable),
+        Kind::List if kind == Kind::List && heap.defer_reread(iterable)?.is_some() => {
+            let copy = heap.new_list(&[])?;
+            heap.try_share_unused_items(copy, iterable)?;
+            return heap.inherit_list_origin(copy, &origins);
+        }
         Kind::List | Kind::Tuple => {
             let items = heap.get_item_block(iterable)?;
             let copy = heap.concatenate_blocks(kind, &[items], 1)?;
@@ -50,6 +55,9 @@ pub(crate) fn copy_sequence(heap: &mut Heap, kind: Kind, iterable: Value) -> Res
 
 pub(crate) fn extend_list(heap: &mut Heap, list: Value, iterable: Value) -> Result<()> {
     heap.add_item_origins(list, iterable)?;
+    if heap.read_fields(list)? == [Value::ZERO] && heap.try_share_unused_items(list, iterable)? {
+        return Ok(());
+    }
     if iterable.has_tag(Kind::Iterator) {
         // If the iterator raises, its earlier items stay appended.
         let append_item =

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::{Heap, WORD_BYTES, new_memory_error};
 use crate::limits::MEMORY_BYTES_MAX;
-use crate::objects::{Origin, get_used_entry_words, is_dict_or_view};
+use crate::objects::{get_used_entry_words, is_dict_or_view};
 use crate::value::{Block, Kind, Span, Value};
 
 /// The longest span that counts against [`CopyOptions::short_input_bytes`].
@@ -27,7 +27,7 @@ pub(crate) struct CopyOptions {
     /// Besides those, short spans of the input are copied up to this total length. They are not counted
     /// in [`Collector::input_bytes`], so the collection must be committed.
     pub short_input_bytes: usize,
-    /// Drops the unused capacity of lists, dicts and strs.
+    /// Drops the unused capacity of lists, dicts and strs, and the keys of origins.
     pub trims_capacity: bool,
     pub packs_dicts: bool,
     /// Also packs the small dicts of scalars in the input that are not decoded yet.
@@ -194,9 +194,9 @@ impl Collector {
         if let Some(copy) = self.span_copies.get(&value) {
             return Ok(*copy);
         }
-        let copy = if let Some(origin) = heap.resolve_origin(value)? {
-            let offset = self.append_bytes(bytemuck::bytes_of(&origin))?;
-            Value::from_span(Kind::Origin, Span { offset, length: size_of::<Origin>(), ..span })
+        let copy = if let Some(origin) = heap.resolve_origin(value, self.options.trims_capacity)? {
+            let offset = self.append_bytes(&origin)?;
+            Value::from_span(Kind::Origin, Span { offset, length: origin.len(), ..span })
         } else {
             let buffer = heap.get_append_buffer(value).filter(|_| !self.options.trims_capacity);
             let bytes = heap.try_read_span(buffer.unwrap_or(span)).ok_or_else(new_corruption_error)?;

@@ -49,7 +49,7 @@ impl Heap {
 
     /// Decodes the items, or the keys and values, of the container that `container` refers to. Returns their storage
     /// and their number.
-    fn decode_children(&mut self, container: Value) -> Result<(Block, usize)> {
+    pub(crate) fn decode_children(&mut self, container: Value) -> Result<(Block, usize)> {
         let [_, encoding] = self.read_fields(container)?;
         let (document, mut reader) = (encoding.to_span(), Reader::new(self.get_bytes(encoding)?));
         let count = match reader.read_item().ok().filter(|_| encoding.has_tag(Kind::Document)) {
@@ -89,6 +89,7 @@ impl Heap {
     }
 
     pub(crate) fn decode_list(&mut self, list: Value) -> Result<Block> {
+        self.record_deferred_reread(list)?;
         if let Some(items) = self.expand_runs(self.find_list_body(list).unwrap_or(list))? {
             return Ok(Block { length: self.read_fields::<1>(list)?[0].to_usize(), ..items });
         }

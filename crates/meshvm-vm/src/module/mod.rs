@@ -180,9 +180,11 @@ impl Module {
             });
         }
         specialize::select_small_calls(&mut functions);
-        let can_put = program.constants.iter().any(
-            |constant| matches!(constant, Constant::Builtin(name) if name == "meshvm.put" || name == "meshvm.put_many"),
-        );
+        let has_builtin = |expected: &str| {
+            program.constants.iter().any(|constant| matches!(constant, Constant::Builtin(name) if name == expected))
+        };
+        let (can_put, can_scan) =
+            (has_builtin("meshvm.put") || has_builtin("meshvm.put_many"), has_builtin("meshvm.scan"));
         Ok(Self {
             hash: Self::compute_hash(bytes),
             code_bytes: CODE_EXPANSION_FACTOR * (bytes.len() - snapshot_bytes.len()),
@@ -197,7 +199,13 @@ impl Module {
             idle_heaps: Mutex::default(),
             global_names: program.global_names,
             fallbacks: program.fallbacks.iter().filter_map(find_fallback).collect(),
-            symbols: Arc::new(Symbols { function_names, exception_classes: pool.exception_classes, runtime, can_put }),
+            symbols: Arc::new(Symbols {
+                function_names,
+                exception_classes: pool.exception_classes,
+                runtime,
+                can_put,
+                can_scan,
+            }),
             registry: &REGISTRY,
         })
     }

@@ -17,6 +17,7 @@ mod record;
 mod rereads;
 mod text;
 mod types;
+mod unused_items;
 mod write_backs;
 
 pub(crate) use big_int::{check_bit_count, convert_int_to_float, get_int_hash_key};
@@ -30,7 +31,6 @@ pub(crate) use exception::ExceptionClass;
 pub(crate) use iterator::{GENERATOR_FINISHED, GENERATOR_HEADER_LENGTH, GENERATOR_RUNNING, IteratorMode};
 pub(crate) use meshvm_document::are_bytes_equal;
 pub(crate) use number::Number;
-pub(crate) use origin::Origin;
 pub(crate) use origin_transfer::Transfer;
 pub(crate) use range::IntRange;
 pub(crate) use record::{INDEXED_BYTES, RecordWriter};

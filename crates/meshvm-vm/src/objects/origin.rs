@@ -2,7 +2,7 @@
 //!
 //! Reading a record hashes nothing. Its origin is a `RecordSource`, which refers to bytes that the read has copied
 //! anyway, and the collector replaces that with an `Origin` if the value survives. An `Origin` among the old objects
-//! therefore belongs to an earlier stop.
+//! therefore belongs to an earlier stop. In a program that can scan, its key follows it until the state reaches its limit.
 //!
 //! An origin is *direct* in the record itself and in its plain copies, and *indirect* in every other value that received
 //! its items together. `put` always checks a direct origin. An indirect one only says that the value may be outdated: it
@@ -19,13 +19,14 @@ use twox_hash::XxHash3_64;
 use super::origin_trie::Precedence;
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::{Heap, WORD_BYTES};
+use crate::host::KEY_BYTES_MAX;
 use crate::value::{Kind, Span, Value};
 
 const METADATA_FIELD: usize = 2;
 /// Equals the content of no record, because MessagePack does not use this byte.
 const INVALID_DOCUMENT: &[u8] = &[0xc1];
 pub(super) const DIRECT_COUNT_MAX: usize = 4;
-/// The direct origins, and two tries of indirect ones.
+/// The direct origins, and the tries of indirect ones.
 const TRIE_COUNT_MAX: usize = DIRECT_COUNT_MAX + 2;
 
 /// Tries, which can be single origins. See `origin_trie`.
@@ -53,9 +54,21 @@ pub(crate) struct Origin {
 }
 
 impl Origin {
+    pub(crate) fn encode(self, key: &[u8]) -> SmallVec<[u8; 64]> {
+        let mut bytes = SmallVec::from_slice(bytemuck::bytes_of(&self));
+        bytes.extend_from_slice(key);
+        bytes
+    }
+
     pub(crate) fn has_content(self, document: &[u8]) -> bool {
         self.content_hash == XxHash3_64::oneshot(document)
     }
+}
+
+/// The hashes and the key in the bytes of an `Origin`.
+pub(super) fn split_origin(bytes: &[u8]) -> Option<(Origin, &[u8])> {
+    let (hashes, key) = bytes.split_at_checked(size_of::<Origin>())?;
+    (key.len() <= KEY_BYTES_MAX).then(|| (bytemuck::pod_read_unaligned(hashes), key))
 }
 
 impl Heap {
@@ -75,10 +88,26 @@ impl Heap {
     pub(crate) fn read_origin(&self, origin: Value) -> Result<Origin> {
         let bytes = self.get_bytes(origin)?;
         if !origin.has_tag(Kind::RecordSource) {
-            return bytemuck::try_pod_read_unaligned(bytes).map_err(|_| new_corruption_error());
+            return split_origin(bytes).map(|(origin, _)| origin).ok_or_else(new_corruption_error);
         }
         let (key, document) = super::record::split_source(bytes).ok_or_else(new_corruption_error)?;
         Ok(self.compute_origin(key, document))
+    }
+
+    /// The part of `key` that an `Origin` stores. Only a scan needs it, to find that the record is missing.
+    fn select_stored_key<'a>(&self, key: &'a [u8]) -> &'a [u8] {
+        if self.symbols.can_put && self.symbols.can_scan { key } else { &[] }
+    }
+
+    /// The key that is stored with a `RecordSource` or an `Origin`, which may be empty.
+    pub(crate) fn read_origin_key(&self, origin: Value) -> Result<&[u8]> {
+        let bytes = self.get_bytes(origin)?;
+        let key = if origin.has_tag(Kind::RecordSource) {
+            super::record::split_source(bytes).map(|(key, _)| key)
+        } else {
+            split_origin(bytes).map(|(_, key)| key)
+        };
+        key.map(|key| self.select_stored_key(key)).ok_or_else(new_corruption_error)
     }
 
     pub(super) fn read_location_hash(&self, origin: Value) -> Result<u64> {
@@ -171,8 +200,8 @@ impl Heap {
         origin.to_span().offset < self.stop_start * WORD_BYTES
     }
 
-    pub(super) fn new_origin(&mut self, origin: Origin) -> Result<Value> {
-        Ok(Value::from_span(Kind::Origin, self.new_span(bytemuck::bytes_of(&origin))?))
+    pub(super) fn new_origin(&mut self, origin: Origin, key: &[u8]) -> Result<Value> {
+        Ok(Value::from_span(Kind::Origin, self.new_span(&origin.encode(self.select_stored_key(key)))?))
     }
 
     pub(crate) fn count_indirect_origins(&self, container: Value) -> Result<usize> {
@@ -223,22 +252,19 @@ impl Heap {
 
     /// Records that `value` has been written to `key` as `document`, if it came from that record.
     pub(crate) fn refresh_origin(&mut self, value: Value, key: &str, document: &[u8]) -> Result<()> {
-        self.invalidate_write_back(key);
         let mut origins = self.get_origins(value)?;
-        if origins.is_empty() {
+        let location_hash = if origins.is_empty() { 0 } else { self.hash_location(key.as_bytes()) };
+        let Some((index, previous)) = self.find_origin(&origins, location_hash)? else {
+            self.invalidate_write_back(key);
             return Ok(());
-        }
+        };
+        let replaced = self.find_written_back_origin(previous, &origins[index + 1..], location_hash)?;
         let origin = self.compute_origin(key.as_bytes(), document);
-        let Some((index, previous)) = self.find_origin(&origins, origin.location_hash)? else { return Ok(()) };
-        // An indirect origin from an earlier stop becomes direct when its entries overwrite current ones.
-        if !is_direct(previous) || self.is_from_earlier_stop(previous) {
-            if previous.has_tag(Kind::RecordSource) {
-                self.charge_bytes(previous.to_span().length)?;
-            }
-            let replaced = self.read_origin(previous)?;
-            self.rereads.write_backs.insert(replaced, origin);
+        match replaced {
+            Some(replaced) => self.rereads.write_backs.insert(replaced, origin),
+            None => self.invalidate_write_back(key),
         }
-        let origin = self.new_origin(origin)?;
+        let origin = self.new_origin(origin, key.as_bytes())?;
         let origin = if is_direct(previous) { origin } else { mark_indirect(origin) };
         origins[index] = self.merge_tries(origins[index], origin, Precedence::Source)?;
         self.set_origins(value, &origins)

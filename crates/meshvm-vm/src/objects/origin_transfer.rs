@@ -8,10 +8,6 @@ use crate::fault::Result;
 use crate::heap::Heap;
 use crate::value::{Kind, Value};
 
-/// A value keeps one origin per item, but the limit is within these bounds. An origin takes about 46 bytes of the state.
-const ORIGIN_LIMIT_MIN: usize = 1 << 12;
-const ORIGIN_LIMIT_MAX: usize = 1 << 16;
-
 /// How a target receives the items of a source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Transfer {
@@ -72,7 +68,8 @@ impl Heap {
             } else if !overwrites {
                 // Otherwise, the indirect origin of the source takes over.
                 direct.extend(is_earlier.then_some(origin));
-            } else if (is_earlier && self.read_origin(origin)? == self.read_origin(other)?)
+            } else if self.is_written_back(other)?
+                || (is_earlier && self.read_origin(origin)? == self.read_origin(other)?)
                 || !self.may_share_key(base, source)?
             {
                 direct.push(origin);
@@ -88,6 +85,7 @@ impl Heap {
             let becomes_direct = is_direct(origin)
                 || (overwrites
                     && self.is_older_than_duplicate(origin, &origins)?
+                    && !self.is_written_back(origin)?
                     && self.may_share_key(base, source)?);
             if !becomes_direct {
                 added_tries.push(origin);
@@ -96,10 +94,14 @@ impl Heap {
                 direct.push(mark_direct(origin));
             }
         }
-        let tries = origins.into_iter().filter(|origin| !is_direct(*origin)).collect();
-        let precedence = if transfer == Transfer::AddedItems { Precedence::EarlierStop } else { Precedence::Source };
-        let item_count = self.count_source_items(target)? + self.count_source_items(source)?;
-        direct.extend(self.merge_indirect_origins(tries, added_tries, precedence, item_count)?);
+        let mut tries: Origins = origins.into_iter().filter(|origin| !is_direct(*origin)).collect();
+        if !added_tries.is_empty() {
+            let precedence =
+                if transfer == Transfer::AddedItems { Precedence::EarlierStop } else { Precedence::Source };
+            let mut operands = tries.drain(..).chain(added_tries);
+            direct.push(operands.try_fold(Value::ZERO, |merged, trie| self.merge_tries(merged, trie, precedence))?);
+        }
+        direct.extend(tries);
         self.set_origins(target, &direct)
     }
 
@@ -144,43 +146,6 @@ impl Heap {
         }
         let duplicate = self.find_origin(origins, self.read_location_hash(trie)?)?;
         Ok(duplicate.is_some_and(|(_, duplicate)| !self.is_from_earlier_stop(duplicate)))
-    }
-
-    /// Returns one trie. Beyond the limit for `item_count` items, returns the largest trie and one added origin.
-    fn merge_indirect_origins(
-        &mut self,
-        tries: Origins,
-        added_tries: Origins,
-        precedence: Precedence,
-        item_count: usize,
-    ) -> Result<Origins> {
-        if added_tries.is_empty() {
-            return Ok(tries);
-        }
-        let (mut merged, mut largest) = (Value::ZERO, Value::ZERO);
-        for &trie in tries.iter().chain(&added_tries) {
-            merged = self.merge_tries(merged, trie, precedence)?;
-            if self.count_origins(trie)? > self.count_origins(largest)? {
-                largest = trie;
-            }
-        }
-        if self.count_origins(merged)? <= item_count.clamp(ORIGIN_LIMIT_MIN, ORIGIN_LIMIT_MAX) {
-            return Ok(Origins::from_slice(&[merged]));
-        }
-        let last = match added_tries.iter().find(|trie| !trie.has_tag(Kind::Tuple)) {
-            Some(&origin) => self.search_trie(merged, self.read_location_hash(origin)?)?,
-            None => None,
-        };
-        match last {
-            Some(last) if self.search_trie(largest, self.read_location_hash(last)?)?.is_none() => {
-                Ok(Origins::from_slice(&[largest, last]))
-            }
-            _ => Ok(Origins::from_slice(&[self.merge_tries(
-                largest,
-                last.unwrap_or(Value::ZERO),
-                Precedence::Source,
-            )?])),
-        }
     }
 
     /// The length of [`Self::get_item_source`], or 1 if that is no builtin container.

@@ -1,13 +1,15 @@
 //! The records that an earlier stop has read, and whose items the current stop has used again.
 //!
 //! Items carry no origins, so any value may have received those items. A *reread* therefore makes all indirect origins
-//! of its record current. Testing whether a record exists, or reading its length or a field of a dict, is no reread.
+//! of its record current. Testing whether a record exists, formatting it, or reading its length or a field of a dict, is no
+//! reread.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-use super::origin::{Origin, is_direct, mark_indirect};
+use super::origin::{Origin, is_direct, mark_indirect, split_origin};
 use super::write_backs::WriteBacks;
 use crate::fault::Result;
 use crate::heap::Heap;
@@ -17,6 +19,7 @@ use crate::value::{Kind, Value};
 pub(crate) const MISSING_DOCUMENT: &[u8] = &[];
 /// Further scans of a stop widen its last range.
 const SCANNED_RANGE_COUNT_MAX: usize = 256;
+const KEY_SEARCH_GAS: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 struct Reread {
@@ -29,8 +32,13 @@ struct Reread {
 pub(crate) struct Rereads {
     /// Has an entry for the location of each origin from an earlier stop, which bounds its size. `None` until needed.
     locations: Option<FxHashMap<u64, Option<Reread>>>,
-    /// The key ranges of the scans of this stop. An origin has no key, so only `put` can look a record up in them.
+    /// The keys of the origins from earlier stops in the current partition. `None` until a scan needs them.
+    earlier_keys: Option<BTreeSet<Vec<u8>>>,
+    /// The key ranges of the scans of this stop, in which `put` looks up the record of an origin that has no key.
     scanned_ranges: Vec<Range<Vec<u8>>>,
+    /// Whether this stop has deferred a reread. See `unused_items`.
+    pub(super) has_unused_items: bool,
+    is_suspended: bool,
     pub(super) write_backs: WriteBacks,
 }
 
@@ -46,10 +54,11 @@ impl Rereads {
     pub(crate) fn get_buffer_bytes(&self) -> usize {
         self.locations.as_ref().map_or(0, |locations| locations.capacity() * size_of::<(u64, Option<Reread>)>())
             + self.scanned_ranges.iter().map(|range| range.start.capacity() + range.end.capacity()).sum::<usize>()
+            + self.earlier_keys.iter().flatten().map(|key| size_of_val(key) + key.capacity()).sum::<usize>()
             + self.write_backs.get_buffer_bytes()
     }
 
-    pub(crate) fn record_scan(&mut self, range: Range<Vec<u8>>) {
+    fn add_scanned_range(&mut self, range: Range<Vec<u8>>) {
         let is_full = self.scanned_ranges.len() == SCANNED_RANGE_COUNT_MAX;
         let range = match self.scanned_ranges.pop_if(|_| is_full) {
             Some(last) => last.start.min(range.start)..last.end.max(range.end),
@@ -74,7 +83,7 @@ impl Heap {
     #[inline]
     fn try_read_earlier_origin(&self, word: Value) -> Option<Origin> {
         let is_origin = word.has_tag(Kind::Origin) && !word.to_span().is_in_input && self.is_from_earlier_stop(word);
-        bytemuck::try_pod_read_unaligned(is_origin.then(|| self.try_read_span(word.to_span()))??).ok()
+        split_origin(is_origin.then(|| self.try_read_span(word.to_span()))??).map(|(origin, _)| origin)
     }
 
     fn get_earlier_locations(&mut self) -> &mut FxHashMap<u64, Option<Reread>> {
@@ -94,7 +103,18 @@ impl Heap {
         }
     }
 
-    fn record_direct_origins(&mut self, metadata: Value) -> Result<()> {
+    /// Runs `read`, which must pass no item of a dict to the program, without recording rereads.
+    pub(crate) fn run_without_rereads<T>(&mut self, read: impl FnOnce(&mut Self) -> T) -> T {
+        let was_suspended = std::mem::replace(&mut self.rereads.is_suspended, true);
+        let result = read(self);
+        self.rereads.is_suspended = was_suspended;
+        result
+    }
+
+    pub(super) fn record_direct_origins(&mut self, metadata: Value) -> Result<()> {
+        if self.rereads.is_suspended {
+            return Ok(());
+        }
         for source in self.unpack_origins(metadata)? {
             if !is_direct(source) || self.is_from_earlier_stop(source) || self.get_earlier_locations().is_empty() {
                 continue;
@@ -133,9 +153,38 @@ impl Heap {
             }
         };
         let origin = self.compute_origin(self.get_bytes(self.unwrap_instance(key))?, document);
+        self.record_itemless_reread(origin);
+        Ok(())
+    }
+
+    fn record_itemless_reread(&mut self, origin: Origin) {
         if let Some(entry) = self.get_earlier_locations().get_mut(&origin.location_hash) {
             *entry = Some(Reread { source: Value::NONE, origin });
         }
+    }
+
+    fn collect_earlier_keys(&self) -> BTreeSet<Vec<u8>> {
+        let find_key = |(word, origin): (Value, Origin)| {
+            self.read_origin_key(word).ok().filter(|key| self.hash_location(key) == origin.location_hash)
+        };
+        self.iterate_earlier_origins().filter_map(find_key).map(<[u8]>::to_vec).collect()
+    }
+
+    /// Follows a scan of `range` that has returned the tuples `records`. It rereads the records that it lacks.
+    pub(crate) fn record_scanned_range(&mut self, range: Range<Vec<u8>>, records: &[Value]) -> Result<()> {
+        if range.is_empty() || self.get_earlier_locations().is_empty() {
+            return Ok(());
+        }
+        let earlier_keys = self.rereads.earlier_keys.take().unwrap_or_else(|| self.collect_earlier_keys());
+        for key in earlier_keys.range(range.clone()) {
+            self.charge(KEY_SEARCH_GAS)?;
+            let read_key = |pair: &Value| self.get_bytes(self.read_fields::<1>(*pair).ok()?[0]).ok();
+            if records.binary_search_by_key(&Some(&key[..]), read_key).is_err() {
+                self.record_itemless_reread(self.compute_origin(key, MISSING_DOCUMENT));
+            }
+        }
+        self.rereads.earlier_keys = Some(earlier_keys);
+        self.rereads.add_scanned_range(range);
         Ok(())
     }
 
@@ -151,6 +200,7 @@ impl Heap {
 
     /// Before a hop, updates the indirect origins that `roots` reach, so that the rereads need not travel.
     pub(crate) fn apply_rereads(&mut self, roots: &[Value]) -> Result<()> {
+        self.record_surviving_rereads(roots)?;
         let has_rereads = self.rereads.locations.iter().flatten().any(|(_, reread)| reread.is_some());
         if (!has_rereads && self.rereads.write_backs.is_empty())
             || self.iterate_earlier_origins().all(|(word, _)| self.find_newer_origin(word).is_none())
@@ -161,10 +211,14 @@ impl Heap {
         let objects = self.list_reachable_objects(roots, self.patches.shared_length)?;
         let mut replacements = FxHashMap::default();
         for offset in objects.iter().flat_map(|object| object.to_block().to_range()).chain(patched_offsets) {
-            let Some(origin) = self.find_newer_origin(self.load(offset)?) else { continue };
+            let word = self.load(offset)?;
+            let Some(origin) = self.find_newer_origin(word) else { continue };
             let replacement = match replacements.get(&origin.location_hash) {
                 Some(replacement) => *replacement,
-                None => mark_indirect(self.new_origin(origin)?),
+                None => {
+                    let key = self.read_origin_key(word)?.to_vec();
+                    mark_indirect(self.new_origin(origin, &key)?)
+                }
             };
             replacements.insert(origin.location_hash, replacement);
             self.store(offset, replacement)?;

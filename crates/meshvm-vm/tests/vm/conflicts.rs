@@ -159,9 +159,42 @@ fn scan_rereads_the_empty_and_missing_records_of_its_range() {
 }
 
 #[test]
-#[should_panic(expected = "false conflict")]
 fn scan_in_an_earlier_stop_rereads_a_missing_record() {
-    assert_eq!(write_back_after_read("delete('list')", "scan(); hop('a')"), "written", "false conflict");
+    for (read, copy) in [("[*get('list')]", "pass"), ("get('list')", "parcel = [*parcel]")] {
+        for write in ["pass", "parcel.append(2); put('list', parcel[:])", "put('list', [2]); sum(get('list'))"] {
+            let change = format!("{copy}; {write}; hop('a'); delete('list')");
+            let put_after = |steps: &str| write_back(read, &change, &format!("{steps}; put('list', parcel)"));
+            for steps in ["scan(); hop('a')", "scan('l', limit=1); hop('b'); hop('a')"] {
+                assert_eq!(put_after(steps), "written", "false conflict: {change}; {steps}");
+            }
+            let other_steps = [
+                "scan('k'); hop('a')",
+                "scan(limit=2); hop('a')",
+                "hop('b'); scan(); hop('a')",
+                "scan(); hop('a'); put('list', [3])",
+                "put('list', [3]); scan(); delete('list'); hop('a')",
+            ];
+            for steps in other_steps {
+                assert_eq!(put_after(steps), "conflict", "{change}; {steps}");
+            }
+        }
+    }
+}
+
+#[test]
+fn keys_of_origins_do_not_count_against_the_state_limit() {
+    let body = "
+        hop('a')
+        put_many({f'{index:01000}': [index] for index in range(9000)})
+        records = [[*record] for _, record in scan()]
+        put(f'{7:01000}', [])
+        hop('a')
+        try:
+            put(f'{7:01000}', records[7])
+        except ConflictError:
+            return len(records)
+    ";
+    assert_eq!(evaluate(body), "9000");
 }
 
 #[test]
@@ -218,9 +251,15 @@ fn list_record_with_an_appended_tuple_is_no_list_of_entries() {
 }
 
 #[test]
-#[should_panic(expected = "false conflict")]
 fn merge_into_the_current_record_refreshes_a_copy_from_the_same_stop() {
-    let merge = "parcel['count'] += 1; put('key', {**get('key'), **parcel})";
-    let change = format!("parcel = dict(get('key').items()); {merge}");
-    assert_eq!(write_back("None", &change, merge), "written", "false conflict");
+    let copy = "dict(get('key').items())";
+    for value in ["{**get('key'), **parcel}", "get('key') | parcel", "{**rate, **get('key'), **parcel}"] {
+        let merge = format!("parcel['count'] += 1; put('key', {value})");
+        for change in [format!("parcel = {copy}; {merge}"), format!("{merge}; {merge}; {merge}")] {
+            assert_eq!(write_back(copy, &change, &merge), "written", "false conflict: {change}");
+            assert_eq!(write_back(copy, &format!("{change}; {CHANGE}"), &merge), "conflict", "{change}");
+        }
+    }
+    let change = "put('list', [7]); put('list', get('list') + parcel)";
+    assert_eq!(write_back("[*get('list')]", change, "put('list', parcel)"), "conflict");
 }

@@ -172,7 +172,7 @@ fn merging_records_takes_bounded_gas_and_state_for_each() {
         let outcome = runner.run("null");
         assert!(outcome.error.is_none() && outcome.usage.gas_used < 1000 * RECORD_COUNT as u64, "{merge}: {outcome:?}");
         let bytes_per_record = measure_heap(&runner.states[1]) / RECORD_COUNT;
-        assert!(bytes_per_record <= 40, "{merge}: {bytes_per_record}");
+        assert!(bytes_per_record <= 56, "{merge}: {bytes_per_record}");
     }
 }
 
@@ -311,7 +311,7 @@ fn comprehension_of_the_current_record_stays_current_when_it_is_extended() {
 }
 
 #[test]
-fn value_of_constant_size_has_a_bounded_state_and_is_checked_against_its_first_and_last_records() {
+fn value_of_constant_size_is_checked_against_each_of_its_records() {
     let top_three = ("[]", "[0]", "merged = sorted(merged + record)[-3:]");
     let sum = ("Counter()", "{'count': 1}", "merged.update(record)");
     for (empty, record, merge) in MERGES.into_iter().chain([top_three, sum]) {
@@ -321,15 +321,29 @@ fn value_of_constant_size_has_a_bounded_state_and_is_checked_against_its_first_a
     merged = {empty}
     for _, record in scan():
         {merge}
-    keys = ['1000', '1001', '1002', '8999']
-    put_many(dict.fromkeys(keys, 1))
+    put_many(dict.fromkeys(map(str, range(1000, 9000)), 1))
     hop('a')
-    return all(conflicts(key, merged) for key in keys)"
+    return sum(conflicts(str(index), merged) for index in range(1000, 9000))"
         ));
-        assert_eq!(format_result(&runner.run("null")), "true", "{merge}");
+        assert_eq!(format_result(&runner.run("null")), "8000", "{merge}");
         let byte_count = measure_heap(&runner.states[1]);
-        assert!(byte_count < 50 * 4096, "{merge}: {byte_count}");
+        assert!(byte_count < 56 * 8000, "{merge}: {byte_count}");
     }
+}
+
+#[test]
+fn origins_of_one_small_value_do_not_exceed_the_state_limit() {
+    let body = "
+    top = []
+    for batch_index in range(12):
+        hop(str(batch_index))
+        put_many({str(index): [batch_index + index] for index in range(20_000)})
+        for _, values in scan():
+            top = sorted(top + values)[-3:]
+    hop('a')
+    put('top', top)
+    return top";
+    assert_eq!(evaluate(body), "[20009,20009,20010]");
 }
 
 #[test]
@@ -386,17 +400,16 @@ fn stale_slice_of_a_concatenation_with_the_current_record_conflicts() {
 }
 
 #[test]
-#[should_panic(expected = "lost update")]
-fn small_value_is_checked_against_records_beyond_its_origin_limit() {
-    assert!(has_conflict_beyond_origin_limit("[stale, get('other'), get('n999')]"), "lost update");
+fn small_value_is_checked_against_each_of_thousands_of_records() {
+    assert!(has_conflict_after_many_records("[stale, get('other'), get('n999')]"), "lost update");
 }
 
 #[test]
 fn small_value_is_checked_against_its_penultimate_record() {
-    assert!(has_conflict_beyond_origin_limit("[stale, get('other')]"), "lost update");
+    assert!(has_conflict_after_many_records("[stale, get('other')]"), "lost update");
 }
 
-fn has_conflict_beyond_origin_limit(last_records: &str) -> bool {
+fn has_conflict_after_many_records(last_records: &str) -> bool {
     let statement = format!(
         "put_many({{f'n{{index}}': {{}} for index in range(4200)}}); value = {{}}
     for record in [record for _, record in scan('n')] + {last_records}: value.update(record)"
@@ -411,7 +424,6 @@ fn stale_items_that_replace_the_popped_current_ones_conflict() {
 }
 
 #[test]
-#[should_panic(expected = "lost update")]
 fn stale_items_that_replace_the_current_ones_in_a_list_subclass_conflict() {
     let statement = "value = Items(get('key')); value.clear(); value.extend(iter(stale))";
     assert!(has_conflict("[1]", "[2]", statement), "lost update");
@@ -494,4 +506,49 @@ fn read_that_uses_no_items_leaves_a_copy_stale() {
     check_copies("{'weight': 1}", "{'weight': 2}", &statements);
     check_copies("[1]", "[2]", &["value = [*stale]; assert len(get('key'))", "value = stale[:]; sum(get('key'))"]);
     assert!(has_conflict("[1]", "[2]", "value = [*stale]; sum(get('key')); put('key', [3])"));
+}
+
+#[test]
+fn copy_of_the_current_list_is_a_reread_only_if_its_items_are_used() {
+    for copy in ["list(current)", "current.copy()", "current[:]", "[*current]", "Items(current)", "list([*current])"] {
+        let copy = format!("current = get('key'); items = {copy}");
+        let statements = [
+            format!("{copy}; items.clear(); items.extend(stale); value = items"),
+            format!("{copy}; del items[:]; items += stale; value = items"),
+            format!("{copy}; value = [*stale]; assert len(items) == 1"),
+        ];
+        check_copies("[1]", "[2]", &statements.each_ref().map(String::as_str));
+        let uses = [
+            "value.append(items[0])",
+            "value.append(current[0])",
+            "value += items",
+            "items += get('other'); value.append(items[0])",
+            "[[0] * 99 for _ in range(9999)]; value.append(items[0])",
+            "hop('a'); value.append(items[0])",
+            "value.append(items[0]); items.clear()",
+        ];
+        for statement in uses.map(|usage| format!("value = [*stale]; {copy}; {usage}")) {
+            assert!(!has_conflict("[1]", "[2]", &statement), "{statement}");
+        }
+        let body = format!(
+            "
+    put('key', [[1], 2]); stale = get('key'); hop('a')
+    {copy}; print(items); hop('a')
+    items[0].append(3); items[1] = 4; current.append(5)
+    return items, current, stale"
+        );
+        assert_eq!(evaluate(&body), "[[[1,3],4],[[1,3],2,5],[[1],2]]", "{copy}");
+    }
+}
+
+#[test]
+fn formatting_the_current_record_is_no_reread() {
+    for (initial, current, copy) in [("[1]", "[2]", "[*stale]"), ("{'a': 1}", "{'a': 2}", "OrderedDict(stale)")] {
+        for text in ["print(record)", "print(f'{record}')", "repr([record])", "'%s' % (record,)", "print(scan())"] {
+            let statement = format!("value = {copy}; record = get('key'); {text}");
+            check_copies(initial, current, &[&statement]);
+            let statement = format!("{statement}\n    for item in record: pass");
+            assert!(!has_conflict(initial, current, &statement), "{statement}");
+        }
+    }
 }
