@@ -1,13 +1,13 @@
 //! Finds the header and the delimiter of CSV, and tells data rows from others.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use super::CsvOptions;
 use super::csv_delimiter::{DELIMITERS, choose_delimiter};
 use super::csv_numbers::is_digits;
-use super::csv_rows::{Row, RowBlock, RowParser, count_line_breaks, truncate_text};
+use super::csv_rows::{Row, RowBlock, RowError, RowParser, count_line_breaks, truncate_text};
 use super::rows::RowLayout;
 use super::template::{find_column, is_same_title};
 
@@ -136,6 +136,9 @@ impl Header {
                 );
             }
         }
+        if has_header_row && row.len() == 1 && self.title_count > 1 && self.is_delimited_header(row.get_cell(0)) {
+            return Err("the row is a second header with another delimiter; import each file by itself".to_owned());
+        }
         let has_title = |&index: &usize| row.iter_cells().any(|cell| is_same_title(cell, &self.titles[index]));
         if self.name_indexes.iter().flatten().all(has_title) {
             let is_title = |cell: &&str| !cell.is_empty() && find_column(&self.titles, cell).is_some();
@@ -149,12 +152,10 @@ impl Header {
                 }
                 _ => true,
             };
-            // A number shows data, unless it is as long as a numeric title, or several names are their own titles.
-            let is_number = |cell: &str| is_digits(&cell.replace(['.', ',', '-'], ""));
+            // A number shows data, unless it resembles a numeric title, or several names are their own titles.
             let is_own_title = |&index: &usize| self.is_name_column(index) && row.get_cell(index) == self.titles[index];
             let is_data = || {
-                let resembles_title =
-                    |cell: &str| self.titles.iter().any(|title| is_number(title) && title.len() == cell.len());
+                let resembles_title = |cell: &str| self.titles.iter().any(|title| may_follow_title(cell, title));
                 row.iter_cells().any(|cell| is_number(cell) && !resembles_title(cell))
                     && (0..self.titles.len()).filter(is_own_title).count() < 2
             };
@@ -176,6 +177,17 @@ impl Header {
         Err(format!("the row has {} cells, but the header has {}; {hint}", row.len(), self.titles.len()))
     }
 
+    /// Whether some delimiter splits `cell` into parts among which are the titles of all names.
+    fn is_delimited_header(&self, cell: &str) -> bool {
+        DELIMITERS.into_iter().map(char::from).filter(|&delimiter| cell.contains(delimiter)).any(|delimiter| {
+            let parts = cell.split(delimiter).map(|part| part.trim().trim_matches('"'));
+            self.name_indexes
+                .iter()
+                .flatten()
+                .all(|&index| parts.clone().any(|part| is_same_title(part, &self.titles[index])))
+        })
+    }
+
     fn get_titled_length(&self) -> usize {
         self.titles.iter().rposition(|title| !title.is_empty()).map_or(0, |index| index + 1)
     }
@@ -183,6 +195,70 @@ impl Header {
     fn is_repeated_by(&self, row: Row) -> bool {
         let get_title = |index| self.titles.get(index).map_or("", String::as_str);
         (0..row.len().max(self.titles.len())).all(|index| is_same_title(row.get_cell(index), get_title(index)))
+    }
+}
+
+fn is_number(cell: &str) -> bool {
+    is_digits(&cell.replace(['.', ',', '-'], ""))
+}
+
+/// Whether `number` could be in the series of a numeric `title`. Any can, except that a series of dates keeps its year.
+fn may_follow_title(number: &str, title: &str) -> bool {
+    let has_year = |text: &str| {
+        text.split(['.', '-'])
+            .any(|part| part.len() >= 4 && ["19", "20"].iter().any(|century| part.starts_with(century)))
+    };
+    is_number(title) && (!has_year(title) || has_year(number) || title.len() == number.len())
+}
+
+/// Finds the title rows of a later part of concatenated files. They precede a repeated header, and fill the same cells as
+/// those of the first part.
+pub(super) struct TitleDetector {
+    /// The `get_cell_mask` of each title row.
+    title_masks: Vec<u64>,
+    /// The line number and mask of equally many preceding rows.
+    last_rows: VecDeque<(u64, u64)>,
+}
+
+fn get_cell_mask(row: Row) -> u64 {
+    row.iter_cells()
+        .take(u64::BITS as usize)
+        .enumerate()
+        .map(|(index, cell)| u64::from(!cell.is_empty()) << index)
+        .sum()
+}
+
+impl TitleDetector {
+    /// `header_lines` end with the header.
+    pub(super) fn new(header_lines: &[u8], header: &Header, options: &CsvOptions) -> Self {
+        let (rows, _) = RowParser::new(header.delimiter, options.quote_style).parse_block(header_lines, true);
+        let title_rows = rows.iter_rows().take_while(|&row| !header.is_repeated_by(row));
+        Self { title_masks: title_rows.map(get_cell_mask).collect(), last_rows: VecDeque::new() }
+    }
+
+    /// Removes the first title rows of `block` and all rows after them, and then fails.
+    pub(super) fn check_block(&mut self, block: &mut RowBlock, header: &Header) -> Result<(), RowError> {
+        if self.title_masks.is_empty() || header.title_count == 1 {
+            return Ok(());
+        }
+        let header_line_number = block.iter_rows().find_map(|row| {
+            if self.last_rows.iter().map(|(_, mask)| mask).eq(&self.title_masks) && header.is_repeated_by(row) {
+                return Some(row.line_number);
+            }
+            if self.last_rows.len() == self.title_masks.len() {
+                self.last_rows.pop_front();
+            }
+            self.last_rows.push_back((row.line_number, get_cell_mask(row)));
+            None
+        });
+        let Some(header_line_number) = header_line_number else { return Ok(()) };
+        let line_number = self.last_rows[0].0;
+        block.truncate_rows(line_number);
+        let message = format!(
+            "the rows up to the repeated header on line {header_line_number} look like its titles; import each file by itself, \
+             or delete that header if they are data"
+        );
+        Err(RowError { line_number, message })
     }
 }
 

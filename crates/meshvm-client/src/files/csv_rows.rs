@@ -26,6 +26,11 @@ pub(super) struct RowBlock {
 }
 
 impl RowBlock {
+    /// Keeps the rows before `line_number`.
+    pub(super) fn truncate_rows(&mut self, line_number: u64) {
+        self.rows.retain(|row| row.0 < line_number);
+    }
+
     pub(super) fn iter_rows(&self) -> impl Iterator<Item = Row<'_>> {
         self.rows.iter().map(|(line_number, cells)| Row {
             line_number: *line_number,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::CsvOptions;
 use super::chunks::{Block, CHUNK_BYTES};
 use super::csv_columns::{CellFormat, ColumnType, Currency, find_non_numeric_outlier};
-use super::csv_header::{HEADER_SEARCH_BYTES, Header, describe_missing_header};
+use super::csv_header::{HEADER_SEARCH_BYTES, Header, TitleDetector, describe_missing_header};
 use super::csv_numbers::is_rounded_number;
 use super::csv_rows::{Row, RowBlock, RowError, RowParser, count_line_breaks, get_valid_lines, truncate_text};
 use super::rows::{ENCODING_HINT, RowLayout};
@@ -58,6 +58,7 @@ pub(super) struct CsvBlocks {
     /// `None` after the last block.
     reader: Option<TextReader>,
     parser: RowParser,
+    title_detector: TitleDetector,
     schema: Arc<Schema>,
     first_block: Option<Block>,
     byte_count: usize,
@@ -103,6 +104,7 @@ impl CsvBlocks {
         let mut blocks = Self {
             reader: Some(reader),
             parser,
+            title_detector: TitleDetector::new(header_lines, &header, &options),
             schema: Arc::new(Schema::new(file_name, layout, options, header)?),
             first_block: None,
             byte_count: header_lines.len(),
@@ -115,7 +117,8 @@ impl CsvBlocks {
 
     /// `read_outcome` is present if `lines` are the last.
     fn create_block(&mut self, lines: &[u8], read_outcome: Option<Result<()>>) -> Result<Block> {
-        let (rows, parse_outcome) = self.parser.parse_block(lines, matches!(read_outcome, Some(Ok(()))));
+        let (mut rows, parse_outcome) = self.parser.parse_block(lines, matches!(read_outcome, Some(Ok(()))));
+        let parse_outcome = self.title_detector.check_block(&mut rows, &self.schema.header).and(parse_outcome);
         let reader = self.reader.take().filter(|_| read_outcome.is_none() && parse_outcome.is_ok());
         if self.byte_count < SAMPLE_BYTES || self.schema.row_lengths.is_none() {
             self.type_causes = Arc::make_mut(&mut self.schema).infer_formats(&rows)?;

@@ -151,10 +151,30 @@ async fn second_header_with_numeric_titles_is_refused() {
     for (text, options) in [
         ("key,202401,202402\na,1,2\nkey,202403,202404\n", create_options(&[])),
         ("partition,key,total\np,a,1\npartition,key,2024\n", CsvOptions::default()),
+        ("key,9\na,1\nkey,10\n", create_options(&[])),
+        ("key,31.12.2024\na,1\nkey,1.1.2025\n", create_options(&[])),
     ] {
         let error = import_values(text, &options).await.unwrap_err();
         assert!(error.contains("line 3: the row is a second header"), "{error}");
     }
+}
+
+#[tokio::test]
+async fn second_header_with_another_delimiter_is_refused() {
+    for header in ["key,count,bin", "Count\tKey"] {
+        let text = format!("key;count;bin\na;1;7\n{header}\nb,2,8\nc,3,9\n");
+        let error = import_values(&text, &create_options(&[])).await.unwrap_err();
+        assert!(error.contains("line 3: the row is a second header with another delimiter"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn titles_of_a_second_file_are_refused() {
+    let (titles, table) = ("Stock,,\nPrinted,2024-01-31,\n\n", "key,count,bin\na,1,7\n");
+    let error = import_values(&[titles, table, titles, table].concat(), &create_options(&[])).await.unwrap_err();
+    assert!(error.contains("line 6: the rows up to the repeated header on line 9"), "{error}");
+    let values = import_values(&[titles, table, table].concat(), &create_options(&[])).await;
+    assert_eq!(values.as_deref(), Ok(r#"{"count":1,"bin":7}"#));
 }
 
 #[tokio::test]
