@@ -1,6 +1,6 @@
 //! Three loopback servers over one in-memory state. A program's result is its input.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -44,6 +44,10 @@ pub(crate) struct State {
     pub(crate) received_definition_count: usize,
     /// Once this is set, a home answers its first read with an empty page of a marked shard, and then purges the job.
     pub(crate) purged_shards: Option<Vec<ShardId>>,
+    /// The responses to the next requests for the first batch of an import.
+    pub(crate) first_batch_responses: VecDeque<Response>,
+    /// The `batch_index` and `known_index` of each request for a batch, and whether it had records.
+    pub(crate) batch_requests: Vec<(u64, u64, bool)>,
     pub(crate) jobs: Vec<JobRecord>,
     records: BTreeMap<(String, String), Record>,
     next_batch_indexes: HashMap<(u128, ShardId), u64>,
@@ -166,7 +170,10 @@ impl State {
                 create_busy_response()
             }
             Request::Shard(shard, request) => {
-                if matches!(request, ShardRequest::Launch { .. } | ShardRequest::Import { .. }) {
+                if matches!(
+                    request,
+                    ShardRequest::Launch { .. } | ShardRequest::Import { .. } | ShardRequest::ConfirmBatch { .. }
+                ) {
                     delay = self.commit_delay;
                 }
                 self.apply_request(map, shard, request)
@@ -194,6 +201,16 @@ impl State {
     }
 
     fn apply_request(&mut self, map: &ClusterMap, shard: ShardId, request: ShardRequest) -> Response {
+        if let ShardRequest::Import { batch_index, known_index, .. }
+        | ShardRequest::ConfirmBatch { batch_index, known_index, .. } = request
+        {
+            self.batch_requests.push((batch_index, known_index, matches!(request, ShardRequest::Import { .. })));
+            if batch_index == 0
+                && let Some(response) = self.first_batch_responses.pop_front()
+            {
+                return response;
+            }
+        }
         match request {
             ShardRequest::Submission { job_name, request } => self.apply_submission_request(job_name, request),
             ShardRequest::GetFoundingId => Response::FoundingId(meshvm_protocol::FoundingId(1)),

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use meshvm_client::{Client, ClientError, ClientOptions};
-use meshvm_protocol::{ClusterId, JobNumber, Launch, NodeId};
+use meshvm_client::{Client, ClientError, ClientOptions, FileOptions, ImportProgress, Source};
+use meshvm_protocol::{ClusterId, JobNumber, Launch, NodeId, Response};
 
 use crate::mock_cluster::MockCluster;
 use crate::runs::create_definition;
@@ -242,4 +242,36 @@ async fn slow_literal_address_of_another_cluster_is_refused() {
     };
     let (outcome, ()) = tokio::join!(Client::connect(&addresses, Default::default()), heal_partition);
     assert!(outcome.map(drop).unwrap_err().to_string().contains("different clusters"));
+}
+
+/// Imports two batches, and returns the `batch_requests`.
+async fn import_with_responses(first_batch_responses: Vec<Response>) -> Vec<(u64, u64, bool)> {
+    let cluster = MockCluster::start().await;
+    cluster.lock_state().first_batch_responses = first_batch_responses.into();
+    cluster.lock_state().commit_delay = Duration::from_millis(100);
+    let rows =
+        String::from_iter((0..1025).map(|key| format!("{{\"partition\":\"p\",\"key\":\"{key:04}\",\"value\":1}}\n")));
+    let source = Source::from_reader("rows", std::io::Cursor::new(rows.clone()));
+    cluster.connect().await.import_records(source, &FileOptions::default(), &ImportProgress::default()).await.unwrap();
+    let state = cluster.lock_state();
+    assert!(state.format_records() == rows);
+    state.batch_requests.clone()
+}
+
+#[tokio::test]
+async fn outdated_batch_is_confirmed_and_then_sent_again_if_it_is_missing() {
+    let responses = vec![Response::BatchOutdated { applied_index: 7 }, Response::BatchMissing];
+    let mut requests = import_with_responses(responses).await;
+    requests.retain(|&(batch_index, ..)| batch_index == 0);
+    assert_eq!(requests, [(0, 0, true), (0, 7, false), (0, 7, true)]);
+}
+
+#[tokio::test]
+async fn successor_of_an_outdated_batch_is_not_repeated_until_that_is_imported() {
+    let refusals = (1..=10).map(|applied_index| Response::BatchOutdated { applied_index });
+    let requests = import_with_responses(refusals.chain([Response::BatchMissing]).collect()).await;
+    // A repeat may be in transit during the first confirmation.
+    let later_requests = requests.iter().skip_while(|&&request| request != (0, 3, false));
+    let batch_indexes = Vec::from_iter(later_requests.map(|(batch_index, ..)| *batch_index));
+    assert_eq!(batch_indexes, [0, 0, 0, 0, 0, 0, 0, 0, 0, 1]);
 }
