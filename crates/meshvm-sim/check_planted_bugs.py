@@ -156,6 +156,14 @@ BUGS = {
         (Edit("leader/tail/recent_writes.rs", "*covered_index = oldest.applied_index;", ""),),
         test_name="late_batch_is_refused_after_the_leader_has_forgotten_the_write",
     ),
+    "confirmed-batch-outdates-nothing": Bug(
+        (
+            Edit(
+                "leader/tail/recent_writes.rs", "(applied_index, |watch| watch.applied_index)", "(applied_index, |_| 0)"
+            ),
+        ),
+        test_name="confirmed_batch_outdates_a_batch_that_was_refused_before_it_arrived",
+    ),
     "import-applied-after-its-end": plant(
         "leader/records/imports.rs",
         "let Some(next_index) = read_next_batch_index(batch.import_id, tail, shard)? else {",

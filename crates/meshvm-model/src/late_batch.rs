@@ -19,6 +19,8 @@ pub enum LateBatchDefect {
     NoCoverageCheck,
     /// The client learns an applied index that later writes can still have.
     RefusalBeforeCommit,
+    /// The write of another import has the index that its client knew before it began.
+    WriteIndexBeforeArrival,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -29,6 +31,8 @@ pub struct LateBatchState {
     /// The known index of each batch that was sent. Each may arrive at any time.
     batches: BTreeSet<u8>,
     refusals: BTreeSet<u8>,
+    /// The index at which a batch of another import was refused, and whether the client had died by then.
+    other_batch: Option<(u8, bool)>,
     is_client_dead: bool,
     has_later_write: bool,
     is_imported: bool,
@@ -38,6 +42,8 @@ pub struct LateBatchState {
 pub enum LateBatchAction {
     Commit,
     Write,
+    RefuseOtherBatch,
+    ConfirmOtherBatch,
     ForgetWrites,
     KillClient,
     ReceiveBatch(u8),
@@ -57,7 +63,7 @@ impl Model for LateBatchModel {
         if state.is_imported {
             return;
         }
-        actions.extend([Write, ForgetWrites, KillClient]);
+        actions.extend([Write, RefuseOtherBatch, ConfirmOtherBatch, ForgetWrites, KillClient]);
         actions.extend((state.applied_index < self.applied_index_max).then_some(Commit));
         actions.extend(state.batches.iter().copied().map(ReceiveBatch));
         let is_sent =
@@ -73,6 +79,15 @@ impl Model for LateBatchModel {
             LateBatchAction::Commit => next.applied_index += 1,
             LateBatchAction::Write => {
                 (next.last_write_index, next.has_later_write) = (Some(state.applied_index), state.is_client_dead);
+            }
+            LateBatchAction::RefuseOtherBatch => {
+                let is_early = self.defect == Some(LateBatchDefect::WriteIndexBeforeArrival);
+                next.other_batch = Some((state.applied_index - u8::from(is_early), state.is_client_dead));
+            }
+            LateBatchAction::ConfirmOtherBatch => {
+                let (refusal_index, is_later) = next.other_batch.take()?;
+                next.last_write_index = state.last_write_index.max(Some(refusal_index));
+                next.has_later_write |= is_later;
             }
             LateBatchAction::ForgetWrites => (next.last_write_index, next.covered_index) = (None, state.applied_index),
             LateBatchAction::KillClient => next.is_client_dead = true,

@@ -1,5 +1,6 @@
 //! Import batches that arrive after other writes to their keys.
 
+use super::lost_disks::recover_cluster;
 use super::programs::DATA_SHARD;
 use super::requests::build_record;
 use super::*;
@@ -151,11 +152,42 @@ fn long_writer_runs_between_the_batches_of_conflicting_imports() {
 }
 
 #[test]
-#[should_panic(expected = "batches are pending")]
 fn conflicting_batches_share_a_round_trip() {
     let mut cluster = Cluster::initialize(2, Config::default());
     let mut imports = cluster.open_outdated_imports(8);
     imports.iter().for_each(|&import| cluster.send_conflicting_batch(import));
     (0..3).for_each(|_| cluster.confirm_refused_batches(&mut imports));
     assert!(imports.is_empty(), "{} batches are pending", imports.len());
+}
+
+#[test]
+fn confirmed_batch_outdates_a_batch_that_was_refused_before_it_arrived() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let imports = cluster.open_outdated_imports(2);
+    let [earlier_index, later_index] =
+        [0, 1].map(|index| cluster.send_first_batch(imports[index].1, 0, 0..1).unwrap_err());
+    cluster.send_first_batch(imports[1].1, later_index, 0..1).unwrap();
+    assert!(cluster.send_first_batch(imports[0].1, earlier_index, 0..1).is_err());
+}
+
+#[test]
+fn late_batch_is_refused_by_another_leader_and_after_a_recovery() {
+    for loses_disks in [false, true] {
+        let mut cluster = Cluster::initialize(2, Config::default());
+        let import_id = cluster.open_outdated_imports(1)[0].1;
+        let known_index = cluster.send_first_batch(import_id, 0, 0..1).unwrap_err();
+        cluster.import_record(&cluster.find_partition(DATA_SHARD), "0", 2);
+        let (leader, mut images) = (cluster.find_leader(DATA_SHARD).unwrap(), cluster.copy_disks());
+        if loses_disks {
+            images[1..].fill_with(Default::default);
+            recover_cluster(&mut cluster, &images);
+        } else {
+            let is_connected = |source, destination, _: &PeerMessage| source != leader && destination != leader;
+            (0..2).for_each(|_| cluster.run_for(Duration::from_secs(5), is_connected));
+            cluster.run_for(Duration::from_secs(1), |_, _, _| true);
+            assert_ne!(cluster.find_leader(DATA_SHARD), Some(leader));
+        }
+        cluster.open_late_import();
+        assert!(cluster.send_first_batch(import_id, known_index, 0..1).is_err(), "loses_disks={loses_disks}");
+    }
 }

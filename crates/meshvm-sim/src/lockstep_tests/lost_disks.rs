@@ -69,7 +69,7 @@ impl RecoveryTransport for LockstepTransport<'_> {
 }
 
 /// Restarts all nodes from `images`, and does what `meshvm cluster recover --forget-jobs` does.
-fn recover_cluster(cluster: &mut Cluster, images: &[DiskImage; 3]) {
+pub(super) fn recover_cluster(cluster: &mut Cluster, images: &[DiskImage; 3]) {
     cluster.members = Default::default();
     ALL_NODES.into_iter().for_each(|id| cluster.restart_from_copy(id, images));
     recover_running_nodes(cluster);

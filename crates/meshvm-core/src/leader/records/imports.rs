@@ -149,7 +149,7 @@ impl Imports {
             || self.deferred.iter().any(|DeferredBatch { batch, deferral, .. }| {
                 has_partition(&batch.records)
                     && (deferral.is_before(waiting_since)
-                        || (deferral.is_caused_by_task && find_protected_record(batch, tail).is_none()))
+                        || (deferral.is_caused_by_task && find_protected_record(batch, tail, u64::MAX).is_none()))
             })
     }
 
@@ -230,7 +230,7 @@ impl Imports {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
-        if find_protected_record(&batch, tail).is_none() {
+        if find_protected_record(&batch, tail, shard.applied.index).is_none() {
             if batch.is_outdated(tail, shard)? {
                 self.refuse_outdated_batch(batch, None, tail, shard, context);
                 return Ok(());
@@ -334,7 +334,7 @@ impl Imports {
         self.release_refused_batches(participant, tail, inbox, context);
         for deferred in std::mem::take(&mut self.deferred) {
             let (batch, may_wait) = (&deferred.batch, context.now < deferred.deferral.deadline);
-            match find_protected_record(batch, tail) {
+            match find_protected_record(batch, tail, shard.applied.index) {
                 // The writers that have waited for one protection run before the next begins.
                 None if may_wait
                     && batch.records.iter().any(|record| inbox.has_resumed_stops(get_queue_key(record)))
@@ -368,7 +368,10 @@ impl Imports {
                 continue;
             }
             let BlockedImport { batch, owner, .. } = import;
-            if blocker.is_none() && find_protected_record(&batch, tail).is_none() && batch.is_outdated(tail, shard)? {
+            if blocker.is_none()
+                && find_protected_record(&batch, tail, shard.applied.index).is_none()
+                && batch.is_outdated(tail, shard)?
+            {
                 self.refuse_outdated_batch(batch, Some(owner), tail, shard, context);
                 continue;
             }
@@ -384,9 +387,12 @@ impl Imports {
     }
 }
 
-fn find_protected_record<'a>(batch: &'a ImportBatch, tail: &Tail) -> Option<&'a Record> {
-    let is_protected =
-        |record: &&Record| tail.watches.is_protected(&keys::encode_record(&record.partition, &record.key));
+fn find_protected_record<'a>(batch: &'a ImportBatch, tail: &Tail, applied_index: u64) -> Option<&'a Record> {
+    let start_index = tail.watches.imports.get_start_index(batch.get_version(applied_index));
+    let is_protected = |record: &&Record| {
+        let key = keys::encode_record(&record.partition, &record.key);
+        tail.watches.is_protected_by_task(&key) || tail.watches.imports.blocks_write(&key, start_index)
+    };
     if tail.watches.has_protected_keys() { batch.records.iter().find(is_protected) } else { None }
 }
 
