@@ -17,7 +17,8 @@ concurrent feeds, and misses programs. Catching SIGHUP does nothing for SIGKILL.
 
 **Test.** `batch_of_a_killed_import_does_not_overwrite_a_later_import` in `crates/meshvm/tests/records/imports.rs`, and
 `lockstep_tests/late_batches.rs` in `meshvm-sim`. With a stalling proxy on real nodes, the old value won before the fix, and the new
-one after it.
+one after it. A later leader, and one after a recovery, cannot tell, and so refuse
+(`late_batch_is_refused_by_another_leader_and_after_a_recovery`).
 
 **Cost.** A batch is sent twice after a write to one of its keys, after an election, or after 8,192 writes to its shard since the
 last response. A killed import can delay the writers of its last batches' keys by 3 s. A leader that has had an import hashes each

@@ -8,6 +8,8 @@
   the whole batch, so the rule of `LateBatchModel` is unchanged. The client pauses the successor meanwhile. After `BatchMissing`,
   as from a new leader, it sends the records again.
 - **Measured:** 8.6 MB take 8.7 s. 32 MB take 12 s at 30 Mbit/s (45 MB sent), and 55 s at 8 Mbit/s (54 MB sent).
-- **Test:** `confirmation_is_validated_and_needs_no_records_after_the_protection_has_ended`.
+- **Test:** `confirmation_is_validated_and_needs_no_records_after_the_protection_has_ended`. For the client:
+  `outdated_batch_is_confirmed_and_then_sent_again_if_it_is_missing` and
+  `successor_of_an_outdated_batch_is_not_repeated_until_that_is_imported`.
 - **Cost:** Up to 1/32 of a node's memory budget. A batch that does not fit, or whose confirmation gets `Busy` from a lock, a quota or
   a partial merge, is sent again whole. Wire format 3 has one more request and response.
