@@ -191,3 +191,10 @@ async fn first_currency_in_file_order_is_that_of_the_column() {
     let error = import_values(&format!("key;x;\n{}", rows.concat()), &options).await.unwrap_err();
     assert!(error.contains(r#"line 300003: "€1""#), "{error}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the title was stored")]
+async fn titles_that_only_a_second_file_has_are_refused() {
+    let outcome = import_values("key,city\na,Oslo\nFebruary,\nkey,city\nb,Kiel\n", &create_options(&[])).await;
+    assert!(outcome.is_err(), "the title was stored");
+}
