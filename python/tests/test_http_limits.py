@@ -1,6 +1,7 @@
 """HTTP transfers are whole, a node keeps its memory budget under them, and no client blocks another."""
 
 import gzip
+import io
 import json
 import math
 import os
@@ -18,6 +19,7 @@ from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
+import pyarrow.parquet
 import pytest
 from conftest import TIMEOUT_SECONDS, StartCluster, wait_until
 
@@ -198,6 +200,28 @@ def test_imports_that_wait_for_a_lock_block_no_import(
     node.send_request("POST /v1/jobs/lock/cancel")
     assert [json.load(request.getresponse())["record_count"] for request in imports] == import_count * [row_count]
     assert node.send_request("GET /v1/records?partition=locked") == rows
+
+
+def test_parquet_imports_that_wait_for_a_lock_block_no_parquet_import(node: Node) -> None:
+    def encode_table(partition: str, row_count: int) -> bytes:
+        keys, output = [f"{index:05}" for index in range(row_count)], io.BytesIO()
+        values = [{"items": [key] * (int(key) % 3), "text": key * 200} for key in keys]
+        table = pyarrow.table({"partition": [partition] * row_count, "key": keys, "value": values})
+        pyarrow.parquet.write_table(table, output, row_group_size=7000)
+        return output.getvalue()
+
+    begin_blocked_imports(node, [])
+    body = encode_table("locked", 25_000)
+    imports = [node.begin_request("POST /v1/records", body) for _ in range(4)]
+    # No response shows that the imports have filled the window.
+    time.sleep(4)
+    node.send_request("POST /v1/records", encode_table("free", 2000))
+    node.send_request("POST /v1/jobs/lock/cancel")
+    for request in imports:
+        summary = json.load(request.getresponse())
+        assert (summary.get("record_count"), summary.get("replaced_row_count")) == (25_000, 0), summary
+    records = map(json.loads, node.send_request("GET /v1/records?partition=locked").splitlines())
+    assert [record["value"] for record in records] == pyarrow.parquet.read_table(io.BytesIO(body))["value"].to_pylist()
 
 
 def test_many_long_rows_that_wait_for_a_lock_block_no_long_row(node: Node) -> None:

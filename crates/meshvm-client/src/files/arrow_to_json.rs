@@ -27,7 +27,7 @@ struct Column {
     has_declared_type: bool,
 }
 
-fn choose_block_length(batch: &RecordBatch) -> usize {
+pub(super) fn choose_block_length(batch: &RecordBatch) -> usize {
     let mut length = batch.num_rows().min(BLOCK_ROW_COUNT_MAX);
     loop {
         let byte_count: usize = batch.columns().iter().map(|array| measure_array(&array.slice(0, length))).sum();
@@ -92,15 +92,17 @@ pub(super) fn convert_batches(
     let (name, mut rest, mut line_number) = (file_name.clone(), Some(RecordBatch::new_empty(batches.schema())), 1);
     let blocks = std::iter::from_fn(move || -> Option<Block> {
         let mut batch = rest.take()?;
-        if let Some(share) = &quota_share {
-            share.finish_block(share.admit_block(0), RECORD_BYTES_MAX);
-        }
         while batch.num_rows() == 0 {
+            // An empty slice would keep the pages of a Parquet reader that waits.
+            drop(batch);
             let next_batch = batches.next()?.map_err(|error| error.to_string());
             batch = match next_batch.and_then(|batch| check_shadowed_levels(batch, &shadowed_levels)).map_err(&refuse) {
                 Ok(batch) => batch,
                 Err(error) => return Some(Box::new(|_| Err(error))),
             };
+        }
+        if let Some(share) = &quota_share {
+            share.finish_block(share.admit_block(0), RECORD_BYTES_MAX);
         }
         let length = choose_block_length(&batch);
         rest = Some(batch.slice(length, batch.num_rows() - length));

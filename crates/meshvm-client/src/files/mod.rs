@@ -16,6 +16,7 @@ mod flat_rows;
 mod non_finite;
 mod options;
 mod pandas_index;
+mod parquet_cursor;
 mod parquet_footer;
 mod parquet_pages;
 mod parquet_reader;
@@ -210,7 +211,7 @@ impl Source {
                 let file = file.map_err(|error| convert_spool_error(&name, error))?;
                 return run_on_parser_stack(|| {
                     let (batches, row_count) =
-                        open_parquet(file, quota_share.as_deref()).map_err(|error| refuse(error.to_string()))?;
+                        open_parquet(file, quota_share.clone()).map_err(|error| refuse(error.to_string()))?;
                     convert_batches(name.clone(), batches, Some(row_count), layout, quota_share)
                 });
             }

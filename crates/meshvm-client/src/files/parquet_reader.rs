@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow_array::RecordBatchIterator;
 use arrow_schema::{DataType, FieldRef, Fields, Schema, TimeUnit};
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::column::reader::ColumnReaderImpl;
 use parquet::data_type::{Int96, Int96Type};
@@ -17,6 +17,7 @@ use parquet::schema::types::Type;
 use super::LINE_BYTES_MAX;
 use super::arrow_to_json::{BLOCK_ROW_COUNT_MAX, RecordBatches};
 use super::chunks::CHUNK_BYTES;
+use super::parquet_cursor::ParquetCursor;
 use super::parquet_footer::read_metadata;
 use super::parquet_pages::check_pages;
 use crate::import::QuotaShare;
@@ -25,11 +26,13 @@ use crate::import::QuotaShare;
 const UNCHARGED_BYTES_MAX: i64 = 1 << 20;
 
 /// Returns the batches and their total row count.
-pub(super) fn open_parquet(file: File, quota_share: Option<&QuotaShare>) -> Result<(RecordBatches, usize)> {
+pub(super) fn open_parquet(file: File, quota_share: Option<Arc<QuotaShare>>) -> Result<(RecordBatches, usize)> {
     let metadata = Arc::new(read_metadata(&file)?);
     check_logical_types(metadata.file_metadata().schema())?;
     let byte_count = metadata.row_groups().iter().map(|group| group.total_byte_size()).fold(0, i64::saturating_add);
-    let permit = quota_share.filter(|_| byte_count > UNCHARGED_BYTES_MAX).map(QuotaShare::admit_parquet_reader);
+    let admission = quota_share
+        .filter(|_| byte_count > UNCHARGED_BYTES_MAX)
+        .map(|share| (share.clone(), share.admit_parquet_reader()));
     check_pages(&file, &metadata)?;
     let default_schema = ArrowReaderMetadata::try_new(metadata.clone(), ArrowReaderOptions::new())?.schema().clone();
     let mut converter = SchemaConverter { file: &file, metadata: &metadata, leaf_index: 0 };
@@ -52,10 +55,7 @@ pub(super) fn open_parquet(file: File, quota_share: Option<&QuotaShare>) -> Resu
         batch_length = batch_length.min(CHUNK_BYTES / (group.total_byte_size() / group.num_rows()).max(1) as usize);
     }
     let metadata = ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new().with_schema(schema.clone()))?;
-    let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
-    let batches = builder.with_batch_size(batch_length.max(1)).build()?.inspect(move |_| {
-        let _owned_by_iterator = &permit;
-    });
+    let batches = ParquetCursor::new(file, metadata, batch_length.max(1), admission)?;
     // The reader's own schema lacks the metadata.
     Ok((Box::new(RecordBatchIterator::new(batches, schema)), row_count))
 }

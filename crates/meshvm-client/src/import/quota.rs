@@ -3,6 +3,7 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
 
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
@@ -81,6 +82,12 @@ impl QuotaShare {
 
     pub(crate) fn admit_parquet_reader(&self) -> OwnedSemaphorePermit {
         self.acquire_permits(&self.quota.parquet_readers, 1)
+    }
+
+    /// Returns whether the import's last block has entered the window within `timeout`.
+    pub(crate) fn wait_for_last_block(&self, timeout: Duration) -> bool {
+        self.take_permit();
+        self.runtime.block_on(async { tokio::time::timeout(timeout, self.own_block.acquire()).await.is_ok() })
     }
 
     pub(crate) fn admit_uncharged_block(&self) -> BlockPermit {
