@@ -12,7 +12,7 @@ above 1 MiB may exceed the window, so its value moves to a mapped file until its
 rows was tried first: once waiting rows had filled it, other long rows waited for the lock too. With 150 blocked imports of
 rows of 3.5 MB, the node now had 117 MiB, another long row took 0.08 s, and the peak after the release was 449 MiB (one run).
 
-By the code, a waiting import of a large Parquet file still keeps one of the four readers.
+A waiting import of a large Parquet file still kept one of the four readers (B334).
 
 **Test.** `test_imports_that_wait_for_a_lock_block_no_import` and `test_many_long_rows_that_wait_for_a_lock_block_no_long_row`
 in `python/tests/test_http_limits.py`.
