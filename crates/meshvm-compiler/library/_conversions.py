@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 from math import ceil, floor, trunc
 from typing import Any
 
+from _containers import repr_stack
 from _native import MISSING, find_special, is_native_iterator, is_object, register, store_attribute, unwrap
 from _prelude import fallback_iter
 
@@ -90,8 +91,18 @@ def convert_to_bytes(source: Any, *arguments: Any, **keywords: Any) -> bytes:
 
 
 @register("hook:Text")
-def convert_to_text(value: Any, method: Callable[[Any], Any]) -> str:
-    return check_result(method(value), str, "__str__" if method is find_special(value, "__str__") else "__repr__")
+def convert_to_text(value: Any, method: Callable[[Any], Any], containers: tuple[Any, ...] = ()) -> str | int:
+    """Return the text of `value`, or the index of the first of its `containers` whose `repr` is already being computed."""
+    for index in range(len(containers) if repr_stack else 0):
+        if any(other is containers[index] for other in repr_stack):
+            return index
+    depth = len(repr_stack)
+    repr_stack.extend(containers)
+    try:
+        text = method(value)
+    finally:
+        del repr_stack[depth:]
+    return check_result(text, str, "__str__" if method is find_special(value, "__str__") else "__repr__")
 
 
 @register("hook:Format")

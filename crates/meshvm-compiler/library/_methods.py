@@ -85,7 +85,11 @@ def format_repr(self: Any, /) -> str:
     if isinstance(self, BaseException):
         return f"{type(self).__name__}({', '.join([repr(argument) for argument in self.args])})"
     value = unwrap(self)
-    return f"<{type(self).__module__}.{type(self).__qualname__} object>" if is_object(value) else repr(value)
+    return format_identity(self) if is_object(value) else repr(value)
+
+
+def format_identity(self: Any) -> str:
+    return f"<{type(self).__module__}.{type(self).__qualname__} object>"
 
 
 @register("object|str|BaseException.__str__")

@@ -35,9 +35,12 @@ def copy(x: Any) -> Any:
 def deepcopy(x: Any, memo: dict[Any, Any] | None = None) -> Any:
     memo = {} if memo is None else memo
     # There is no `id()`, so the memo holds a list of alternating originals and copies.
-    copies = memo.setdefault(None, [])
+    copies = memo.get(None, [])
     while True:
         result, custom_objects, *derived_containers = copy_graph(x, copies)
+        # As in CPython, the memo stays empty until something is being copied by other means than `__deepcopy__`.
+        if copies or (custom_objects and custom_objects[0] is not x):
+            memo[None] = copies
         if not custom_objects:
             for duplicate in reversed(derived_containers):
                 _reinsert_items(duplicate)
@@ -45,4 +48,6 @@ def deepcopy(x: Any, memo: dict[Any, Any] | None = None) -> Any:
         known_count = len(copies)
         for original in custom_objects:
             if not any(copies[index] is original for index in range(known_count, len(copies), 2)):
-                copies += (original, find_special(original, "__deepcopy__")(original, memo))
+                duplicate = find_special(original, "__deepcopy__")(original, memo)
+                copies = memo.setdefault(None, copies)
+                copies += (original, duplicate)

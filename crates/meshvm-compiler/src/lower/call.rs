@@ -65,6 +65,15 @@ impl<'a> Lowerer<'a> {
                 }
                 materializes_first_argument = matches!(&*name, "tuple" | "sorted");
             }
+            (None, Expr::Attribute(method)) if let Some(owner) = self.find_method_owner(method) => {
+                let name = Constant::Str(self.link_attribute(&method.attr));
+                let mut call = self.call_library("_borrowed_methods", "call_borrowed_method", Vec::new(), line);
+                if let ExpressionKind::Call(_, lowered) = &mut call.kind {
+                    *lowered = self.lower_arguments(arguments, false)?;
+                    lowered.values.splice(..0, [owner.at_line(line), name.at_line(line)]);
+                }
+                return Ok(call);
+            }
             (None, Expr::Attribute(method)) => {
                 let receiver = self.lower_boxed(&method.value)?;
                 let name = self.link_attribute(&method.attr);

@@ -2,12 +2,14 @@
 
 use meshvm_vm::bytecode::Collection;
 use ruff_python_ast::statement_visitor::StatementVisitor;
-use ruff_python_ast::{Expr, ExprCall, Stmt, StmtClassDef};
+use ruff_python_ast::{Expr, ExprAttribute, ExprCall, Stmt, StmtClassDef};
 
 use super::Lowerer;
 use super::annotation::AnnotationFinder;
 use super::function::get_docstring;
-use super::scope::{Scope, ScopeKind};
+use super::library::is_shared_method;
+use super::module::get_simple_assignment;
+use super::scope::{Scope, ScopeKind, Symbol};
 use crate::bindings::Bindings;
 use crate::ir::{Constant, Expression, ExpressionKind, Item, Signature, Statement, StatementKind, VariableId};
 use crate::source::{Refusal, Result};
@@ -74,9 +76,31 @@ impl<'a> Lowerer<'a> {
             vec![variable.read_at(line), options.read_at(line)],
             line,
         );
-        let body = vec![Statement::assign(variable, creation), Statement::evaluate(initialization)];
+        let mut body = vec![Statement::assign(variable, creation)];
+        for (member_name, value) in class.body.iter().filter_map(get_simple_assignment) {
+            if let Expr::Attribute(method) = value
+                && let Some(owner) = self.find_method_owner(method)
+            {
+                let constants =
+                    [Constant::Str(self.mangle_name(member_name)), owner, Constant::Str(method.attr.as_str().into())];
+                let arguments = [variable.read_at(line)].into_iter().chain(constants.map(|value| value.at_line(line)));
+                let guard = self.call_library("_borrowed_methods", "guard_borrowed_method", arguments.collect(), line);
+                body.push(Statement::evaluate(guard));
+            }
+        }
+        body.push(Statement::evaluate(initialization));
         let value = ExpressionKind::Block { locals: vec![variable, options], body, result: variable }.at_line(line);
         Ok(decorators.into_iter().rfold(value, |value, decorator| decorator.call_with(vec![value])))
+    }
+
+    /// Returns `str` for `str.__eq__`, and likewise for each special method that does not check its receiver.
+    pub(super) fn find_method_owner(&mut self, method: &'a ExprAttribute) -> Option<Constant> {
+        let name = method.value.as_name_expr()?.id.as_str();
+        if self.is_in_library() || !SUBCLASSABLE_TYPES.contains(&name) || !is_shared_method(name, &method.attr) {
+            return None;
+        }
+        let owner = Constant::Builtin(name.into());
+        (self.resolve_path(&method.value).ok()?? == Symbol::Constant(owner.clone())).then_some(owner)
     }
 
     fn lower_bases(&mut self, bases: &'a [Expr]) -> Result<Vec<Item>> {

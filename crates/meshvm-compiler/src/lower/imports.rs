@@ -102,6 +102,11 @@ impl<'a> Lowerer<'a> {
         if let Some(index) = self.find_file(module) {
             self.declare_file(index);
             is_circular = self.units[index].phase == Phase::Declaring;
+            let is_reader_circular = self.get_file_index().is_some_and(|reader| self.units[reader].is_circular);
+            let export = self.units[index].exported_variables.get(name.as_str()).filter(|_| is_reader_circular);
+            if let Some((variable, _)) = export {
+                return Ok(Symbol::Variable(*variable));
+            }
             if let Some(symbol) = self.enter_unit(Origin::File(index), |lowerer| lowerer.find_symbol(name).cloned()) {
                 self.units[index].is_read_early |= is_circular && matches!(symbol, Symbol::Variable(_));
                 return Ok(symbol);

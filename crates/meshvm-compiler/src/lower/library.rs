@@ -24,7 +24,7 @@ macro_rules! include_modules {
 }
 
 /// In the order of initialization: the top level of a module uses only earlier ones.
-static MODULES: [(&str, LazyLock<LibraryModule>); 24] = include_modules![
+static MODULES: [(&str, LazyLock<LibraryModule>); 25] = include_modules![
     "_generators",
     "_patterns",
     "_classes",
@@ -32,6 +32,7 @@ static MODULES: [(&str, LazyLock<LibraryModule>); 24] = include_modules![
     "_conversions",
     "_containers",
     "_methods",
+    "_borrowed_methods",
     "_parameters",
     "builtins",
     "abc",
@@ -117,6 +118,13 @@ pub(super) fn is_runtime_method(name: &str) -> bool {
     REGISTRATIONS.iter().any(|(registered, ..)| {
         !registered.contains(':') && registered.rsplit_once('.').is_some_and(|(_, method)| method == name)
     })
+}
+
+/// Whether the builtin type `owner` has the special method `name` of its own, in a function that other types share.
+pub(super) fn is_shared_method(owner: &str, name: &str) -> bool {
+    let is_registered =
+        |owner| REGISTRATIONS.iter().any(|(registered, ..)| registered.split_once('.') == Some((owner, name)));
+    name != "__new__" && (is_registered("any") || (owner != "object" && is_registered(owner)))
 }
 
 #[derive(Default)]

@@ -139,6 +139,7 @@ impl<'a> Lowerer<'a> {
                 }
                 (_, None) => self.lower_statement(statement, &mut body),
             }
+            self.assign_exported_variables(index, statement, &mut body);
         }
         body
     }
@@ -217,7 +218,7 @@ impl<'a> Lowerer<'a> {
                 && !keeps_variables
                 && matches!(self.find_symbol(name), Some(Symbol::Variable(_)))
             {
-                self.get_scope().symbols.insert(name, symbol);
+                self.define_constant(name, symbol, statement);
             }
         }
         let (name, value) = match (statement, get_simple_assignment(statement)) {
@@ -233,8 +234,33 @@ impl<'a> Lowerer<'a> {
             (Stmt::ClassDef(class), _) => Symbol::Constant(self.evaluate_exception_class(class)?),
             (_, value) => Symbol::Constant(self.evaluate_constant(value?)?),
         };
-        self.get_scope().symbols.insert(name, symbol.clone());
+        self.define_constant(name, symbol.clone(), statement);
         Some(symbol)
+    }
+
+    /// Replaces the variable `name` with `symbol`. Another file of a cycle may run before `statement`, so it keeps reading
+    /// the variable, except for a generator that a `for` loop must close.
+    fn define_constant(&mut self, name: &'a str, symbol: Symbol, statement: &'a Stmt) {
+        let is_exported = match &symbol {
+            Symbol::Constant(Constant::Function(id)) => !self.cleanup_generators.contains(id),
+            symbol => matches!(symbol, Symbol::Constant(_) | Symbol::Variable(_)),
+        };
+        if let Some(Symbol::Variable(variable)) = self.get_scope().symbols.insert(name, symbol)
+            && let Some(index) = self.get_file_index().filter(|index| is_exported && self.units[*index].is_circular)
+        {
+            self.units[index].exported_variables.insert(name, (variable, statement));
+        }
+    }
+
+    /// Appends the assignments to the exported variables that `statement` of the file `index` defines.
+    fn assign_exported_variables(&mut self, index: usize, statement: &Stmt, body: &mut Vec<Statement>) {
+        let exports = self.units[index].exported_variables.iter();
+        let exports = exports.filter(|(_, (_, definition))| std::ptr::eq(*definition, statement));
+        for (name, variable) in exports.map(|(name, (variable, _))| (*name, *variable)).collect::<Vec<_>>() {
+            let value =
+                self.find_symbol(name).and_then(|symbol| Self::convert_symbol(symbol.clone(), statement.range()).ok());
+            body.extend(value.map(|value| Statement::assign(variable, value.at_line(self.find_line(statement)))));
+        }
     }
 
     fn declare_constant_function(&mut self, function: &'a StmtFunctionDef) -> Option<Constant> {

@@ -1,11 +1,12 @@
 //! The state of each file of the program, and the switch from one file to another.
 
+use indexmap::IndexMap;
 use ruff_python_ast::Stmt;
 
 use super::scope::{Scope, ScopeKind, Symbol};
 use super::{FunctionContext, Lowerer};
 use crate::files::SourceFile;
-use crate::ir::FunctionId;
+use crate::ir::{FunctionId, VariableId};
 
 /// The index of the main file, and of the function that is its top level and the entry point.
 pub(super) const MAIN_FILE: usize = 0;
@@ -26,6 +27,8 @@ pub(super) struct Unit<'a> {
     pub(super) is_read_early: bool,
     /// Whether another file may run, and read a name of this one, before this top level has assigned it.
     pub(super) is_circular: bool,
+    /// If `is_circular`, the variable through which the files of cycles read each constant name, with its statement.
+    pub(super) exported_variables: IndexMap<&'a str, (VariableId, &'a Stmt)>,
     /// False after `from __future__ import annotations`.
     pub(super) evaluates_annotations: bool,
     /// The top-level statements, each with the symbol that replaces it.
@@ -47,6 +50,7 @@ impl Unit<'_> {
             phase: Phase::Parsed,
             is_read_early: false,
             is_circular: false,
+            exported_variables: IndexMap::new(),
             evaluates_annotations: true,
             statements: Vec::new(),
         }

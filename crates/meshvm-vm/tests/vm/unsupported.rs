@@ -58,14 +58,12 @@ fn introspection_of_generated_members_matches_cpython() {
 }
 
 #[test]
-#[should_panic(expected = "the receiver was accepted")]
 fn special_method_of_a_builtin_type_rejects_another_type() {
     let result = evaluate(&join_statements(&["class Code(int): __eq__ = str.__eq__", "return Code(1) == 1"]));
     assert!(result.contains("Error"), "the receiver was accepted");
 }
 
 #[test]
-#[should_panic(expected = "the memo has other keys")]
 fn memo_of_deepcopy_stays_empty_for_an_immutable_value() {
     let result =
         evaluate(&join_statements(&["import copy", "memo = {}", "copy.deepcopy(1, memo)", "return len(memo)"]));
@@ -73,7 +71,14 @@ fn memo_of_deepcopy_stays_empty_for_an_immutable_value() {
 }
 
 #[test]
-#[should_panic(expected = "RecursionError")]
+#[should_panic(expected = "the memo has other keys")]
+fn memo_of_deepcopy_has_a_key_for_each_copied_list() {
+    let result =
+        evaluate(&join_statements(&["import copy", "memo = {}", "copy.deepcopy([[]], memo)", "return len(memo)"]));
+    assert!(result == "3" || result.starts_with("UnsupportedError"), "the memo has other keys: {result}");
+}
+
+#[test]
 fn repr_abbreviates_a_container_that_its_item_shows_again() {
     let result = evaluate(&join_statements(&[
         "class Parcel: __repr__ = lambda self: repr(parcels)",
@@ -98,9 +103,34 @@ fn circular_import_cannot_read_a_constant_before_its_assignment() {
 }
 
 #[test]
-#[should_panic(expected = "the constant was visible")]
 fn circular_import_cannot_read_an_imported_name_before_its_import() {
     assert_unbound_in_circular_import("from math import pi as RATE");
+    assert_unbound_in_circular_import("from collections import Counter as RATE");
+}
+
+const CLEANUP_GENERATOR: &str = "():\n    try:\n        yield\n    finally:\n        pass";
+
+#[test]
+fn circular_import_cannot_read_a_constant_beside_a_generator_with_cleanup_code() {
+    assert_unbound_in_circular_import(&format!("RATE = 1\ndef read_rows{CLEANUP_GENERATOR}"));
+}
+
+#[test]
+#[should_panic(expected = "the constant was visible")]
+fn circular_import_cannot_read_a_generator_with_cleanup_code_before_its_definition() {
+    assert_unbound_in_circular_import(&format!("def RATE{CLEANUP_GENERATOR}"));
+}
+
+#[test]
+fn circular_import_reads_the_imported_names_that_precede_it() {
+    let modules = [
+        ("a.py", "from math import pi\nfrom collections import Counter\nimport b\nfrom math import floor"),
+        ("b.py", "import a\nfrom a import Counter\nRATE = a.pi\ndef count(): return Counter([a.floor(RATE)])"),
+    ];
+    let modules = modules.map(|(path, text)| (path.to_owned(), text.to_owned())).into();
+    let bytes = meshvm_compiler::compile_with_modules("import a, b\ndef main(_): return b.count()", &modules).unwrap();
+    let mut runner = Runner { module: Arc::new(Module::load(&bytes).unwrap()), ..crate::new_runner("pass") };
+    assert_eq!(crate::support::format_result(&runner.run("null")), r#"{"3":1}"#);
 }
 
 #[test]

@@ -194,3 +194,72 @@ def test_invalid_arguments_of_special_operations():
 def test_slice_is_its_own_shallow_copy():
     bounds = slice(1, 2)
     return copy.copy(bounds) is bounds
+
+
+def test_special_methods_of_another_builtin_type():
+    class Code(int):
+        __eq__ = str.__eq__
+        __hash__ = int.__hash__
+
+    class Sized:
+        __len__ = list.__len__
+
+    class Names(Sized, list):
+        pass
+
+    class Label(Sized, str):
+        pass
+
+    class Node(dict):
+        __eq__ = object.__eq__
+        __ne__ = object.__ne__
+        __hash__ = object.__hash__
+
+    def run(function):
+        try:
+            return function()
+        except TypeError:
+            return "TypeError"
+
+    node = Node()
+    calls = [
+        lambda: Code(1) == 1,
+        lambda: len(Names([1])),
+        lambda: len(Label("a")),
+        lambda: str.__len__([1]),
+        lambda: dict.__getitem__([1], 0),
+        lambda: int.__add__(True, 1),
+        lambda: float.__add__(1, 2),
+        lambda: object.__lt__(Code(1), Code(2)) is NotImplemented,
+        lambda: object.__eq__(node, Node()) is NotImplemented,
+        lambda: object.__repr__(node).startswith("<"),
+        lambda: (node == node, node != node, len({node, node, Node()})),
+    ]
+    return [run(call) for call in calls], Code.__hash__ is int.__hash__
+
+
+def test_repr_of_a_container_that_its_item_shows_again():
+    class Parcel:
+        def __init__(self, owner):
+            self.owner = owner
+
+        def __repr__(self):
+            return f"Parcel({self.owner!r})"
+
+    parcels, table = [1], {}
+    parcels += [Parcel(parcels), [Parcel([parcels, table]), 2]]
+    pair = ([], 3)
+    pair[0].append(Parcel(pair))
+    table["a"] = Parcel(table)
+    return repr(parcels), str([parcels, parcels]), f"{pair}", repr(table), repr(parcels[1]), ascii(table.values())
+
+
+def test_memo_is_empty_until_something_is_copied():
+    class Handle:
+        def __deepcopy__(self, memo):
+            return [bool(memo), copy.deepcopy(shared, memo), bool(memo)]
+
+    memo, shared = {}, [1]
+    copy.deepcopy(1, memo)
+    first, second = copy.deepcopy([Handle(), shared])
+    return len(memo), copy.deepcopy(Handle(), memo), bool(memo), first[1] is second

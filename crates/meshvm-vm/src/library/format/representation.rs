@@ -19,6 +19,7 @@ pub(crate) fn write_value(heap: &mut Heap, value: Value, conversion: Conversion,
         output,
         is_ascii: conversion == Conversion::Ascii,
         ancestors: Vec::new(),
+        reentered_container: None,
         pending_calls: Vec::new(),
     };
     match conversion {
@@ -49,6 +50,8 @@ struct Writer<'a> {
     is_ascii: bool,
     /// The containers that are being written, outermost first.
     ancestors: Vec<Value>,
+    /// The ancestor that an enclosing `repr` is writing too, which has called a special method.
+    reentered_container: Option<Value>,
     /// The special methods whose results are missing. Asking for all at once keeps the time linear.
     pending_calls: Vec<Call>,
 }
@@ -84,11 +87,20 @@ impl Writer<'_> {
 
     fn write_method_result(&mut self, object: Value, method: Value) -> Result<()> {
         self.heap.charge(20)?;
-        let call = self.heap.build_hook_call(Hook::Text, &[object, method]);
+        let mut call = self.heap.build_hook_call(Hook::Text, &[object, method]);
+        let containers: Vec<_> =
+            self.ancestors.iter().copied().filter(|value| !value.has_tag(Kind::Exception)).collect();
+        if self.heap.symbols.runtime.has_revision_2 && !containers.is_empty() {
+            call.arguments.push(self.heap.new_tuple(&containers)?);
+        }
         let Some(text) = self.heap.take_reply(&call)? else {
             self.pending_calls.push(call);
             return self.heap.check_size(size_of_val(&self.pending_calls[..]));
         };
+        if text.to_small_int().is_some() {
+            self.reentered_container = containers.get(text.to_usize()).copied();
+            return Ok(());
+        }
         let text = self.heap.get_str(text)?.to_owned();
         self.write_escaped(&text)
     }
@@ -152,15 +164,20 @@ impl Writer<'_> {
             Kind::DictKeys | Kind::DictValues | Kind::DictItems | Kind::Exception => {}
             _ => return self.write_scalar(value),
         }
-        if !value.has_tag(Kind::Exception) && self.ancestors.contains(&value) {
-            return self.write(match value.kind() {
-                Kind::List => "[...]",
-                Kind::Tuple => "(...)",
-                Kind::Dict => "{...}",
-                _ => "...",
-            });
+        if value.has_tag(Kind::Exception) || !self.ancestors.contains(&value) {
+            let start = self.output.len();
+            self.nest(value, |writer| writer.write_container(value))?;
+            if self.reentered_container.take_if(|container| *container == value).is_none() {
+                return Ok(());
+            }
+            self.output.truncate(start);
         }
-        self.nest(value, |writer| writer.write_container(value))
+        self.write(match value.kind() {
+            Kind::List => "[...]",
+            Kind::Tuple => "(...)",
+            Kind::Dict => "{...}",
+            _ => "...",
+        })
     }
 
     fn write_container(&mut self, value: Value) -> Result<()> {
