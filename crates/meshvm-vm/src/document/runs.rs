@@ -10,7 +10,7 @@ use meshvm_document::{Item, Reader};
 
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
-use crate::objects::get_used_entry_words;
+use crate::objects::{get_used_entry_words, is_dict_or_view};
 use crate::value::{Block, Kind, SPAN_LIMIT, Span, Value};
 
 const STORAGE_FIELD: usize = 1;
@@ -51,6 +51,27 @@ impl Heap {
         Ok(if container.has_tag(Kind::List) { counts.to_usize() } else { get_used_entry_words(counts) })
     }
 
+    /// The last word of the storage of the decoded `container`, if that is spare, and otherwise zero.
+    fn read_hint(&self, container: Value) -> Result<Value> {
+        let Block { offset, length } = self.read_fields::<2>(container)?[STORAGE_FIELD].to_block();
+        if length > self.count_used_words(container)? { self.load(offset + length - 1) } else { Ok(Value::ZERO) }
+    }
+
+    /// The storage words of the containers that `roots` reach, and that can be collapsed only while there is an input.
+    pub(crate) fn count_hinted_words(&self, roots: &[Value]) -> Result<usize> {
+        let mut word_count = 0;
+        for object in self.list_reachable_objects(roots, self.patches.shared_length)? {
+            if (object.has_tag(Kind::List) || is_dict_or_view(object))
+                && let [_, storage] = self.read_fields(object)?
+                && storage.has_tag(Kind::Storage)
+                && self.read_hint(object)?.to_small_int().is_some_and(|hint| hint > 0)
+            {
+                word_count += storage.to_block().length;
+            }
+        }
+        Ok(word_count)
+    }
+
     /// The encodings of the last `count` children of the container that `hint` locates.
     fn locate_children(&self, hint: Value, count: usize) -> Option<Vec<Span>> {
         let hint = usize::try_from(hint.to_small_int()?).ok().filter(|hint| *hint > 0)?;
@@ -79,7 +100,7 @@ impl Heap {
         let used_block = Block { offset, length: self.count_used_words(container)? };
         let (mut words, mut run_index) = (Vec::<Value>::new(), None);
         let words_per_item = if container.has_tag(Kind::List) { 1 } else { 2 };
-        let hint = if length > used_block.length { self.load(offset + length - 1)? } else { Value::ZERO };
+        let hint = self.read_hint(container)?;
         let children = self.locate_children(hint, length - 1).unwrap_or_default();
         self.charge(children.len())?;
         for (index, &word) in self.read(used_block)?.iter().enumerate() {

@@ -206,6 +206,13 @@ impl Interpreter {
         }
     }
 
+    /// Whether more than `INPUT_COPY_BYTES_MAX` of the state could return to the input. Scalars do not refer to it.
+    fn has_large_decoded_input(&self, module: &Module) -> Result<bool> {
+        let word_count_max = INPUT_COPY_BYTES_MAX / WORD_BYTES;
+        Ok(self.get_image_length(module) > word_count_max
+            && self.heap.count_hinted_words(&self.stack[..self.get_stack_length(module)])? > word_count_max)
+    }
+
     /// Measures what is reachable, and compacts the heap if garbage dominates or the input can be dropped.
     fn take_census(&mut self, module: &Module, must_compact: bool) -> Result<()> {
         let (image_start, stack_length) = (module.shared_words.len(), self.get_stack_length(module));
@@ -219,8 +226,9 @@ impl Interpreter {
         let is_near_limit = (self.collector.get_end() - image_start + stack_length) * WORD_BYTES > STATE_BYTES_MAX / 2;
         let copy_bytes_max = if is_near_limit { 0 } else { INPUT_COPY_BYTES_MAX };
         let input_length = self.heap.input.len();
-        let drops_input =
-            input_length > 0 && self.collector.input_bytes <= copy_bytes_max.min(input_length / INPUT_COPY_DIVISOR);
+        let drops_input = input_length > 0
+            && self.collector.input_bytes <= copy_bytes_max.min(input_length / INPUT_COPY_DIVISOR)
+            && !self.has_large_decoded_input(module)?;
         if drops_input && self.collector.input_bytes > 0 {
             roots = self.copy_all_objects(module, CopyOptions { input_copy_bytes_max: usize::MAX, ..options })?;
         }

@@ -131,6 +131,28 @@ fn module_that_is_never_imported_has_no_effect() {
 }
 
 #[test]
+fn module_that_is_imported_after_a_hop_runs_in_that_stop() {
+    let source = "
+from meshvm import get, hop, put
+def main(request):
+    hop('a')
+    put('rates', {'EUR': 500})
+    import rates
+    return rates.RATES['EUR'], get('imports')";
+    let rates = "
+from meshvm import add, get
+try:
+    RATES = get('rates')
+    add('imports', 'count', 1)
+except Exception:
+    RATES = {'EUR': 100}";
+    let bytes =
+        meshvm_compiler::compile_with_modules(source, &[("rates.py".to_owned(), rates.to_owned())].into()).unwrap();
+    let outcome = Runner { module: Arc::new(Module::load(&bytes).unwrap()), ..crate::new_runner("pass") }.run("null");
+    assert_eq!(format_result(&outcome), r#"[500,{"count":1}]"#);
+}
+
+#[test]
 fn large_request_of_numbers_stays_in_the_input() {
     let request = format!("[{}]", format_rows(1_100_000, |_| "1".to_owned()));
     assert_eq!(format_result(&crate::new_runner("hop(str(request[0])); return request[1]").run(&request)), "1");
@@ -157,7 +179,6 @@ def main(request):
 }
 
 #[test]
-#[should_panic(expected = "MemoryError")]
 fn scalars_that_were_read_several_hops_earlier_stay_in_the_input() {
     let source = "
 from meshvm import hop
@@ -168,6 +189,9 @@ def main(request):
     text = 'x' * 1_500_000
     hop('b')
     return first + request[-1] + len(text)";
-    let request = format!("[{}]", format_rows(900_000, |_| "1000".to_owned()));
-    assert_eq!(format_result(&Runner::new(source).run(&request)), "1502000");
+    for (item_count, text_length) in [(900_000, 1_500_000), (50_000, 8_200_000)] {
+        let request = format!("[{}]", format_rows(item_count, |_| "1000".to_owned()));
+        let outcome = Runner::new(&source.replace("1_500_000", &text_length.to_string())).run(&request);
+        assert_eq!(format_result(&outcome), (text_length + 2000).to_string());
+    }
 }
