@@ -23,15 +23,26 @@ The fixes cost nothing.
 
 Tests: `unsupported.rs`. Cost: modules in a cycle of imports get no constant folding across statements.
 
+## The second remainder
+
+| Cause | Now |
+|---|---|
+| `__eq__ = str.__eq__` in a subclass of `int`, and `str.__len__([])`, completed; `object.__eq__` and `object.__hash__` used a wrapped value. One library function is that method of all builtin types. | As in CPython: the compiler passes the named type to a check |
+| The `repr` of a container that an item's `__repr__` shows again raised `RecursionError` | As in CPython: the call of `__repr__` gets the enclosing containers |
+| A circular import read an imported name, or a constant beside a generator with cleanup code, before its assignment | An error: other files of a cycle read a variable, and the module itself keeps the constant |
+| The memo of `deepcopy` was not empty before the first copy | As in CPython |
+
+Tests: `unsupported.rs`, whose four expected failures now pass, and `subclass_protocols.py`. Cost: a call such as `dict.__setitem__(self, key, value)`
+takes one more frame, and each object with `__repr__` in a container one tuple.
+
 ## Still open
-- `__eq__ = str.__eq__` in a subclass of `int` completes. One library function is that method of all builtin types, so it does not
-  know its owner. Expected failure: `special_method_of_a_builtin_type_rejects_another_type`.
-- A module in a cycle keeps its imported names as constants: making them variables refused valid uses of `TYPE_CHECKING`. It keeps all
-  constants if it has a generator with cleanup code, which a `for` loop closes only if its function is constant.
-  Expected failure: `circular_import_cannot_read_an_imported_name_before_its_import`.
-- The memo of `deepcopy` has other keys. CPython's are addresses, and its manual calls the memo opaque.
-  Expected failure: `memo_of_deepcopy_stays_empty_for_an_immutable_value`.
-- The `repr` of a container that an item's `__repr__` shows again raises `RecursionError`.
-  Expected failure: `repr_abbreviates_a_container_that_its_item_shows_again`.
+- A special method that is reached without naming its type in a call or in an assignment of a class body, as in `key=str.__len__`, accepts
+  another builtin type. A function for each type would fix it, but `enum` and `total_ordering` compare these functions by identity, and a
+  wrapper at every read would make `cls.__hash__ is str.__hash__` false. Expected failure: `special_method_that_is_passed_as_a_value_rejects_another_type`.
+- A circular import can read a generator with cleanup code early, because a `for` loop closes it only if its function is constant. So can a function
+  of the module that such an import calls read an imported name: making those variables refused valid uses of `TYPE_CHECKING`.
+  Expected failure: `circular_import_cannot_read_a_generator_with_cleanup_code_before_its_definition`.
+- A nonempty memo of `deepcopy` has other keys. No fix is possible: CPython's are addresses, and its manual calls the memo opaque. It is the
+  program's own dict, so reading it cannot be refused either. Expected failure: `memo_of_deepcopy_has_a_key_for_each_copied_list`.
 
 The case in bytes formatting is [a bug of CPython](library-modules.md#testing).

@@ -17,3 +17,8 @@ Cost: after a `put` of a dict with a removed key, its earlier copies count as cu
 Open, with expected failures: if a dict is merged from two reads of one record, `Store` checks the read that supplied its keys, and a
 cluster the one that supplied its values. CPython has no hook for merging plain dicts, and `get(key) | stale` can be the same objects
 as `get(key)` after `-= 1`. A subclass of `dict` would be visible to `type`, and `{**record}` drops it.
+
+**Failed attempt.** `Store` kept the entries of each version, and checked the latest version whose values were all identical to those of the dict.
+Of 2,000 generated programs that merge two reads, 53 then differed from a cluster instead of 212. But 12 that had agreed now differed, among them
+missed conflicts without any merge, such as `b = dict(a); put(key, a); add(key, "x", 1); put(key, b)`. Small ints have no identity, so values do not show their
+source. It was not kept. An exact answer needs the operands of each merge, and so a rewrite of the program, which `Store` cannot do for a function.

@@ -21,4 +21,7 @@ never import. `table_that_another_function_imports_does_not_travel` shows that.
 independent test of that fix found wrong results: a module that catches the error of an early `get` kept its default and lost
 its write, and one that was never imported patched a library class. A comment could change the code, too.
 That is worse than an explicit `MemoryError`, so it was
-undone. `module_that_is_never_imported_has_no_effect` guards against it.
+undone. `module_that_is_imported_after_a_hop_runs_in_that_stop` and `module_that_is_never_imported_has_no_effect` both fail with that change.
+
+Hoisting only modules without effects does not help. The same test found that a module which only builds 15 MB, and is never imported, ended
+a valid program with `MemoryError`, and a table that exceeds the state is that large.

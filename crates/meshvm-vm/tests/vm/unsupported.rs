@@ -64,6 +64,12 @@ fn special_method_of_a_builtin_type_rejects_another_type() {
 }
 
 #[test]
+#[should_panic(expected = "the receiver was accepted")]
+fn special_method_that_is_passed_as_a_value_rejects_another_type() {
+    assert!(evaluate("return list(map(str.__len__, [[1]]))").contains("Error"), "the receiver was accepted");
+}
+
+#[test]
 fn memo_of_deepcopy_stays_empty_for_an_immutable_value() {
     let result =
         evaluate(&join_statements(&["import copy", "memo = {}", "copy.deepcopy(1, memo)", "return len(memo)"]));
