@@ -325,6 +325,10 @@ BUGS = {
         (Edit("raft/salvage.rs", "&& leader != context.node", "&& false"),),
         test_name="override_keeps_a_result_that_a_client_has_received",
     ),
+    "move-without-barrier": Bug(
+        (Edit("raft/salvage.rs", "(awaits_barrier || awaits_record)", "awaits_record"),),
+        test_name="override_keeps_a_result_on_the_voter_that_leaves",
+    ),
     "result-before-commit-record": Bug(
         (Edit("raft/salvage.rs", "index <= next_index && position > synced_position", "false"),),
         test_name="recovery_keeps_a_write_whose_result_left_from_another_node",

@@ -11,7 +11,8 @@
 //! [`AtomicModel`] builds on what this model establishes, and [`RejoinModel`] establishes that a log keeps its commits
 //! or is marked. [`ConfirmationModel`] checks when a marked shard serves again, [`delegates`] the stops that run on copies,
 //! and [`ReadCacheModel`] those that run on caches. [`ReplacementModel`] checks two processes of one node, and [`MoveModel`]
-//! the loss of disks during a move. [`SalvageModel`] checks which entries of the last disk a recovery applies.
+//! the loss of disks during a move. [`SalvageModel`] checks which entries of the last disk a recovery applies,
+//! and [`MovingSalvageModel`] does so during a move.
 //! [`FoundingModel`] checks that the disks of two foundings stay apart.
 //! [`LateBatchModel`] checks the batches of a killed import, and [`DelayedConfirmationModel`] the messages of a lost history.
 
@@ -23,6 +24,7 @@ mod fetch;
 mod founding;
 mod late_batch;
 mod moves;
+mod moving_salvage;
 mod properties;
 mod reachability;
 mod read_cache;
@@ -41,6 +43,7 @@ pub use delayed_confirmation::{CONFIRMATION_FOLLOWS_MARK, DelayedConfirmationDef
 pub use founding::{FOUNDERS_AGREE, FOUNDINGS_STAY_SEPARATE, FoundingDefect, FoundingModel};
 pub use late_batch::{LATER_WRITE_SURVIVES, LateBatchDefect, LateBatchModel};
 pub use moves::{MOVE_TOLERATES_ITS_HOST, MoveDefect, MoveModel, REJOIN_KEEPS_COMMITS};
+pub use moving_salvage::{MovingSalvageDefect, MovingSalvageModel, QUORUM_SALVAGES_REPORTED_STOPS};
 pub use properties::{
     EACH_STOP_COMMITS_ONCE, GHOSTS_ARE_REBUILDABLE, RESULT_IS_REPORTED_ONCE, STATE_MATCHES_UNINTERRUPTED_RUN,
 };

@@ -97,6 +97,8 @@ pub struct ReplicaRecoveryState {
     pub is_unconfirmed: bool,
     /// The epoch and the index of the last log entry.
     pub last_entry: (Epoch, u64),
+    /// No other leader can have replaced the entries up to this one.
+    pub salvageable_entry: (Epoch, u64),
     /// The replica votes for no log that ends before this entry.
     pub floor: (Epoch, u64),
     /// The latest one that the replica has heard of.
@@ -118,6 +120,8 @@ pub struct ShardOverride {
     pub voters: [NodeId; REPLICA_COUNT],
     /// The recipient must know at least this version of the cluster map.
     pub map_version: u64,
+    /// The latest `ReplicaRecoveryState::salvageable_entry` of the members. The recipient applies it if its log has it.
+    pub salvageable_entry: (Epoch, u64),
 }
 
 /// What every shard commits during a recovery, in this order.

@@ -328,6 +328,7 @@ fn find_survivor(
         history: history.clone(),
         voters,
         map_version: map.version,
+        salvageable_entry: members.iter().map(|(_, state)| state.salvageable_entry).max().unwrap_or_default(),
     };
     Ok(Some(Survivor { node, state: state.clone(), request }))
 }
@@ -354,6 +355,7 @@ mod tests {
             holds_lost_entries: false,
             is_unconfirmed: true,
             last_entry: (Epoch(4), 11),
+            salvageable_entry: (Epoch(4), 9),
             floor: Default::default(),
             incarnation: Incarnation(0),
             last_job: JobNumber(0),
@@ -392,6 +394,19 @@ mod tests {
             let survivor = find_leaderless_survivor(&build_map(), ShardId(1), diverged_node);
             assert_eq!(survivor.map(|survivor| survivor.node), diverged_node);
         }
+    }
+
+    #[test]
+    fn longest_log_is_applied_up_to_the_salvageable_entry_of_a_shorter_one() {
+        let (map, shard) = (build_map(), ShardId(1));
+        let states = BTreeMap::from([(1, 11, 9), (2, 10, 10), (3, 0, 0)].map(|(id, last_index, salvageable_index)| {
+            let mut replica = build_unconfirmed_replica(&map, shard, AuditState::Contradicted);
+            (replica.last_entry.1, replica.salvageable_entry.1) = (last_index, salvageable_index);
+            (NodeId(id), build_node_state(NodeId(id), replica))
+        }));
+        let history = extend_history(&states, Incarnation(0));
+        let survivor = find_survivor(&map, shard, &states, &history, true).unwrap().unwrap();
+        assert_eq!((survivor.node, survivor.request.salvageable_entry), (NodeId(1), (Epoch(4), 10)));
     }
 
     #[test]

@@ -16,6 +16,7 @@ use super::election::Election;
 use super::lag::LagDetector;
 use super::raft_log::RaftStorage;
 use super::rejoin::Rejoin;
+use super::salvage::Barriers;
 use super::{LogRecord, RaftLog, RaftServices, Vote};
 use crate::context::Context;
 use crate::error::Result;
@@ -88,6 +89,7 @@ pub(crate) struct Group {
     unsynced: VecDeque<Unsynced>,
     /// Of each recent `LogRecord::Commit`, the first index that it adds, and its end.
     pub(super) unsynced_commits: Vec<(u64, LogPosition)>,
+    pub(super) barriers: Barriers,
     /// The index and the position of each entry that the checkpoint in progress has logged again.
     entry_copies: Vec<(u64, LogPosition)>,
     /// Up to here, entries are both committed and durable on this node.
@@ -124,6 +126,7 @@ impl Group {
             last_vote_position: 0,
             unsynced: VecDeque::new(),
             unsynced_commits: Vec::new(),
+            barriers: Barriers::default(),
             entry_copies: Vec::new(),
             has_apply_backlog: false,
             lag: LagDetector::default(),

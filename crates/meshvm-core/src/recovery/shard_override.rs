@@ -27,6 +27,7 @@ impl Replica {
 
     pub(crate) fn get_recovery_state(&self, context: &Context) -> Result<ReplicaRecoveryState> {
         let (last_entry, floor) = (self.group.get_last_entry(), self.group.get_floor());
+        let salvageable_entry = self.group.get_salvageable_entry();
         Ok(ReplicaRecoveryState {
             shard: self.shard.id,
             is_leader: self.leader.is_some(),
@@ -38,6 +39,7 @@ impl Replica {
             holds_lost_entries: self.group.holds_lost_entries(),
             is_unconfirmed: self.group.get_mark().is_unconfirmed(),
             last_entry: (last_entry.epoch, last_entry.index),
+            salvageable_entry: (salvageable_entry.epoch, salvageable_entry.index),
             floor: (floor.epoch, floor.index),
             incarnation: self.shard.ledger.incarnation.max(Incarnation::from_number(self.group.epoch().0)),
             last_job: self.get_last_job()?,
@@ -50,7 +52,8 @@ impl Replica {
         raft_services: &mut RaftServices,
         context: &mut Context,
     ) -> Result<Response> {
-        let ShardOverride { boot_id, shard, history, voters, map_version, .. } = request;
+        let ShardOverride { boot_id, shard, history, voters, map_version, salvageable_entry: (epoch, index), .. } =
+            request;
         let incarnation = history.get_incarnation();
         let number = incarnation.get_first_number();
         if boot_id != context.boot_id {
@@ -75,7 +78,7 @@ impl Replica {
         self.dismiss_leader(raft_services, context);
         self.snapshots.cancel_download(raft_services, context);
         let applied_map = self.shard.ledger.map.clone().filter(|map| map.version > context.map.version);
-        self.apply_salvageable_entries(context)?;
+        self.apply_salvageable_entries(EntryId { epoch, index }, context)?;
 
         let plan_version = context.map.get_replica_set(shard).configuration.plan_version;
         let configuration =
@@ -100,8 +103,9 @@ impl Replica {
     }
 
     /// Applies the entries that may be committed, up to the first that could contradict what a lost entry did.
-    fn apply_salvageable_entries(&mut self, context: &mut Context) -> Result<()> {
+    fn apply_salvageable_entries(&mut self, salvageable_entry: EntryId, context: &mut Context) -> Result<()> {
         self.group.log_pending_changes(context);
+        self.group.extend_salvage(salvageable_entry);
         let entries = self.group.entries_mut();
         while entries.applied_index() < entries.salvageable_index
             || !entries.iter_unapplied().next().map_or(Ok(true), |(_, data)| has_program_effects(data))?

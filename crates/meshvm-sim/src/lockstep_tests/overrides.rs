@@ -34,7 +34,8 @@ impl Cluster {
         let mut history = RecoveryHistory::default();
         history.add_recovery(self.now);
         let boot_id = self.get_first_node().get_recovery_state().unwrap().boot_id;
-        let request = ShardOverride { boot_id, shard, founding: FoundingId(1), history, voters, map_version: 0 };
+        let (founding, salvageable_entry) = (FoundingId(1), Default::default());
+        let request = ShardOverride { boot_id, shard, founding, history, voters, map_version: 0, salvageable_entry };
         let id = RequestId(self.now.as_millis() as u64);
         self.pass_input(FIRST_LEADER, Input::Request { id, request: Request::OverrideShard(request) });
         self.run_until(|cluster| cluster.members[0].unwritten_checkpoint.is_some(), |_, _, _| false);
@@ -134,11 +135,31 @@ fn override_keeps_a_result_while_a_third_voter_leaves() {
     override_during_move(VOTER);
 }
 
-/// B38
 #[test]
-#[should_panic(expected = "is lost")]
 fn override_keeps_a_result_while_the_leader_leaves() {
     override_during_move(CANDIDATE);
+}
+
+/// The move cannot end while `VOTER` is silent, and every commit needs the voter that leaves.
+#[test]
+fn override_keeps_a_result_on_the_voter_that_leaves() {
+    let (mut cluster, shard) = (Cluster::elect_first_leader(), ShardId(1));
+    cluster.add_joiner();
+    let paused_node = cluster.get_member(JOINER).node.take();
+    cluster.run_for(Duration::from_millis(200), |_, _, _| true);
+    cluster.request_change(MembershipChange::SetState(FIRST_LEADER, NodeState::Draining));
+    cluster.run_for(Duration::from_millis(200), |_, _, _| true);
+    cluster.get_member(VOTER).node = None;
+    cluster.run_for(Duration::from_secs(1), |_, _, _| true);
+    cluster.responses.clear();
+    cluster.get_member(JOINER).node = paused_node;
+    for _ in 0..STEP_COUNT_MAX {
+        cluster.step_nodes(|_, _, _| true);
+        cluster.write_checkpoints(&[FIRST_LEADER, CANDIDATE, JOINER]);
+    }
+    let configuration = cluster.get_first_node().map().get_replica_set(shard).configuration;
+    assert_eq!(configuration.get_leaving_voter(), Some(FIRST_LEADER));
+    check_result_survives_override(&mut cluster, shard);
 }
 
 #[test]
