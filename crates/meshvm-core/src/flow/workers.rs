@@ -4,6 +4,8 @@
 //! the least time, and preempt a job that has had much more, so a small job waits for no endless loop.
 //! A job that keeps being preempted swaps roles with that one worker, whose job then keeps its next turn twice as long.
 //! To swap back, that job must wait for twice the duration of the run that it lost, so the shorter stop ends first.
+//!
+//! Within a job, the stops take turns: its latest run expires if another stop waits (journal/bug-overlapping-run-starves.md).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,6 +23,12 @@ const PREEMPTION_TIME_MIN: Duration = Duration::from_millis(20);
 /// After this many preemptions in a row, a job may end another job's turn.
 const PREEMPTION_COUNT_MAX: u32 = 3;
 const TURN_DURATION_MIN: Duration = Duration::from_secs(2);
+const RUN_TIMEOUT_MIN: Duration = Duration::from_millis(500);
+
+/// `RUN_TIMEOUT_MIN` times 1, 2, 1, 4, 1, 2, 1, 8 and so on. It reaches any duration, while its mean grows logarithmically.
+fn compute_run_timeout(expiry_count: u32) -> Duration {
+    RUN_TIMEOUT_MIN * 2_u32.saturating_pow(expiry_count.trailing_ones())
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct TaskId(pub u64);
@@ -29,6 +37,8 @@ struct Slot {
     task: TaskId,
     job: JobNumber,
     start_time: Timestamp,
+    /// Of the stop's earlier runs.
+    expiry_count: u32,
     is_preemptible: bool,
     cancellation: Arc<AtomicBool>,
 }
@@ -45,6 +55,10 @@ struct JobShare {
     lost_duration: Duration,
     /// Since the job's last task that was not interrupted.
     preemption_count: u32,
+    /// Of the runs of all its stops.
+    expiry_count: u32,
+    /// Of the tasks that were not interrupted.
+    longest_duration: Duration,
 }
 
 #[derive(Default)]
@@ -117,8 +131,34 @@ impl WorkerScheduler {
         self.shares.entry(self.slots[index].job).and_modify(|share| share.preemption_count += 1);
     }
 
-    /// Returns the id of the new task, and the flag that interrupts it.
-    pub(crate) fn begin_task(&mut self, job: JobNumber, now: Timestamp) -> (TaskId, Arc<AtomicBool>) {
+    /// A run of `job` that has lasted longer may be endless.
+    pub(crate) fn get_expected_duration(&self, job: JobNumber) -> Duration {
+        self.shares.get(&job).map_or(Duration::ZERO, |share| 2 * share.longest_duration)
+    }
+
+    /// For a `job` with a stop that has found no worker. Interrupts its latest task if that has expired, and returns it.
+    pub(crate) fn interrupt_expired_task(&mut self, job: JobNumber, now: Timestamp) -> Option<TaskId> {
+        let mut slots = self.slots.iter().filter(|slot| slot.job == job);
+        let is_interrupted = slots.clone().any(|slot| slot.cancellation.load(Ordering::Relaxed));
+        let slot = slots.next_back().filter(|_| !is_interrupted)?;
+        let expected_duration = self.get_expected_duration(job);
+        let share = self.shares.get_mut(&job)?;
+        // The job's count finds the duration of many equal stops after few runs.
+        let timeout = compute_run_timeout(slot.expiry_count).max(compute_run_timeout(share.expiry_count));
+        (now - slot.start_time > timeout.max(expected_duration)).then(|| {
+            share.expiry_count += 1;
+            slot.cancellation.store(true, Ordering::Relaxed);
+            slot.task
+        })
+    }
+
+    /// Returns the id of the new task, and the flag that interrupts it. `expiry_count` runs of its stop have expired.
+    pub(crate) fn begin_task(
+        &mut self,
+        job: JobNumber,
+        expiry_count: u32,
+        now: Timestamp,
+    ) -> (TaskId, Arc<AtomicBool>) {
         self.last_task.0 += 1;
         let (is_preemptible, cancellation) = (self.slots.iter().any(|slot| !slot.is_preemptible), Arc::default());
         if let Some(share) = self.shares.get_mut(&job).filter(|_| !is_preemptible) {
@@ -128,6 +168,7 @@ impl WorkerScheduler {
             task: self.last_task,
             job,
             start_time: now,
+            expiry_count,
             is_preemptible,
             cancellation: Arc::clone(&cancellation),
         });
@@ -140,6 +181,7 @@ impl WorkerScheduler {
                 share.used_time += now - slot.start_time;
                 if !slot.cancellation.load(Ordering::Relaxed) {
                     (share.preemption_count, share.lost_duration) = (0, Duration::ZERO);
+                    share.longest_duration = share.longest_duration.max(now - slot.start_time);
                 }
             });
         }
@@ -156,6 +198,8 @@ impl WorkerScheduler {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
 
     #[test]
@@ -165,7 +209,7 @@ mod tests {
         let mut scheduler = WorkerScheduler::default();
         let start_task = |scheduler: &mut WorkerScheduler, job, second| {
             assert_eq!(scheduler.choose_job(&[job], 2, at_second(second)), Some(job));
-            scheduler.begin_task(job, at_second(second))
+            scheduler.begin_task(job, 0, at_second(second))
         };
         let mut tasks = [endless, medium].map(|job| (job, start_task(&mut scheduler, job, 0)));
         let mut victims = Vec::new();
@@ -191,7 +235,7 @@ mod tests {
         let (mut scheduler, mut second) = (WorkerScheduler::default(), FIRST_SECOND);
         let start_task = |scheduler: &mut WorkerScheduler, job, second| {
             assert_eq!(scheduler.choose_job(&[job], 2, at_second(second)), Some(job));
-            (job, second, scheduler.begin_task(job, at_second(second)))
+            (job, second, scheduler.begin_task(job, 0, at_second(second)))
         };
         let mut tasks = vec![start_task(&mut scheduler, endless, 0)];
         for medium in (3..6).map(JobNumber) {
@@ -209,6 +253,48 @@ mod tests {
         }
     }
 
+    /// One worker runs the stops of a job in turn. Returns the second at which each finite stop has ended.
+    fn list_end_seconds(durations: &[Duration], finite_count: usize) -> Vec<u64> {
+        let (mut scheduler, job, mut now) = (WorkerScheduler::default(), JobNumber(1), Timestamp::default());
+        let mut queue = VecDeque::from_iter(durations.iter().map(|&duration| (duration, 0)));
+        let mut end_seconds = Vec::new();
+        while end_seconds.len() < finite_count && now.0.as_secs() < 100_000 {
+            let (duration, expiry_count) = queue.pop_front().unwrap();
+            assert_eq!(scheduler.choose_job(&[job], 1, now), Some(job));
+            let (task, start_time) = (scheduler.begin_task(job, expiry_count, now).0, now);
+            while now - start_time < duration
+                && (queue.is_empty() || scheduler.interrupt_expired_task(job, now).is_none())
+            {
+                now = now + Duration::from_millis(10);
+            }
+            scheduler.end_task(task, now);
+            if now - start_time < duration {
+                queue.push_back((duration, expiry_count + 1));
+            } else {
+                end_seconds.push(now.0.as_secs());
+            }
+        }
+        end_seconds
+    }
+
+    #[test]
+    fn finite_stop_ends_at_any_index_among_endless_ones() {
+        for (stop_count, index) in (2..20).flat_map(|count| (0..count).map(move |index| (count, index))) {
+            let mut durations = vec![Duration::MAX; stop_count];
+            durations[index] = Duration::from_secs(3);
+            let end_seconds = list_end_seconds(&durations, 1);
+            assert!(end_seconds[0] < 30 * stop_count as u64, "{stop_count} stops, index {index}: {end_seconds:?}");
+        }
+    }
+
+    #[test]
+    fn time_that_equal_stops_lose_does_not_grow_with_their_count() {
+        for stop_count in [100, 1000] {
+            let end_seconds = list_end_seconds(&vec![Duration::from_secs(10); stop_count], stop_count);
+            assert_eq!(end_seconds[stop_count - 1] - 10 * stop_count as u64, 40);
+        }
+    }
+
     #[test]
     fn small_job_preempts_one_worker_and_large_job_keeps_its_turn_on_the_other() {
         let (at_second, [large, small, later]) =
@@ -216,14 +302,14 @@ mod tests {
         let mut scheduler = WorkerScheduler::default();
         let [first, second] = [(); 2].map(|()| {
             assert_eq!(scheduler.choose_job(&[large], 2, at_second(0)), Some(large));
-            scheduler.begin_task(large, at_second(0))
+            scheduler.begin_task(large, 0, at_second(0))
         });
         let read_flags = || [&first.1, &second.1].map(|flag| flag.load(Ordering::Relaxed));
         assert_eq!((scheduler.choose_job(&[large], 2, at_second(1)), read_flags()), (None, [false, false]));
         assert_eq!((scheduler.choose_job(&[large, small], 2, at_second(1)), read_flags()), (None, [false, true]));
         scheduler.end_task(second.0, at_second(1));
         assert_eq!(scheduler.choose_job(&[large, small], 2, at_second(1)), Some(small));
-        scheduler.begin_task(small, at_second(1));
+        scheduler.begin_task(small, 0, at_second(1));
         scheduler.end_task(first.0, at_second(2));
         assert_eq!(scheduler.choose_job(&[later, small, large], 2, at_second(2)), Some(large));
     }

@@ -56,6 +56,7 @@ pub(crate) use self::services::LeaderServices;
 use self::tail::{Completion, StoredRestore, Tail};
 use crate::context::Context;
 use crate::error::Result;
+use crate::flow::TaskId;
 use crate::io::{LoadSequence, Timestamp, find_earliest};
 use crate::placement::encode_records;
 use crate::raft::Group;
@@ -142,8 +143,8 @@ impl Leader {
         })
     }
 
-    pub(crate) fn interrupt_overlapping_task(&self, job: JobNumber) -> bool {
-        self.executor.long_stops.interrupt_overlapping_task(job)
+    pub(crate) fn mark_task_expired(&mut self, task: TaskId) {
+        self.executor.long_stops.mark_task_expired(task);
     }
 
     pub(crate) fn start_task(

@@ -61,11 +61,13 @@ impl Node {
         }
         context.counters.inline_gas += gas;
         while context.memory.can_run_stop() {
-            let stops: Vec<_> = leaders.iter().flat_map(|(leader, _)| leader.iter_startable_stops()).collect();
-            let jobs: Vec<_> = stops.iter().map(|stop| stop.job).collect();
+            let jobs: Vec<_> =
+                leaders.iter().flat_map(|(leader, _)| leader.iter_startable_stops()).map(|stop| stop.job).collect();
             let Some(job) = self.services.workers.choose_job(&jobs, context.config.worker_count, context.now) else {
-                for stop in stops.iter().filter(|stop| !stop.is_overlapping) {
-                    leaders.iter().any(|(leader, _)| leader.interrupt_overlapping_task(stop.job));
+                for task in
+                    jobs.iter().filter_map(|&job| self.services.workers.interrupt_expired_task(job, context.now))
+                {
+                    leaders.iter_mut().for_each(|(leader, _)| leader.mark_task_expired(task));
                 }
                 break;
             };
@@ -73,8 +75,8 @@ impl Node {
                 let stop = leader.iter_startable_stops().find(|stop| stop.job == job)?;
                 Some((stop, leader, shard))
             });
-            let next_leader = candidates
-                .min_by_key(|(stop, _, shard)| (stop.is_overlapping, shard.id <= self.last_task_shard, shard.id));
+            let next_leader =
+                candidates.min_by_key(|(stop, _, shard)| (stop.queue_time, shard.id <= self.last_task_shard, shard.id));
             let (_, leader, shard) = next_leader.expect("a leader has named the job");
             self.last_task_shard = shard.id;
             tasks.extend(leader.start_task(job, &mut self.services, shard, context)?);

@@ -1,4 +1,4 @@
-//! Long stops that run beside an earlier one of their job on the same partition.
+//! Long stops that run beside an endless one of their job.
 
 use super::programs::DATA_SHARD;
 use super::*;
@@ -50,7 +50,6 @@ fn outdated_overlapping_run_is_repeated_before_further_stops_start() {
 }
 
 #[test]
-#[should_panic(expected = "every overlapping run was interrupted")]
 fn overlapping_run_ends_beside_a_stream_of_stops_on_another_partition() {
     let mut cluster = Cluster::initialize(2, Config::default());
     let map = cluster.build_map();
@@ -74,4 +73,27 @@ fn overlapping_run_ends_beside_a_stream_of_stops_on_another_partition() {
         (cluster.sum_counter("results_committed"), cluster.sum_counter("tasks_preempted"));
     assert!(result_count > 0 || interruption_count < 5, "every overlapping run was interrupted");
     assert_eq!(result_count, 1);
+}
+
+#[test]
+fn stops_of_a_job_take_turns_while_its_runs_on_other_partitions_hold_all_workers() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let map = cluster.build_map();
+    let names = (0..).map(|index| format!("other/{index}")).filter(|name| map.locate_partition(name) == DATA_SHARD);
+    let body = format!(
+        "hop(home)\nadd('key', 'count', 1)\nindex = get('key')['count'] - 1\nfor _ in range(10 * index): hop(home)\n\
+         hop({:?}[index])\nfor _ in range(2_000_000): pass\nprint(index)",
+        Vec::from_iter(names.take(4))
+    );
+    cluster.launch_job(1, 4, "", &body);
+    cluster.run_until_task_count(2);
+    let leader = cluster.find_leader(DATA_SHARD).unwrap();
+    let _endless_task = cluster.get_member(leader).tasks.remove(0);
+    for task_count in [3, 4] {
+        cluster.run_for(Duration::from_millis(1500), |_, _, _| true);
+        cluster.run_tasks();
+        cluster.run_until_task_count(task_count);
+    }
+    cluster.finish_programs(1);
+    assert_eq!((cluster.sum_counter("tasks_preempted"), &cluster.read_outcome(1).output[..]), (2, "3\n"));
 }

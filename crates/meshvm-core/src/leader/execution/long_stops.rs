@@ -31,7 +31,7 @@ const SEARCH_DEPTH_MAX: usize = 32;
 const RECALL_COUNT_MAX: usize = 8;
 /// An outdated run is interrupted after this. Its next run makes writers wait, so a short burst of them passes first.
 const OUTDATED_RUN_TIMEOUT: Duration = Duration::from_millis(500);
-/// For this long, a run excludes the other long stops of its job on its partition.
+/// For at least this long, a run excludes the other long stops of its job on its partition.
 const EXCLUSIVE_RUN_DURATION: Duration = Duration::from_secs(2);
 /// See `StopTask::assumed_magnitude`.
 const ASSUMED_MAGNITUDE: u64 = i64::MAX as u64 / 2;
@@ -46,6 +46,10 @@ struct LongStop {
     protected_accesses: Vec<Access>,
     /// When it arrived, or when its last outdated run ended.
     waiting_since: Timestamp,
+    /// Orders the stops of a job across shards.
+    queue_time: Timestamp,
+    /// The runs that have given their worker to another stop of the job.
+    expiry_count: u32,
     quota: Reservation,
 }
 
@@ -54,6 +58,16 @@ struct JobQueue {
     stops: VecDeque<LongStop>,
     /// Admitted transfers whose state was dropped, so that it does not take the memory of other jobs.
     evicted: VecDeque<TransferId>,
+}
+
+impl JobQueue {
+    /// `partition` has had its turn, so its stops go behind those of all other partitions and shards.
+    fn requeue_partition(&mut self, partition: QueueKey, now: Timestamp) {
+        let is_moved =
+            |stop: &LongStop| stop.arrival.get_queue_key() == partition && !stop.is_protected() && !stop.has_claims;
+        self.stops.make_contiguous().sort_by_key(is_moved);
+        self.stops.iter_mut().filter(|stop| is_moved(stop)).for_each(|stop| stop.queue_time = now);
+    }
 }
 
 /// Interrupts its task when it is dropped, also with its leader.
@@ -72,8 +86,9 @@ struct RunningTask {
     attempt: Option<Attempt>,
     partition_prefix: Key,
     start_time: Timestamp,
-    /// `None` after `EXCLUSIVE_RUN_DURATION`.
-    exclusive_since: Option<Timestamp>,
+    /// `None` once it has passed.
+    exclusive_until: Option<Timestamp>,
+    is_expired: bool,
     /// It waits here while the tail is full, and for `prefetch`.
     result: Option<TaskResult>,
     prefetch: WritePrefetch,
@@ -114,8 +129,7 @@ pub(crate) struct StartableStop {
     pub job: JobNumber,
     /// In the job's queue.
     pub index: usize,
-    /// Whether its job has a run on its partition already.
-    pub is_overlapping: bool,
+    pub queue_time: Timestamp,
 }
 
 impl LongStop {
@@ -136,15 +150,6 @@ impl LongStop {
 fn has_capacity(job: JobNumber, quotas: &mut JobQuotas, context: &Context) -> bool {
     context.memory.long_stops.is_below_limit()
         && quotas.get_usage(job).long_stops.used() < context.memory.job_delay_limit
-}
-
-/// Returns the latest task of `job` that runs beside an earlier one of that job on the same partition.
-fn find_overlapping_task(running: &[RunningTask], job: JobNumber) -> Option<&RunningTask> {
-    running.iter().enumerate().rev().find_map(|(index, task)| {
-        let key = task.stop.get_job_and_partition();
-        (key.0 == job && running[..index].iter().any(|earlier| earlier.stop.get_job_and_partition() == key))
-            .then_some(task)
-    })
 }
 
 impl LongStops {
@@ -179,13 +184,15 @@ impl LongStops {
                 is_deferred,
                 protected_accesses: Vec::new(),
                 waiting_since: context.now,
+                queue_time: if has_claims { Timestamp::default() } else { context.now },
+                expiry_count: 0,
                 quota,
             },
         );
     }
 
     /// The stops of one job on one partition would usually outdate each other, so they run in turn.
-    /// One may overlap a run that is no longer exclusive, if the job has no other stop to start.
+    /// One may overlap a run that is no longer exclusive.
     pub(crate) fn find_startable_stop(
         &self,
         job: JobNumber,
@@ -194,12 +201,11 @@ impl LongStops {
     ) -> Option<StartableStop> {
         let queue = &self.queues[&job];
         let protected_count = queue.stops.iter().take_while(|stop| stop.is_protected()).count();
-        let mut overlapping_stop = None;
         for (index, stop) in queue.stops.iter().enumerate().take(protected_count + SEARCH_DEPTH_MAX) {
             let partition = stop.arrival.get_queue_key();
             let mut tasks = self.running.iter().filter(|task| task.stop.arrival.get_queue_key() == partition);
             let excludes_stop = |task: &RunningTask| {
-                (task.exclusive_since.is_some() && task.stop.arrival.get_program().job == job)
+                (task.exclusive_until.is_some() && task.stop.arrival.get_program().job == job)
                     || (task.stop.is_protected() && stop.is_protected())
             };
             if stop.is_deferred
@@ -209,19 +215,14 @@ impl LongStops {
             {
                 continue;
             }
-            let is_overlapping = self.running.iter().any(|task| task.stop.get_job_and_partition() == (job, partition));
-            let startable_stop = StartableStop { job, index, is_overlapping };
-            if !is_overlapping {
-                return Some(startable_stop);
-            }
-            overlapping_stop.get_or_insert(startable_stop);
+            return Some(StartableStop { job, index, queue_time: stop.queue_time });
         }
-        overlapping_stop
+        None
     }
 
-    /// Frees a worker for a stop of `job` on another partition. Returns whether the job has an overlapping task.
-    pub(crate) fn interrupt_overlapping_task(&self, job: JobNumber) -> bool {
-        find_overlapping_task(&self.running, job).inspect(|task| task.handle.0.store(true, Ordering::Relaxed)).is_some()
+    /// Ignores the tasks of other leaders.
+    pub(crate) fn mark_task_expired(&mut self, id: TaskId) {
+        self.running.iter_mut().filter(|task| task.id == id).for_each(|task| task.is_expired = true);
     }
 
     /// Without `may_protect`, writers of the partition still wait for an earlier protected run, and go first.
@@ -270,7 +271,7 @@ impl LongStops {
             inbox.unpark_cancelled_stops(|job| job_flags.is_cancelled(job));
         }
         for task in &mut self.running {
-            task.exclusive_since.take_if(|time| context.now - *time >= EXCLUSIVE_RUN_DURATION);
+            task.exclusive_until.take_if(|time| context.now >= *time);
             // The core never waits for a worker, whose priority is lower.
             if task.read_keys.try_lock().is_ok_and(|keys| !tail.watches.is_unchanged(task.id, &keys)) {
                 task.outdated_since.get_or_insert(context.now);
@@ -286,13 +287,6 @@ impl LongStops {
                 let (resumed, long): (VecDeque<_>, _) = queue.stops.drain(..).partition(|stop| stop.is_deferred);
                 resumed.into_iter().for_each(|stop| inbox.enqueue(stop.into_arrival(context)));
                 queue.stops = long;
-            }
-            if let Some(task) = find_overlapping_task(&self.running, job) {
-                // Moves the stops of other partitions within `SEARCH_DEPTH_MAX`.
-                let partition = task.stop.arrival.get_queue_key();
-                queue.stops.make_contiguous().sort_by_key(|stop| {
-                    stop.arrival.get_queue_key() == partition && !stop.is_protected() && !stop.has_claims
-                });
             }
             let recall_count = if job_flags.is_cancelled(job) {
                 queue.stops.drain(..).for_each(|stop| inbox.enqueue(stop.into_arrival(context)));
@@ -320,8 +314,12 @@ impl StopRunner<'_> {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<Option<StopTask>> {
-        let queue = self.executor.long_stops.queues.get_mut(&job);
-        let stop = queue.and_then(|queue| queue.stops.remove(index)).expect("the job has a stop at the index");
+        let LongStops { queues, running } = &mut self.executor.long_stops;
+        let queue = queues.get_mut(&job).expect("the job has a queue");
+        let stop = queue.stops.remove(index).expect("the job has a stop at the index");
+        if running.iter().any(|task| task.stop.get_job_and_partition() == stop.get_job_and_partition()) {
+            queue.requeue_partition(stop.arrival.get_queue_key(), context.now);
+        }
         let Some(loaded_job) = self.services.runtime.modules.find_job(job, shard)? else {
             self.executor.module_waits.add_arrival(stop.into_arrival(context), self.payloads, context);
             return Ok(None);
@@ -353,7 +351,8 @@ impl StopRunner<'_> {
             .transpose()?;
         let earlier = self.participant.locks.get_holder(tracker.owner.id).and_then(Holder::get_modifications).cloned();
         let assumed_magnitude = if stop.arrival.conflict_count < 2 { ASSUMED_MAGNITUDE } else { u64::MAX };
-        let (id, cancellation) = self.services.workers.begin_task(job, context.now);
+        let (id, cancellation) = self.services.workers.begin_task(job, stop.expiry_count, context.now);
+        let exclusive_duration = self.services.workers.get_expected_duration(job).max(EXCLUSIVE_RUN_DURATION);
         let protected_keys = stop.protected_accesses.iter().map(Access::to_key_range).filter(|range| !range.is_empty());
         self.tail.watches.begin_watch(id, partition_prefix.clone(), protected_keys.collect());
         let (handle, read_keys) = (TaskHandle(cancellation.clone()), Arc::default());
@@ -364,7 +363,8 @@ impl StopRunner<'_> {
             attempt,
             partition_prefix,
             start_time: context.now,
-            exclusive_since: Some(context.now),
+            exclusive_until: Some(context.now + exclusive_duration),
+            is_expired: false,
             result: None,
             prefetch: WritePrefetch::default(),
             read_keys: Arc::clone(&read_keys),
@@ -405,7 +405,7 @@ impl StopRunner<'_> {
             // The result may outdate the runs that overlap it, and their repeats go before further stops.
             for later in &mut self.executor.long_stops.running[index..] {
                 if later.stop.get_job_and_partition() == task.stop.get_job_and_partition() {
-                    later.exclusive_since = Some(context.now);
+                    later.exclusive_until = later.exclusive_until.max(Some(context.now + EXCLUSIVE_RUN_DURATION));
                 }
             }
             self.finish_task(task, shard, context)?;
@@ -414,7 +414,8 @@ impl StopRunner<'_> {
     }
 
     fn finish_task(&mut self, task: RunningTask, shard: &Shard, context: &mut Context) -> Result<()> {
-        let RunningTask { id, mut stop, loaded_job, attempt, partition_prefix, start_time, result, .. } = task;
+        let RunningTask { id, mut stop, loaded_job, attempt, partition_prefix, start_time, result, is_expired, .. } =
+            task;
         let TaskResult { mut run, accessed_keys, .. } = result.expect("the task has ended");
         let (job, partition) = (stop.arrival.get_program().job, stop.arrival.get_queue_key());
         run.running_us = Some((context.now - start_time).as_micros() as u64);
@@ -456,7 +457,14 @@ impl StopRunner<'_> {
             };
             stop.quota.grow(stop.protected_accesses.iter().map(Access::memory_bytes).sum());
         }
-        self.executor.long_stops.queues.entry(job).or_default().stops.push_front(stop);
+        let queue = self.executor.long_stops.queues.entry(job).or_default();
+        if is_expired {
+            queue.requeue_partition(partition, context.now);
+            (stop.queue_time, stop.expiry_count) = (context.now, stop.expiry_count + 1);
+            queue.stops.push_back(stop);
+        } else {
+            queue.stops.push_front(stop);
+        }
         Ok(())
     }
 }
