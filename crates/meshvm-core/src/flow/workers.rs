@@ -25,9 +25,10 @@ const PREEMPTION_COUNT_MAX: u32 = 3;
 const TURN_DURATION_MIN: Duration = Duration::from_secs(2);
 const RUN_TIMEOUT_MIN: Duration = Duration::from_millis(500);
 
-/// `RUN_TIMEOUT_MIN` times 1, 2, 1, 4, 1, 2, 1, 8 and so on. It reaches any duration, while its mean grows logarithmically.
+/// `RUN_TIMEOUT_MIN` times 1, 3, 1, 9, 1, 3, 1, 27 and so on. Each new maximum exceeds the sum before it, so a stop loses
+/// less than three times its duration. Most values are small, so the other stops seldom wait long for an endless one.
 fn compute_run_timeout(expiry_count: u32) -> Duration {
-    RUN_TIMEOUT_MIN * 2_u32.saturating_pow(expiry_count.trailing_ones())
+    RUN_TIMEOUT_MIN * 3_u32.saturating_pow(expiry_count.trailing_ones())
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -291,7 +292,7 @@ mod tests {
     fn time_that_equal_stops_lose_does_not_grow_with_their_count() {
         for stop_count in [100, 1000] {
             let end_seconds = list_end_seconds(&vec![Duration::from_secs(10); stop_count], stop_count);
-            assert_eq!(end_seconds[stop_count - 1] - 10 * stop_count as u64, 40);
+            assert_eq!(end_seconds[stop_count - 1] - 10 * stop_count as u64, 9);
         }
     }
 
