@@ -12,4 +12,5 @@
   `outdated_overlapping_run_is_repeated_before_further_stops_start`. On three nodes, the 60 stops take 2.7 s, and 6 stops of 4.7 s on one
   record take 29.8 s.
 - **Cost:** An interrupted run starts again. While a job has an overlapping run, each tick passes over its queue.
-- **Limit:** A job's stops still wait while its own loops on different partitions take all workers, as in 0.2.0.
+- **Remainder:** A job's loops on different partitions still took all workers. [The fix of B305](bug-overlapping-run-starves.md) covers both, and replaces
+  the priority above. Test: `stops_of_a_job_take_turns_while_its_runs_on_other_partitions_hold_all_workers`.
