@@ -28,6 +28,7 @@ Tests: `unsupported.rs`. Cost: modules in a cycle of imports get no constant fol
 | Cause | Now |
 |---|---|
 | `__eq__ = str.__eq__` in a subclass of `int`, and `str.__len__([])`, completed; `object.__eq__` and `object.__hash__` used a wrapped value. One library function is that method of all builtin types. | As in CPython: the compiler passes the named type to a check |
+| An enum ignored its own `__str__ = str.__str__` | As in CPython |
 | The `repr` of a container that an item's `__repr__` shows again raised `RecursionError` | As in CPython: the call of `__repr__` gets the enclosing containers |
 | A circular import read an imported name, or a constant beside a generator with cleanup code, before its assignment | An error: other files of a cycle read a variable, and the module itself keeps the constant |
 | The memo of `deepcopy` was not empty before the first copy | As in CPython |
@@ -36,7 +37,7 @@ Tests: `unsupported.rs`, whose four expected failures now pass, and `subclass_pr
 takes one more frame, and each object with `__repr__` in a container one tuple.
 
 ## Still open
-- A special method that is reached without naming its type in a call or in an assignment of a class body, as in `key=str.__len__`, accepts
+- A special method that is reached without naming its type in a call without `*` or in an assignment of a class body, as in `key=str.__len__`, accepts
   another builtin type. A function for each type would fix it, but `enum` and `total_ordering` compare these functions by identity, and a
   wrapper at every read would make `cls.__hash__ is str.__hash__` false. Expected failure: `special_method_that_is_passed_as_a_value_rejects_another_type`.
 - A circular import can read a generator with cleanup code early, because a `for` loop closes it only if its function is constant. So can a function

@@ -12,7 +12,9 @@
   `origins_of_one_small_value_do_not_exceed_the_state_limit`, `many_small_values_do_not_fill_the_state_with_origins` and
   `program_without_put_accumulates_no_origins`.
 - **Cost:** A small value that is merged from n records carries 46 n bytes, and [their keys](bug-scan-is-no-reread.md), at every hop:
-  427 KB for 8,000 records instead of at most 205 KB. Each hop pays 1 gas per 64 bytes. Two tests that asserted the limit now assert
+  427 KB for 8,000 records instead of at most 205 KB. Each hop pays 1 gas per 64 bytes. On three nodes of a debug build and a loaded
+  machine, the top three of 240,000 records in 240 stops took 17 s in two runs, and 2.0 s with a comprehension, which keeps no origins. For 20,000
+  records it was 0.6 s and 0.2 s. Two tests that asserted the limit now assert
   56 bytes per record, and one of them checks all 8,000 records instead of four.
 - **No fix is possible** at the state's limit, which about 180,000 origins reach by themselves. Telling `put("top", top)` from a
   write to one of its n sources needs state in proportion to n. Keeping all origins was this bug, a lossy summary gives false

@@ -84,7 +84,7 @@ class EnumType(type):
                 refuse(f"an enum cannot derive from {base.__name__}, which has a constructor; define that in the enum")
         # A builtin base precedes `Enum`, but does not decide how members are shown.
         for name in "__repr__", "__str__", "__format__":
-            if getattr(cls, name) is getattr(object, name):
+            if find_own_member(cls, name, MISSING) is MISSING and getattr(cls, name) is getattr(object, name):
                 store_attribute(cls, name, getattr(cls.__bases__[-1], name))
         for name, value in (
             ("_member_map_", {}),

@@ -263,3 +263,16 @@ def test_memo_is_empty_until_something_is_copied():
     copy.deepcopy(1, memo)
     first, second = copy.deepcopy([Handle(), shared])
     return len(memo), copy.deepcopy(Handle(), memo), bool(memo), first[1] is second
+
+
+def test_enum_with_the_methods_of_its_builtin_base():
+    class Color(str, Enum):
+        RED = "red"
+        __str__ = str.__str__
+
+    class Level(int, Enum):
+        LOW = 1
+        __repr__ = int.__repr__
+        __format__ = int.__format__
+
+    return str(Color.RED), f"{Color.RED}", repr(Color.RED), repr(Level.LOW), str(Level.LOW), f"{Level.LOW:03}"
