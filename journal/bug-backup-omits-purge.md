@@ -7,6 +7,8 @@ exited with 0.
 
 **Cause.** The purge (B283) is only in `JobFlags`, which a restore derives from the catalog.
 
-**Open.** No fix has been attempted. A backup needs a mark for each job that cannot be undone.
+**Fix.** A backup lists the purged jobs that precede a recovery among those with an incomplete history (B308).
 
-**Test.** `backup_keeps_the_refusal_to_undo_a_purged_job` in `crates/meshvm/tests/export/restored_jobs.rs` is expected to fail.
+**Test.** `backup_keeps_the_refusal_to_undo_a_purged_job` in `crates/meshvm/tests/export/restored_jobs.rs`.
+
+**Cost.** That of B308.

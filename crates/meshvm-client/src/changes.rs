@@ -50,7 +50,9 @@ fn write_change_line(
 impl Client {
     /// Streams the changes that the job and its retries have made so far, as blocks of JSON lines.
     pub async fn read_changes(&self, job_id: &str) -> Result<TaskStream<Vec<u8>>> {
-        let jobs = self.list_recorded_jobs(&self.get_job(job_id).await?).await?;
+        let job = self.get_job(job_id).await?;
+        let jobs = self.list_recorded_jobs(&job).await?;
+        let may_lack_retry = job.retried_job.is_none() && self.may_have_forgotten_retry(&job).await?;
         let is_finished = self.count_unfinished_programs(&jobs).await? == 0;
         let homes: Vec<_> = self.map().data_shards().collect();
         let reads = stream::iter(homes).map(|home| self.read_program_ids(home, &jobs));
@@ -71,6 +73,10 @@ impl Client {
             // A shard that has purged the job reports no changes.
             refuse_deleted(client.get_job(&job_id).await?)?;
             match omitted_counts.into_iter().sum::<u64>() {
+                0 if may_lack_retry => Err(ClientError::InvalidArgument(format!(
+                    "the output lacks the writes of a job that a recovery has lost, and that may have been a retry of job \
+                     {job_id:?}"
+                ))),
                 0 => Ok(()),
                 omitted_count => Err(ClientError::InvalidArgument(format!(
                     "the output lacks {omitted_count} writes of job {job_id:?}, because one stop or atomic program \

@@ -1,5 +1,7 @@
 //! The jobs in a backup, and the requests that restore them.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +33,8 @@ pub enum JobEntry {
     ProgramIds(JobNumber, ProgramIdBlock),
     /// Each write belongs to the shard of its partition.
     History(HistoryBlock),
+    /// The numbers of jobs whose history may not match the records. Every data shard stores it.
+    IncompleteHistory(Range<u64>),
 }
 
 /// A key of the metadata shard, and its value.
@@ -127,7 +131,7 @@ pub enum RestoreRequest {
     LoadPrograms(Vec<(LaunchedProgram, Option<RestoredResult>)>),
     /// Like `ShardRequest::OpenImport`. The end of `RestorePhase::Loading` closes the import.
     OpenImport { nonce: u64 },
-    /// Stores `JobEntry::ProgramIds` and `JobEntry::History` entries, and returns `Done`.
+    /// Stores `JobEntry::ProgramIds`, `JobEntry::History` and `JobEntry::IncompleteHistory` entries, and returns `Done`.
     LoadHistory(Vec<JobEntry>),
 }
 

@@ -1,6 +1,8 @@
 //! Ends an incomplete restore without its backup, by restoring `BackupId::EMPTY` on top of it.
 
-use meshvm_protocol::{BackupId, Incarnation, RecoveryStep, Response, RestoreRun, RestoreScope, ShardRequest};
+use meshvm_protocol::{
+    BackupId, Incarnation, RecoveryStep, Response, RestoreRun, RestoreScope, RestoreStatus, ShardId, ShardRequest,
+};
 use tokio::time::sleep;
 
 use crate::catalog::JOB_POLL_INTERVAL;
@@ -10,16 +12,8 @@ impl Client {
     /// Keeps what the restore has loaded. Its jobs are abandoned, because their homes may lack launches that have run.
     pub async fn abandon_restore(&self) -> Result<()> {
         let id = BackupId::EMPTY;
-        let statuses = self.list_restore_statuses(id).await?.into_iter().map(|(_, status)| status);
-        let Some(incomplete) = statuses.filter(|status| status.is_incomplete).max_by_key(|status| status.run.number)
-        else {
-            return Err(ClientError::InvalidArgument("the cluster has no incomplete restore".to_owned()));
-        };
         let status = self.get_restore_status(id).await?;
-        // The recovery that returns a shard to a completed restore abandons its jobs, and later jobs may be running.
-        let was_completed = !status.is_incomplete && status.run.number >= incomplete.run.number;
-        let scope = if was_completed { RestoreScope::Records } else { incomplete.run.scope };
-        let run = RestoreRun { number: status.next_number, scope };
+        let run = RestoreRun { number: status.next_number, scope: self.find_abandoned_scope(&status).await? };
         let prepare = async {
             match run.scope {
                 RestoreScope::RecordsAndJobs => {
@@ -31,8 +25,26 @@ impl Client {
         self.run_phases(id, run, prepare, async |_| Ok(()), async { Ok(()) }).await
     }
 
+    /// `status` is that of the metadata shard.
+    async fn find_abandoned_scope(&self, status: &RestoreStatus) -> Result<RestoreScope> {
+        // The data shards may be waiting for the incarnation of the metadata shard.
+        if status.is_incomplete && status.run.scope == RestoreScope::RecordsAndJobs {
+            return Ok(status.run.scope);
+        }
+        let statuses = self.list_restore_statuses(BackupId::EMPTY).await?.into_iter().map(|(_, status)| status);
+        let Some(incomplete) = statuses.filter(|status| status.is_incomplete).max_by_key(|status| status.run.number)
+        else {
+            return Err(ClientError::InvalidArgument("the cluster has no incomplete restore".to_owned()));
+        };
+        // The recovery that returns a shard to a completed restore abandons its jobs, and later jobs may be running.
+        let was_completed = !status.is_incomplete && status.run.number >= incomplete.run.number;
+        Ok(if was_completed { RestoreScope::Records } else { incomplete.run.scope })
+    }
+
     async fn abandon_jobs(&self, incarnation: Incarnation) -> Result<()> {
         let request = ShardRequest::Recover { incarnation, step: RecoveryStep::AbandonPrograms };
+        // First, as in `enter_incarnation`.
+        self.send_request(ShardId::METADATA, request.clone()).await?;
         loop {
             let responses = self.broadcast_request(self.map().data_shards().collect(), request.clone()).await?;
             let has_delivered_decisions = |response: &Response| matches!(response, Response::RecoveryProgress(progress) if progress.outbox_length == 0);

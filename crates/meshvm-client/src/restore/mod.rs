@@ -220,6 +220,7 @@ impl Client {
         let mut history_queues = ShardQueues::new(&window, |shard, queue| {
             load_shard(self.clone(), id, shard, queue, RestoreRequest::LoadHistory)
         });
+        let mut incomplete_jobs = HashSet::new();
         for block in backup.read_job_blocks()? {
             let (mut catalog, mut programs, mut history) = (Vec::new(), Vec::new(), Vec::new());
             for entry in block? {
@@ -241,6 +242,12 @@ impl Client {
                         history.push((shard, size_of::<JobEntry>() + byte_count, JobEntry::ProgramIds(job, block)));
                     }
                     JobEntry::History(block) => history.extend(split_history_block(block, self.map())),
+                    JobEntry::IncompleteHistory(ref numbers) => {
+                        if incomplete_jobs.insert(numbers.clone()) {
+                            let shards = self.map().data_shards();
+                            history.extend(shards.map(|shard| (shard, size_of::<JobEntry>(), entry.clone())));
+                        }
+                    }
                     JobEntry::Program(program, state) => {
                         let result = create_result(&program, state)?;
                         let result_bytes = result.as_ref().map_or(0, |result| {

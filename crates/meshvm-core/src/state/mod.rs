@@ -15,6 +15,7 @@ mod sequence_set;
 mod trailer;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use meshvm_protocol::{Configuration, Epoch, Incarnation, JobNumber, JobProgress, RecoveryStep, ShardId};
 use rangemap::RangeSet;
@@ -126,6 +127,10 @@ impl JobFlags {
 
     pub(crate) fn has_purge(&self, job: JobNumber) -> bool {
         self.is_closed(job) && !self.cancelled.contains(&job.0)
+    }
+
+    pub(crate) fn iter_purges(&self) -> impl Iterator<Item = Range<u64>> {
+        self.closed.iter().flat_map(|closed| self.cancelled.gaps(closed))
     }
 
     pub(crate) fn is_closed(&self, job: JobNumber) -> bool {

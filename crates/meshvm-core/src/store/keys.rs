@@ -80,6 +80,8 @@ enum Space {
     ProgramIdBlock = 58,
     /// Job, the number of its retries, record key: what an undo does with the record.
     UndoPlan = 59,
+    /// The numbers of the jobs whose history a restore has left incomplete.
+    IncompleteHistory = 60,
     /// The `CatalogId`.
     CatalogId = 64,
 }
@@ -472,6 +474,10 @@ pub(crate) fn get_history_span_prefix() -> Key {
 
 pub(crate) fn encode_history_span(job: JobNumber) -> Key {
     join(Space::HistorySpan, &[&job.0.to_be_bytes()])
+}
+
+pub(crate) fn encode_incomplete_history() -> Key {
+    join(Space::IncompleteHistory, &[])
 }
 
 pub(crate) fn get_program_id_block_prefix() -> Key {

@@ -1,6 +1,6 @@
 //! What an interrupted restore refuses, and how it ends after a recovery or without its backup.
 
-use meshvm_admin::ClusterOptions;
+use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_protocol::{
     BackupId, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, Incarnation, JobEntry, JobNumber, Response,
     RestorePhase, RestoreRequest, RestoreRun, RestoreScope, ShardId, ShardRequest,
@@ -184,10 +184,33 @@ fn restart_between_two_incarnations() -> (Bank, Bank, String) {
 }
 
 #[test]
-#[should_panic(expected = "served no request")]
 fn restore_that_is_interrupted_between_two_incarnations_is_abandoned_after_a_restart() {
     let (_source, target, _) = restart_between_two_incarnations();
     target.test.run_client(&["restore", "--abandon", "--request-timeout=5"]).assert_success();
+    target.run_credit("credits", "0").assert_success();
+}
+
+#[test]
+fn interrupted_abandon_completes_after_a_restart() {
+    let bank = Bank::start_six_nodes();
+    bank.advance_restore(&bank.create_backup("backup"), RestoreScope::RecordsAndJobs, RestorePhase::Loading).unwrap();
+    let cluster = &bank.test.cluster;
+    // The command stalls once it has sent an incarnation to the data shards that still have a quorum.
+    cluster.nodes()[3..].iter().for_each(|node| node.kill().unwrap());
+    let has_incarnation = || {
+        let response = bank.send_request(ShardId(6), ShardRequest::GetJobProgress { job: JobNumber(1) });
+        Ok(matches!(response, Ok(Response::JobProgress(progress)) if progress.is_abandoned))
+    };
+    let abandon = bank.runtime.spawn({
+        let client = bank.client.clone();
+        async move { client.abandon_restore().await }
+    });
+    wait_until("shard 6 has the next incarnation", TIMEOUT, has_incarnation).unwrap();
+    abandon.abort();
+    cluster.kill().unwrap();
+    cluster.nodes().iter().for_each(|node| assert!(cluster.start_node(node.id).unwrap()));
+    bank.run_command("restore --abandon").assert_success();
+    bank.import_partitions("later");
 }
 
 #[test]
@@ -262,7 +285,6 @@ fn repeat_of_a_restore_that_had_completed_loads_the_lost_results_and_history() {
 }
 
 #[test]
-#[should_panic(expected = "the copy accepts the undo")]
 fn backup_keeps_the_refusal_to_undo_a_job_of_an_abandoned_restore() {
     let (source, target) = (Bank::start_with_shards(1), Bank::start_with_shards(1));
     source.run_credit("credits", "0").assert_success();

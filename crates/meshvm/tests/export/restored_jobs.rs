@@ -112,13 +112,20 @@ impl Bank {
         bank
     }
 
-    /// Checks that the undo of `job_id` is refused, also in a new cluster with a backup of this one.
+    /// Checks that the undo of `job_id` is refused, also in a copy of this cluster and in a copy of that.
     pub(crate) fn assert_copy_refuses_undo(&self, job_id: &str) {
         let command = format!("job undo {job_id}");
         assert_eq!(self.run_command(&command).code, Some(2));
-        let (backup, copy) = (self.create_backup("copy"), Self::start_with_shards(1));
-        copy.test.run_client(&["restore", &backup]).assert_success();
-        assert_eq!(copy.run_command(&command).code, Some(2), "the copy accepts the undo");
+        let (mut backup, copy) = (self.create_backup("copy"), Self::start_with_shards(1));
+        for name in ["second", "third"] {
+            copy.test.run_client(&["restore", &backup]).assert_success();
+            assert_eq!(copy.run_command(&command).code, Some(2), "the copy accepts the undo");
+            copy.run_command(&format!("job changes {job_id}")).assert_error("history of the job is incomplete");
+            backup = copy.create_backup(name);
+            copy.run_credit(name, name).assert_success();
+            copy.run_command(&format!("job undo {name}")).assert_success();
+            copy.replace_cluster();
+        }
     }
 
     /// Runs `command`, and recovers the metadata shard from a replica that has missed it.
@@ -149,7 +156,6 @@ fn job_whose_deletion_the_catalog_has_lost_has_no_partial_undo_or_changes() {
 }
 
 #[test]
-#[should_panic(expected = "the copy accepts the undo")]
 fn backup_keeps_the_refusal_to_undo_a_purged_job() {
     let bank = Bank::start_with_payments(true);
     bank.run_and_forget_command("job delete pay");
@@ -167,7 +173,6 @@ fn retry_that_the_catalog_has_lost_does_not_run_again() {
 }
 
 #[test]
-#[should_panic(expected = "the changes of the forgotten retry are missing")]
 fn changes_of_a_job_with_a_lost_retry_are_complete_or_refused() {
     let bank = Bank::start_with_payments(false);
     bank.run_and_forget_command("job retry pay --parameters true --retry-number 1");
@@ -175,4 +180,5 @@ fn changes_of_a_job_with_a_lost_retry_are_complete_or_refused() {
     let changes = bank.run_command("job changes pay");
     let is_complete = changes.parse_json_lines().len() >= record_count;
     assert!(is_complete || changes.code != Some(0), "the changes of the forgotten retry are missing");
+    assert!(changes.stderr.contains("may have been a retry"), "{}", changes.stderr);
 }

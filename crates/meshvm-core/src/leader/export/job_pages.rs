@@ -16,7 +16,7 @@ use crate::codec::decode;
 use crate::context::Context;
 use crate::error::{FatalError, Result, create_busy_error};
 use crate::leader::failure::{Failure, check_length};
-use crate::leader::history::read_backup_blocks;
+use crate::leader::history::{list_incomplete_jobs, read_backup_blocks};
 use crate::leader::jobs::{decode_job, read_retained_input};
 use crate::leader::tail::{CutValue, read_launch, read_unfinished_state, scan_cut};
 use crate::state::{Shard, split_trace};
@@ -33,7 +33,7 @@ type Section = fn(&mut PageBuilder<'_>, &[u8]) -> Result<(), Failure>;
 
 const METADATA_SECTIONS: &[Section] = &[add_catalog];
 const HOME_SECTIONS: &[Section] =
-    &[add_unfinished_programs, add_results, add_abandoned_programs, add_program_ids, add_history];
+    &[add_unfinished_programs, add_results, add_abandoned_programs, add_program_ids, add_history, add_incomplete_jobs];
 
 struct PageBuilder<'a> {
     shard: &'a Shard,
@@ -242,6 +242,12 @@ fn add_program_ids(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), F
         page.entries.push(JobEntry::ProgramIds(job, block));
         Ok(Visit::Read { value_bytes: value.expect_inline().len() })
     })
+}
+
+/// Takes one page, because the ledger has about as many ranges.
+fn add_incomplete_jobs(page: &mut PageBuilder<'_>, _: &[u8]) -> Result<(), Failure> {
+    page.entries.extend(list_incomplete_jobs(page.shard)?.into_iter().map(JobEntry::IncompleteHistory));
+    Ok(())
 }
 
 fn add_history(page: &mut PageBuilder<'_>, cursor: &[u8]) -> Result<(), Failure> {

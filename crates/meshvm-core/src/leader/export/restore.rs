@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::io::RequestId;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
-use crate::leader::history::load_history;
+use crate::leader::history::{load_history, mark_incomplete_jobs};
 use crate::leader::jobs::decode_job;
 use crate::leader::records::open_import;
 use crate::leader::tail::{
@@ -110,11 +110,11 @@ pub(crate) fn handle_restore_request(
             let has_jobs = run.scope == RestoreScope::RecordsAndJobs
                 || stored.is_some_and(|stored| stored.run.scope == RestoreScope::RecordsAndJobs);
             let abandons_jobs = backup == BackupId::EMPTY && has_jobs && run != status.run;
-            let first_undoable_job = match abandons_jobs && stored.is_none_or(StoredRestore::is_loading) {
-                true => incarnation.get_first_number(),
-                false => stored.map_or(0, |stored| stored.first_undoable_job),
-            };
-            let stored = StoredRestore { backup, phase, run, incarnation, first_undoable_job };
+            if abandons_jobs && !is_metadata && stored.is_none_or(StoredRestore::is_loading) {
+                let abandoned_jobs = 0..incarnation.get_first_number();
+                mark_incomplete_jobs(vec![abandoned_jobs], &mut writes, &tail.read(shard))?;
+            }
+            let stored = StoredRestore { backup, phase, run, incarnation };
             writes.put(keys::encode_restore(), stored.encode()[..].into());
         }
         _ if status.phase != Some(RestorePhase::Loading) => {

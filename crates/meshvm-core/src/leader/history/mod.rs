@@ -3,6 +3,7 @@
 //! The history is one sequence of all writes to the shard's records since the first write of its oldest job. Programs'
 //! writes have their old and new values. Those of imports, undos and deleted jobs have only their keys.
 
+mod incomplete_jobs;
 mod pages;
 mod plan;
 mod purge;
@@ -10,6 +11,7 @@ mod restore;
 mod scan;
 mod undo;
 
+pub(crate) use self::incomplete_jobs::{list_incomplete_jobs, mark_incomplete_jobs};
 pub(crate) use self::pages::{read_backup_blocks, read_program_ids, read_writes};
 pub(crate) use self::purge::{list_other_jobs, purge_history};
 pub(crate) use self::restore::load_history;

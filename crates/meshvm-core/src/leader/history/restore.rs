@@ -4,6 +4,7 @@
 use meshvm_protocol::{Author, HistoryBlock, JobEntry, KEY_BYTES_MAX, PARTITION_BYTES_MAX, ShardId};
 use twox_hash::XxHash3_64;
 
+use super::incomplete_jobs::mark_incomplete_jobs;
 use crate::codec::encode;
 use crate::context::Context;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
@@ -24,7 +25,7 @@ pub(crate) fn load_history(
     reader: &TableReader<'_>,
     context: &Context,
 ) -> Result<Memtable, Failure> {
-    let mut writes = Memtable::default();
+    let (mut writes, mut incomplete_jobs) = (Memtable::default(), Vec::new());
     for entry in entries {
         match entry {
             JobEntry::ProgramIds(job, mut block) => {
@@ -54,9 +55,11 @@ pub(crate) fn load_history(
                 }
                 writes.put(key, block[..].into());
             }
+            JobEntry::IncompleteHistory(numbers) => incomplete_jobs.push(numbers),
             _ => return Err(create_invalid_failure("an entry of the batch is not part of a history".to_owned())),
         }
     }
+    mark_incomplete_jobs(incomplete_jobs, &mut writes, reader)?;
     check_length("the history batch", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
     Ok(writes)
 }

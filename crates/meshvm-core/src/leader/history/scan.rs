@@ -5,6 +5,7 @@ use std::ops::{ControlFlow, RangeInclusive};
 use meshvm_protocol::{HistoryPosition, JobNumber, RETRY_COUNT_MAX, RequestError};
 use serde::{Deserialize, Serialize};
 
+use super::incomplete_jobs::refuse_incomplete_jobs;
 use crate::error::{Result, create_busy_error};
 use crate::leader::failure::{Failure, create_invalid_failure};
 use crate::leader::tail::read_span;
@@ -84,6 +85,7 @@ pub(super) fn find_key_range(
     if !(1..=1 + RETRY_COUNT_MAX).contains(&jobs.len()) {
         return Err(create_invalid_failure(format!("{} job numbers are not one job and its retries", jobs.len())));
     }
+    refuse_incomplete_jobs(jobs, reader)?;
     let spans: Vec<_> = jobs.iter().filter_map(|&job| read_span(job, reader).transpose()).collect::<Result<_>>()?;
     if spans.iter().any(|span| span.is_purging) {
         return Err(Failure::Confirmed(RequestError::JobDeleted));

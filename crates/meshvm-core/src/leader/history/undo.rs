@@ -180,11 +180,6 @@ fn propose_page(
     refuse_during_restore(&tail.read(shard), StoredRestore::is_loading)?;
     tail.seal_history();
     let range = find_key_range(jobs, &tail.read(shard))?;
-    if StoredRestore::read(&tail.read(shard))?.is_some_and(|stored| jobs[0].0 < stored.first_undoable_job) {
-        return refuse(
-            "the job cannot be undone: its restore was abandoned, so records may lack its writes".to_owned(),
-        );
-    }
     if *mode == UndoMode::Revert && !jobs.iter().all(|&job| tail.get_job_flags().is_closed(job)) {
         return refuse(format!("job number {} or a retry of it is not closed on shard {}", jobs[0], shard.id));
     }

@@ -17,8 +17,6 @@ pub(crate) struct StoredRestore {
     pub run: RestoreRun,
     /// That of the shard when it entered `phase`.
     pub incarnation: Incarnation,
-    /// An abandoned restore has left the history and the writes of lower job numbers in part.
-    pub first_undoable_job: u64,
 }
 
 impl StoredRestore {
@@ -26,12 +24,12 @@ impl StoredRestore {
         let Some(mut stored) = reader.get_inline(&keys::encode_restore())? else { return Ok(None) };
         let (backup, phase) = decode_next(&mut stored)?;
         let run = if stored.is_empty() { RestoreRun::default() } else { decode_next(&mut stored)? };
-        let (incarnation, first_undoable_job) = if stored.is_empty() { Default::default() } else { decode(stored)? };
-        Ok(Some(Self { backup, phase, run, incarnation, first_undoable_job }))
+        let incarnation = if stored.is_empty() { Incarnation::default() } else { decode(stored)? };
+        Ok(Some(Self { backup, phase, run, incarnation }))
     }
 
     pub(crate) fn encode(self) -> Vec<u8> {
-        encode(&(self.backup, self.phase, self.run, self.incarnation, self.first_undoable_job))
+        encode(&(self.backup, self.phase, self.run, self.incarnation))
     }
 
     /// For the metadata shard. In format version 2, data shards end in `RestorePhase::Launching`.
