@@ -54,6 +54,10 @@ def plant_in_undo(path: str, old: str, new: str) -> Bug:
     return Bug((Edit(path, old, new),), mode_arguments=("--undo",))
 
 
+def plant_in_replay(path: str, old: str, new: str) -> Bug:
+    return Bug((Edit(path, old, new),), mode_arguments=("--late-requests",))
+
+
 # Lets a leader predict the sequence numbers of its uncommitted transfers.
 LEDGER_COPY_EDITS = (
     Edit(
@@ -614,6 +618,14 @@ BUGS = {
     "purge-drops-later-writes": plant_in_undo("leader/history/purge.rs", "(&[], &stripped)", "(&[], &[])"),
     "decoding-loses-sums": plant_in_undo("store/writes.rs", "memtable.put_sum(", "memtable.put("),
     "backup-has-history-after-its-cut": plant("leader/history/pages.rs", "write.clock >= clock", "write.clock > clock"),
+    "late-retention-applies": plant_in_replay(
+        "leader/jobs/catalog/retention.rs", "setting.version != stored.version + 1", "false"
+    ),
+    "late-claim-creates-a-job": plant_in_replay(
+        "leader/jobs/catalog/submissions.rs", "self.record_claim(opening, &job);", ""
+    ),
+    "late-restore-begins-again": plant_in_replay("leader/export/restore.rs", "run.number < status.run.number ||", ""),
+    "restore-keeps-its-imports": plant_in_replay("leader/export/restore.rs", "writes.delete(key.into());", ""),
     "purge-reopens-the-job": plant(
         "leader/jobs/launches.rs",
         "if tail.get_job_flags().is_closed(job) {",

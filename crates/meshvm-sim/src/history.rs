@@ -8,6 +8,7 @@ use bytes::Bytes;
 use meshvm_protocol::{JobEntry, Outcome, Record};
 
 use crate::JobPlan;
+use crate::clients::Settings;
 
 pub(crate) type PartitionRecords = BTreeMap<String, Bytes>;
 
@@ -29,6 +30,9 @@ pub(crate) struct History {
     pub(crate) exports: Vec<ExportHistory>,
     /// The rounds of the undo workload that have passed their checks.
     pub(crate) undo_count: u64,
+    pub(crate) settings: Settings,
+    /// The requests that were delivered again after the workload.
+    pub(crate) replayed_count: u64,
     /// The operator has passed `--forget-jobs`, and so repeats no earlier job.
     pub(crate) has_forgotten_jobs: bool,
     pub(crate) job_after_recovery: Option<JobPlan>,

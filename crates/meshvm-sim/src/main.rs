@@ -40,6 +40,9 @@ struct Arguments {
     /// Also run and undo jobs while others write the same records.
     #[arg(long, conflicts_with_all = ["beyond_promise", "unrestricted"])]
     undo: bool,
+    /// Also change settings and restore records, and deliver a late copy of every request.
+    #[arg(long, conflicts_with_all = ["beyond_promise", "unrestricted"])]
+    late_requests: bool,
     /// Keep the old process running wherever a node gets an empty disk or a copy.
     #[arg(long, conflicts_with_all = ["beyond_promise", "unrestricted"])]
     replacements: bool,
@@ -80,6 +83,7 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Result<Report, Violation> {
     let scenario = Scenario {
         has_lying_disks: arguments.lying_disks,
         has_undo_rounds: arguments.undo,
+        has_late_requests: arguments.late_requests,
         ..Scenario::from_seed(seed, mode)
     };
     let scenario = if arguments.replacements { scenario.with_replacements() } else { scenario };

@@ -42,6 +42,9 @@ pub struct Scenario {
     pub has_lying_disks: bool,
     /// A further client runs and undoes jobs of its own. Only for `Mode::WithinPromise`.
     pub has_undo_rounds: bool,
+    /// Further clients change settings and restore records, and every request arrives again later. Only for
+    /// `Mode::WithinPromise`.
+    pub has_late_requests: bool,
     /// Clients send half of their requests through a random node.
     pub uses_gateways: bool,
     /// What clients state in `ShardRequest::Launch`.
@@ -97,6 +100,7 @@ impl Scenario {
             checkpoint_duration_max: generator.draw_duration(1_000..=500_000),
             has_lying_disks: false,
             has_undo_rounds: false,
+            has_late_requests: false,
             uses_gateways: false,
             planned_count: 0,
             faults: generator.draw_faults(mode, node_count, &jobs, heal_time),

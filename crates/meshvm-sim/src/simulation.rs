@@ -99,6 +99,7 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Vio
         require!(counters[name] == 0, NodesStayHealthy, "{name} is {}", counters[name]);
     }
     counters.insert("undo rounds".to_owned(), context.history.borrow().undo_count);
+    counters.insert("replayed requests".to_owned(), context.history.borrow().replayed_count);
     let statuses = checks::count_statuses(&context.history.borrow());
     counters.extend(statuses.into_iter().map(|(status, count)| (format!("result {status:?}"), count)));
     let History { programs, import_periods, .. } = &*context.history.borrow();
@@ -181,6 +182,10 @@ impl<'a> Simulation<'a> {
             return self.run_recovery();
         }
         workload.unwrap_or_else(|| Err(self.describe_stall()))?;
+        if scenario.has_late_requests {
+            let check = self.run_clients(context.check_late_requests(), context.get_time() + RUN_DURATION_MAX)?;
+            check.unwrap_or_else(|| Err(self.describe_stall()))?;
+        }
         self.wait_for_collection()?;
         let export = self.run_clients(context.export_records(), context.get_time() + STALL_TIMEOUT)?;
         export.unwrap_or_else(|| Err(self.describe_stall()))?;

@@ -17,6 +17,8 @@ pub enum Promise {
     RollbacksAreDetected,
     /// A job's history has each change once, and its undo reverts each record once and overwrites no later write.
     UndoIsExact,
+    /// A late copy of a request changes no setting, job or record that a later request has confirmed.
+    LateRequestsAreHarmless,
     /// Nothing remains of a deleted job.
     NothingLeaks,
     /// Each response is one that the protocol allows for its request.

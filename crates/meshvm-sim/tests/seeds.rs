@@ -73,6 +73,19 @@ fn undo_is_exact_under_faults() {
 }
 
 #[test]
+fn late_copies_of_all_requests_are_harmless() {
+    for seed in 0..20 {
+        let scenario = Scenario {
+            has_late_requests: true,
+            has_undo_rounds: true,
+            ..Scenario::from_seed(seed, Mode::WithinPromise)
+        };
+        let report = run_scenario(&scenario, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        assert!(report.counters["replayed requests"] > 0);
+    }
+}
+
+#[test]
 fn replaced_machines_that_return_break_no_promise() {
     let count_stops = |seed| {
         let scenario = Scenario::from_seed(seed, Mode::WithinPromise).with_replacements();

@@ -1,7 +1,9 @@
 //! The simulated clients. They are futures that the simulation polls after each completed call.
 
+mod administration;
 mod exports;
 mod jobs;
+mod late_requests;
 mod operator;
 mod records;
 mod recovery;
@@ -12,11 +14,12 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{try_join, try_join_all, try_join5};
+use futures::future::{try_join, try_join_all, try_join3, try_join5};
 use meshvm_protocol::{ClusterMap, NodeId, Request, RequestError, Response, ShardId, ShardRequest};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
+pub(crate) use self::administration::Settings;
 use crate::history::History;
 use crate::scheduler::{Event, Scheduler};
 use crate::violation::violation;
@@ -43,6 +46,8 @@ pub(crate) struct Context {
     leader_hints: RefCell<BTreeMap<ShardId, NodeId>>,
     /// The last error of each shard, for the report of a stall.
     pub(crate) last_errors: RefCell<BTreeMap<ShardId, RequestError>>,
+    /// The answered requests, if the scenario has late copies of them.
+    late_requests: Option<RefCell<Vec<(ShardId, ShardRequest)>>>,
 }
 
 impl Context {
@@ -59,6 +64,7 @@ impl Context {
             uses_gateways: scenario.uses_gateways,
             leader_hints: RefCell::default(),
             last_errors: RefCell::default(),
+            late_requests: scenario.has_late_requests.then(RefCell::default),
         }
     }
 
@@ -75,8 +81,9 @@ impl Context {
         self.import_partitions(list_partitions(scenario.partition_count)).await?;
         self.import_transaction_records(scenario).await?;
         let jobs = try_join_all(scenario.jobs.iter().map(|plan| self.run_job(plan)));
+        let undo_rounds = try_join(self.run_undo_rounds(scenario), self.send_late_requests(scenario));
         try_join5(
-            try_join(jobs, self.run_undo_rounds(scenario)),
+            try_join3(jobs, undo_rounds, self.change_settings(scenario)),
             self.change_membership(scenario),
             self.read_partitions(scenario),
             self.import_versions(scenario),
@@ -102,11 +109,11 @@ impl Context {
     async fn call_shard(&self, shard: ShardId, request: ShardRequest) -> Response {
         loop {
             let recipient = self.choose_replica(shard);
-            let (first_node, request) = match self.choose_gateway() {
+            let (first_node, node_request) = match self.choose_gateway() {
                 Some(gateway) => (gateway, Request::Forward(recipient, shard, request.clone())),
                 None => (recipient, Request::Shard(shard, request.clone())),
             };
-            let encoded = postcard::to_stdvec(&request).expect("a request is serializable");
+            let encoded = postcard::to_stdvec(&node_request).expect("a request is serializable");
             match self.call_node(first_node, &encoded).await {
                 None if first_node != recipient => self.silent_gateway.set(Some(first_node)),
                 None | Some(Response::Error(RequestError::Unreachable(_))) => {
@@ -121,6 +128,7 @@ impl Context {
                 }
                 Some(response) => {
                     self.leader_hints.borrow_mut().insert(shard, recipient);
+                    self.delay_request(shard, &request);
                     return response;
                 }
             }

@@ -1,0 +1,170 @@
+//! The clients that change the retention and the tokens, claim unnamed jobs and restore records. Each checks that no late
+//! request has changed what it has confirmed.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use meshvm_protocol::{
+    AccessRole, BackupId, IdBlock, IdList, IdUpload, JobClaim, JobEvent, JobPhase, NamedToken, ProgramIdentity, Record,
+    RecordQuery, RequestError, Response, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, RetentionSetting,
+    RunPhase, ShardId, ShardRequest, SubmissionKey, SubmissionOpening, SubmissionRequest, TokenHash, TokenRequest,
+};
+use rand::Rng;
+
+use super::{Context, reject_response};
+use crate::violation::require;
+use crate::workload::encode_document;
+use crate::{Scenario, Violation};
+
+const ROUND_INTERVAL_MAX: Duration = Duration::from_secs(1);
+/// Fewer than the revoked tokens that a cluster remembers.
+const ROUND_COUNT_MAX: u8 = 50;
+const BACKUP: BackupId = BackupId(1);
+const RESTORED_PARTITION: &str = "restored";
+
+/// What the last round has confirmed.
+#[derive(Default)]
+pub(crate) struct Settings {
+    retention: RetentionSetting,
+    token: Option<NamedToken>,
+    /// The job of each run that has failed before its request arrived.
+    unclaimed_jobs: Vec<String>,
+}
+
+fn build_restored_record(value: &str) -> Record {
+    Record { partition: RESTORED_PARTITION.to_owned(), key: "key".to_owned(), value: encode_document(&value) }
+}
+
+impl Context {
+    /// Runs rounds until the faults end.
+    pub(super) async fn change_settings(&self, scenario: &Scenario) -> Result<(), Violation> {
+        let mut settings = Settings::default();
+        let is_due = |&index: &u8| scenario.has_late_requests && (index == 0 || self.get_time() < scenario.heal_time);
+        for round_index in (0..ROUND_COUNT_MAX).take_while(is_due) {
+            let duration = Some(Duration::from_secs(round_index.into()));
+            settings.retention = RetentionSetting { duration, version: settings.retention.version + 1 };
+            self.call_shard(ShardId::METADATA, ShardRequest::SetRetention(settings.retention)).await;
+            let (name, hash) = ("token".to_owned(), TokenHash([round_index; 32]));
+            let token = NamedToken { name, role: AccessRole::Writer, hash, created_at_ms: 0 };
+            let revocation = settings.token.replace(token.clone()).map(|earlier| TokenRequest::Revoke(earlier.hash));
+            for request in revocation.into_iter().chain([TokenRequest::Create(token)]) {
+                self.call_shard(ShardId::METADATA, ShardRequest::Tokens(request)).await;
+            }
+            settings.unclaimed_jobs.push(self.repeat_unnamed_run(scenario, round_index).await?);
+            self.sleep_randomly(ROUND_INTERVAL_MAX).await;
+            self.check_settings(&settings).await?;
+        }
+        self.history.borrow_mut().settings = settings;
+        Ok(())
+    }
+
+    /// Repeats an interrupted restore, writes the restored record, and then delivers every request of the run again.
+    pub(crate) async fn check_late_requests(&self) -> Result<(), Violation> {
+        let settings = std::mem::take(&mut self.history.borrow_mut().settings);
+        let shard = self.map.locate_partition(RESTORED_PARTITION);
+        let records = vec![build_restored_record("restored")];
+        for number in [1, 2] {
+            let run = RestoreRun { number, scope: RestoreScope::Records };
+            self.advance_restore(run, RestorePhase::Loading).await?;
+            let interrupted_id = self.open_restore_import(shard).await?;
+            self.import_batch(self.open_restore_import(shard).await?, 0, records.clone()).await?;
+            let (import_id, records) = (interrupted_id, records.clone());
+            self.delay_request(
+                shard,
+                &ShardRequest::Import { import_id, batch_index: 0, known_index: u64::MAX, records },
+            );
+            self.advance_restore(run, RestorePhase::Launching).await?;
+            self.advance_restore(run, RestorePhase::Complete).await?;
+        }
+        let expected = vec![build_restored_record("later")];
+        self.import_records(expected.clone()).await?;
+        self.replay_requests().await;
+        let records = self.read_records(shard, RecordQuery::for_partition(RESTORED_PARTITION, "", None, None)).await?;
+        require!(records == expected, LateRequestsAreHarmless, "the restored partition has {records:?}");
+        for shard in self.map.all_shards() {
+            let response = self.call_shard(shard, ShardRequest::Restore(BACKUP, RestoreRequest::GetStatus)).await;
+            let is_complete = matches!(&response, Response::RestoreStatus(status) if !status.is_incomplete);
+            require!(is_complete, LateRequestsAreHarmless, "shard {shard} has {response:?} after the last restore");
+        }
+        self.check_settings(&settings).await
+    }
+
+    async fn check_settings(&self, settings: &Settings) -> Result<(), Violation> {
+        let Settings { retention, token, unclaimed_jobs } = settings;
+        let response = self.call_shard(ShardId::METADATA, ShardRequest::GetRetention).await;
+        require!(response == Response::Retention(*retention), LateRequestsAreHarmless, "{retention:?} is {response:?}");
+        let response = self.call_shard(ShardId::METADATA, ShardRequest::Tokens(TokenRequest::List)).await;
+        let has_token = matches!(&response, Response::Tokens(table) if table.valid == token.as_slice());
+        require!(has_token, LateRequestsAreHarmless, "only {token:?} should be valid in {response:?}");
+        let lookups = unclaimed_jobs.iter().map(async |name| {
+            let response = self.call_shard(ShardId::METADATA, ShardRequest::GetJob { name: name.clone() }).await;
+            let is_absent = matches!(response, Response::Error(RequestError::JobNotFound(_)));
+            require!(is_absent, LateRequestsAreHarmless, "a run that failed before its repeat has {response:?}");
+            Ok(())
+        });
+        try_join_all(lookups).await.map(drop)
+    }
+
+    /// A run fails before its claim arrives, and its repeat succeeds. Returns the name of the first run's job.
+    async fn repeat_unnamed_run(&self, scenario: &Scenario, round_index: u8) -> Result<String, Violation> {
+        let (owner, key) = (self.get_scheduler().random.random(), SubmissionKey(0));
+        let list = IdList { run_id: owner, block_count: 1, program_count: 0 };
+        let build_request = |job_name: &str, checked_jobs: &[_]| {
+            let opening = SubmissionOpening {
+                definition: scenario.jobs[0].build_definition(),
+                is_job_empty: false,
+                program: ProgramIdentity { file_name: None, code_hash: 1, hash_version: ProgramIdentity::HASH_VERSION },
+                created_at_ms: 0,
+                key,
+                partition_prefix: None,
+                allows_empty: true,
+                single_input_hash: None,
+                first_upload: Some(IdUpload { list, block: IdBlock::pack(&[] as &[&str]), is_last: true }),
+                claim: Some(JobClaim { owner, checked_jobs: checked_jobs.to_vec(), previous_owner: None }),
+                source: None,
+                submitter: None,
+                retry_claim: None,
+                input_job: None,
+            };
+            ShardRequest::Submission { job_name: job_name.to_owned(), request: SubmissionRequest::Open(opening.into()) }
+        };
+        let (failed_name, name) = (format!("failed{round_index}"), format!("repeat{round_index}"));
+        let mut checked_jobs = Vec::new();
+        loop {
+            match self.call_shard(ShardId::METADATA, build_request(&name, &checked_jobs)).await {
+                Response::Jobs(jobs) => checked_jobs.extend(jobs.iter().map(|job| job.get_version())),
+                Response::Submission(_) => break,
+                response => return Err(reject_response("Open", &response)),
+            }
+            checked_jobs.sort();
+        }
+        let request = SubmissionRequest::Close { key, launched_count: None };
+        self.call_shard(ShardId::METADATA, ShardRequest::Submission { job_name: name.clone(), request }).await;
+        let release = JobEvent::AdvanceRun { owner: Some(owner), phase: RunPhase::Released };
+        for event in [release, JobEvent::Advance(JobPhase::Deleting), JobEvent::Advance(JobPhase::Deleted)] {
+            match self.call_shard(ShardId::METADATA, ShardRequest::UpdateJob { name: name.clone(), event }).await {
+                Response::Job(job) if !job.is_unreleased() => {}
+                response => return Err(reject_response("UpdateJob", &response)),
+            }
+        }
+        self.delay_request(ShardId::METADATA, &build_request(&failed_name, &checked_jobs));
+        Ok(failed_name)
+    }
+
+    async fn advance_restore(&self, run: RestoreRun, phase: RestorePhase) -> Result<(), Violation> {
+        for shard in self.map.all_shards() {
+            let request = ShardRequest::Restore(BACKUP, RestoreRequest::Advance(run, phase));
+            let response = self.call_shard(shard, request).await;
+            require!(response == Response::Done, ResponsesAreValid, "{phase:?} of {run:?} got {response:?}");
+        }
+        Ok(())
+    }
+
+    async fn open_restore_import(&self, shard: ShardId) -> Result<u128, Violation> {
+        let nonce = self.get_scheduler().random.random();
+        match self.call_shard(shard, ShardRequest::Restore(BACKUP, RestoreRequest::OpenImport { nonce })).await {
+            Response::ImportOpened { import_id } => Ok(import_id),
+            response => Err(reject_response("OpenImport", &response)),
+        }
+    }
+}
