@@ -147,7 +147,8 @@ impl Client {
         }
         Box::pin(async {
             let program_id = &call.launch.program_id;
-            for retry in self.get_retries(&self.get_job(&job_id).await?).await?.into_iter().rev() {
+            let retries = self.get_retries(&self.get_job(&job_id).await?).await?;
+            for retry in retries.iter().rev() {
                 let home = self.map().locate_program(retry.number, program_id);
                 if !self.find_launches(retry.number, vec![program_id.clone()]).await?.is_empty() {
                     // That home has the launch, so it needs neither the input nor a definition.
@@ -157,10 +158,14 @@ impl Client {
                 // After a recovery, the home may have lost the launch of a program that has run.
                 let progress = self.collect_progress(vec![home], ShardRequest::GetJobProgress { job: retry.number });
                 if progress.await?.iter().any(|(_, progress)| progress.is_abandoned)
-                    && self.read_recorded_ids(&retry).await?.contains(program_id)
+                    && self.read_recorded_ids(retry).await?.contains(program_id)
                 {
                     return Err(RequestError::JobAbandoned.into());
                 }
+            }
+            if !retries.is_empty() {
+                // A purged retry has no launches, which must not pass for a complete answer.
+                refuse_deleted(self.get_job(&job_id).await?)?;
             }
             Ok(batch)
         })

@@ -220,9 +220,14 @@ impl Client {
 
     /// Makes all shards cancel the job and refuse its launches, and waits for its last result.
     pub(crate) async fn close_job(&self, job: JobNumber) -> Result<()> {
+        self.wait_for_last_result(ShardRequest::CloseJob { job }).await
+    }
+
+    /// Repeats `request`, which ends the launches of a job, until each of its programs has a result.
+    pub(crate) async fn wait_for_last_result(&self, request: ShardRequest) -> Result<()> {
         let mut unfinished_shards: Vec<_> = self.map().data_shards().collect();
         loop {
-            let mut shards = self.collect_progress(unfinished_shards, ShardRequest::CloseJob { job }).await?;
+            let mut shards = self.collect_progress(unfinished_shards, request.clone()).await?;
             shards.retain(|(_, progress)| progress.finished_count() < progress.get_final_result_count());
             unfinished_shards = shards.into_iter().map(|(shard, _)| shard).collect();
             if unfinished_shards.is_empty() {

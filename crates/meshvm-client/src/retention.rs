@@ -130,14 +130,18 @@ impl Client {
         Ok(expired_jobs)
     }
 
-    /// Format version 2 did not record `--inputs-from`. Returns the job and the input count of each of its open submissions.
+    /// Format version 2 did not record `--inputs-from`. Returns the job and the input count of each submission of its
+    /// interrupted runs.
     async fn list_unrecorded_consumers(&self) -> Result<Vec<(JobNumber, u64)>> {
         let (mut jobs, mut consumers) = (self.stream_job_records(None), Vec::new());
         while let Some(job) = jobs.try_next().await? {
             let is_version_2 = job.precedes_format_version_3() && job.program.is_some();
-            if is_version_2 && job.retried_job.is_none() && job.open_submission_count > 0 && job.needs_inputs() {
-                let id_lists =
-                    self.list_submissions(&job, false).await?.into_iter().filter_map(|submission| submission.ids);
+            if is_version_2 && job.retried_job.is_none() && job.needs_inputs() {
+                let mut submissions = self.list_submissions(&job, false).await?;
+                if job.run_phase < RunPhase::Detached {
+                    submissions.extend(self.list_submissions(&job, true).await?);
+                }
+                let id_lists = submissions.into_iter().filter_map(|submission| submission.ids);
                 consumers.extend(id_lists.map(|ids| (job.number, ids.program_count)));
             }
         }
@@ -163,15 +167,15 @@ impl Client {
         }
         let deletions = stream::iter(jobs).map(|job| async move {
             let Some(record) = self.expire_job(&job, None).await? else { return Ok(Vec::new()) };
-            self.complete_deletion(&record).await.map(|()| vec![job.id])
+            self.complete_expiry(&record).await.map(|()| vec![job.id])
         });
         deletions.buffered(CONCURRENT_DELETION_COUNT).try_concat().await
     }
 
     /// Begins the deletion of `job` and returns its record, unless the listing is outdated.
     async fn expire_job(&self, job: &JobListing, retention_version: Option<u64>) -> Result<Option<JobRecord>> {
-        // A late launch sends no heartbeat.
-        if job.counts.as_ref().is_some_and(|counts| !counts.is_launch_complete) {
+        // A call or a late launch sends no heartbeat.
+        if job.counts.as_ref().is_some_and(|counts| job.record.accepts_calls || !counts.is_launch_complete) {
             match self.get_job_status(&job.id).await {
                 Ok(status) if Some(&status.counts) != job.counts.as_ref() => return Ok(None),
                 Ok(_) | Err(ClientError::Refused(RequestError::JobDeleted)) => {}
@@ -180,6 +184,18 @@ impl Client {
         }
         let event = JobEvent::Expire { heartbeat_count: job.record.heartbeat_count, retention_version };
         Ok(Some(self.update_job(&job.id, event).await?).filter(|record| record.phase >= JobPhase::Deleting))
+    }
+
+    /// Deletes `job` without cancelling a program that has reached its home since the last check.
+    async fn complete_expiry(&self, job: &JobRecord) -> Result<()> {
+        if job.phase == JobPhase::Deleting {
+            for record in self.get_retries(job).await?.iter().chain([job]) {
+                if record.accepts_calls || record.open_submission_count > 0 {
+                    self.wait_for_last_result(ShardRequest::SealJob { job: record.number }).await?;
+                }
+            }
+        }
+        self.complete_deletion(job).await
     }
 }
 
@@ -241,7 +257,7 @@ impl Sweeper {
         let (job_id, permits) = (job.name.clone(), self.purge_permits.clone());
         let purge = self.purges.spawn(async move {
             let _permit = permits.acquire().await;
-            Box::pin(client.complete_deletion(&job)).await?;
+            Box::pin(client.complete_expiry(&job)).await?;
             tracing::info!(
                 "deleted job {:?}, which was older than the retention of {} s",
                 job.name,

@@ -109,6 +109,7 @@ impl Client {
         retry: &RetryOptions,
         retry_job_id: Option<String>,
     ) -> Result<RetrySelection> {
+        let open_names = self.list_open_records(&self.get_job(&retry.job_id).await?).await?;
         let job = self.wait_until_launched(&retry.job_id).await?;
         refuse_retry(&job)?;
         self.refuse_version_1_retry(&job, Some(&retry.derive_job_id(retry_job_id)?)).await?;
@@ -119,6 +120,7 @@ impl Client {
             }
         }
         let failures = self.find_failures(&job, &retries, true).await?;
+        self.refuse_new_cancellation(&job.name, &open_names).await?;
         let may_lack_calls = job.accepts_calls && self.read_job_snapshot(&job).await?.is_abandoned();
         failures.confirm_retry(&job.name, retry.may_repeat_writes)?;
         let inputs = inputs.select_programs(failures.statuses.into_keys().collect())?;
@@ -130,6 +132,23 @@ impl Client {
             has_partial_writes: !failures.written_ids.is_empty(),
         };
         Ok(RetrySelection { inputs, unknown_count: failures.unknown_count, may_lack_calls, claim })
+    }
+
+    /// Returns the names of those of `job` and its retries that are not cancelled.
+    async fn list_open_records(&self, job: &JobRecord) -> Result<BTreeSet<String>> {
+        let retries = self.get_retries(job).await?;
+        let records = retries.iter().chain([job]).filter(|record| record.phase == JobPhase::Open);
+        Ok(records.map(|record| record.name.clone()).collect())
+    }
+
+    /// Fails if one of `open_names` is cancelled. The catalog has a cancellation before that ends a program.
+    async fn refuse_new_cancellation(&self, job_id: &str, open_names: &BTreeSet<String>) -> Result<()> {
+        if !open_names.is_subset(&self.list_open_records(&refuse_deleted(self.get_job(job_id).await?)?).await?) {
+            return refuse(format!(
+                "job {job_id} was cancelled while this retry waited for its programs; repeat the command to retry them"
+            ));
+        }
+        Ok(())
     }
 
     /// Format version 1 did not record its retries. Fails if `job` has one with the default id, unless that is `resumed_id`.
@@ -300,6 +319,7 @@ impl Client {
     pub async fn plan_retry(&self, request: &JobRetry) -> Result<Option<RunPlan>> {
         let mut job = refuse_deleted(self.get_job(&request.job_id).await?)?;
         refuse_retry(&job)?;
+        let mut open_names = self.list_open_records(&job).await?;
         if !request.options.is_detached || job.phase == JobPhase::Cancelled {
             job = self.wait_until_launched(&job.name).await?;
         }
@@ -335,11 +355,13 @@ impl Client {
             } else if !snapshot.is_launch_complete && !snapshot.is_abandoned() {
                 // Its remaining programs end as cancelled, which gives each id a final result.
                 self.cancel_job(&base.name).await?;
+                open_names.remove(&base.name);
                 let plan = plan_resumption(RunOptions { is_detached: true, ..Default::default() }).await?;
                 self.start_run(plan.definition, plan.inputs, plan.options).await?.finish().await?;
             }
         }
         let failures = self.find_failures(&job, &retries, !request.options.is_detached).await?;
+        self.refuse_new_cancellation(&job.name, &open_names).await?;
         let may_be_repeat = index.is_none() && base.retried_job.is_some() && base.run_phase == RunPhase::Delivered;
         if may_be_repeat
             && base.phase == JobPhase::Open

@@ -81,6 +81,7 @@ impl ShardRequest {
             | Self::ConfirmBatch { .. }
             | Self::CloseImport { .. } => AccessRole::Writer,
             Self::SetRetention(_)
+            | Self::SealJob { .. }
             | Self::PurgeJob { .. }
             | Self::Restore(..)
             | Self::ChangeMembership(..)

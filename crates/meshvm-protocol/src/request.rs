@@ -218,6 +218,10 @@ pub enum ShardRequest {
         batch_index: u64,
         known_index: u64,
     },
+    /// Refuses the job's new programs for ever, and lets the others run. Returns `JobProgress`.
+    SealJob {
+        job: JobNumber,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

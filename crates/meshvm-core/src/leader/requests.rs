@@ -149,8 +149,9 @@ impl Leader {
                 context.respond(id, Response::Trace(response));
             }
             ShardRequest::History(request) => self.handle_history_request(id, request, shard, context)?,
-            ShardRequest::CancelJob { job } => self.cancel_job(id, job, false)?,
-            ShardRequest::CloseJob { job } => self.cancel_job(id, job, true)?,
+            ShardRequest::CancelJob { job } => self.flag_job(id, job, &Command::CancelJob { job, closes: false })?,
+            ShardRequest::CloseJob { job } => self.flag_job(id, job, &Command::CancelJob { job, closes: true })?,
+            ShardRequest::SealJob { job } => self.flag_job(id, job, &Command::SealJob(job))?,
             ShardRequest::PurgeJob { job } => {
                 self.purger.purge_job(id, job, &self.participant.locks, &mut self.tail, shard, context)?
             }
@@ -248,11 +249,11 @@ impl Leader {
         wait.unwrap_or_else(|| self.custody.inbox.describe_wait(id))
     }
 
-    fn cancel_job(&mut self, id: RequestId, job: JobNumber, closes: bool) -> Result<(), Failure> {
+    fn flag_job(&mut self, id: RequestId, job: JobNumber, command: &Command<'_>) -> Result<(), Failure> {
         if job.0 == u64::MAX {
             return Err(create_invalid_failure(format!("{job} is not a job number")));
         }
-        self.tail.update_ledger(&Command::CancelJob { job, closes }, Completion::RespondWithProgress(id, job));
+        self.tail.update_ledger(command, Completion::RespondWithProgress(id, job));
         Ok(())
     }
 }

@@ -115,6 +115,7 @@ impl Shard {
             Command::Acknowledge(keys) => keys.iter().for_each(|key| _ = self.ledger.outbox.unacknowledged.remove(key)),
             Command::CollectLinks(links) => links.into_iter().for_each(|link| self.delete_link(link)),
             Command::CancelJob { job, closes } => self.ledger.job_flags.cancel(job, closes),
+            Command::SealJob(job) => self.ledger.job_flags.seal(job),
             Command::PurgeJob(job) => {
                 self.ledger.job_flags.record_purge(job);
                 self.delete_job(job);

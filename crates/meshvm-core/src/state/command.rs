@@ -88,6 +88,7 @@ pub(crate) enum Command<'a> {
         writes: Slice<'a>,
         retry_counts: Vec<(JobNumber, u32)>,
     },
+    SealJob(JobNumber),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

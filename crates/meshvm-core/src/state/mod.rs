@@ -105,6 +105,9 @@ pub(crate) struct JobFlags {
     /// A purge removes its job, which stays in `closed`.
     cancelled: RangeSet<u64>,
     closed: RangeSet<u64>,
+    /// These take no new programs. A job that is closed leaves this set.
+    #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<3, _, _>")]
+    sealed: RangeSet<u64>,
 }
 
 impl JobFlags {
@@ -114,7 +117,18 @@ impl JobFlags {
         }
         if closes {
             self.closed.insert(job.0..job.0 + 1);
+            self.sealed.remove(job.0..job.0 + 1);
         }
+    }
+
+    pub(crate) fn seal(&mut self, job: JobNumber) {
+        if !self.is_closed(job) {
+            self.sealed.insert(job.0..job.0 + 1);
+        }
+    }
+
+    pub(crate) fn is_sealed(&self, job: JobNumber) -> bool {
+        self.sealed.contains(&job.0)
     }
 
     pub(crate) fn is_cancelled(&self, job: JobNumber) -> bool {

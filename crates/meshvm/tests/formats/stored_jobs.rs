@@ -5,6 +5,8 @@
 use std::path::Path;
 
 use meshvm_admin::ClusterOptions;
+use meshvm_client::Client;
+use meshvm_protocol::{Response, ShardId, ShardRequest, SubmissionRequest};
 
 use crate::RestoredCluster;
 use crate::support::{Finished, TestCluster};
@@ -84,6 +86,24 @@ fn interrupted_job_of_format_version_2_keeps_the_job_of_its_inputs() {
     assert_eq!(cluster.run_client(&["get", "p", "chain"]).parse_json()["count"], PROGRAM_COUNT);
     cluster.run_client(&["job", "delete", "--older-than=0s", "--yes"]).assert_success();
     cluster.run_client(&["job", "status", "first"]).assert_error("deleted");
+}
+
+#[test]
+fn job_of_format_version_2_that_waits_for_results_keeps_the_job_of_its_inputs() {
+    let cluster = restore_archive(include_bytes!("job_chains_2.tar.zst"));
+    // The last request of the launch of `second`.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&[cluster.cluster.nodes()[0].address.clone()], Default::default()).await.unwrap();
+        let send_request = |request| {
+            client.send_request(ShardId::METADATA, ShardRequest::Submission { job_name: "second".to_owned(), request })
+        };
+        let response = send_request(SubmissionRequest::List { is_closed: false, start_after: None }).await;
+        let Ok(Response::Submissions(submissions)) = response else { panic!("{response:?}") };
+        send_request(SubmissionRequest::Close { key: submissions[0].key, launched_count: None }).await.unwrap();
+    });
+    let deletion = cluster.run_client(&["job", "delete", "--older-than=0s", "--dry-run", "--json"]).assert_success();
+    let job_ids = deletion.parse_json()["deleted"].as_array().unwrap().clone();
+    assert!(job_ids.contains(&"unrelated".into()) && !job_ids.contains(&"first".into()), "{job_ids:?}");
 }
 
 fn check_repeated_commands(run_client: impl Fn(&str) -> Finished) {

@@ -1,8 +1,10 @@
 //! `POST /v1/call` and `meshvm call`.
 
 use meshvm_admin::wait_until;
+use meshvm_protocol::{JobEvent, JobPhase, ShardRequest};
 use serde_json::{Value, json};
 
+use crate::lifecycle::connect_client;
 use crate::listing::list_fields;
 use crate::repeats::{get_status, run_command};
 use crate::support::{TIMEOUT, TestCluster, send_request};
@@ -91,4 +93,25 @@ fn repeated_call_finds_its_result_among_many() {
         assert_eq!(finished.assert_success().parse_json()["id"], id);
     }
     assert_eq!(get_status(&cluster, "a")["launched_count"], 11_000);
+}
+
+#[test]
+fn call_does_not_return_a_replaced_result_while_its_job_is_deleted() {
+    let cluster = start_cluster(&[]);
+    let body = json!({"job_id": "a", "source": "def main(request): 1 / 0", "id": "1", "input": 0});
+    assert_eq!(send_call(&cluster, 0, body.clone()).1["status"], "failed");
+    cluster.sandbox.write_file("corrected.py", "def main(request): pass");
+    run_command(&cluster, "job retry a corrected.py").assert_success();
+    assert_eq!(send_call(&cluster, 0, body.clone()).1["status"], "completed");
+    // The requests of a deletion that stops after the retry's purge.
+    let (runtime, client) = connect_client(&cluster);
+    runtime.block_on(async {
+        let deletion = || JobEvent::Advance(JobPhase::Deleting);
+        let retry_id = client.update_job("a", deletion()).await.unwrap().retries[0].name.clone();
+        let job = client.update_job(&retry_id, deletion()).await.unwrap().number;
+        for request in [ShardRequest::CloseJob { job }, ShardRequest::PurgeJob { job }] {
+            client.send_request(client.map().locate_program(job, "1"), request).await.unwrap();
+        }
+    });
+    assert_eq!(send_call(&cluster, 0, body).0, 410);
 }

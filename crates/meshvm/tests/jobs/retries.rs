@@ -1,13 +1,15 @@
 //! `job retry`, and `--retry-failed` from the stored inputs.
 
+use futures_util::FutureExt;
 use meshvm_admin::{ClusterOptions, wait_until};
-use meshvm_client::Client;
+use meshvm_client::{Client, JobRetry};
 use meshvm_protocol::{
     IdBlock, IdList, IdUpload, Response, RetryClaim, ShardId, ShardRequest, Status, SubmissionKey, SubmissionOpening,
     SubmissionRequest,
 };
 use serde_json::json;
 
+use crate::lifecycle::connect_client;
 use crate::listing::list_fields;
 use crate::repeats::{get_status, kill_client, run_command, spawn_command};
 use crate::support::{TIMEOUT, TestCluster, send_request, wait_for_exit};
@@ -209,4 +211,23 @@ fn retry_without_recorded_ids_is_resumed_with_later_failures() {
     assert_eq!(get_status(&cluster, "a")["status_counts"], json!({"completed": 10, "failed": 11}));
     submit_request(SubmissionRequest::RecordIds(opening.key, create_upload(2, true))).unwrap_err();
     submit_request(SubmissionRequest::Open(opening.into())).unwrap_err();
+}
+
+#[test]
+fn waiting_retry_launches_nothing_after_a_cancellation() {
+    let cluster = start_cluster(&[1, ENDLESS_STOP_COUNT]);
+    run_job(&cluster, "--job-id a --detach --max-hops 4000000000 --gas 1000000000000").assert_success();
+    let (runtime, client) = connect_client(&cluster);
+    let request = JobRetry { job_id: "a".to_owned(), may_repeat_writes: true, ..Default::default() };
+    runtime.block_on(async {
+        client.get_job("a").await.unwrap();
+        let mut plan = Box::pin(client.plan_retry(&request));
+        // This sends the request for the job's record, which the next one follows on its connection.
+        assert!(plan.as_mut().now_or_never().is_none());
+        client.get_job("a").await.unwrap();
+        client.cancel_job("a").await.unwrap();
+        let error = plan.await.err().expect("the retry has selected the cancelled programs").to_string();
+        assert!(error.contains("was cancelled while"), "{error}");
+        assert!(client.plan_retry(&request).await.unwrap().is_some());
+    });
 }

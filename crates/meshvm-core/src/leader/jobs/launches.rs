@@ -95,6 +95,9 @@ impl Launcher {
         // A call repeats its launch with each poll for the result.
         if !new_launches.is_empty() {
             refuse_during_restore(&reader, StoredRestore::excludes_launches)?;
+            if tail.get_job_flags().is_sealed(job) {
+                return Err(Failure::Confirmed(RequestError::JobDeleted));
+            }
         }
         let mut new_count = new_launches.len() as u64;
         if let Some(key) = run_id.map(|run_id| keys::encode_launch_count(job, run_id)) {

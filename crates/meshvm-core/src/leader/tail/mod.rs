@@ -265,8 +265,10 @@ impl Tail {
 
     /// Adds a command that changes only the ledger.
     pub(crate) fn update_ledger(&mut self, command: &Command<'_>, completion: Completion) {
-        if let Command::CancelJob { job, closes } = *command {
-            self.job_flags.cancel(job, closes);
+        match *command {
+            Command::CancelJob { job, closes } => self.job_flags.cancel(job, closes),
+            Command::SealJob(job) => self.job_flags.seal(job),
+            _ => {}
         }
         self.proposals.open_batch().add(command, completion);
     }

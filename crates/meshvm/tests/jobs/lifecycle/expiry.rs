@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use super::connect_client;
 use crate::listing::list_fields;
 use crate::repeats::{get_status, kill_client, run_command, spawn_command, start_interrupted_job};
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::{TIMEOUT, TestCluster, wait_for_exit};
 use crate::{ENDLESS_STOP_COUNT, list_job_ids, run_job, start_cluster};
 
 fn create_filter(outcome: &[JobOutcome]) -> JobFilter {
@@ -84,6 +84,65 @@ fn late_launch_is_listed_and_keeps_its_job() {
         assert_eq!(client.delete_expired_jobs(jobs, false).await.unwrap(), [""; 0]);
     });
     assert_eq!(delete_old_jobs(&cluster, "--outcome interrupted --dry-run"), json!([]));
+}
+
+/// Runs until it finds the record `request`, and then counts itself.
+const WAITING_SOURCE: &str = "
+from meshvm import add, get, hop
+
+def main(request):
+    hop('flags')
+    while request and get(request) is None:
+        hop('other')
+        hop('flags')
+    add('finished', 'count', 1)
+";
+
+/// Returns a cluster whose job `a` has one finished call.
+fn start_job_with_calls() -> TestCluster {
+    let cluster = TestCluster::start(ClusterOptions { shard_count: Some(1), ..ClusterOptions::new(3) });
+    cluster.sandbox.write_file("wait.py", WAITING_SOURCE);
+    run_command(&cluster, "call a wait.py --id first --input 0 --max-hops 4000000000 --gas 1000000000000")
+        .assert_success();
+    cluster
+}
+
+#[test]
+fn call_after_the_list_keeps_its_job() {
+    let cluster = start_job_with_calls();
+    let (runtime, client) = connect_client(&cluster);
+    let jobs = runtime.block_on(client.list_expired_jobs(&create_filter(&[JobOutcome::Completed]))).unwrap();
+    assert_eq!(jobs.len(), 1);
+    run_command(&cluster, "call a --id second --input 0").assert_success();
+    assert_eq!(runtime.block_on(client.delete_expired_jobs(jobs, false)).unwrap(), [""; 0]);
+}
+
+#[test]
+fn call_that_overtakes_the_expiry_of_its_job_runs_to_its_end() {
+    let cluster = start_job_with_calls();
+    let (runtime, client) = connect_client(&cluster);
+    let job = runtime.block_on(client.get_job("a")).unwrap();
+    let launch_program = |id: &str, input: Value| {
+        let mut document = Vec::new();
+        meshvm_document::encode_json(input.to_string().as_bytes(), &mut document).unwrap();
+        let launches = vec![Launch::new(id.to_owned(), &document)];
+        let request =
+            ShardRequest::Launch { job: job.number, definition: None, launches, run_id: None, planned_count: 0 };
+        runtime.block_on(client.send_request(ShardId(1), request))
+    };
+    let expiry = JobEvent::Expire { heartbeat_count: job.heartbeat_count, retention_version: None };
+    assert_eq!(runtime.block_on(client.update_job("a", expiry)).unwrap().phase, JobPhase::Deleting);
+    launch_program("waiting", json!("go")).unwrap();
+
+    let deletion = spawn_command(&cluster, "job delete --older-than 0s --outcome deleting --yes");
+    let mut ids = 0..;
+    let is_refused = || Ok(launch_program(&ids.next().unwrap().to_string(), json!("go")).is_err());
+    wait_until("the job takes no new call", TIMEOUT, is_refused).unwrap();
+    cluster.sandbox.write_file("flag.jsonl", r#"{"partition":"flags","key":"go","value":1}"#);
+    run_command(&cluster, "import flag.jsonl").assert_success();
+    wait_for_exit(deletion).assert_success();
+    assert_eq!(run_command(&cluster, "get flags finished").parse_json()["count"], 1 + ids.start);
+    run_command(&cluster, "job status a").assert_error("deleted");
 }
 
 #[test]

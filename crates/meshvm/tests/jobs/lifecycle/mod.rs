@@ -11,7 +11,7 @@ use tokio::runtime::Runtime;
 
 use crate::support::TestCluster;
 
-fn connect_client(cluster: &TestCluster) -> (Runtime, Client) {
+pub(crate) fn connect_client(cluster: &TestCluster) -> (Runtime, Client) {
     let (runtime, addresses) = (Runtime::new().unwrap(), [cluster.cluster.nodes()[0].address.clone()]);
     let client = runtime.block_on(Client::connect(&addresses, Default::default())).unwrap();
     (runtime, client)
