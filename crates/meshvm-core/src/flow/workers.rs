@@ -25,10 +25,14 @@ const PREEMPTION_COUNT_MAX: u32 = 3;
 const TURN_DURATION_MIN: Duration = Duration::from_secs(2);
 const RUN_TIMEOUT_MIN: Duration = Duration::from_millis(500);
 
-/// `RUN_TIMEOUT_MIN` times 1, 3, 1, 9, 1, 3, 1, 27 and so on. Each new maximum exceeds the sum before it, so a stop loses
-/// less than three times its duration. Most values are small, so the other stops seldom wait long for an endless one.
-fn compute_run_timeout(expiry_count: u32) -> Duration {
-    RUN_TIMEOUT_MIN * 3_u32.saturating_pow(expiry_count.trailing_ones())
+/// Each new maximum of a stop's timeouts exceeds the sum before it, so a stop loses less than three times its duration.
+const STOP_TIMEOUT_BASE: u32 = 3;
+/// With a larger one, the time of a round would grow much faster than the number of endless stops.
+const JOB_TIMEOUT_BASE: u32 = 2;
+
+/// `RUN_TIMEOUT_MIN` times `base` to the power of 0, 1, 0, 2, 0, 1, 0, 3 and so on. It reaches any duration, while most values are small.
+fn compute_run_timeout(base: u32, expiry_count: u32) -> Duration {
+    RUN_TIMEOUT_MIN * base.saturating_pow(expiry_count.trailing_ones())
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -145,7 +149,8 @@ impl WorkerScheduler {
         let expected_duration = self.get_expected_duration(job);
         let share = self.shares.get_mut(&job)?;
         // The job's count finds the duration of many equal stops after few runs.
-        let timeout = compute_run_timeout(slot.expiry_count).max(compute_run_timeout(share.expiry_count));
+        let timeout = compute_run_timeout(STOP_TIMEOUT_BASE, slot.expiry_count)
+            .max(compute_run_timeout(JOB_TIMEOUT_BASE, share.expiry_count));
         (now - slot.start_time > timeout.max(expected_duration)).then(|| {
             share.expiry_count += 1;
             slot.cancellation.store(true, Ordering::Relaxed);
@@ -292,7 +297,7 @@ mod tests {
     fn time_that_equal_stops_lose_does_not_grow_with_their_count() {
         for stop_count in [100, 1000] {
             let end_seconds = list_end_seconds(&vec![Duration::from_secs(10); stop_count], stop_count);
-            assert_eq!(end_seconds[stop_count - 1] - 10 * stop_count as u64, 9);
+            assert_eq!(end_seconds[stop_count - 1] - 10 * stop_count as u64, 40);
         }
     }
 
