@@ -5,7 +5,8 @@
 //! one usually has an old disk, so it raises its generation and rejoins all its shards again.
 //!
 //! That would stall the shards of a dead node, whose rebuild may be what brings the process to a former peer. So former peers
-//! announce the process that they know, and the takeover happens while all current peers are alive.
+//! announce the process that they know, and the takeover happens while all current peers are alive. If one has died first, the takeover
+//! waits for its rebuild, which the other voters carry out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,12 +16,15 @@ use meshvm_protocol::NodeId;
 use super::Node;
 use crate::error::{FatalError, Result, Supersession};
 use crate::io::Timestamp;
+use crate::raft::Group;
 use crate::wire::{AdmissionMessage, AdmittedState, Body, ProcessId};
 
 /// The silence of an admitted process, in election timeouts, after which another may take over.
 const TAKEOVER_TIMEOUT_FACTOR: u32 = 2;
 /// With 1, a restart of the superseded process would have the same generation.
 const TAKEOVER_GENERATION_INCREMENT: u64 = 2;
+/// Refusals repeat with each heartbeat, so a dispute has ended after this long without one.
+const DISPUTE_TIMEOUT: Duration = Duration::from_secs(1);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Two processes of one peer.
@@ -46,6 +50,8 @@ pub(super) struct Admission {
     admitting_peers: BTreeSet<NodeId>,
     refusing_peers: BTreeSet<NodeId>,
     next_announcement: Timestamp,
+    /// When a former peer first announced a process that outranks this one.
+    first_announcement: Option<Timestamp>,
 }
 
 impl Node {
@@ -95,6 +101,9 @@ impl Node {
         } else {
             AdmittedState::Unknown
         };
+        if matches!(state, AdmittedState::Silent { .. }) {
+            self.raft_services.disputed_peers.insert(peer, now + DISPUTE_TIMEOUT);
+        }
         self.context.send(peer, conflict.create_refusal(state));
     }
 
@@ -143,8 +152,26 @@ impl Node {
                 return Ok(());
             }
         }
-        self.take_over_from(admitted);
+        if !admitting_peers.contains(&peer) && self.should_defer_takeover(peer) {
+            self.raft_services.disputed_peers.insert(peer, self.context.now + DISPUTE_TIMEOUT);
+        } else {
+            self.take_over_from(admitted);
+        }
         Ok(())
+    }
+
+    /// Whether a takeover would stall a working replica, which has an unreachable peer, and no voter of this node waits for `peer`.
+    fn should_defer_takeover(&self, peer: NodeId) -> bool {
+        let groups = || self.replicas.values().map(|replica| &replica.group);
+        let awaits_peer = |group: &Group| {
+            group.is_rejoining()
+                && group.has_peer(peer)
+                && group.get_effective_configuration().has_voter(self.context.node)
+        };
+        let would_stall = |group: &Group| {
+            !group.is_rejoining() && group.iter_peers().any(|node| node != peer && !self.is_reachable(node))
+        };
+        groups().any(would_stall) && !groups().any(awaits_peer)
     }
 
     fn is_reachable(&self, peer: NodeId) -> bool {
@@ -170,10 +197,17 @@ impl Node {
     }
 
     pub(super) fn handle_known_process(&mut self, known: ProcessId) {
-        let (Admission { admitting_peers, refusing_peers, .. }, own) = (&self.admission, self.context.process);
+        let (own, now) = (self.context.process, self.context.now);
+        if known == own || known.generation < own.generation {
+            return;
+        }
+        // A peer that died just before the announcement still counts as reachable.
+        let delay = now - *self.admission.first_announcement.get_or_insert(now);
+        let is_due = delay > self.raft_services.liveness.get_timeout() * TAKEOVER_TIMEOUT_FACTOR;
+        let Admission { admitting_peers, refusing_peers, .. } = &self.admission;
         let is_ready =
             |peer| admitting_peers.contains(&peer) && !refusing_peers.contains(&peer) && self.is_reachable(peer);
-        if known != own && known.generation >= own.generation && self.list_peers().into_iter().all(is_ready) {
+        if is_due && self.list_peers().into_iter().all(is_ready) {
             self.take_over_from(known);
         }
     }
@@ -189,5 +223,6 @@ impl Node {
         context.discard_group_messages();
         context.process.generation = admitted.max(context.process).generation + TAKEOVER_GENERATION_INCREMENT;
         (self.admission.admitting_peers, self.admission.refusing_peers) = Default::default();
+        self.admission.first_announcement = None;
     }
 }

@@ -134,7 +134,11 @@ impl Group {
 
     /// Takes the next step towards the target in the map. The leader must have applied an entry of its epoch.
     pub(crate) fn advance_move(&mut self, raft_services: &RaftServices, context: &mut Context) {
-        if !self.configurations.pending.is_empty() || !self.can_propose() || self.is_handing_over() {
+        if !self.configurations.pending.is_empty()
+            || !self.can_propose()
+            || self.is_handing_over()
+            || self.has_disputed_move(raft_services, context)
+        {
             return;
         }
         let old = self.configurations.committed;
@@ -151,6 +155,14 @@ impl Group {
         self.configurations.learner_nonce = None;
         self.propose(ControlEntry::Configuration(new).encode());
         self.log_pending_changes(context);
+    }
+
+    /// Whether the shard moves, and its target has a node that awaits a takeover in relation to this one (see `node::admission`).
+    /// Another voter must lead that move: a configuration from this node would make its members refuse that node too.
+    pub(super) fn has_disputed_move(&self, raft_services: &RaftServices, context: &Context) -> bool {
+        let replicas = context.map.get_replica_set(self.shard);
+        let is_disputed = |node| raft_services.disputed_peers.get(node).is_some_and(|&expiry| context.now < expiry);
+        replicas.is_moving() && replicas.target.iter().any(is_disputed)
     }
 
     fn choose_next_configuration(&self, raft_services: &RaftServices, context: &Context) -> Option<Configuration> {

@@ -369,6 +369,11 @@ impl Group {
             return voters.min_by_key(|&node| (Reverse(self.get_match_index(node)), self.get_rank(node, context)));
         }
         let target = context.map.get_replica_set(self.shard).target;
+        if self.has_disputed_move(raft_services, context) {
+            return target.into_iter().find(|&node| {
+                node != context.node && self.is_voter(node) && raft_services.liveness.is_alive(node, context.now)
+            });
+        }
         let has_four_voters = self.configurations.get_effective().joiner.is_some_and(|joiner| joiner.is_voter);
         if has_four_voters && !target.contains(&context.node) {
             let voters = target

@@ -21,7 +21,7 @@ mod rejoin;
 mod salvage;
 mod snapshot;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshvm_protocol::NodeId;
 
@@ -34,6 +34,7 @@ pub(crate) use self::raft_log::RaftLog;
 pub(crate) use self::snapshot::Snapshots;
 use crate::context::Context;
 use crate::flow::Throttle;
+use crate::io::Timestamp;
 
 /// What the Raft groups of one node share.
 pub(crate) struct RaftServices {
@@ -43,6 +44,8 @@ pub(crate) struct RaftServices {
     pub node_lag: NodeLag,
     /// Includes the peers that have a lasting [`NodeLag`].
     stopping_peers: BTreeSet<NodeId>,
+    /// The peers that must take over before this node hears them, or the reverse, each with the expiry of that observation.
+    pub disputed_peers: BTreeMap<NodeId, Timestamp>,
     pub failover_priority: FailoverPriority,
     snapshot_download_count: usize,
     snapshot_throttle: Throttle,
@@ -55,6 +58,7 @@ impl RaftServices {
             is_stopping: false,
             node_lag: NodeLag::default(),
             stopping_peers: BTreeSet::new(),
+            disputed_peers: BTreeMap::new(),
             failover_priority: FailoverPriority::default(),
             snapshot_download_count: 0,
             snapshot_throttle: Throttle::new(context.config.snapshot_bytes_per_second),

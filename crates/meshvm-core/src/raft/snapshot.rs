@@ -1,12 +1,13 @@
 //! Copies a shard to a replica whose log is too far behind.
 //!
 //! The receiver pulls one chunk at a time into a new table, so memory stays bounded and its old state stays valid
-//! until the copy is complete. All downloads of a node share one limit on bytes per second.
+//! until the copy is complete. All downloads of a node share one limit on bytes per second. If the
+//! source's log has outgrown a transfer, the repeat keeps pace with that log, and later downloads repay the excess.
 //!
 //! No timeout can tell a slow chunk from a lost one. So the source answers a repeated request only with
 //! `SnapshotMessage::ChunkSent`, which follows the chunk on its connection. If that arrives first, the chunk is lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
@@ -50,10 +51,12 @@ struct Upload {
     last_chunk: (Vec<u8>, u64),
     /// The size of the chunks before it.
     received_bytes: u64,
+    /// The previous transfer to this receiver has expired, so this one must keep pace with the log.
+    is_repeat: bool,
 }
 
 impl Upload {
-    fn new(shard: &Shard, context: &Context) -> Self {
+    fn new(shard: &Shard, is_repeat: bool, context: &Context) -> Self {
         Self {
             index: shard.applied.index,
             snapshot: Some(shard.clone()),
@@ -63,6 +66,7 @@ impl Upload {
             start: (context.now, context.disk.log.end()),
             last_chunk: Default::default(),
             received_bytes: 0,
+            is_repeat,
         }
     }
 
@@ -93,6 +97,8 @@ struct Download {
 #[derive(Default)]
 pub(crate) struct Snapshots {
     uploads: BTreeMap<NodeId, Upload>,
+    /// The receivers whose last transfer expired before its last chunk, although they were not silent.
+    slow_receivers: BTreeSet<NodeId>,
     download: Option<Download>,
     /// The source and the index of a complete download that is not durable yet.
     installation: Option<(NodeId, u64)>,
@@ -135,7 +141,7 @@ impl Snapshots {
         context: &mut Context,
     ) -> Result<SnapshotMessage> {
         if index.is_none() && self.get_upload_table(receiver).is_none() {
-            self.uploads.insert(receiver, Upload::new(shard, context));
+            self.uploads.insert(receiver, Upload::new(shard, self.slow_receivers.remove(&receiver), context));
         }
         let upload = self.uploads.get_mut(&receiver).filter(|upload| index.is_none_or(|index| index == upload.index));
         let Some(Upload {
@@ -192,6 +198,28 @@ impl Snapshots {
             upload.last_message = context.now;
             upload.disk_wait = awaits_disk.then(|| upload.disk_wait.unwrap_or((context.now, context.disk.log.end())));
             upload.snapshot.take_if(|_| is_complete);
+        }
+    }
+
+    /// Tells the receiver of a repeat to request the next chunk at once, if its chunks do not cover the growth of the log.
+    pub(crate) fn request_resumption(&self, shard: ShardId, context: &mut Context) {
+        for (&receiver, upload) in &self.uploads {
+            let growth = context.disk.log.end() - upload.start.1;
+            if upload.is_repeat
+                && upload.snapshot.is_some()
+                && growth > upload.received_bytes * LOG_BYTES_PER_RECEIVED_BYTE
+            {
+                context.send(receiver, Body::Snapshot(shard, SnapshotMessage::Resume { index: upload.index }));
+            }
+        }
+    }
+
+    /// Ends the wait for the rate limit. The throttle still counts the chunk.
+    pub(crate) fn resume_download(&mut self, source: NodeId, index: u64, now: Timestamp) {
+        if self.is_downloading_from(source, index)
+            && let Some(download) = &mut self.download
+        {
+            download.resume_time = now;
         }
     }
 
@@ -285,8 +313,12 @@ impl Snapshots {
     pub(crate) fn tick(&mut self, shard: ShardId, raft_services: &mut RaftServices, context: &mut Context) {
         let now = context.now;
         for (receiver, upload) in Vec::from_iter(self.uploads.extract_if(.., |_, upload| upload.has_expired(context))) {
+            if upload.snapshot.is_some() && now - upload.last_message < SILENCE_TIMEOUT {
+                self.slow_receivers.insert(receiver);
+            }
             context.send(receiver, Body::Snapshot(shard, SnapshotMessage::Expiry { index: upload.index }));
         }
+        self.request_resumption(shard, context);
         if let Some(download) = &mut self.download {
             if download.get_silence(raft_services, now) > SILENCE_TIMEOUT {
                 return self.cancel_download(raft_services, context);

@@ -140,12 +140,14 @@ impl Replica {
                     false => SnapshotMessage::Refusal { nonce: request.nonce },
                 };
                 context.send(sender, Body::Snapshot(self.shard.id, response));
+                self.snapshots.request_resumption(self.shard.id, context);
             }
             SnapshotMessage::Keepalive { index, is_complete, awaits_disk } => {
                 self.snapshots.keep_upload(sender, index, is_complete, awaits_disk, context)
             }
             SnapshotMessage::Chunk(chunk) => self.handle_snapshot_chunk(sender, chunk, raft_services, context),
             SnapshotMessage::ChunkSent { nonce } => _ = self.snapshots.abandon_request(nonce),
+            SnapshotMessage::Resume { index } => self.snapshots.resume_download(sender, index, context.now),
             SnapshotMessage::Expiry { index } => {
                 if self.snapshots.is_downloading_from(sender, index) {
                     self.snapshots.cancel_download(raft_services, context);

@@ -176,6 +176,10 @@ pub(crate) enum SnapshotMessage {
         is_complete: bool,
         awaits_disk: bool,
     },
+    /// The sender's log outgrows the transfer of the snapshot at `index`, so the next chunk must not wait for the rate limit.
+    Resume {
+        index: u64,
+    },
 }
 
 /// Asks for the keys after `start_after` of the snapshot at `index`, or of a new snapshot.

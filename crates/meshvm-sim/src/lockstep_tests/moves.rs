@@ -103,7 +103,6 @@ fn rebuild_brings_a_node_with_an_old_disk_to_a_former_peer() {
 }
 
 #[test]
-#[should_panic(expected = "restarted, and waits for node 3")]
 fn rebuild_brings_a_node_with_an_old_disk_to_a_former_peer_that_was_unreachable() {
     rebuild_with_former_peer(false);
 }

@@ -58,9 +58,7 @@ fn rebuild_ends_under_writes_of_three_times_its_rate() {
     rebuild_under_load(3);
 }
 
-/// B291
 #[test]
-#[should_panic(expected = "are not rebuilt")]
 fn rebuild_ends_under_writes_of_eight_times_its_rate() {
     rebuild_under_load(8);
 }
