@@ -82,11 +82,9 @@ pub(super) fn convert_batches(
     let mut batches = append_range_levels(batches, row_count).map_err(|error| refuse(error.to_string()))?;
     let columns: Arc<[Column]> = select_columns(&batches.schema(), &layout).map_err(&refuse)?.into();
     layout.detect_payload_column(&Vec::from_iter(columns.iter().map(|column| column.field.name().as_str())));
-    let is_decimal = |column: &&Column| match column.field.data_type() {
-        DataType::Dictionary(_, value_type) => value_type.is_decimal(),
-        data_type => data_type.is_decimal(),
-    };
-    layout.decimal_titles = columns.iter().filter(is_decimal).map(|column| column.field.name().clone()).collect();
+    layout.decimal_titles = list_titles(&columns, DataType::is_decimal);
+    layout.float32_titles = list_titles(&columns, |data_type| *data_type == DataType::Float32);
+    layout.has_original_literals = false;
     let shadowed_levels = list_shadowed_levels(&batches.schema());
     let has_options = layout.is_explicit || layout.converts_values();
     let (name, mut rest, mut line_number) = (file_name.clone(), Some(RecordBatch::new_empty(batches.schema())), 1);
@@ -118,6 +116,15 @@ pub(super) fn convert_batches(
     });
     Ok(JsonLines::from_blocks(file_name, blocks)
         .with_flat_layout((!layout.has_payload_column || has_options).then_some(layout)))
+}
+
+/// Returns the titles of the `columns` whose values have a type for which `is_selected` holds.
+fn list_titles(columns: &[Column], is_selected: fn(&DataType) -> bool) -> Vec<String> {
+    let has_selected_type = |column: &&Column| match column.field.data_type() {
+        DataType::Dictionary(_, value_type) => is_selected(value_type),
+        data_type => is_selected(data_type),
+    };
+    columns.iter().filter(has_selected_type).map(|column| column.field.name().clone()).collect()
 }
 
 /// Refuses a schema that no row could be converted from.

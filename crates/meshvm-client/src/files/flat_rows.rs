@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::fmt::Write;
 
+use jiter::{Jiter, JiterError};
 use meshvm_document::{DocumentError, Item, NIL, encode_json, read_item, read_map, read_str, write_json};
 
 use super::csv_columns::{CellFormat, ColumnType, Currency, DecimalSeparator};
@@ -14,9 +15,29 @@ fn trim_fraction(number: &str) -> &str {
     if number.contains('.') { number.trim_end_matches('0').trim_end_matches('.') } else { number }
 }
 
+/// Returns the JSON text of the last field of the object `line` that is named `title`.
+fn find_literal<'a>(line: &'a [u8], title: &str) -> Result<&'a [u8], JiterError> {
+    let (mut parser, mut literal) = (Jiter::new(line).with_allow_inf_nan(), &line[..0]);
+    let mut key = parser.next_object()?;
+    while let Some(is_match) = key.map(|key| key == title) {
+        let start = parser.current_index();
+        parser.next_skip()?;
+        if is_match {
+            literal = parser.slice_to_current(start).trim_ascii();
+        }
+        key = parser.next_key()?;
+    }
+    Ok(literal)
+}
+
 impl RowLayout {
-    /// Replaces the row in `document` with its payload, and fills `names`.
-    pub(super) fn split_flat_row(&self, document: &mut Vec<u8>, names: &mut [String]) -> Result<(), String> {
+    /// Replaces the row in `document`, which encodes `line`, with its payload, and fills `names`.
+    pub(super) fn split_flat_row(
+        &self,
+        line: &[u8],
+        document: &mut Vec<u8>,
+        names: &mut [String],
+    ) -> Result<(), String> {
         let entries = read_map(document).and_then(Iterator::collect::<Result<(Vec<_>, Vec<_>), DocumentError>>);
         let (titles, values) = entries.map_err(|error| error.to_string())?;
         let name_indexes = self.locate_columns(&titles)?;
@@ -36,7 +57,8 @@ impl RowLayout {
             if let Some(index) = find_column(&titles, name) {
                 let is_decimal = self.decimal_titles.iter().any(|title| title == titles[index]);
                 let separator = if is_decimal { Some(DecimalSeparator::Point) } else { self.decimal_separator };
-                let value = Self::convert_value(&values[index], *column_type, separator, currency);
+                let literal = self.find_float_literal(line, titles[index], &values[index], *column_type)?;
+                let value = Self::convert_value(&values[index], literal, *column_type, separator, currency);
                 values[index] = value.map_err(|problem| format!("in the column {name:?}, {problem}"))?.into();
             }
         }
@@ -65,10 +87,14 @@ impl RowLayout {
         let mut markers = self.null_markers.iter().filter(|marker| !is_code(marker));
         match (read_item(value), read_str(value)) {
             (Ok(Item::Int(number)), _) => markers.any(|marker| trim_fraction(marker).parse() == Ok(number)),
-            // A float32 has been widened.
-            (Ok(Item::Float(number)), _) => markers.filter_map(|marker| marker.parse::<f64>().ok()).any(|marker| {
-                [marker, f64::from(marker as f32)].contains(&number) || marker.is_nan() && number.is_nan()
-            }),
+            (Ok(Item::Float(number)), _) => {
+                let is_float32 = number.is_normal() && self.float32_titles.iter().any(|other| other == title);
+                markers.filter_map(|marker| marker.parse::<f64>().ok()).any(|marker| {
+                    marker == number
+                        || is_float32 && f64::from(marker as f32) == number
+                        || marker.is_nan() && number.is_nan()
+                })
+            }
             (_, Ok(text)) if self.decimal_titles.iter().any(|decimal_title| decimal_title == title) => {
                 markers.any(|marker| trim_fraction(marker) == trim_fraction(text))
             }
@@ -87,9 +113,27 @@ impl RowLayout {
         Ok(())
     }
 
-    /// Reads a string as a CSV cell of `column_type`, and any other value as the cell that is its JSON text.
+    /// Returns the literal of the field `title` if its `value` is a float, which may lack digits that `column_type` keeps.
+    fn find_float_literal<'a>(
+        &self,
+        line: &'a [u8],
+        title: &str,
+        value: &[u8],
+        column_type: ColumnType,
+    ) -> Result<Option<&'a str>, String> {
+        let keeps_digits = matches!(column_type, ColumnType::Decimal | ColumnType::Str | ColumnType::Int);
+        if !self.has_original_literals || !keeps_digits || !matches!(read_item(value), Ok(Item::Float(_))) {
+            return Ok(None);
+        }
+        let literal = find_literal(line, title).map_err(|error| error.to_string())?;
+        // A cell of the type `int` has no exponent.
+        Ok(str::from_utf8(literal).ok().filter(|text| column_type != ColumnType::Int || !text.contains(['e', 'E'])))
+    }
+
+    /// Reads a string as a CSV cell of `column_type`, and any other value as the cell that is `literal` or its JSON text.
     fn convert_value(
         value: &[u8],
+        literal: Option<&str>,
         column_type: ColumnType,
         separator: Option<DecimalSeparator>,
         currency: &Currency,
@@ -98,6 +142,7 @@ impl RowLayout {
         let (cell, separator) = match read_str(value) {
             _ if value == NIL => return Ok(NIL.to_vec()),
             Ok(cell) => (cell, separator),
+            Err(_) if let Some(literal) = literal => (literal, Some(DecimalSeparator::Point)),
             Err(_) => {
                 write_json(value, &mut text).map_err(|error| error.to_string())?;
                 (str::from_utf8(&text).expect("JSON is UTF-8"), Some(DecimalSeparator::Point))

@@ -50,6 +50,10 @@ pub(super) struct RowLayout {
     pub(super) decimal_separator: Option<DecimalSeparator>,
     /// The titles of the columns whose text this crate has formatted from decimals, always with a point.
     pub(super) decimal_titles: Vec<String>,
+    /// The titles of the columns that this crate has widened from float32.
+    pub(super) float32_titles: Vec<String>,
+    /// Whether the number literals of a line are the user's text, instead of formatted by this crate.
+    pub(super) has_original_literals: bool,
 }
 
 impl RowLayout {
@@ -75,6 +79,8 @@ impl RowLayout {
             column_types: options.column_types.clone(),
             decimal_separator: options.decimal_separator,
             decimal_titles: Vec::new(),
+            float32_titles: Vec::new(),
+            has_original_literals: true,
         })
     }
 
@@ -147,7 +153,7 @@ impl<const N: usize> RowShape<N> {
         })?;
         if let Some(layout) = flat_layout {
             let mut names = [const { String::new() }; N];
-            layout.split_flat_row(document, &mut names)?;
+            layout.split_flat_row(line, document, &mut names)?;
             self.names.iter().zip(&names).try_for_each(|(&field, name)| check_length(field, name.len()))?;
             return self.check_payload(document).map(|()| (names, document[..].into()));
         }

@@ -295,3 +295,44 @@ async fn parquet_page_that_is_shorter_than_its_values_is_refused() {
         assert!(error.contains("is corrupt"), "{error}");
     }
 }
+
+#[tokio::test]
+async fn null_marker_is_rounded_only_for_a_float32_column() {
+    let parquet = encode_parquet(vec![
+        ("key", Arc::new(StringArray::from(vec!["a"]))),
+        ("amount", Arc::new(Float64Array::from(vec![1e6]))),
+        ("ratio", Arc::new(Float32Array::from(vec![f32::INFINITY]))),
+    ]);
+    let mut options = FileOptions::default();
+    options.csv.partition_template = "p".parse().ok();
+    options.csv.null_markers = ["999999.99", "1e300"].map(str::to_owned).into();
+    for file in [&parquet[..], br#"{"key":"a","amount":1000000.0,"ratio":Infinity}"#] {
+        let (records, error) = import_bytes(file, &options).await;
+        assert!(records.contains(r#"{"amount":1000000.0,"ratio":Infinity}"#), "{records} {error:?}");
+    }
+}
+
+#[tokio::test]
+async fn declared_type_reads_the_literal_of_a_json_number() {
+    let mut options = FileOptions::default();
+    options.csv.partition_template = "p".parse().ok();
+    options.csv.decimal_separator = ",".parse().ok();
+    for (column_type, literal, expected) in [
+        (ColumnType::Decimal, "98765432109.876543", r#""98765432109.876543""#),
+        (ColumnType::Decimal, "-1.123456789012345678E5", r#""-1.123456789012345678e5""#),
+        (ColumnType::Decimal, "1.100", r#""1.100""#),
+        (ColumnType::Str, "1.10", r#""1.10""#),
+        (ColumnType::Int, "9007199254740993.0", "9007199254740993"),
+        (ColumnType::Int, "1.5e3", "1500"),
+        (ColumnType::Float, "1.250", "1.25"),
+    ] {
+        options.csv.column_types = vec![("AMOUNT".into(), column_type)];
+        let line = format!(r#"{{"key":"a","amount":0.5,"other":{{"amount":NaN}},"\u0061mount" : {literal} }}"#);
+        let (records, error) = import_bytes(line.as_bytes(), &options).await;
+        assert!(records.contains(&format!(r#"{{"amount":{expected},"#)), "{records} {error:?}");
+    }
+    options.csv.column_types = vec![("amount".into(), ColumnType::Str)];
+    let (keys, amounts) = (StringArray::from(vec!["a"]), Float64Array::from(vec![1e-5]));
+    let parquet = encode_parquet(vec![("key", Arc::new(keys)), ("amount", Arc::new(amounts))]);
+    assert!(import_bytes(&parquet, &options).await.0.contains(r#""1e-05""#));
+}
