@@ -145,7 +145,7 @@ BUGS = {
     ),
     "stalled-load-starts-no-probe": Bug(
         (Edit("leader/tail/mod.rs", "|| context.disk.has_load_wait()", ""),),
-        test_name="program_finishes_although_its_stop_waits_for_a_stalled_load",
+        test_name="leader_is_replaced_while_a_request_waits_for_a_stalled_load",
     ),
     "token-response-not-confirmed": Bug(
         (Edit("node/requests.rs", "&& !matches!(response,", "&& false && !matches!(response,"),),

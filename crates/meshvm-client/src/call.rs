@@ -141,7 +141,7 @@ impl Client {
         call: Box<Call>,
         definition: JobDefinition,
     ) -> Result<ResultBatch> {
-        let batch = self.poll_call(job_id.clone(), home, call.clone(), definition.clone()).await?;
+        let batch = self.poll_call(job_id.clone(), home, call.clone(), definition).await?;
         if batch.programs[0].outcome.status == Status::Completed {
             return Ok(batch);
         }
@@ -151,7 +151,8 @@ impl Client {
             for retry in retries.iter().rev() {
                 let home = self.map().locate_program(retry.number, program_id);
                 if !self.find_launches(retry.number, vec![program_id.clone()]).await?.is_empty() {
-                    // That home has the launch, so it needs neither the input nor a definition.
+                    // That home has the launch, so it needs no input. After a restore, it lacks the definition.
+                    let definition = self.find_definition(retry.number).await?.ok_or(RequestError::JobDeleted)?;
                     let call = Box::new(Call { job: retry.number, ..*call.clone() });
                     return self.poll_call(job_id, home, call, definition).await;
                 }

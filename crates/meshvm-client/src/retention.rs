@@ -62,6 +62,15 @@ impl From<RetentionSetting> for Retention {
     }
 }
 
+/// The interrupted jobs of earlier releases whose inputs may come from another job.
+#[derive(Default)]
+struct UnrecordedDependents {
+    /// Format version 2 did not record `--inputs-from`. The job and the input count of each submission.
+    consumers: Vec<(JobNumber, u64)>,
+    /// Format version 1 did not record `--retry-failed`. Its latest job.
+    last_retry: Option<JobNumber>,
+}
+
 impl JobListing {
     /// Whether a repeated command or a service may still need the job. Without its record, a run without a job id would
     /// apply every write again.
@@ -110,7 +119,8 @@ impl Client {
             return Err(ClientError::Unreachable { causes });
         }
         let has_earlier_format = jobs.iter().any(|job| job.record.precedes_format_version_3());
-        let consumers = if has_earlier_format { self.list_unrecorded_consumers().await? } else { Vec::new() };
+        let UnrecordedDependents { consumers, last_retry } =
+            if has_earlier_format { self.find_unrecorded_dependents().await? } else { Default::default() };
         let may_have_consumer = |job: &JobListing| {
             let result_count = job.counts.as_ref().map(|counts| counts.finished_count);
             consumers
@@ -123,6 +133,7 @@ impl Client {
                 JobOutcome::Running => false,
                 JobOutcome::Deleting => true,
                 JobOutcome::Completed if may_have_consumer(&job) => false,
+                JobOutcome::Failed | JobOutcome::Cancelled if Some(job.record.number) < last_retry => false,
                 _ => (!filter.outcome.is_empty() || !job.may_be_continued()) && !self.is_needed(&job).await?,
             };
             expired_jobs.extend(is_expired.then_some(job));
@@ -130,11 +141,12 @@ impl Client {
         Ok(expired_jobs)
     }
 
-    /// Format version 2 did not record `--inputs-from`. Returns the job and the input count of each submission of its
-    /// interrupted runs.
-    async fn list_unrecorded_consumers(&self) -> Result<Vec<(JobNumber, u64)>> {
-        let (mut jobs, mut consumers) = (self.stream_job_records(None), Vec::new());
+    async fn find_unrecorded_dependents(&self) -> Result<UnrecordedDependents> {
+        let (mut jobs, mut consumers, mut last_retry) = (self.stream_job_records(None), Vec::new(), None);
         while let Some(job) = jobs.try_next().await? {
+            if job.program.is_none() && job.phase == JobPhase::Open && job.needs_inputs() {
+                last_retry = last_retry.max(Some(job.number));
+            }
             let is_version_2 = job.precedes_format_version_3() && job.program.is_some();
             if is_version_2 && job.retried_job.is_none() && job.needs_inputs() {
                 let mut submissions = self.list_submissions(&job, false).await?;
@@ -145,7 +157,7 @@ impl Client {
                 consumers.extend(id_lists.map(|ids| (job.number, ids.program_count)));
             }
         }
-        Ok(consumers)
+        Ok(UnrecordedDependents { consumers, last_retry })
     }
 
     /// Whether unfinished programs, an undo or another job need `job`.

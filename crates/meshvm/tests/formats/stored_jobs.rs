@@ -7,6 +7,7 @@ use std::path::Path;
 use meshvm_admin::ClusterOptions;
 use meshvm_client::Client;
 use meshvm_protocol::{Response, ShardId, ShardRequest, SubmissionRequest};
+use serde_json::json;
 
 use crate::RestoredCluster;
 use crate::support::{Finished, TestCluster};
@@ -36,6 +37,20 @@ fn job_of_format_version_1_refuses_its_ids_with_other_code_and_other_inputs() {
     let inputs = std::fs::read_to_string(source.sandbox.get_path("unnamed.jsonl")).unwrap();
     source.sandbox.write_file("unnamed.jsonl", inputs.replace("}}", r#", "amount": 1}}"#));
     source.run_client("run edited.py --inputs unnamed.jsonl").assert_error("other code");
+}
+
+#[test]
+fn interrupted_job_of_format_version_1_keeps_the_jobs_that_it_may_retry() {
+    let source = start_cluster();
+    source.run_client("job cancel named").assert_success();
+    assert_eq!(source.run_client("run count.py --inputs named.jsonl --job-id named").code, Some(1));
+    let delete_old_jobs = || source.run_client("job delete --older-than 0s --json").assert_success().parse_json();
+    assert_eq!(delete_old_jobs()["deleted"], json!(["finished", "migration", "empty"]));
+    let list = source.run_client("job list --outcome interrupted").assert_success().parse_json();
+    for job in list["jobs"].as_array().unwrap() {
+        source.run_client(&format!("job delete {}", job["id"].as_str().unwrap())).assert_success();
+    }
+    assert!(delete_old_jobs()["deleted"].as_array().unwrap().contains(&json!("named")));
 }
 
 /// `stored_jobs_2.tar.zst` has a backup of three interrupted jobs that release 0.2.0 wrote, and their files.

@@ -231,3 +231,18 @@ fn waiting_retry_launches_nothing_after_a_cancellation() {
         assert!(client.plan_retry(&request).await.unwrap().is_some());
     });
 }
+
+#[test]
+fn call_after_a_restore_leaves_the_program_of_a_retry() {
+    let cluster = start_failed_job(200);
+    interrupt_retry(&cluster, "corrected.py");
+    let results = run_command(&cluster, "job results a").parse_json_lines();
+    let retried = results.iter().find(|result| result["value"] == json!({"stop_count": 1})).unwrap();
+    run_command(&cluster, "backup saved").assert_success();
+
+    let restored = TestCluster::start(ClusterOptions::new(3));
+    restored.run_client(&["restore", &cluster.sandbox.get_path("saved").display().to_string()]).assert_success();
+    let call = ["call", "a", "--id", retried["id"].as_str().unwrap(), "--input", r#"{"stop_count":1}"#];
+    assert_eq!(restored.run_client(&call).assert_success().parse_json()["value"], retried["value"]);
+    sort_results(&run_command(&restored, "job retry a").assert_success(), 200);
+}

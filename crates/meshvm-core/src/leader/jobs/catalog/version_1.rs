@@ -32,7 +32,8 @@ pub(super) fn decode_job(value: &[u8]) -> Result<JobRecord> {
         definition_hash: job.definition_hash,
         created_at_ms: job.created_at_ms,
         program_count: job.program_count,
-        run_phase: if job.is_released { RunPhase::Released } else { RunPhase::Working },
+        // That version also released a detached job whose programs were running.
+        run_phase: if job.is_released { RunPhase::Detached } else { RunPhase::Working },
         heartbeat_count: job.heartbeat_count,
         owner: job.fingerprint.map(|_| job.owner),
         ..Default::default()
@@ -82,5 +83,13 @@ impl Catalog<'_> {
         let must_retry = !(migration.is_complete && self.writes.is_empty());
         self.writes.put(migration_key, encode(&migration)[..].into());
         Ok(must_retry.then(|| create_busy_error(format!("{} jobs are indexed so far", migration.scanned_count))))
+    }
+}
+
+#[test]
+fn job_that_was_released_at_the_end_of_its_launch_is_unreleased() {
+    for fingerprint in [None, Some(1_u128)] {
+        let stored = ("a", JobNumber(1), JobPhase::Open, 0_u128, fingerprint, 0_u64, Some(5_u64), true, 0_u64, 7_u64);
+        assert_eq!(decode_job(&encode(&stored)).unwrap().run_phase, RunPhase::Detached);
     }
 }

@@ -10,7 +10,8 @@ use crate::error::Result;
 /// counts show that they have ended, such a job is `Detached`, so that the next run without a job id asks its homes.
 pub(super) fn decode_job(value: &[u8]) -> Result<JobRecord> {
     let mut job: JobRecord = decode_as_version(2, || decode(value))?;
-    let has_only_its_owner = job.owner.is_some() && job.retries.is_empty() && job.submission_count <= 1;
+    let has_only_its_owner =
+        job.owner.is_some() && job.program.is_some() && job.retries.is_empty() && job.submission_count <= 1;
     if !has_only_its_owner && job.cached_counts.is_none() && job.retried_job.is_none() {
         job.run_phase = job.run_phase.min(RunPhase::Detached);
     }
@@ -19,7 +20,7 @@ pub(super) fn decode_job(value: &[u8]) -> Result<JobRecord> {
 
 #[cfg(test)]
 mod tests {
-    use meshvm_protocol::RetryLink;
+    use meshvm_protocol::{ProgramIdentity, RetryLink};
 
     use super::super::{RECORD_MARKER, decode_job};
     use super::{JobRecord, RunPhase};
@@ -34,19 +35,27 @@ mod tests {
             job.incarnation,
             job.owner_submission_index,
         ));
-        let value = encode(&(RECORD_MARKER, &job));
+        let mut value = encode(&(RECORD_MARKER, &job));
+        if job.program.is_some() {
+            // `hash_version`
+            value.remove(
+                encode(&(RECORD_MARKER, &job.name, job.number, job.phase, job.definition_hash, &job.program)).len() - 1,
+            );
+        }
         decode_job(value.strip_suffix(&later_fields[..]).unwrap()).unwrap().is_unreleased()
     }
 
     #[test]
     fn released_job_that_may_be_running_is_unreleased() {
         let retries = vec![RetryLink { name: "a-retry-1".to_owned(), replaced_counts: Default::default() }];
+        let program = Some(ProgramIdentity { file_name: None, code_hash: 1, hash_version: 0 });
         let jobs = [
             JobRecord::default(),
-            JobRecord { owner: Some(1), retries, ..Default::default() },
-            JobRecord { owner: Some(1), ..Default::default() },
+            JobRecord { owner: Some(1), retries, program: program.clone(), ..Default::default() },
+            JobRecord { owner: Some(1), program, ..Default::default() },
             JobRecord { cached_counts: Some(Default::default()), ..Default::default() },
+            JobRecord { owner: Some(1), ..Default::default() },
         ];
-        assert_eq!(jobs.map(is_unreleased_after_upgrade), [true, true, false, false]);
+        assert_eq!(jobs.map(is_unreleased_after_upgrade), [true, true, false, false, true]);
     }
 }
