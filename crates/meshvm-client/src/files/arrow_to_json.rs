@@ -84,7 +84,6 @@ pub(super) fn convert_batches(
     layout.detect_payload_column(&Vec::from_iter(columns.iter().map(|column| column.field.name().as_str())));
     layout.decimal_titles = list_titles(&columns, DataType::is_decimal);
     layout.float32_titles = list_titles(&columns, |data_type| *data_type == DataType::Float32);
-    layout.has_original_literals = false;
     let shadowed_levels = list_shadowed_levels(&batches.schema());
     let has_options = layout.is_explicit || layout.converts_values();
     let (name, mut rest, mut line_number) = (file_name.clone(), Some(RecordBatch::new_empty(batches.schema())), 1);

@@ -57,7 +57,7 @@ impl RowLayout {
             if let Some(index) = find_column(&titles, name) {
                 let is_decimal = self.decimal_titles.iter().any(|title| title == titles[index]);
                 let separator = if is_decimal { Some(DecimalSeparator::Point) } else { self.decimal_separator };
-                let literal = self.find_float_literal(line, titles[index], &values[index], *column_type)?;
+                let literal = Self::find_float_literal(line, titles[index], &values[index], *column_type)?;
                 let value = Self::convert_value(&values[index], literal, *column_type, separator, currency);
                 values[index] = value.map_err(|problem| format!("in the column {name:?}, {problem}"))?.into();
             }
@@ -115,14 +115,13 @@ impl RowLayout {
 
     /// Returns the literal of the field `title` if its `value` is a float, which may lack digits that `column_type` keeps.
     fn find_float_literal<'a>(
-        &self,
         line: &'a [u8],
         title: &str,
         value: &[u8],
         column_type: ColumnType,
     ) -> Result<Option<&'a str>, String> {
         let keeps_digits = matches!(column_type, ColumnType::Decimal | ColumnType::Str | ColumnType::Int);
-        if !self.has_original_literals || !keeps_digits || !matches!(read_item(value), Ok(Item::Float(_))) {
+        if !keeps_digits || !matches!(read_item(value), Ok(Item::Float(_))) {
             return Ok(None);
         }
         let literal = find_literal(line, title).map_err(|error| error.to_string())?;

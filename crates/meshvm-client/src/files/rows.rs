@@ -52,8 +52,6 @@ pub(super) struct RowLayout {
     pub(super) decimal_titles: Vec<String>,
     /// The titles of the columns that this crate has widened from float32.
     pub(super) float32_titles: Vec<String>,
-    /// Whether the number literals of a line are the user's text, instead of formatted by this crate.
-    pub(super) has_original_literals: bool,
 }
 
 impl RowLayout {
@@ -80,7 +78,6 @@ impl RowLayout {
             decimal_separator: options.decimal_separator,
             decimal_titles: Vec::new(),
             float32_titles: Vec::new(),
-            has_original_literals: true,
         })
     }
 

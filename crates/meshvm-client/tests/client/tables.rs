@@ -334,5 +334,5 @@ async fn declared_type_reads_the_literal_of_a_json_number() {
     options.csv.column_types = vec![("amount".into(), ColumnType::Str)];
     let (keys, amounts) = (StringArray::from(vec!["a"]), Float64Array::from(vec![1e-5]));
     let parquet = encode_parquet(vec![("key", Arc::new(keys)), ("amount", Arc::new(amounts))]);
-    assert!(import_bytes(&parquet, &options).await.0.contains(r#""1e-05""#));
+    assert!(import_bytes(&parquet, &options).await.0.contains(r#""0.00001""#));
 }
