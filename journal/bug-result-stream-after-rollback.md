@@ -16,8 +16,16 @@ If a result is gone and the client is an admin, as all are without credentials, 
 | Stall the shard for a missing launch | That count is derived from the client's inputs, so an error in it would abandon all programs. |
 | Stall the shard on any client's word | Any token that may read results could then stop a shard until `cluster recover`. |
 
-**Test.** `open_result_stream_fails_if_its_shard_has_lost_a_result`. The last two rows stay open, with the expected failures
-`shard_stalls_if_it_has_lost_an_acknowledged_launch` and `shard_stalls_if_it_has_lost_a_result_that_a_writer_has_read`.
+The last two rows left a lost launch, and a result that another role had read, without a stall. So each acknowledgement of a launch and each page now has a receipt:
+the shard's last applied entry, authenticated with a key that follows the cluster's token. A client that sees a loss returns its receipts. The shard stalls only if one is
+authentic, and lies between two consecutive entries of its log (`state/receipts.rs`). No error of a client and no other token can cause that. A rotation of the cluster's token
+or 64 elections void a receipt, so the admin's report stays.
+
+**Tests.** `open_result_stream_fails_if_its_shard_has_lost_a_result`, `open_job_results_fails_if_its_shard_has_lost_a_result`, `shard_stalls_if_it_has_lost_an_acknowledged_launch`,
+`shard_stalls_if_it_has_lost_a_result_that_a_writer_has_read` and `only_the_authentic_receipt_of_a_lost_launch_stalls_its_shard`.
+
+The first reproducer timed out in 4 of 5 runs after the fix. It took one successful `cluster wait` as proof that the shard serves, and then waited for more results.
+In 3 of 3 traced runs both clients had failed by then, and their report had stalled the shard, as it should.
 
 **Cost.** The client hashes each result. In a cluster that has ever had overlapping restarts, a change of a home's leader makes open streams read that
-home's results again.
+home's results again. A receipt adds about 25 bytes and one hash to a response, and the ledger has up to 64 pairs of ids.

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::{FuturesUnordered, unfold};
-use meshvm_protocol::{BATCH_BYTES, JobDefinition, JobNumber, Launch, ProgramResult, Response, ShardId, ShardRequest};
+use meshvm_protocol::{
+    BATCH_BYTES, JobDefinition, JobNumber, Launch, ProgramResult, Receipt, Response, ShardId, ShardRequest,
+};
 use rustc_hash::FxHashMap;
 use tokio::sync::{SemaphorePermit, mpsc, watch};
 
@@ -56,14 +58,15 @@ impl Client {
             ShardRequest::Launch { job, definition: Some(definition), launches, run_id, planned_count: 0 },
         )
         .await
+        .map(|(new_count, _)| new_count)
     }
 
-    async fn send_launch_request(&self, shard: ShardId, request: ShardRequest) -> Result<u64> {
+    async fn send_launch_request(&self, shard: ShardId, request: ShardRequest) -> Result<(u64, Receipt)> {
         let byte_count = request.estimate_batch_bytes();
         match self.send_request(shard, request).await? {
-            Response::Launched { new_count, sync_time } => {
+            Response::Launched { new_count, sync_time, receipt } => {
                 self.launch_window().record_acknowledgement(byte_count, sync_time);
-                Ok(new_count)
+                Ok((new_count, receipt))
             }
             _ => Err(ClientError::unexpected_response("a launch acknowledgement")),
         }
@@ -132,7 +135,8 @@ pub(crate) async fn run_shard(
                 None => is_queue_open = false,
             },
             Some(acknowledgement) = launches.next() => {
-                let (program_ids, sent_at, reported_count) = acknowledgement?;
+                let (program_ids, sent_at, reported_count, receipt) = acknowledgement?;
+                cursor.rollback_check.add_receipt(receipt);
                 (needs_definition, new_count) = (false, new_count.max(reported_count));
                 if output.is_some() {
                     matcher.add_launches(program_ids, sent_at);
@@ -151,7 +155,7 @@ async fn send_launches(
     batch: Batch<Launch>,
     needs_definition: bool,
     _send_permit: Option<SemaphorePermit<'_>>,
-) -> Result<(Vec<String>, Instant, u64)> {
+) -> Result<(Vec<String>, Instant, u64, Receipt)> {
     let program_ids: Vec<_> = batch.items.iter().map(|launch| launch.program_id.clone()).collect();
     let sent_at = Instant::now();
     let request = ShardRequest::Launch {
@@ -161,12 +165,12 @@ async fn send_launches(
         run_id: Some(run.run_id),
         planned_count: run.planned_count,
     };
-    let new_count = run.client.send_launch_request(shard, request).await?;
+    let (new_count, receipt) = run.client.send_launch_request(shard, request).await?;
     drop(batch.permit);
     let now = Instant::now();
     run.acknowledgement_times.lock().unwrap().get_or_insert((now, now)).1 = now;
     run.acknowledged_count.send_modify(|count| *count += program_ids.len() as u64);
-    Ok((program_ids, sent_at, new_count))
+    Ok((program_ids, sent_at, new_count, receipt))
 }
 
 /// Pairs a shard's results with acknowledged launches, in whichever order they arrive. A result without such a launch

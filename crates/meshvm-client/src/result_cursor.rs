@@ -61,8 +61,8 @@ impl ResultCursor {
         let (round, rollback_check) = (self.wait_for_round(unfinished_count), self.rollback_check.clone());
         async move {
             round.await;
-            let (page, history) = client.read_result_page(shard, job, next_index).await?;
-            rollback_check.verify_page(&client, shard, job, &page, history).await?;
+            let (page, origin) = client.read_result_page(shard, job, next_index).await?;
+            rollback_check.verify_page(&client, shard, job, &page, origin).await?;
             Ok(page)
         }
     }
@@ -75,12 +75,12 @@ impl ResultCursor {
         byte_count: usize,
     ) -> Result<u64> {
         let request = ShardRequest::ReadResults { job: self.job, first_index: self.next_index };
-        let Response::Results(mut page, history) =
+        let Response::Results(mut page, origin) =
             slot.read_page(|| self.client.send_request(self.shard, request.clone())).await?
         else {
             return Err(ClientError::unexpected_response("results"));
         };
-        self.rollback_check.verify_page(&self.client, self.shard, self.job, &page, history).await?;
+        self.rollback_check.verify_page(&self.client, self.shard, self.job, &page, origin).await?;
         page.truncate((end_index - self.next_index) as usize);
         let mut results = VecDeque::from_iter(page.iter().map(|result| (result.clone(), None)));
         let batch = ResultBatch::unpack_up_to(byte_count, &mut results)?;

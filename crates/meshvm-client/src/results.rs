@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use meshvm_protocol::{
-    BATCH_BYTES, HistoryId, JobNumber, Outcome, ProgramError, ProgramResult, Response, ShardId, ShardRequest, Status,
+    BATCH_BYTES, JobNumber, Outcome, PageOrigin, ProgramError, ProgramResult, Response, ShardId, ShardRequest, Status,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -159,9 +159,9 @@ impl Client {
         shard: ShardId,
         job: JobNumber,
         first_index: u64,
-    ) -> Result<(Vec<ProgramResult>, HistoryId)> {
+    ) -> Result<(Vec<ProgramResult>, Option<PageOrigin>)> {
         match self.send_request(shard, ShardRequest::ReadResults { job, first_index }).await? {
-            Response::Results(results, history) => Ok((results, history)),
+            Response::Results(results, origin) => Ok((results, origin)),
             _ => Err(ClientError::unexpected_response("results")),
         }
     }

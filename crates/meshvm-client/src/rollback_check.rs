@@ -2,9 +2,12 @@
 //!
 //! A cursor is an index. After a rollback of which no node has evidence, other results can take the earlier indexes.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use meshvm_protocol::{HistoryId, JobNumber, ProgramResult, RequestError, ShardId, ShardRequest};
+use meshvm_protocol::{
+    Epoch, HistoryId, JobNumber, PageOrigin, ProgramResult, Receipt, RequestError, ShardId, ShardRequest,
+};
 use twox_hash::XxHash3_64;
 
 use crate::{Client, ClientError, Result};
@@ -22,24 +25,36 @@ pub(crate) struct RollbackCheck {
     result_count: u64,
     result_hash: u64,
     checked: Arc<Mutex<CheckedHistories>>,
+    /// The latest one of each epoch.
+    receipts: Arc<Mutex<BTreeMap<Epoch, Receipt>>>,
 }
 
 impl RollbackCheck {
+    pub(crate) fn add_receipt(&self, receipt: Receipt) {
+        let mut receipts = self.receipts.lock().unwrap();
+        let latest = receipts.entry(receipt.epoch).or_insert(receipt);
+        if receipt.index > latest.index {
+            *latest = receipt;
+        }
+    }
+
     pub(crate) fn add_results(&mut self, results: &[ProgramResult]) {
         self.result_count += results.len() as u64;
         let fields = results.iter().flat_map(|result| [result.program_id.as_bytes(), &result.packed_outcome]);
         self.result_hash = fields.fold(self.result_hash, XxHash3_64::oneshot_with_seed);
     }
 
-    /// Fails unless `page`, which is from `history`, continues the results so far.
+    /// Fails unless `page`, which is from `origin`, continues the results so far.
     pub(crate) async fn verify_page(
         &self,
         client: &Client,
         shard: ShardId,
         job: JobNumber,
         page: &[ProgramResult],
-        history: HistoryId,
+        origin: Option<PageOrigin>,
     ) -> Result<()> {
+        let PageOrigin { history, receipt } = origin.unwrap_or_default();
+        self.add_receipt(receipt);
         let mut checked = *self.checked.lock().unwrap();
         let checks_results = self.result_count > 0 && checked.results != history;
         if let Some(boot_id) = history
@@ -55,10 +70,12 @@ impl RollbackCheck {
                 return Err(RequestError::JobDeleted.into());
             }
             if !has_results {
-                // Only an admin may stall a shard. The loss is this command's error in any case.
+                // An admin needs no receipt, which a rotation of the cluster's token voids. The loss is this command's error in any case.
                 let _ = client.send_request(shard, ShardRequest::ReportLostResults { job, boot_id }).await;
             }
             if has_loss {
+                let receipts = self.receipts.lock().unwrap().values().rev().copied().collect();
+                let _ = client.send_request(shard, ShardRequest::VerifyReceipts(receipts)).await;
                 return Err(if progress.is_abandoned {
                     RequestError::JobAbandoned.into()
                 } else {

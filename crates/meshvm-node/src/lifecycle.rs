@@ -210,7 +210,7 @@ fn serve(
     let socket = bind_socket(address).map_err(describe)?;
 
     let (inbox, mut events) = Inbox::new();
-    let driver = Driver::recover(options, directory, &inbox)?;
+    let mut driver = Driver::recover(options, directory, &inbox)?;
     driver.publish_tokens();
     forward_stop_request(stop_request.cloned(), inbox.clone())?;
     // Until here connections were refused, so that clients and peers turned to other replicas without a timeout.

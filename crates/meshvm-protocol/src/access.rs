@@ -67,6 +67,7 @@ impl ShardRequest {
             | Self::ReadRetainedInputs { .. }
             | Self::GetJobProgress { .. }
             | Self::FindResultEnd { .. }
+            | Self::VerifyReceipts(_)
             | Self::ReadRecords(_)
             | Self::Cut(..)
             | Self::Trace(..) => AccessRole::Reader,

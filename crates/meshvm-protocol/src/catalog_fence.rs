@@ -58,6 +58,7 @@ impl ShardRequest {
                 | Self::Tokens(_)
                 | Self::Recover { .. }
                 | Self::ReportLostResults { .. }
+                | Self::VerifyReceipts(_)
         )
     }
 

@@ -17,6 +17,7 @@ mod ids;
 mod job;
 mod packing;
 pub mod panics;
+mod receipt;
 mod recovery;
 mod recovery_procedure;
 mod replica_set;
@@ -58,6 +59,7 @@ pub use meshvm_vm::{
     RECORD_BYTES_MAX, Status, TracebackFrame, Usage,
 };
 pub use packing::{UnpackError, decompress_frame, pack, pack_quickly, pack_raw, unpack};
+pub use receipt::Receipt;
 pub use recovery::{
     Incarnation, NodeRecoveryState, RecoveryHistory, RecoveryProgress, RecoveryStep, ReplicaRecoveryState,
     ShardOverride,
@@ -65,8 +67,8 @@ pub use recovery::{
 pub use recovery_procedure::{RecoveryError, RecoveryPlan, RecoveryTransport, Survivor};
 pub use replica_set::{Configuration, Joiner, ReplicaSet};
 pub use request::{
-    BATCH_BYTES, Call, FORWARDED_PAGE_BYTES, HistoryId, MembershipChange, OPEN_IMPORT_COUNT_MAX, Record, RecordCursor,
-    RecordQuery, Request, RequestError, Response, ShardRequest, WIRE_VERSION,
+    BATCH_BYTES, Call, FORWARDED_PAGE_BYTES, HistoryId, MembershipChange, OPEN_IMPORT_COUNT_MAX, PageOrigin, Record,
+    RecordCursor, RecordQuery, Request, RequestError, Response, ShardRequest, WIRE_VERSION,
 };
 pub use status::{HOT_PARTITION_COUNT_MAX, HotPartition, Initialization, NodeStatus, ReplicaRole, ReplicaStatus};
 pub use tokens::{CLUSTER_TOKEN_NAME, NamedToken, TokenHash, TokenRequest, TokenTable};

@@ -10,7 +10,7 @@ use crate::{
     BackupId, CUT_COPY_BYTES_MAX, CatalogId, ClusterMap, CutId, CutRequest, CutStatus, DiskAcceptance, FencedRequest,
     FoundingId, HistoryBlock, HistoryRequest, HistoryResponse, IdBlock, Incarnation, Initialization, JobDefinition,
     JobEvent, JobNumber, JobPage, JobProgress, JobRecord, JobSource, Launch, LaunchSelection, Member, NodeId,
-    NodeRecoveryState, NodeState, NodeStatus, ProgramResult, RecoveryProgress, RecoveryStep, RestoreRequest,
+    NodeRecoveryState, NodeState, NodeStatus, ProgramResult, Receipt, RecoveryProgress, RecoveryStep, RestoreRequest,
     RestoreStatus, ShardId, ShardOverride, Submission, SubmissionRequest, TokenRequest, TokenTable, TraceRequest,
     TraceResponse,
 };
@@ -222,6 +222,8 @@ pub enum ShardRequest {
     SealJob {
         job: JobNumber,
     },
+    /// Stalls the shard if it has lost the entry of one of the receipts, and returns `Done`.
+    VerifyReceipts(Vec<Receipt>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -323,6 +325,13 @@ pub struct RecordCursor {
 /// A shard has lost nothing between two responses with equal ids. `None` if no two of its replicas have restarted together.
 pub type HistoryId = Option<u64>;
 
+/// The state of the shard from which a page of `ReadResults` was read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PageOrigin {
+    pub history: HistoryId,
+    pub receipt: Receipt,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Response {
     ClusterMap(ClusterMap),
@@ -344,8 +353,9 @@ pub enum Response {
         new_count: u64,
         /// The duration of the node's last log sync, to which the client adapts its window.
         sync_time: Duration,
+        receipt: Receipt,
     },
-    Results(Vec<ProgramResult>, HistoryId),
+    Results(Vec<ProgramResult>, Option<PageOrigin>),
     /// These indexes of the shard's result list are not the call's.
     CallPending {
         searched_indexes: Range<u64>,

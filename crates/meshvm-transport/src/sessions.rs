@@ -26,6 +26,7 @@ struct AcceptedTokens {
     /// `None` in a process that is no node.
     map_version: Option<u64>,
     is_removed: bool,
+    receipt_key: [u8; 32],
 }
 
 impl AcceptedTokens {
@@ -79,9 +80,16 @@ impl Authenticator {
         }
     }
 
+    /// Returns a key that follows the cluster's first token.
+    pub fn get_receipt_key(&self) -> [u8; 32] {
+        self.0.borrow().receipt_key
+    }
+
     pub(crate) fn set_cluster_tokens(&self, cluster_tokens: &[String]) {
         self.0.send_modify(|tokens| {
-            tokens.cluster_hashes = cluster_tokens.iter().map(|token| hash_token(token)).collect()
+            tokens.cluster_hashes = cluster_tokens.iter().map(|token| hash_token(token)).collect();
+            let first_token = cluster_tokens.first().map_or("", String::as_str);
+            tokens.receipt_key = blake3::derive_key("meshvm receipts", first_token.as_bytes());
         });
     }
 }

@@ -33,7 +33,16 @@ async fn serve_connection(socket: TcpStream, identity: &ServerIdentity) -> Resul
         let calls: [(CallId, Request); 2] = [reader.read().await?, reader.read().await?];
         for (id, request) in calls.into_iter().rev() {
             let Request::Shard(shard, _) = request else { panic!("unexpected {request:?}") };
-            writer.send(&(id, Response::Launched { new_count: shard.0.into(), sync_time: Duration::ZERO })).await?;
+            writer
+                .send(&(
+                    id,
+                    Response::Launched {
+                        new_count: shard.0.into(),
+                        sync_time: Duration::ZERO,
+                        receipt: Default::default(),
+                    },
+                ))
+                .await?;
         }
     }
     Ok(())
@@ -61,8 +70,14 @@ async fn responses_reach_their_calls_with_and_without_tls() {
         let connection = Connection::connect(&address, credentials.as_ref()).await.unwrap();
         let call = |shard| connection.call(Request::Shard(ShardId(shard), ShardRequest::GetJob { name: "a".into() }));
         let (first, second) = (call(1), call(2));
-        assert_eq!(second.await.unwrap(), Response::Launched { new_count: 2, sync_time: Duration::ZERO });
-        assert_eq!(first.await.unwrap(), Response::Launched { new_count: 1, sync_time: Duration::ZERO });
+        assert_eq!(
+            second.await.unwrap(),
+            Response::Launched { new_count: 2, sync_time: Duration::ZERO, receipt: Default::default() }
+        );
+        assert_eq!(
+            first.await.unwrap(),
+            Response::Launched { new_count: 1, sync_time: Duration::ZERO, receipt: Default::default() }
+        );
         assert!(call(3).await.is_err());
         assert!(connection.is_closed());
     }

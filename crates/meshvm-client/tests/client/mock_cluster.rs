@@ -243,7 +243,7 @@ impl State {
                     self.results.entry((job, shard)).or_default().push(result);
                 }
                 self.new_counts.extend(run_id.map(|id| ((id, shard), new_count)));
-                Response::Launched { new_count, sync_time: Duration::ZERO }
+                Response::Launched { new_count, sync_time: Duration::ZERO, receipt: Default::default() }
             }
             ShardRequest::GetJobProgress { job } => {
                 let launched_count = self.results.get(&(job, shard)).map_or(0, Vec::len) as u64;
@@ -257,7 +257,10 @@ impl State {
                     return Response::Error(RequestError::JobDeleted);
                 }
                 purged_shards.extend(self.results.remove(&(job, shard)).map(|_| shard));
-                Response::Results(Vec::new(), Some(1))
+                Response::Results(
+                    Vec::new(),
+                    Some(meshvm_protocol::PageOrigin { history: Some(1), ..Default::default() }),
+                )
             }
             ShardRequest::ReadResults { job, first_index } => {
                 let results = self.results.entry((job, shard)).or_default();

@@ -29,6 +29,8 @@ pub(crate) struct Context {
     pub processes_position: LogPosition,
     /// This process has led a shard that was once unconfirmed (see `raft::mark`).
     pub has_seen_mark: bool,
+    /// Authenticates receipts. It is zero without credentials, where every client is an admin.
+    pub receipt_key: [u8; 32],
     /// See `node::founding`.
     pub founding: Option<FoundingId>,
     /// See `recovery::history`.
@@ -69,6 +71,7 @@ impl Context {
             routes: Routes::new(&identity.map),
             router: Router::new(identity.node, &identity.map, &config),
             has_seen_mark: false,
+            receipt_key: [0; 32],
             map: identity.map,
             now,
             disk,

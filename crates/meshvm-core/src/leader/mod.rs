@@ -328,7 +328,8 @@ impl Leader {
                     context.counters.programs_launched += packed_inputs.len() as u64;
                     let sync_time = context.disk.log.0.borrow().get_last_sync_time();
                     if let Some(request) = request {
-                        context.respond(request, Response::Launched { new_count, sync_time });
+                        let receipt = shard.create_receipt(&context.receipt_key, context.founding);
+                        context.respond(request, Response::Launched { new_count, sync_time, receipt });
                     }
                     self.launcher.enqueue(job, first_serial, packed_inputs, context);
                 }

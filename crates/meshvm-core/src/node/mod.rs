@@ -182,6 +182,11 @@ impl Node {
         self.replicas.values().all(|replica| replica.group.has_caught_up(&self.context))
     }
 
+    /// `key` must be the same on all nodes, and unknown to clients without the admin role.
+    pub fn set_receipt_key(&mut self, key: [u8; 32]) {
+        self.context.receipt_key = key;
+    }
+
     /// Updates [`crate::Config::clock_origin`], which changes when the system's clock is set.
     pub fn set_clock_origin(&mut self, clock_origin: Duration) {
         self.context.config.clock_origin = clock_origin;

@@ -1,11 +1,14 @@
 //! Whether a replica may serve, or waits for the audit of its shard (see `recovery`).
 
-use meshvm_protocol::{AuditState, Epoch, JobNumber};
+use meshvm_protocol::{AuditState, Epoch, JobNumber, Receipt};
 
 use super::Replica;
 use crate::context::Context;
 use crate::raft::RaftServices;
 use crate::state::ControlEntry;
+
+/// Bounds the work of one request. A client has one receipt per epoch.
+const RECEIPT_COUNT_MAX: usize = 1024;
 
 /// A leader's part in its node's round.
 #[derive(Clone, Copy)]
@@ -47,6 +50,21 @@ impl Replica {
         let is_serving = self.leader.is_some() && self.group.can_propose();
         if is_serving && self.group.get_mark().generation > 0 && !is_explained {
             self.report_regression(&format!("a client has other results of {job:?}"), raft_services, context);
+        }
+    }
+
+    pub(crate) fn verify_receipts(
+        &mut self,
+        receipts: &[Receipt],
+        raft_services: &RaftServices,
+        context: &mut Context,
+    ) {
+        let is_lost = |&&receipt: &&Receipt| self.shard.has_lost_entry(receipt, &context.receipt_key, context.founding);
+        if self.leader.is_some()
+            && self.group.can_propose()
+            && let Some(Receipt { epoch, index, .. }) = receipts.iter().take(RECEIPT_COUNT_MAX).find(is_lost)
+        {
+            self.report_regression(&format!("a client has entry {index} of epoch {epoch}"), raft_services, context);
         }
     }
 

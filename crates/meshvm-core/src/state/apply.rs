@@ -40,6 +40,7 @@ impl Shard {
     /// Applies the committed entry `id`, whose `data` the log holds at `position`, and returns one item per command.
     pub(crate) fn apply_entry(&mut self, id: EntryId, data: &[u8], position: LogPosition) -> Result<Vec<Applied>> {
         assert_eq!(id.index, self.applied.index + 1, "shard {} skipped an entry", self.id);
+        self.record_epoch(id.epoch);
         self.applied = id;
         let mut outcomes = Vec::new();
         // Raft appends an empty entry after each election.

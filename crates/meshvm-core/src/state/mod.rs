@@ -11,10 +11,11 @@ mod home_jobs;
 mod incarnation;
 pub(crate) mod link;
 mod outbox;
+mod receipts;
 mod sequence_set;
 mod trailer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use meshvm_protocol::{Configuration, Epoch, Incarnation, JobNumber, JobProgress, RecoveryStep, ShardId};
@@ -80,6 +81,9 @@ pub(crate) struct Ledger {
     pub last_job: JobNumber,
     /// Other shards have proved that this one has lost committed entries, so it serves nothing.
     pub has_regressed: bool,
+    /// The last entry of each recent epoch and the epoch that followed it, latest first (see `receipts`).
+    #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<3, _, _>")]
+    epoch_changes: VecDeque<(EntryId, Epoch)>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

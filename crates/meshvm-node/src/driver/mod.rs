@@ -109,12 +109,13 @@ impl Driver {
         })
     }
 
-    /// Passes the tokens of the core's map to the tasks that serve clients.
-    pub(crate) fn publish_tokens(&self) {
+    /// Passes the tokens of the core's map to the tasks that serve clients, and the key of receipts to the core.
+    pub(crate) fn publish_tokens(&mut self) {
         if let Some(credentials) = &self.credentials {
             let (authenticator, map) = (credentials.get_authenticator(), self.node.map());
             authenticator.update_named_tokens(&map.tokens);
             authenticator.set_removed(!map.members.contains_key(&self.node_id));
+            self.node.set_receipt_key(authenticator.get_receipt_key());
         }
     }
 

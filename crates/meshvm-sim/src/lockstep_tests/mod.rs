@@ -19,6 +19,7 @@ mod partition_copies;
 mod programs;
 mod purges;
 mod rebuild_load;
+mod receipts;
 mod remote_inputs;
 mod replacements;
 mod replica_problems;

@@ -77,8 +77,11 @@ fn check_result_survives_override(cluster: &mut Cluster, shard: ShardId) {
             cluster.step_nodes(|_, _, _| true);
         }
     }
-    let expected = cluster.responses[&id].clone();
-    assert!(matches!(expected, Response::Results { .. }), "{expected:?}");
+    let extract_results = |response| match response {
+        Response::Results(results, _) => Ok(results),
+        response => Err(format!("{response:?}")),
+    };
+    let expected = extract_results(cluster.responses[&id].clone()).unwrap();
 
     cluster.restart_from_copy(FIRST_LEADER, &images);
     cluster.members[0].unwritten_checkpoint = Some(cluster.override_shard(shard));
@@ -86,7 +89,11 @@ fn check_result_survives_override(cluster: &mut Cluster, shard: ShardId) {
         [FIRST_LEADER, CANDIDATE].into_iter().for_each(|id| cluster.write_pending_checkpoint(id));
         cluster.step_nodes(|_, _, _| true);
     }
-    assert_eq!(cluster.call_shard(shard, request), expected, "the result of node {leader} is lost");
+    assert_eq!(
+        extract_results(cluster.call_shard(shard, request)),
+        Ok(expected),
+        "the result of node {leader} is lost"
+    );
 }
 
 #[test]

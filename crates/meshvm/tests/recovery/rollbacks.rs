@@ -100,6 +100,8 @@ enum ClientEvidence {
     AdminResult,
     WriterResult,
     AdminLaunch,
+    /// `job results` has read it, not `run`.
+    ListedResult,
 }
 
 #[test]
@@ -108,13 +110,16 @@ fn open_result_stream_fails_if_its_shard_has_lost_a_result() {
 }
 
 #[test]
-#[should_panic(expected = "the shard serves without an entry that a client has seen")]
+fn open_job_results_fails_if_its_shard_has_lost_a_result() {
+    check_open_result_stream(ClientEvidence::ListedResult);
+}
+
+#[test]
 fn shard_stalls_if_it_has_lost_a_result_that_a_writer_has_read() {
     check_open_result_stream(ClientEvidence::WriterResult);
 }
 
 #[test]
-#[should_panic(expected = "the shard serves without an entry that a client has seen")]
 fn shard_stalls_if_it_has_lost_an_acknowledged_launch() {
     check_open_result_stream(ClientEvidence::AdminLaunch);
 }
@@ -169,7 +174,21 @@ fn check_open_result_stream(evidence: ClientEvidence) {
         wait_for_count("job", "launched_count", 2);
         restore_disks(test, [1, 2], RESTORE_IN_PLACE);
     } else {
-        reader = start_run("job");
+        reader = if evidence == ClientEvidence::ListedResult {
+            test.run_client(&[
+                "run",
+                "gate.py",
+                "--inputs=gates.jsonl",
+                "--max-hops=100000000",
+                "--job-id=job",
+                "--detach",
+            ])
+            .assert_success();
+            let arguments = ["job", "results", "job", "--request-timeout=600"];
+            test.sandbox.spawn_command(test.cluster.build_client_command().args(arguments))
+        } else {
+            start_run("job")
+        };
         wait_for_count("job", "launched_count", 2);
         copy_disks(test, [1, 2]);
         open_gate("a");

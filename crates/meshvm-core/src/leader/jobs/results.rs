@@ -5,7 +5,7 @@
 
 use std::ops::{ControlFlow, Range};
 
-use meshvm_protocol::{BATCH_BYTES, JobNumber, LAUNCH_PAGE_LENGTH, ProgramResult, RequestError, Response};
+use meshvm_protocol::{BATCH_BYTES, JobNumber, LAUNCH_PAGE_LENGTH, PageOrigin, ProgramResult, RequestError, Response};
 
 use crate::context::Context;
 use crate::error::{FatalError, Result};
@@ -84,7 +84,9 @@ impl Reader {
             context.refuse(self.request, RequestError::JobAbandoned);
         } else {
             // A process never loses what it has applied, and a shard that loses entries is marked.
-            context.respond(self.request, Response::Results(results, context.has_seen_mark.then_some(context.boot_id)));
+            let history = context.has_seen_mark.then_some(context.boot_id);
+            let receipt = shard.create_receipt(&context.receipt_key, context.founding);
+            context.respond(self.request, Response::Results(results, Some(PageOrigin { history, receipt })));
         }
         Ok(())
     }

@@ -1,0 +1,34 @@
+//! Only an authentic receipt of a lost entry stalls a shard.
+
+use meshvm_protocol::Receipt;
+
+use super::*;
+
+#[test]
+fn only_the_authentic_receipt_of_a_lost_launch_stalls_its_shard() {
+    let config = Config { clock_origin: Duration::from_secs(1000), ..Config::default() };
+    let (mut cluster, shard) = (Cluster::initialize(1, config), ShardId(1));
+    let launch_program = |cluster: &mut Cluster| {
+        let launch = cluster.build_launch(shard, "def main(value):\n    return value\n", &1.into());
+        let response = cluster.call_shard(shard, launch);
+        let Response::Launched { receipt, .. } = response else { panic!("Launch returned {response:?}") };
+        cluster.run_for(Duration::from_secs(1), |_, _, _| true);
+        receipt
+    };
+    let launch = cluster.build_launch(shard, "def main(value):\n    return value\n", &1.into());
+    let ShardRequest::Launch { definition: Some(definition), .. } = launch else { unreachable!() };
+    let request = ShardRequest::CreateJob { name: "job".to_owned(), definition, created_at_ms: 0 };
+    assert!(matches!(cluster.call_shard(ShardId::METADATA, request), Response::Job(_)));
+    let kept_receipt = launch_program(&mut cluster);
+    let images = cluster.copy_disks();
+    let lost_receipt = launch_program(&mut cluster);
+    ALL_NODES.into_iter().for_each(|id| cluster.restart_from_copy(id, &images));
+    cluster.run_for(Duration::from_secs(5), |_, _, _| true);
+    let later_receipt = launch_program(&mut cluster);
+
+    let forged_receipt = Receipt { index: lost_receipt.index + 1, ..lost_receipt };
+    for (receipts, expected) in [(vec![kept_receipt, forged_receipt, later_receipt], 0), (vec![lost_receipt], 1)] {
+        assert_eq!(cluster.call_shard(shard, ShardRequest::VerifyReceipts(receipts)), Response::Done);
+        assert_eq!(cluster.sum_counter("regressions_detected"), expected);
+    }
+}
