@@ -354,6 +354,11 @@ impl Group {
         self.saved_vote.is_some() || self.rejoin.is_none()
     }
 
+    /// The leader of the current epoch, even if it is suspected.
+    pub(crate) fn get_last_leader(&self) -> Option<NodeId> {
+        Some(self.raw.raft.leader_id).filter(|&id| id != INVALID_ID).map(|id| NodeId(id as u32))
+    }
+
     pub(crate) fn is_rejoining(&self) -> bool {
         self.rejoin.is_some()
     }

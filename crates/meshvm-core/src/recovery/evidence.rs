@@ -38,6 +38,7 @@ impl Replica {
                 incarnation: ledger.incarnation,
                 is_consistent: !ledger.has_regressed && (is_compared || !group.get_mark().is_unconfirmed()),
             }),
+            known_leader: group.get_last_leader(),
             last_job: ledger.last_job,
             exchanges: exchanges
                 .filter(|exchange| exchange.last_consumed.or(exchange.last_acknowledged).is_some())

@@ -16,6 +16,7 @@ struct Answer {
     epoch: Option<Epoch>,
     mark: Mark,
     leader: Option<LeaderEvidence>,
+    known_leader: Option<NodeId>,
 }
 
 /// A shard that has answered in part.
@@ -25,7 +26,7 @@ struct Witness {
 }
 
 impl Witness {
-    fn add_answer(&mut self, sender: NodeId, &Evidence { epoch, mark, mut leader, .. }: &Evidence) {
+    fn add_answer(&mut self, sender: NodeId, &Evidence { epoch, mark, mut leader, known_leader, .. }: &Evidence) {
         // Only the entries that the leader had at its first answer can be from before the round.
         if let Some(leader) = &mut leader
             && let Some(Answer { leader: Some(first), .. }) =
@@ -33,7 +34,13 @@ impl Witness {
         {
             leader.last_index = leader.last_index.min(first.last_index);
         }
-        self.answers.insert(sender, Answer { epoch, mark, leader });
+        self.answers.insert(sender, Answer { epoch, mark, leader, known_leader });
+    }
+
+    /// The leaders and the voters that the answers name.
+    fn iter_named_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let voters = self.answers.values().filter_map(|answer| answer.leader).flat_map(|leader| leader.voters);
+        voters.chain(self.answers.values().filter_map(|answer| answer.known_leader))
     }
 
     /// A leader counts once another voter has answered in its epoch, which shows that it was not deposed, and not
@@ -139,8 +146,7 @@ impl Round {
                 break;
             }
             // The map may lack the latest configuration.
-            let answers = self.witnesses.get(&shard).into_iter().flat_map(|witness| witness.answers.values());
-            let voters = answers.filter_map(|answer| answer.leader).flat_map(|leader| leader.voters);
+            let voters = self.witnesses.get(&shard).into_iter().flat_map(Witness::iter_named_nodes);
             for node in context.map.get_replica_set(shard).iter_nodes().chain(voters) {
                 if context.map.members.contains_key(&node) && !requests.contains_key(&node) {
                     requests.insert(node, (shard, context.now + context.routes.get_timeout()));
@@ -168,9 +174,19 @@ mod tests {
                 incarnation: Incarnation(0),
                 is_consistent: true,
             });
-            (NodeId(node), Answer { epoch: epoch.map(Epoch), mark: Mark::default(), leader })
+            (NodeId(node), Answer { epoch: epoch.map(Epoch), mark: Mark::default(), leader, known_leader: None })
         });
         Witness { answers: answers.collect() }.find_current_leader().map(|(leader, _)| leader.applied_index)
+    }
+
+    #[test]
+    fn leader_that_only_a_follower_names_is_asked() {
+        let (epoch, mark, last_job, exchanges) = Default::default();
+        let known_leader = Some(NodeId(7));
+        let evidence = Evidence { witness: ShardId(1), epoch, mark, leader: None, known_leader, last_job, exchanges };
+        let mut witness = Witness::default();
+        witness.add_answer(NodeId(2), &evidence);
+        assert_eq!(Vec::from_iter(witness.iter_named_nodes()), [NodeId(7)]);
     }
 
     #[test]

@@ -30,6 +30,8 @@ pub(crate) struct Evidence {
     pub epoch: Option<Epoch>,
     pub mark: Mark,
     pub leader: Option<LeaderEvidence>,
+    /// The leader that the replica follows, which the map may lack.
+    pub known_leader: Option<NodeId>,
     pub last_job: JobNumber,
     /// Sorted. Omits the audited shards with which the witness has exchanged nothing.
     pub exchanges: Vec<Exchange>,
