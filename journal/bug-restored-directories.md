@@ -13,10 +13,11 @@ a log file that was created after its last modification counts too. Beside anoth
 power cut at the time of the copy leaves, and a new client sends the same requests in both cases. So any rule that stalls one stalls the other.
 A second reader agreed: no fix exists without giving up the unattended restart after a power cut, or adding state outside the disks.
 
-A witness on other disks also confirms a detected copy if the lost entries never reached another shard. That is open by choice: always requiring
-`accept-disks` would close it.
+**Two detected copies.** A witness on other disks used to confirm them, although an import leaves no trace in another shard. Now the mark records that two disks
+of a quorum were copies, or one a copy and one lost, and only `accept-disks` or `recover` ends that. With one copy, the commit's other disk is current.
 
-**Tests.** `copied_directories_need_a_witness_or_the_operator`, `replaced_log_files_need_a_witness_or_the_operator`. The open case is the expected failure
+**Tests.** `two_copied_directories_need_the_operator_despite_a_witness`, `copied_directories_need_a_witness_or_the_operator`, `replaced_log_files_need_a_witness_or_the_operator`. The open case is the expected failure
 `disks_that_are_restored_in_place_need_a_witness_or_the_operator`.
 
-**Cost.** Moving a stopped cluster's directories to another file system needs `cluster accept-disks` if every data shard has a replica among them.
+**Cost.** Moving a stopped cluster's directories to another file system needs `cluster accept-disks` if every data shard has a replica among them,
+or if any shard has two. The mark has a fourth number, and so a new log record.

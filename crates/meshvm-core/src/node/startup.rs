@@ -143,12 +143,16 @@ impl Startup {
             | LogRecord::Entry { shard, .. }
             | LogRecord::QuorumEntry { shard, .. }
             | LogRecord::Mark { shard, .. }
+            | LogRecord::MarkOfVersion2 { shard, .. }
                 if shard.0 > self.identity.map.data_shard_count() =>
             {
                 return Err(create_error("is for a shard that the cluster does not have"));
             }
             LogRecord::Vote { shard, vote } => self.open_replica(shard).vote = Some(vote),
             LogRecord::Mark { shard, mark } => self.open_replica(shard).mark = mark,
+            LogRecord::MarkOfVersion2 { shard, generations } => {
+                self.open_replica(shard).mark = Mark::from_version_2(generations)
+            }
             LogRecord::Commit { shard, index } => {
                 if self.replicas.get(&shard).is_none_or(|replica| index > replica.entries.last_index()) {
                     return Err(create_error("is for an entry that the log lacks"));

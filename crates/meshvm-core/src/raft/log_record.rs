@@ -41,9 +41,9 @@ pub(crate) enum LogRecord {
     },
     /// A later version of the cluster map follows.
     Map,
-    Mark {
+    MarkOfVersion2 {
         shard: ShardId,
-        mark: Mark,
+        generations: [u32; 3],
     },
     /// See `processes`.
     Process {
@@ -70,6 +70,10 @@ pub(crate) enum LogRecord {
     RecoveryHistory,
     /// Precedes all votes, maps and recoveries of this founding.
     Founding(FoundingId),
+    Mark {
+        shard: ShardId,
+        mark: Mark,
+    },
 }
 
 impl LogRecord {

@@ -324,11 +324,18 @@ impl Group {
             let has_lost_disk = voters.iter().zip(disks()).any(is_suspect)
                 && (has_entries || has_every_commit)
                 && may_commit_alone(&has_restarted);
+            let rests_on_copies = has_entries
+                && absent_node.is_none()
+                && has_every_commit
+                && may_commit_alone(&|node| get_disk(node).is_copy || is_lost(node));
             let marks: Vec<_> = rejoin.answers.values().chain([&own_disk]).map(|disk| disk.mark).collect();
             self.finish_rejoin(context);
             if has_overlap {
                 tracing::info!(shard = %self.shard, has_lost_disk, "another replica has restarted too; marking the shard");
                 self.mark.raise_generation(has_lost_disk);
+                if rests_on_copies {
+                    self.mark.record_copies();
+                }
                 if has_entries {
                     self.skip_lost_epochs(context);
                 }

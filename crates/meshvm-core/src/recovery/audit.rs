@@ -6,7 +6,8 @@
 //! 1. the current leader of every shard has answered, and no answer contradicts it;
 //! 2. every other marked shard has passed step 1, because shards on the same disks roll back together, and only some of
 //!    them may be contradicted;
-//! 3. if it has lost a disk, a data shard that has not is among those that answered.
+//! 3. if it has lost a disk, a data shard that has not is among those that answered;
+//! 4. no two of its disks are copies or lost, because a write that stays in one shard leaves no evidence.
 //!
 //! Otherwise it waits for `meshvm cluster accept-disks` or `meshvm cluster recover`. One round serves all shards that a
 //! node leads, and one answer covers many replicas of a node, so the traffic follows the node count.
@@ -92,6 +93,7 @@ impl Auditor {
 }
 
 fn advance_audit(replica: &mut Replica, round: &Round, context: &mut Context) {
+    let mark = replica.group.get_mark();
     let (Some(audit), awaited) = (&mut replica.audit, round.get_awaited_shards()) else { return };
     audit.is_compared |= round.is_compared();
     if round.last_incarnation > replica.shard.ledger.incarnation {
@@ -99,7 +101,7 @@ fn advance_audit(replica: &mut Replica, round: &Round, context: &mut Context) {
         audit.state = AuditState::AwaitingRecovery;
     } else if let Some(&first_shard) = awaited.first() {
         audit.state = AuditState::AwaitingShards { first_shard, shard_count: awaited.len() };
-    } else if replica.group.get_mark().has_unconfirmed_loss() && !round.has_intact_witness {
+    } else if mark.has_unconfirmed_copies() || (mark.has_unconfirmed_loss() && !round.has_intact_witness) {
         audit.state = AuditState::AwaitingOperator;
     } else {
         tracing::info!(shard = %replica.shard.id, "the other shards have confirmed the disks");

@@ -64,9 +64,26 @@ pub(crate) struct Mark {
     /// The last generation in which a disk was also empty, or known to be old.
     loss_generation: u32,
     confirmed_generation: u32,
+    /// The last generation in which two disks were copies, or one was a copy and another lost.
+    #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<3, _, _>")]
+    copy_generation: u32,
 }
 
 impl Mark {
+    pub(crate) fn from_version_2([generation, loss_generation, confirmed_generation]: [u32; 3]) -> Self {
+        Self { generation, loss_generation, confirmed_generation, copy_generation: 0 }
+    }
+
+    /// Whether a commit may have been only on disks that were copied or lost. No witness can exclude that.
+    pub(crate) fn has_unconfirmed_copies(self) -> bool {
+        self.copy_generation > self.confirmed_generation
+    }
+
+    /// Call after `raise_generation`.
+    pub(crate) fn record_copies(&mut self) {
+        self.copy_generation = self.generation;
+    }
+
     pub(crate) fn is_unconfirmed(self) -> bool {
         self.generation > self.confirmed_generation
     }
@@ -78,6 +95,7 @@ impl Mark {
     pub(crate) fn merge(&mut self, other: Self) {
         self.generation = self.generation.max(other.generation);
         self.loss_generation = self.loss_generation.max(other.loss_generation);
+        self.copy_generation = self.copy_generation.max(other.copy_generation);
         self.confirmed_generation = self.confirmed_generation.max(other.confirmed_generation);
     }
 

@@ -83,6 +83,27 @@ fn copied_directories_need_a_witness_or_the_operator() {
     assert_restored_disks_need_the_operator(r#"rm -r "$2"; cp -r "$1" "$2""#);
 }
 
+/// The lost import has left no trace in any other shard.
+#[test]
+fn two_copied_directories_need_the_operator_despite_a_witness() {
+    let test = &start_with_options(ClusterOptions { shard_count: Some(6), ..ClusterOptions::new(6) });
+    let map = test.cluster.monitor().get_cluster_map().unwrap();
+    // Shard 3 is on nodes 4 to 6, and shard 6 on nodes 1 to 3.
+    let partition = (0..).map(|index| format!("p{index}")).find(|name| map.locate_partition(name) == ShardId(3));
+    test.sandbox
+        .write_file("lost.jsonl", serde_json::json!({"partition": partition, "key": "k", "value": 1}).to_string());
+    test.cluster.get_node(NodeId(6)).kill().unwrap();
+    copy_disks(test, [4, 5]);
+    test.run_client(&["import", "lost.jsonl"]).assert_success();
+    restore_disks(test, [4, 5], r#"rm -r "$2"; cp -r "$1" "$2""#);
+    let request = AuditState::AwaitingOperator.to_string();
+    let health = test
+        .wait_for_health("the audit has ended", |health| health.is_healthy || has_problem(&health.shards[3], &request));
+    assert!(!health.is_healthy, "shard 3 serves without a confirmed import");
+    test.run_client(&["cluster", "accept-disks"]).assert_success();
+    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+}
+
 /// `rsync -a` replaces only the files that have changed.
 #[test]
 fn replaced_log_files_need_a_witness_or_the_operator() {
