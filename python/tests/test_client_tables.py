@@ -251,3 +251,72 @@ except meshvm.MeshvmError:
 def test_interpreter_outlives_a_batch_reader_that_is_still_running(address):
     command = [sys.executable, "-c", f"import sys; sys.path = {sys.path}\n{READER_SCRIPT}", address]
     assert b"the reader has returned" in subprocess.check_output(command)
+
+
+def test_dicts_in_a_series_keep_their_own_keys(client, import_values):
+    client.import_records({"partition": "series", "key": key, "value": {"email": 0, "phone": 0}} for key in "ab")
+    records = [
+        {"partition": "series", "key": key, "value": {name: 1}} for key, name in [("a", "email"), ("b", "phone")]
+    ]
+    client.import_records(pandas.Series(records), merge=True)
+    assert dict(client.scan("series")) == {"a": {"email": 1, "phone": 0}, "b": {"email": 0, "phone": 1}}
+    rows = pandas.Series([{"key": "a", "day": datetime.date(2024, 1, 2)}, {"key": "b", "count": numpy.int64(1)}])
+    assert import_values(rows) == [{"day": "2024-01-02"}, {"count": 1}]
+    assert import_values(rows[:1]) == [{"day": "2024-01-02"}]
+
+
+@pytest.mark.parametrize("layout", ["column", "category", "index", "level"])
+@pytest.mark.parametrize(
+    ("cells", "expected"),
+    [
+        ([datetime.date(2024, 1, 1), datetime.datetime(2024, 1, 2, 5)], ["2024-01-01", "2024-01-02T05:00:00"]),
+        (["abc", b"\x01"], ["abc", "01"]),
+        ([1.5, True], [1.5, True]),
+        ([1.5, 2], [1.5, 2.0]),
+        ([datetime.time(8, tzinfo=datetime.UTC), None], ["08:00:00+00:00", None]),
+    ],
+)
+def test_cells_without_a_common_type_keep_their_values(import_values, layout, cells, expected):
+    index = pandas.Index(cells, dtype=object, name="x")
+    frame = pandas.DataFrame({"key": ["a", "b"], "x": index})
+    if layout == "category":
+        frame["x"] = pandas.Categorical(index, categories=index.dropna())
+    elif layout != "column":
+        frame = frame.set_index("x" if layout == "index" else ["key", "x"])
+    assert repr([value["x"] for value in import_values(frame)]) == repr(expected)
+
+
+def test_elements_of_sets_keep_their_values(import_values):
+    frame = pandas.DataFrame(
+        {"key": ["a", "b"], "x": [{datetime.date(2024, 1, 1)}, {datetime.datetime(2024, 1, 2, 5)}]}
+    )
+    assert import_values(frame) == [{"x": ["2024-01-01"]}, {"x": ["2024-01-02T05:00:00"]}]
+
+
+def test_polars_batches_and_series_are_read_like_a_data_frame(import_values):
+    frame = polars.DataFrame({"key": ["a", "b", "c"], "": [1, 2, 3], "time": None})
+    expected = [{"": number, "time": None} for number in (1, 2, 3)]
+    for source in (frame, frame.lazy().collect_batches(chunk_size=1), frame.to_struct()):
+        assert import_values(source) == expected
+    assert import_values(frame[:0].drop("time").lazy().collect_batches()) == []
+    objects = polars.DataFrame({"key": ["a"], "x": polars.Series(["text"], dtype=polars.Object)})
+    with pytest.raises(MeshvmError, match='column "x" has the type Object'):
+        import_values(objects.lazy().collect_batches())
+
+
+def test_error_in_a_later_polars_batch_fails_the_import(import_values):
+    frame = polars.LazyFrame({"key": [str(index) for index in range(200_000)] + ["last"]})
+    with pytest.raises(Exception, match="conversion from"):
+        import_values(frame.with_columns(x=polars.col("key").cast(polars.Int64)).collect_batches(chunk_size=1000))
+
+
+def test_schema_that_the_c_data_interface_would_alter_is_refused(import_values):
+    months = pandas.Series(pandas.period_range("2024-01", periods=1, freq="M"), dtype="category")
+    for frame, message in [
+        (pandas.DataFrame({"key": ["a"], "x": months}), 'column "x" has the type pandas.period'),
+        (pandas.DataFrame({"key": ["a"], "x\0y": [1]}), "NUL"),
+        (pandas.DataFrame({"key": ["a"], "x": [[{"x\0y": 1}]]}), "NUL"),
+    ]:
+        for source in (frame, pyarrow.table(frame), pyarrow.table(frame).to_reader()):
+            with pytest.raises(MeshvmError, match=message):
+                import_values(source)

@@ -8,7 +8,7 @@ use arrow_schema::ArrowError;
 use meshvm_client::{Source, TableKind};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::types::PyCapsule;
+use pyo3::types::{PyCapsule, PyIterator};
 use tokio::sync::watch;
 
 use crate::call::convert_error;
@@ -18,25 +18,31 @@ pub(crate) const STREAM_METHOD: &str = "__arrow_c_stream__";
 const CAPSULE_NAME: &CStr = c"arrow_array_stream";
 
 #[allow(unsafe_code)]
-pub(crate) fn open_table(table: &Bound<'_, PyAny>) -> PyResult<Source> {
-    let py = table.py();
-    let table = py.import("meshvm._rows")?.call_method1("prepare_table", (table,))?;
+fn open_stream(table: &Bound<'_, PyAny>) -> PyResult<RecordBatchStreamReader> {
     let capsule = table.call_method0(STREAM_METHOD)?.cast_into::<PyCapsule>()?;
     let pointer = capsule.pointer_checked(Some(CAPSULE_NAME))?;
     // SAFETY: By the interface, a capsule with this name holds a valid `ArrowArrayStream`. `capsule` keeps it alive, and
     // `from_raw` leaves a released stream in its place, which the capsule's destructor skips.
     let batches = unsafe { RecordBatchStreamReader::from_raw(pointer.as_ptr().cast()) };
-    let batches = batches.map_err(convert_error)?;
+    batches.map_err(convert_error)
+}
+
+pub(crate) fn open_table(table: &Bound<'_, PyAny>) -> PyResult<Source> {
+    let py = table.py();
+    let mut parts = py.import("meshvm._rows")?.call_method1("split_table", (table,))?.try_iter()?;
+    let batches = open_stream(&parts.next().expect("`split_table` yields at least one table")?)?;
     let (schema, exit_signal) = (batches.schema(), Process::get_current(py)?.exit_signal.subscribe());
     Ok(Source::from_arrow(
         "the table",
-        Box::new(RecordBatchIterator::new(TableReader { batches, exit_signal }, schema)),
+        Box::new(RecordBatchIterator::new(TableReader { batches, parts: parts.unbind(), exit_signal }, schema)),
     ))
 }
 
 /// Reading or dropping `batches` may take the GIL, which aborts the process while the interpreter is finalized.
 struct TableReader {
     batches: RecordBatchStreamReader,
+    /// The tables whose rows follow those of `batches`.
+    parts: Py<PyIterator>,
     /// Dropped after `batches`.
     exit_signal: watch::Receiver<bool>,
 }
@@ -45,10 +51,18 @@ impl Iterator for TableReader {
     type Item = Result<RecordBatch, ArrowError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        if self.exit_signal.has_changed().unwrap_or(true) {
-            return Some(Err(ArrowError::CDataInterface("the interpreter is exiting".to_owned())));
+        loop {
+            if self.exit_signal.has_changed().unwrap_or(true) {
+                return Some(Err(ArrowError::CDataInterface("the interpreter is exiting".to_owned())));
+            }
+            if let Some(batch) = self.batches.next() {
+                return Some(batch);
+            }
+            match Python::attach(|py| self.parts.bind(py).clone().next().map(|part| open_stream(&part?)))? {
+                Ok(batches) => self.batches = batches,
+                Err(error) => return Some(Err(ArrowError::ExternalError(error.into()))),
+            }
         }
-        self.batches.next()
     }
 }
 

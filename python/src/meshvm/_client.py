@@ -33,7 +33,7 @@ from meshvm._options import (
 )
 from meshvm._release import wait_for_releases
 from meshvm._result import Result
-from meshvm._rows import FilePath, Rows
+from meshvm._rows import FilePath, Rows, unpack_series
 from meshvm._stream import CallReader, Stream
 
 
@@ -340,7 +340,7 @@ class Job:
 
 def _split_path_and_rows(rows: Rows) -> tuple[FilePath, object]:
     """Rows in memory take the role of the command line's standard input."""
-    return (rows, None) if isinstance(rows, str | os.PathLike) else ("-", rows)
+    return (rows, None) if isinstance(rows, str | os.PathLike) else ("-", unpack_series(rows))
 
 
 def _is_return_value_discarded(caller: FrameType) -> bool:

@@ -3,7 +3,7 @@
 import json
 import os
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from typing import Any, Protocol
@@ -22,34 +22,100 @@ FilePath = str | os.PathLike[str]
 Rows = FilePath | Table | Iterable[Mapping[str, Any]]
 
 
-def prepare_table(table: Any) -> Any:
-    """Return `table` without the columns that its Arrow stream would misrepresent."""
-    for name, prepare_frame in [("pandas", _prepare_pandas_frame), ("polars", _prepare_polars_frame)]:
-        if (module := sys.modules.get(name)) and isinstance(table, module.DataFrame):
-            return prepare_frame(table)
-    return table
+def _is_library_instance(value: object, module_name: str, class_name: str) -> bool:
+    """Like `isinstance`, without importing the module."""
+    return isinstance(value, getattr(sys.modules.get(module_name), class_name, ()))
+
+
+def unpack_series(rows: Any) -> Any:
+    """Return a Series of rows as a DataFrame, or as an iterable if no one set of columns fits all of them."""
+    if _is_library_instance(rows, "polars", "Series") and rows.dtype == sys.modules["polars"].Struct:
+        return rows.struct.unnest()
+    if not _is_library_instance(rows, "pandas", "Series") or rows.dtype != object or rows.empty:
+        return rows
+    cells = list(rows)
+    if all(isinstance(cell, dict) and cell.keys() == cells[0].keys() for cell in cells):
+        return sys.modules["pandas"].DataFrame(cells, dtype=object)
+    return map(_convert_cell, cells)
+
+
+def split_table(table: Any) -> Iterator[Any]:
+    """Yield the rows of `table` as one or more tables with one schema, whose Arrow streams misrepresent no cell."""
+    # The class of `LazyFrame.collect_batches()` is private.
+    if type(table).__module__.startswith("polars.") and isinstance(table, Iterator):
+        first_frame = next(table, None)
+        yield table if first_frame is None else _prepare_polars_frame(first_frame)
+        yield from map(_prepare_polars_frame, table)
+    elif _is_library_instance(table, "polars", "DataFrame"):
+        yield _prepare_polars_frame(table)
+    else:
+        if _is_library_instance(table, "pandas", "DataFrame"):
+            table = _prepare_pandas_frame(table)
+        if any(_is_library_instance(table, "pyarrow", name) for name in ("Table", "RecordBatch", "RecordBatchReader")):
+            for field in table.schema:
+                _check_arrow_field(field)
+        yield table
+
+
+def _check_field_name(name: str) -> None:
+    if "\0" in name:
+        raise MeshvmError(f"the table: the name {json.dumps(name)} has a NUL, at which Arrow would truncate it")
+
+
+def _check_arrow_field(column: Any) -> None:
+    """Refuse what the extension module would not receive: text after a NUL, and the extension type of categories."""
+    pyarrow, fields = sys.modules["pyarrow"], [column]
+    while fields:
+        field = fields.pop()
+        _check_field_name(field.name)
+        data_type = field.type
+        if pyarrow.types.is_dictionary(data_type):
+            data_type = data_type.value_type
+            if isinstance(data_type, pyarrow.BaseExtensionType):
+                title, type_name = json.dumps(column.name), data_type.extension_name
+                raise MeshvmError(f"the table: the column {title} has the type {type_name}; cast it to a string")
+        fields += map(data_type.field, range(data_type.num_fields))
 
 
 def _prepare_pandas_frame(frame: Any) -> Any:
     """Convert cells without a common type to JSON. As one struct, each dict would get the keys of all others."""
-    # Arrow would have a range only in its metadata.
-    has_own_name = str(frame.index.name).lower() not in {str(title).lower() for title in frame.columns}
-    if frame.index.name is not None and has_own_name and isinstance(frame.index, sys.modules["pandas"].RangeIndex):
-        frame = frame.set_axis(sys.modules["pandas"].Index(frame.index.to_numpy(), name=frame.index.name))
-    columns = [column for _, column in frame.items()]
-    indexes = [index for index, column in enumerate(columns) if column.dtype == object and _lacks_common_type(column)]
-    if not indexes:
-        return frame
     import pyarrow
 
+    pandas = sys.modules["pandas"]
+    # Arrow would have a range only in its metadata.
+    has_own_name = str(frame.index.name).lower() not in {str(title).lower() for title in frame.columns}
+    if frame.index.name is not None and has_own_name and isinstance(frame.index, pandas.RangeIndex):
+        frame = frame.set_axis(pandas.Index(frame.index.to_numpy(), name=frame.index.name))
+    # `get_level_values` would take a level's number for the name of another.
+    unnamed_index = frame.index.set_names([None] * frame.index.nlevels)
+    levels = [unnamed_index.get_level_values(number).rename(name) for number, name in enumerate(frame.index.names)]
+    json_columns = {
+        index: _encode_cells(column) for index, (_, column) in enumerate(frame.items()) if _needs_json(column)
+    }
+    json_levels = {number: _encode_cells(level) for number, level in enumerate(levels) if _needs_json(level)}
     frame = frame.copy(deep=False)
-    for index in indexes:
-        frame.isetitem(index, columns[index].map(lambda cell: encode_value(_convert_cell(cell))))
+    for index, cells in json_columns.items():
+        frame.isetitem(index, cells.to_numpy())
+    if json_levels:
+        frame.index = pandas.MultiIndex.from_arrays([json_levels.get(*entry) for entry in enumerate(levels)])
     table = pyarrow.Table.from_pandas(frame)
+    if not json_columns and not json_levels:
+        return table
     schema = table.schema
-    for index in indexes:
+    level_titles = schema.pandas_metadata["index_columns"]
+    for index in [*json_columns, *(schema.get_field_index(level_titles[number]) for number in json_levels)]:
         schema = schema.set(index, schema.field(index).with_metadata({"ARROW:extension:name": "arrow.json"}))
     return pyarrow.Table.from_arrays(table.columns, schema=schema)
+
+
+def _needs_json(cells: Any) -> bool:
+    """Whether Arrow would alter a value of the Series or Index `cells`."""
+    values = getattr(cells.dtype, "categories", cells)
+    return values.dtype == object and _lacks_common_type(values)
+
+
+def _encode_cells(cells: Any) -> Any:
+    return sys.modules["pandas"].Index([encode_value(_convert_cell(cell)) for cell in cells], name=cells.name)
 
 
 def _convert_cell(value: Any) -> Any:
@@ -78,34 +144,45 @@ def _convert_cell(value: Any) -> Any:
     return value.item() if isinstance(value, numpy.generic) else value
 
 
-def _has_mixed_times(values: list[Any]) -> bool:
-    """pyarrow would convert all of `values` to the type and the time zone of the first."""
-    if not any(issubclass(value_type, date | time | timedelta) for value_type in set(map(type, values))):
-        return False
-    is_null = sys.modules["pandas"].isna
-    return (
-        len({(type(value), not getattr(value, "tzinfo", None)) for value in values if is_null(value) is not True}) > 1
-    )
+def _classify_type(value_type: type) -> type:
+    """Return one type for all those whose values keep their meaning in one Arrow array."""
+    numpy = sys.modules["numpy"]
+    groups = [
+        (bool, numpy.bool_),
+        (numpy.timedelta64,),
+        (float, int, Decimal, numpy.number),
+        (str,),
+        (bytes, bytearray),
+        (dict,),
+        (list, tuple, set, numpy.ndarray),
+    ]
+    return next((group[0] for group in groups if issubclass(value_type, group)), value_type)
 
 
-def _lacks_common_type(values: Iterable[Any]) -> bool:
-    values = list(values)
-    if _has_mixed_times(values):
+def _lacks_common_type(cells: Iterable[Any]) -> bool:
+    """pyarrow would convert all `cells` to the type and the time zone of one, and drop the offset of a `time`."""
+    array = sys.modules["numpy"].fromiter(cells, dtype=object)
+    values = array[~sys.modules["pandas"].isna(array)].tolist()
+    value_types = set(map(_classify_type, set(map(type, values))))
+    if len(value_types) != 1:
+        return bool(value_types)
+    (value_type,) = value_types
+    if issubclass(value_type, datetime):
+        return len({value.tzinfo is None for value in values}) > 1
+    if issubclass(value_type, time):
+        return any(value.tzinfo for value in values)
+    if value_type is not dict:
+        return value_type is list and _lacks_common_type(element for value in values for element in value)
+    if any(value.keys() != values[0].keys() for value in values):
         return True
-    container_types = (dict, list, tuple, sys.modules["numpy"].ndarray)
-    containers: list[Any] = [value for value in values if isinstance(value, container_types)]
-    dicts = [value for value in containers if isinstance(value, dict)]
-    if not dicts:
-        return bool(containers) and _lacks_common_type(element for value in containers for element in value)
-    if any(value.keys() != dicts[0].keys() for value in dicts):
-        return True
-    return any(_lacks_common_type([value[key] for value in dicts]) for key in dicts[0])
+    return any(_lacks_common_type(value[key] for value in values) for key in values[0])
 
 
 def _prepare_polars_frame(table: Any) -> Any:
     polars = sys.modules["polars"]
 
     def convert_type(name: str, dtype: Any) -> Any:
+        _check_field_name(name)
         # The stream has the memory address of each object.
         if dtype == polars.Object:
             raise MeshvmError(f"the table: the column {json.dumps(name)} has the type Object; convert it to strings")
@@ -117,7 +194,7 @@ def _prepare_polars_frame(table: Any) -> Any:
         return polars.Boolean if dtype == polars.Null else dtype
 
     dtypes = {name: convert_type(name, dtype) for name, dtype in table.schema.items()}
-    return polars.DataFrame([column.cast(dtypes[column.name]) for column in table.get_columns()])
+    return polars.DataFrame({column.name: column.cast(dtypes[column.name]) for column in table.get_columns()})
 
 
 def encode_value(value: object) -> str:
