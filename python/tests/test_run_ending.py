@@ -1,9 +1,11 @@
 """A call that has not returned is resumed or refused, and one that executes nothing is never silent."""
 
 import signal
+from contextvars import copy_context
 from functools import partial
 from itertools import chain
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from conftest import TIMEOUT_SECONDS, wait_until
@@ -27,6 +29,12 @@ def read_event_and_raise_signal(reader):
 CallReader.read_event = read_event_and_raise_signal
 """
 DELEGATING_GENERATOR = "def generate_results(): yield from client.run({})\n"
+# Leaving the block sends SIGTERM to the worker.
+POOL_SCRIPT = """
+import multiprocessing
+def read_result(): global results; results = client.run({{}}); {}
+with multiprocessing.get_context('fork').Pool(1) as pool: pool.apply(read_result)
+"""
 
 
 def run_script(address: str, statements: str) -> int:
@@ -124,6 +132,7 @@ def test_retry_after_a_dropped_iterator_needs_its_number(client: Client, tmp_pat
         "def read_result(): global results; results = client.run({}); next(results)\n"
         "import multiprocessing; child = multiprocessing.get_context('fork').Process(target=read_result)\n"
         "child.start(); child.join()",
+        POOL_SCRIPT.format("next(results)"),
     ],
 )
 def test_call_after_reading_all_results_without_the_end_is_refused(
@@ -142,6 +151,7 @@ def test_call_after_reading_all_results_without_the_end_is_refused(
         ("results = client.run({}); next(results)\ntry: 1 / 0\nfinally: del results", 1),
         (DELEGATING_GENERATOR + "for result in generate_results(): 1 / 0", 1),
         ("results = client.run({}); next(results); results.close()", 0),
+        (POOL_SCRIPT.format("next(results); results.close()"), 0),
     ],
 )
 def test_crash_or_close_after_the_last_result_is_resumed(
@@ -183,3 +193,25 @@ def test_run_that_a_builtin_calls_within_a_statement_keeps_its_results(client: C
     runs.extend(map(run_batch, batches))
     assert (runs[0].wait()["result_count"], list(runs[0])) == (1, [])
     assert runs[1].to_arrow()["value"].to_pylist() == [1]
+
+
+def test_attribute_named_run_is_not_taken_for_the_call(client: Client, tmp_path: Path) -> None:
+    run_batch = partial(client.run, write_program(tmp_path, "def main(number): return number"))
+    batches, runs = [[{"id": "attribute", "input": 7}]], list[Run]()
+    state = SimpleNamespace(run=SimpleNamespace(parts=runs), retry=[runs.extend])
+    state.run.parts.extend(map(run_batch, batches))
+    state.retry[0](map(run_batch, batches))
+    assert [[result.value for result in run] for run in runs] == [[7], [7]]
+    copy_context().run(runs.extend, map(run_batch, batches))
+    with pytest.raises(MeshvmError, match="discarded its results"):
+        list(runs[2])
+
+
+def test_pool_worker_that_exhausts_its_run_starts_a_new_job_each_time(
+    client: Client, address: str, tmp_path: Path
+) -> None:
+    program, request = write_program(tmp_path, COUNTER_SOURCE), {"partition": tmp_path.name, "hop_count": 1}
+    script = POOL_SCRIPT.format("assert len(list(results)) == 1").format(f"{str(program)!r}, input={request}")
+    for expected_count in (1, 2):
+        assert run_script(address, script) == 0
+        assert get_count(client, tmp_path.name) == expected_count

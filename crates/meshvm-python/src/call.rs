@@ -180,6 +180,11 @@ impl Call {
     }
 }
 
+fn commit_delivery(py: Python<'_>, run: RunEnding) -> PyResult<()> {
+    let task = Process::get_current(py)?.runtime.spawn(async move { run.discard_results().await });
+    wait_for(py, task)?.map_err(convert_error)?.map_err(convert_error)
+}
+
 #[pymethods]
 impl Call {
     /// Confirms the previous event and waits for the next; `None` once the command has succeeded.
@@ -218,8 +223,20 @@ impl Call {
         if let Some(state) = self.0.get_mut() {
             *state = State::Discarded(run.clone().into());
         }
-        let task = Process::get_current(py)?.runtime.spawn(async move { run.discard_results().await });
-        wait_for(py, task)?.map_err(convert_error)?.map_err(convert_error)
+        commit_delivery(py, run)
+    }
+
+    /// Like `discard_results`, but the call can still be read to its end.
+    fn record_delivery(&mut self, py: Python<'_>) -> PyResult<()> {
+        let Some(State::Running(running)) = self.0.get_mut() else { return Ok(()) };
+        let run = match &mut *running.run.lock().unwrap() {
+            Some((run, stage @ RunStage::Working)) => {
+                *stage = RunStage::Confirming;
+                run.clone()
+            }
+            _ => return Ok(()),
+        };
+        commit_delivery(py, run).or_else(|error| self.close(py).and(Err(error)))
     }
 
     /// Stops the command and waits for its end. Dropping the call stops it without waiting.

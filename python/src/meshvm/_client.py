@@ -235,6 +235,7 @@ class Run(Stream[Result]):
         super().__init__(reader, Result.from_json)
         self.job = Job(client, reader.read_summary("job_id")["job_id"])
         self._unread_count: int = reader.summary.pop("expected_count", 0)
+        self._has_discarded_results = False
         self._register_finalizer("job %s is launched, but its results were not read")
 
     def __iter__(self) -> Iterator[Result]:
@@ -244,6 +245,9 @@ class Run(Stream[Result]):
         result = super().__next__()
         self._unread_count -= 1
         if self._unread_count == 0:
+            # Its parent ends a daemon, such as a worker of a `Pool`, with SIGTERM, after which no finalizer runs.
+            if multiprocessing.current_process().daemon:
+                self._reader.record_delivery()
             self._register_finalizer("job %s is not released, because its iterator was neither exhausted nor closed")
         return result
 
@@ -255,6 +259,8 @@ class Run(Stream[Result]):
             multiprocessing.util.Finalize(self, self._finalizer, exitpriority=0)
 
     def _begin_reading(self) -> CallReader:
+        if self._has_discarded_results:
+            raise MeshvmError(f"job {self.job.id!r} ran as a statement, which has discarded its results")
         self._finalizer.detach()
         return self._reader
 
@@ -351,18 +357,22 @@ def _is_return_value_discarded(caller: FrameType) -> bool:
 def _is_direct_call(caller: FrameType) -> bool:
     """Whether the current expression of `caller` is `x.run(...)` or `x.retry(...)`, unlike `runs.extend(map(...))`."""
     *earlier, call = (item for item in dis.get_instructions(caller.f_code) if item.offset <= caller.f_lasti)
-    starts = [
-        item.positions and item.positions.col_offset is not None and (item.positions.lineno, item.positions.col_offset)
-        for item in [
-            call,
-            *(
-                item
-                for item in earlier
-                if item.opname in ("LOAD_ATTR", "LOAD_METHOD") and item.argval in ("run", "retry")
-            ),
-        ]
+    start, end = _get_span(call)
+    # The operands of the callee begin with the call and end before it. The last of them is the callee itself.
+    operands = [
+        item
+        for item in earlier
+        if (span := _get_span(item))[0] == start and span[1] != end and item.opname != "PUSH_NULL"
     ]
-    return bool(starts[0]) and starts[0] in starts[1:]
+    if None in start or not operands:
+        return False
+    return operands[-1].opname in ("LOAD_ATTR", "LOAD_METHOD") and operands[-1].argval in ("run", "retry")
+
+
+def _get_span(instruction: dis.Instruction) -> tuple[tuple[int | None, int | None], ...]:
+    """Return the line and column of the start and of the end of the source of `instruction`."""
+    positions = instruction.positions or dis.Positions(None, None, None, None)
+    return (positions.lineno, positions.col_offset), (positions.end_lineno, positions.end_col_offset)
 
 
 def _create_run(client: Client, reader: CallReader, caller: FrameType | None) -> Run:
@@ -381,7 +391,7 @@ def _create_run(client: Client, reader: CallReader, caller: FrameType | None) ->
 
     if error := run._begin_reading().finish(read_failures):
         raise error
-    reader.lines, run._unread_count = lines, -1
+    reader.lines, run._unread_count, run._has_discarded_results = lines, -1, not keeps_results
     return run
 
 

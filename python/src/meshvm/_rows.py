@@ -102,7 +102,7 @@ def _prepare_pandas_frame(frame: Any) -> Any:
     if not json_columns and not json_levels:
         return table
     schema = table.schema
-    level_titles = schema.pandas_metadata["index_columns"]
+    level_titles = (schema.pandas_metadata or {})["index_columns"]
     for index in [*json_columns, *(schema.get_field_index(level_titles[number]) for number in json_levels)]:
         schema = schema.set(index, schema.field(index).with_metadata({"ARROW:extension:name": "arrow.json"}))
     return pyarrow.Table.from_arrays(table.columns, schema=schema)

@@ -63,6 +63,12 @@ class CallReader:
             self.lines.clear()
         return self.summary
 
+    def record_delivery(self) -> None:
+        """Make a repeat of the run fail instead of resuming it, unless the call is closed."""
+        while "is_launch_complete" not in self.summary and self.read_event():
+            pass
+        self.call.record_delivery()
+
     def finish(self, create_value: Callable[[], Value]) -> Value:
         """Return `create_value()` once the call has succeeded, and release its run after this function has returned.
 
