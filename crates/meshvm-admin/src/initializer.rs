@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
-use meshvm_protocol::{ClusterMap, Initialization, NodeId, Request, Response, select_founding};
+use meshvm_protocol::{ClusterMap, DiskAcceptance, Initialization, NodeId, Request, Response, select_founding};
 
 use crate::{Monitor, QUERY_TIMEOUT};
 
@@ -50,6 +50,10 @@ impl Initializer {
         self.check_cluster_ids()?;
         let complete_count = self.answers.values().filter(|answer| answer.is_complete).count();
         let is_complete = complete_count == map.members.len();
+        let is_empty = self.answers.values().all(|answer| !answer.has_data);
+        if is_complete && is_empty && self.confirm_empty_shards(monitor, map) {
+            return Ok(InitializerProgress::Waiting("some shards are unconfirmed after a restart".to_owned()));
+        }
         let witness = self.answers.iter().find(|(_, answer)| answer.has_data || is_complete);
         let pending_count = map.members.len() - complete_count;
         Ok(match (witness, errors.first()) {
@@ -58,6 +62,27 @@ impl Initializer {
             (_, Some(error)) => InitializerProgress::Waiting(format!("{} nodes do not answer; {error}", errors.len())),
             (_, None) => InitializerProgress::Waiting(format!("{pending_count} nodes wait for answers of their peers")),
         })
+    }
+
+    /// A node that lost power before its first vote cannot be told from one that has lost its disk. Accepting the disks of
+    /// a cluster without data is as safe as initializing it. Returns whether a shard is unconfirmed.
+    fn confirm_empty_shards(&mut self, monitor: &Monitor, map: &ClusterMap) -> bool {
+        let requests = map.members.keys().map(|&node| (node, Request::GetRecoveryState));
+        let (mut is_unconfirmed, mut acceptances) = (false, Vec::new());
+        for (node, response) in monitor.call_nodes(map, requests.collect::<Vec<_>>(), QUERY_TIMEOUT) {
+            let Ok(Response::RecoveryState(state)) = response else { continue };
+            is_unconfirmed |= state.replicas.iter().any(|replica| replica.audit.is_some());
+            let acceptance = DiskAcceptance::select_shards(&state, false, None);
+            acceptances.extend(acceptance.map(|acceptance| (node, Request::AcceptDisks(acceptance))));
+            if state.boot_id != self.answers[&node].boot_id {
+                // It may have data now, so all nodes are asked again.
+                self.answers.clear();
+                return true;
+            }
+        }
+        self.has_begun |= !acceptances.is_empty();
+        monitor.call_nodes(map, acceptances, QUERY_TIMEOUT);
+        is_unconfirmed
     }
 
     fn check_cluster_ids(&self) -> Result<()> {

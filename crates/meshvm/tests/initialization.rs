@@ -69,3 +69,23 @@ fn init_waits_for_every_node_and_completes_an_interrupted_init() {
     test.sandbox.write_file("records.jsonl", RECORD);
     test.run_client(&["import", "records.jsonl"]).assert_success();
 }
+
+/// The third node has lost what it was told, as after a power cut before its first sync.
+#[test]
+fn init_completes_an_init_that_a_power_cut_has_interrupted() {
+    let test = TestCluster::start(ClusterOptions::new(3));
+    let cut_power = || {
+        test.cluster.kill().unwrap();
+        test.cluster.get_node(NodeId(3)).wipe().unwrap();
+        (1..=3).for_each(|node| assert!(test.cluster.start_node(NodeId(node)).unwrap()));
+        let is_stalled = || Ok(test.cluster.get_health().to_string().contains("accept-disks`, which keeps"));
+        wait_until("the shards wait for the operator", TIMEOUT, is_stalled).unwrap();
+    };
+    cut_power();
+    test.run_client(&["cluster", "init"]).assert_success();
+    test.sandbox.write_file("records.jsonl", RECORD);
+    test.run_client(&["import", "records.jsonl"]).assert_success();
+    cut_power();
+    test.run_client(&["cluster", "init"]).assert_error("already initialized");
+    assert!(test.cluster.get_health().to_string().contains("accept-disks`, which keeps"));
+}

@@ -121,6 +121,13 @@ impl Context {
         self.last_sequence
     }
 
+    /// Whether a read, a sync or a checkpoint hangs.
+    pub(crate) fn is_disk_stalled(&self) -> bool {
+        self.disk.is_load_stalled(self.now)
+            || self.disk.get_sync_delay(self.now) >= crate::wire::STALL_TIMEOUT
+            || self.memory.is_checkpoint_stalled(self.now)
+    }
+
     pub(crate) fn draw_random(&mut self) -> u64 {
         self.random_count += 1;
         XxHash3_64::oneshot_with_seed(self.boot_id, &self.random_count.to_le_bytes())

@@ -40,6 +40,9 @@ pub(crate) struct Authority {
 impl Authority {
     pub(super) fn record_report(&mut self, sender: NodeId, mut report: Report, context: &mut Context) {
         self.outage_detector.record_contact(sender, context.now);
+        if report.is_disk_stalled {
+            self.outage_detector.stall_times.insert(sender, context.now);
+        }
         self.outage_detector.record_cut_links(sender, &report.silent_nodes);
         report
             .silent_nodes
@@ -102,7 +105,8 @@ impl Authority {
             return self.liveness.clear();
         };
         self.probe_cut_links(context);
-        let silent_nodes = self.outage_detector.list_outage_nodes(&context.map);
+        let mut silent_nodes = self.outage_detector.list_outage_nodes(&context.map);
+        silent_nodes.extend(self.outage_detector.stall_times.keys());
         let faults = placement::Faults { silent_nodes, cut_links: self.outage_detector.cut_links.clone() };
         if faults != self.faults {
             (self.faults, self.planned_version) = (faults, None);

@@ -51,6 +51,7 @@ pub(crate) struct Membership {
     /// The nodes that got the current map recently, and when.
     map_recipients: BTreeMap<NodeId, Timestamp>,
     silences: BTreeMap<NodeId, Silence>,
+    disk_stall_duration: Duration,
     next_silence_report: Timestamp,
     is_report_requested: bool,
     next_poll: Option<Timestamp>,
@@ -232,11 +233,17 @@ impl Membership {
         };
         let silent_nodes = list_nodes(&|silence| silence.duration >= timeout / 2);
         let dead_nodes = list_nodes(&|silence| silence.duration_as_leader >= timeout);
-        let is_silence_due = !silent_nodes.is_empty() && context.now >= self.next_silence_report;
+        self.disk_stall_duration = match context.is_disk_stalled() {
+            true => self.disk_stall_duration + context.config.heartbeat_interval,
+            false => Duration::ZERO,
+        };
+        let is_disk_stalled = self.disk_stall_duration >= timeout / 2;
+        let is_silence_due = (is_disk_stalled || !silent_nodes.is_empty()) && context.now >= self.next_silence_report;
         let is_suspected = mem::take(&mut self.is_report_requested) || context.map.dead_nodes.contains(&context.node);
         if !configurations.is_empty() || is_silence_due || is_suspected {
             self.next_silence_report = context.now + timeout / SILENCE_REPORT_COUNT;
-            let report = Report { map_version: context.map.version, configurations, silent_nodes, dead_nodes };
+            let report =
+                Report { map_version: context.map.version, configurations, silent_nodes, dead_nodes, is_disk_stalled };
             context.route(ShardId::METADATA, Body::Membership(MembershipMessage::Report(report)));
         }
     }

@@ -22,6 +22,8 @@ pub(super) struct OutageDetector {
     report_times: BTreeMap<NodeId, (Timestamp, Timestamp)>,
     /// When each node last sent a report itself.
     contact_times: BTreeMap<NodeId, Timestamp>,
+    /// When each node last reported that its disk is stalled.
+    pub stall_times: BTreeMap<NodeId, Timestamp>,
     /// The first node has reported the second as silent, although that one runs, and no probe has passed since.
     pub cut_links: BTreeSet<(NodeId, NodeId)>,
 }
@@ -48,8 +50,9 @@ impl OutageDetector {
 
     pub(super) fn expire_reports(&mut self, rebuild_timeout: Duration, now: Timestamp) {
         self.contact_times.retain(|_, time| now - *time <= rebuild_timeout / WINDOW_DIVISOR);
-        self.report_times
-            .retain(|_, (_, last)| now - *last <= rebuild_timeout / WINDOW_DIVISOR + Duration::from_secs(1));
+        let is_recent = |time: Timestamp| now - time <= rebuild_timeout / WINDOW_DIVISOR + Duration::from_secs(1);
+        self.report_times.retain(|_, (_, last)| is_recent(*last));
+        self.stall_times.retain(|_, time| is_recent(*time));
     }
 
     /// Whether `node` was first reported as silent so recently that it may still answer, or that a new leader of the

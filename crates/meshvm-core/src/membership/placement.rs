@@ -25,7 +25,7 @@ struct Load {
 /// What would keep a move from ending.
 #[derive(Default, PartialEq)]
 pub(super) struct Faults {
-    /// They keep their replicas, but get no new ones.
+    /// Those of an outage, and those whose disks are stalled. They keep their replicas, but get no new ones.
     pub silent_nodes: BTreeSet<NodeId>,
     pub cut_links: BTreeSet<(NodeId, NodeId)>,
 }

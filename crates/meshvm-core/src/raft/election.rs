@@ -145,9 +145,7 @@ impl Group {
             && self.is_voter(context.node)
             && has_complete_log
             && !self.has_apply_backlog
-            && !context.disk.is_load_stalled(context.now)
-            && context.disk.get_sync_delay(context.now) < STALL_TIMEOUT
-            && !context.memory.is_checkpoint_stalled(context.now)
+            && !context.is_disk_stalled()
     }
 
     pub(super) fn may_vote_for(&self, request: &RaftMessage, raft_services: &RaftServices, context: &Context) -> bool {

@@ -33,4 +33,6 @@ pub(crate) struct Report {
     pub silent_nodes: Vec<NodeId>,
     /// Silent for the rebuild timeout, in a shard that the sender leads.
     pub dead_nodes: Vec<NodeId>,
+    /// The sender's disk has been stalled for half the rebuild timeout.
+    pub is_disk_stalled: bool,
 }

@@ -67,6 +67,22 @@ fn drain_under_load_ends_although_the_new_node_is_always_behind() {
     }
 }
 
+#[test]
+fn node_with_a_stalled_log_gets_no_replica_until_it_syncs() {
+    let mut cluster = Cluster::initialize(3, Config { rebuild_timeout: Duration::from_secs(8), ..Config::default() });
+    cluster.add_joiner();
+    cluster.get_member(JOINER).is_disk_stalled = true;
+    cluster.run_until(|cluster| cluster.get_map().count_moves() > 0, |_, _, _| true);
+    let is_target = |cluster: &Cluster| {
+        let map = cluster.get_map();
+        map.all_shards().any(|shard| map.get_replica_set(shard).target.contains(&JOINER))
+    };
+    (0..3).for_each(|_| cluster.run_for(Duration::from_secs(5), |_, _, _| true));
+    assert!(!is_target(&cluster) && cluster.get_map().dead_nodes.is_empty(), "{:?}", cluster.get_map());
+    cluster.get_member(JOINER).is_disk_stalled = false;
+    cluster.run_until(is_target, |_, _, _| true);
+}
+
 /// The fourth founder shares no shard with `FIRST_LEADER`, and knows a process that the disk of that node lacks.
 fn rebuild_with_former_peer(is_reachable_earlier: bool) {
     let start_cluster = |clock_seconds| {
