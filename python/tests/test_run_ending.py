@@ -1,6 +1,7 @@
 """A call that has not returned is resumed or refused, and one that executes nothing is never silent."""
 
 import signal
+import sys
 from contextvars import copy_context
 from functools import partial
 from itertools import chain
@@ -13,6 +14,7 @@ from test_client import COUNTER_SOURCE, build_inputs, write_program
 from test_client_lifecycle import get_count, list_job_ids, spawn_script
 
 from meshvm import Client, MeshvmError, Result, Run
+from meshvm._client import _is_direct_call
 
 # Raises a signal when the extension module has ended the run, before the package returns to its caller.
 SIGNAL_HOOK = """
@@ -215,3 +217,14 @@ def test_pool_worker_that_exhausts_its_run_starts_a_new_job_each_time(
     for expected_count in (1, 2):
         assert run_script(address, script) == 0
         assert get_count(client, tmp_path.name) == expected_count
+
+
+@pytest.mark.parametrize("statement", ["x.run(1)", "x.run(1, y=2)", "x.run(*[1])", "(x or x\n).retry(\ny=x.run)"])
+def test_statement_that_calls_run_is_direct(statement: str) -> None:
+    answers = []
+
+    def record_answer(*arguments: object, **options: object) -> None:
+        answers.append(_is_direct_call(sys._getframe(1)))
+
+    exec(statement, {"x": SimpleNamespace(run=record_answer, retry=record_answer)})
+    assert answers == [True]

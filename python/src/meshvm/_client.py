@@ -362,7 +362,7 @@ def _is_direct_call(caller: FrameType) -> bool:
     operands = [
         item
         for item in earlier
-        if (span := _get_span(item))[0] == start and span[1] != end and item.opname != "PUSH_NULL"
+        if (span := _get_span(item))[0] == start and span[1] != end and item.opname not in ("PUSH_NULL", "KW_NAMES")
     ]
     if None in start or not operands:
         return False
