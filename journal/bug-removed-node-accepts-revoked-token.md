@@ -16,8 +16,15 @@ token's own revocation is.
 down. That one must accept valid tokens, as `revocation_reaches_open_connections_gateways_and_restarted_nodes` requires, or monitoring
 would fail in every outage. The expected failure is `node_that_has_missed_its_removal_refuses_a_revoked_token`.
 
-The second reading refutes that no fix exists. A restarted node could refuse named tokens until a quorum has confirmed its map. That costs
-availability: until then, only the cluster's token reads its metrics. It has not been tried. A node that is cut off without a restart would need a lease.
+The second reading refutes that no fix exists. A restarted node could refuse named tokens until a quorum has confirmed its map.
+
+**That was tried, and undone.** The node loaded its named tokens only once one of its replicas had rejoined. The expected failure then passed, but:
+
+- `revocation_reaches_open_connections_gateways_and_restarted_nodes` failed. Its last step and the expected failure start a lone node in the same state, so no rule passes both.
+- After a power cut of three nodes from which two returned, a named admin token could run neither `cluster status` nor `cluster accept-disks --without-node`,
+  which ends that outage. Both work without the change. Locking out an operator is worse than showing the metrics of a removed node.
+
+A node that is cut off without a restart would also need a lease.
 
 **Tests.** `test_removed_node_refuses_named_tokens` and `test_node_that_misses_its_removal_and_a_revocation_writes_nothing`.
 
