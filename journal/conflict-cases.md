@@ -10,7 +10,7 @@ or `OrderedDict(stale)`, and the record has changed since.
 | `stale + get(key)`; `[9] + get(key)[:0] + stale` | Conflict | B179, B269 |
 | The current list, or an unused copy of it, is cleared and extended with `stale` | Conflict | B179 |
 | `copy`, after a test, `len`, `print` or `repr` of the current record, or a read of its fields | Conflict | B179, B252 |
-| Stale entries overwrite current ones; `stale` gets only some current entries | Conflict | B179, B298 |
+| Stale entries overwrite current ones; `stale` gets only some current entries, also after a `del` | Conflict | B179, B298, B351 |
 | `get(key) + stale`; stale entries that share no key with the current ones | Written | B179, B300 |
 | `copy`, after a use of the current items, or after it has lost its last item | Written | B177, B224, B252 |
 | `copy`, after `get` or `scan` has found the record empty or missing, in any stop | Written | B294 |

@@ -10,7 +10,7 @@ use meshvm_vm::limits::NAME_BYTES_MAX;
 use ruff_python_ast::statement_visitor::{self, StatementVisitor};
 use ruff_python_ast::{Stmt, StmtImportFrom, Suite};
 
-use crate::bindings::{is_script_guard, is_type_checking_block};
+use crate::bindings::{Bindings, is_script_guard, is_type_checking_block};
 use crate::error::CompileError;
 use crate::expansion_limits::ExpansionChecker;
 use crate::parse::{SOURCE_BYTES_MAX, check_source_size, parse_program, run_on_large_stack};
@@ -145,6 +145,30 @@ pub(crate) fn parse_files(source: &str, read_file: &mut dyn FnMut(&str) -> Optio
         index += 1;
     }
     files
+}
+
+/// Returns the names that the top level of `package` assigns after it has imported its submodule of that name. Only the
+/// first import of a submodule rebinds the name.
+pub(crate) fn list_reassigned_submodules<'a>(files: &'a [SourceFile], package: &'a SourceFile) -> BTreeSet<&'a str> {
+    let mut pending_files: BTreeMap<_, _> = files.iter().map(|file| (&file.name, file)).collect();
+    pending_files.retain(|name, _| !list_module_chain(&package.name).any(|started_name| started_name == *name));
+    let (mut imported_names, mut reassigned_names) = (BTreeSet::new(), BTreeSet::new());
+    for statement in package.statements.iter().filter(|statement| !is_script_guard(statement)) {
+        let bindings = Bindings::of_statements([statement]);
+        let mut pending_imports = vec![(package, bindings.imports)];
+        while let Some((file, imports)) = pending_imports.pop() {
+            let mut collector = ImportCollector { file, names: IndexSet::new() };
+            imports.into_iter().for_each(|import| collector.visit_stmt(import));
+            for file in collector.names.iter().filter_map(|name| pending_files.remove(name)) {
+                let statements = file.statements.iter().filter(|statement| !is_script_guard(statement));
+                pending_imports.push((file, Bindings::of_statements(statements).imports));
+            }
+            imported_names.extend(collector.names);
+        }
+        let is_imported = |name: &&str| imported_names.contains(&format!("{}.{name}", package.name));
+        reassigned_names.extend(bindings.binding_counts.into_keys().filter(is_imported));
+    }
+    reassigned_names
 }
 
 /// Returns whether each file may be part of a cycle of imports: a cycle reaches it, and it imports such a file.

@@ -153,6 +153,34 @@ fn circular_import_of_a_missing_name_is_refused() {
 }
 
 #[test]
+fn import_that_would_rebind_a_name_of_its_package_is_refused() {
+    let compile_package = |import: &str, package: &str| {
+        let files = [("shop/__init__.py", package), ("shop/rates.py", "X = 1"), ("shop/api.py", "import shop.rates")];
+        let modules: Modules = files.iter().map(|(path, text)| (path.to_string(), text.to_string())).collect();
+        compile_with_modules(&format!("{import}{MAIN}"), &modules).map_err(|errors| errors.as_slice()[0].to_string())
+    };
+    for (import, package) in [
+        ("import shop.rates", "rates = None"),
+        ("from shop.rates import X", "def rates(): pass"),
+        ("from shop import api", "rates = None"),
+        ("import shop", "rates = None\nfrom .rates import X"),
+        ("import shop", "def rates():\n    from .rates import X"),
+    ] {
+        let error = compile_package(import, package).unwrap_err();
+        assert!(error.contains("would replace `rates`"), "{import}; {package}: {error}");
+    }
+    for (import, package) in [
+        ("from shop import rates", "rates = None"),
+        ("import shop.rates", "from . import rates"),
+        ("import shop.rates", "from .rates import X as rates"),
+        ("import shop.rates", "rates = None\nfrom .rates import X\nrates = X"),
+        ("import shop.rates", "from . import api\nrates = None"),
+    ] {
+        assert_eq!(compile_package(import, package).err(), None, "{import}; {package}");
+    }
+}
+
+#[test]
 fn main_must_accept_one_argument() {
     assert!(compile("").unwrap_err().message.contains("no function `main`"));
     for parameters in ["", "a, b", "*, request", "a, *, b"] {

@@ -11,7 +11,7 @@ use super::scope::{ScopeKind, Symbol};
 use super::unit::{Origin, Phase};
 use super::{Lowerer, hints};
 use crate::bindings::{Bindings, find_first_reads, get_bound_name};
-use crate::files::list_module_chain;
+use crate::files::{list_module_chain, list_reassigned_submodules};
 use crate::ir::{Constant, FunctionId, Statement, StatementKind};
 use crate::source::{Refusal, Result};
 
@@ -165,6 +165,23 @@ impl<'a> Lowerer<'a> {
         }
     }
 
+    /// CPython assigns `module` to a variable of its package, which is declared already. No variable can hold a module.
+    fn check_submodule_binding(&mut self, module: &str, alias: &Alias) -> Result<()> {
+        let Some((package, name)) = module.rsplit_once('.') else { return Ok(()) };
+        let Some(index) = self.find_file(package) else { return Ok(()) };
+        match self.enter_unit(Origin::File(index), |lowerer| lowerer.get_scope().symbols.get(name).cloned()) {
+            None | Some(Symbol::Annotation | Symbol::Invalid) => return Ok(()),
+            Some(symbol) if symbol == Symbol::Module(module.into()) || !self.is_own_module(module) => return Ok(()),
+            Some(_) => {}
+        }
+        let (files, names) = (self.files, &mut self.units[index].reassigned_submodules);
+        if names.get_or_insert_with(|| list_reassigned_submodules(files, &files[index])).contains(name) {
+            return Ok(());
+        }
+        let message = format!("importing `{module}` would replace `{name}` in the package `{package}` with the module");
+        Err(Refusal::new(alias, message).with_help("rename the module or that name"))
+    }
+
     /// Appends the calls of the top levels that `alias` of the import `statement`, which refers to `symbol`, needs.
     pub(super) fn run_imported_modules(
         &mut self,
@@ -183,6 +200,7 @@ impl<'a> Lowerer<'a> {
             _ => alias.name.to_string(),
         };
         for name in list_module_chain(&module) {
+            self.check_submodule_binding(name, alias)?;
             if let Some(index) = self.find_file(name) {
                 self.declare_file(index);
                 let top_level = Constant::Function(FunctionId(index)).at_line(line);

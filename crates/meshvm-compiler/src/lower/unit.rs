@@ -1,5 +1,7 @@
 //! The state of each file of the program, and the switch from one file to another.
 
+use std::collections::BTreeSet;
+
 use indexmap::IndexMap;
 use ruff_python_ast::Stmt;
 
@@ -29,6 +31,8 @@ pub(super) struct Unit<'a> {
     pub(super) is_circular: bool,
     /// If `is_circular`, the variable through which the files of cycles read each constant name, with its statement.
     pub(super) exported_variables: IndexMap<&'a str, (VariableId, &'a Stmt)>,
+    /// The result of `list_reassigned_submodules`, once it is needed.
+    pub(super) reassigned_submodules: Option<BTreeSet<&'a str>>,
     /// False after `from __future__ import annotations`.
     pub(super) evaluates_annotations: bool,
     /// The top-level statements, each with the symbol that replaces it.
@@ -51,6 +55,7 @@ impl Unit<'_> {
             is_read_early: false,
             is_circular: false,
             exported_variables: IndexMap::new(),
+            reassigned_submodules: None,
             evaluates_annotations: true,
             statements: Vec::new(),
         }

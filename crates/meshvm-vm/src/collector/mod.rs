@@ -197,6 +197,7 @@ impl Collector {
         let copy = if let Some(origin) = heap.resolve_origin(value, self.options.trims_capacity)? {
             let offset = self.append_bytes(&origin)?;
             Value::from_span(Kind::Origin, Span { offset, length: origin.len(), ..span })
+                .with_appendable_flag(value.is_appendable())
         } else {
             let buffer = heap.get_append_buffer(value).filter(|_| !self.options.trims_capacity);
             let bytes = heap.try_read_span(buffer.unwrap_or(span)).ok_or_else(new_corruption_error)?;

@@ -547,6 +547,7 @@ impl Heap {
         if table.length == 1 {
             self.remove_indirect_origins(dict)?;
         }
+        self.mark_origins_reduced(dict)?;
         self.set_counts(dict, table.length.saturating_sub(1), used_count)
     }
 

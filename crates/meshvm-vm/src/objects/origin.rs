@@ -37,8 +37,14 @@ pub(super) fn is_direct(trie: Value) -> bool {
     !trie.has_tag(Kind::Tuple) && !trie.to_span().is_known_ascii
 }
 
+/// Whether the dict with the direct `origin` has lost an entry since it was read or written. The appendable flag marks that.
+pub(super) fn is_reduced(origin: Value) -> bool {
+    origin.is_appendable()
+}
+
 pub(super) fn mark_direct(origin: Value) -> Value {
     Value::from_span(origin.kind(), Span { is_known_ascii: false, ..origin.to_span() })
+        .with_appendable_flag(is_reduced(origin))
 }
 
 pub(super) fn mark_indirect(trie: Value) -> Value {
@@ -219,6 +225,19 @@ impl Heap {
         } else {
             self.set_origins(container, &origins[..direct_count])
         }
+    }
+
+    /// Follows the removal of an entry from `dict`.
+    #[inline]
+    pub(super) fn mark_origins_reduced(&mut self, dict: Value) -> Result<()> {
+        if !self.symbols.can_put {
+            return Ok(());
+        }
+        let origins = self.get_origins(dict)?;
+        let mark_reduced =
+            |origin: &Value| if is_direct(*origin) { origin.with_appendable_flag(true) } else { *origin };
+        let marked_origins: Origins = origins.iter().map(mark_reduced).collect();
+        if marked_origins == origins { Ok(()) } else { self.set_origins(dict, &marked_origins) }
     }
 
     /// Whether the direct `origins` from earlier stops have different contents for `location_hash`.

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashSet;
 
-use super::origin::{DIRECT_COUNT_MAX, Origins, is_direct, mark_direct, mark_indirect};
+use super::origin::{DIRECT_COUNT_MAX, Origins, is_direct, is_reduced, mark_direct, mark_indirect};
 use super::origin_trie::Precedence;
 use crate::fault::Result;
 use crate::heap::Heap;
@@ -62,7 +62,10 @@ impl Heap {
                 continue;
             };
             let is_earlier = self.is_from_earlier_stop(origin);
-            if is_direct(convert(other)) || !self.is_from_earlier_stop(other) {
+            if overwrites && is_earlier && is_direct(other) && is_reduced(other) && self.may_keep_entry(base, source)? {
+                // The entries that the source has lost stay those of the target.
+                direct.extend([origin].into_iter().chain(self.is_from_earlier_stop(other).then_some(other)));
+            } else if is_direct(convert(other)) || !self.is_from_earlier_stop(other) {
                 // An indirect copy may lack entries, so it cannot make those of the target current.
                 direct.push(if overwrites && is_earlier && !is_direct(other) { origin } else { mark_direct(other) });
             } else if !overwrites {
@@ -137,6 +140,16 @@ impl Heap {
         let Some(base_keys) = self.list_entry_keys(base)? else { return Ok(true) };
         let keys = keys.into_iter().map(|key| self.get_bytes(key)).collect::<Result<FxHashSet<_>>>()?;
         base_keys.into_iter().try_fold(false, |found, key| Ok(found || keys.contains(self.get_bytes(key)?)))
+    }
+
+    /// Whether `base` may have an entry that no entry of `source` overwrites.
+    fn may_keep_entry(&mut self, base: Value, source: Value) -> Result<bool> {
+        let (base, source) = (self.get_item_source(base), self.get_item_source(source));
+        let Some((base_keys, keys)) = self.list_entry_keys(base)?.zip(self.list_entry_keys(source)?) else {
+            return Ok(true);
+        };
+        let keys = keys.into_iter().map(|key| self.get_bytes(key)).collect::<Result<FxHashSet<_>>>()?;
+        base_keys.into_iter().try_fold(false, |found, key| Ok(found || !keys.contains(self.get_bytes(key)?)))
     }
 
     /// Whether `trie` is one origin from an earlier stop, and `origins` have one from this stop with its location.

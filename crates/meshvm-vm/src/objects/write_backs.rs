@@ -6,7 +6,7 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use super::origin::{Origin, is_direct};
+use super::origin::{Origin, is_direct, is_reduced};
 use crate::fault::Result;
 use crate::heap::Heap;
 use crate::value::{Kind, Value};
@@ -85,7 +85,8 @@ impl Heap {
     #[inline]
     pub(crate) fn resolve_origin(&self, value: Value, drops_key: bool) -> Result<Option<SmallVec<[u8; 64]>>> {
         let may_change = value.has_tag(Kind::RecordSource)
-            || (value.has_tag(Kind::Origin) && (drops_key || !self.rereads.write_backs.is_empty()));
+            || (value.has_tag(Kind::Origin)
+                && (drops_key || is_reduced(value) || !self.rereads.write_backs.is_empty()));
         if !may_change {
             return Ok(None);
         }

@@ -263,3 +263,26 @@ fn merge_into_the_current_record_refreshes_a_copy_from_the_same_stop() {
     let change = "put('list', [7]); put('list', get('list') + parcel)";
     assert_eq!(write_back("[*get('list')]", change, "put('list', parcel)"), "conflict");
 }
+
+#[test]
+fn current_record_without_a_field_leaves_that_field_stale() {
+    let merges =
+        ["parcel.update(part)", "parcel.update(part.items())", "parcel = {**parcel, **part}", "parcel |= dict(part)"];
+    for merge in merges {
+        for step in ["pass", "hop('a')", "hop('a'); hop('a')", "[[0] * 99 for _ in range(9999)]"] {
+            let format_write = |edit: &str| format!("part = get('key'); {edit}; {step}; {merge}; put('key', parcel)");
+            for removal in ["del part['count']", "part.pop('count')", "part.popitem()"] {
+                let write = format_write(removal);
+                assert_eq!(write_back("get('key')", CHANGE, &write), "conflict", "{write}");
+                assert_eq!(write_back("get('key')", "pass", &write), "written", "{write}");
+            }
+            // The `items()` of an earlier stop are an indirect copy.
+            if !(merge.contains("items") && step.contains("hop")) {
+                for edit in ["parcel['note'] = 1", "part['count'] = part.pop('count')", "del part['extra']"] {
+                    let (change, write) = ("update('key', {'count': 1, 'extra': 1})", format_write(edit));
+                    assert_eq!(write_back("get('key')", change, &write), "written", "{write}");
+                }
+            }
+        }
+    }
+}
