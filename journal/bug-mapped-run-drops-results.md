@@ -8,4 +8,5 @@
   statement, it still waits, and raises `MeshvmError` if a program did not complete.
 - **Failed attempt (B280):** Reading the results from the cluster again also yielded those of other runs with that `job_id`.
   The independent test of the fixes to jobs found that.
-- **Test:** `test_run_that_a_builtin_calls_within_a_statement_keeps_its_results`.
+- **Test:** `test_run_that_a_builtin_calls_within_a_statement_keeps_its_results`. Its runs share one `job_id`, so it also
+  fails with the failed attempt.

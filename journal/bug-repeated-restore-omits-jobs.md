@@ -6,10 +6,13 @@
 
 **Cause.** The fix of B287 made that repeat a new restore of only the records.
 
-**Fix.** The repeat continues the earlier restore if the catalog has no job beyond those of the backup. After a later job, it
-still loads only records.
+**Fix.** The repeat continues the earlier restore if the catalog has no job beyond those of the backup. After a later job, it does so
+too, and then restores the records of all shards, so that no part of that job's writes stays. A loading shard records the loads in
+its history once a job has written there, so the undo of that job reports conflicts, also if the command ends between the two.
 
-**Test.** `repeat_of_a_restore_that_had_completed_loads_the_lost_results_and_history` in
+**Tests.** `repeat_of_a_restore_that_had_completed_loads_the_lost_results_and_history`,
+`repeat_after_a_later_job_loads_the_lost_results_and_history` and
+`undo_of_a_later_job_conflicts_with_the_records_that_a_repeated_restore_has_loaded` in
 `crates/meshvm/tests/export/restore_repeats.rs`.
 
-**Cost.** None.
+**Cost.** After a later job, the records are read twice.

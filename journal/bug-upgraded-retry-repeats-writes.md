@@ -3,6 +3,5 @@
 - **Found by:** the independent test of the operator's tools.
 - **Symptom:** A balance of 200 instead of 100.
 - **Cause:** The fix of B18 follows a link that 0.2.0 did not store.
-- **Fix:** For such a job, the catalog is searched for the opposite link. A predecessor that is already deleted cannot be
-  found.
+- **Fix:** For such a job, the catalog is searched for the opposite link. B326 extends that to deleted jobs.
 - **Test:** `separate_retry_of_format_version_2_counts_the_writes_of_its_job`.

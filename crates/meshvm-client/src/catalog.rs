@@ -80,6 +80,17 @@ impl Client {
         pages.map_ok(|page| stream::iter(page).map(Ok)).try_flatten().boxed()
     }
 
+    /// Yields all jobs and retries, also deleted ones.
+    pub(crate) fn stream_all_job_records(&self) -> BoxStream<'_, Result<JobRecord>> {
+        let pages = stream::try_unfold(String::new(), move |start_after| async move {
+            match self.send_request(ShardId::METADATA, ShardRequest::ScanJobs { start_after }).await? {
+                Response::Jobs(page) => Ok(page.last().map(|job| job.name.clone()).map(|last| (page, last))),
+                _ => Err(ClientError::unexpected_response("a list of jobs")),
+            }
+        });
+        pages.map_ok(|page| stream::iter(page).map(Ok)).try_flatten().boxed()
+    }
+
     /// Waits until heartbeats show that a client is working on `job`, or their absence that none is.
     pub(crate) async fn has_live_client(&self, job: &JobRecord) -> Result<bool> {
         // One heartbeat proves nothing: it may have been in flight when its client died.

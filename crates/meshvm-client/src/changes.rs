@@ -1,5 +1,7 @@
 //! Reads what a job and its retries have changed.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
@@ -114,6 +116,18 @@ impl Client {
             Response::History(response) => Ok(response),
             _ => Err(ClientError::unexpected_response("the history of a job")),
         }
+    }
+
+    /// Returns the jobs other than `job` whose writes are in the history of any shard.
+    pub(crate) async fn list_other_writing_jobs(&self, job: JobNumber) -> Result<BTreeSet<JobNumber>> {
+        let (request, mut jobs) = (ShardRequest::History(HistoryRequest::ListOtherJobs { job }), BTreeSet::new());
+        for (_, response) in self.broadcast_request(self.map().data_shards().collect(), request).await? {
+            let Response::History(HistoryResponse::Jobs(numbers)) = response else {
+                return Err(ClientError::unexpected_response("a list of job numbers"));
+            };
+            jobs.extend(numbers);
+        }
+        Ok(jobs)
     }
 
     async fn read_program_ids(&self, home: ShardId, jobs: &[JobNumber]) -> Result<Vec<ProgramIdBlock>> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use futures_util::TryStreamExt;
 use meshvm_protocol::{
     HistoryState, JobCounts, JobEvent, JobNumber, JobPhase, JobProgress, JobRecord, LOCK_WAIT_COUNT_MAX, LockWait,
     RequestError, Response, ShardId, ShardRequest, Status, Submission, TraceRequest, TraceResponse,
@@ -207,15 +208,35 @@ impl Client {
                 self.purge_job(&self.update_job(&link.name, JobEvent::Advance(JobPhase::Deleting)).await?).await?;
             }
             self.purge_job(job).await?;
+            self.purge_unlisted_jobs(job).await?;
         }
         Ok(())
     }
 
-    async fn purge_job(&self, record: &JobRecord) -> Result<()> {
-        let (job_id, job) = (&record.name, record.number);
+    /// A recovery can make the catalog forget a job, or a shard its purge. Its history shows earlier jobs that they may have
+    /// had a retry. Once they are deleted, it would only keep the shard from truncating the history.
+    async fn purge_unlisted_jobs(&self, deleted_job: &JobRecord) -> Result<()> {
+        let abandoned_jobs = ..JobNumber(deleted_job.incarnation.get_first_number());
+        if abandoned_jobs.end == JobNumber(0) {
+            return Ok(());
+        }
+        for &job in self.list_other_writing_jobs(deleted_job.number).await?.range(abandoned_jobs) {
+            if self.stream_job_records(Some(JobNumber(job.0 + 1))).try_next().await?.is_some() {
+                break;
+            }
+            self.purge_on_shards(job).await?;
+        }
+        Ok(())
+    }
+
+    async fn purge_on_shards(&self, job: JobNumber) -> Result<()> {
         self.close_job(job).await?;
-        self.broadcast_request(self.map().data_shards().collect(), ShardRequest::PurgeJob { job }).await?;
-        self.update_job(job_id, JobEvent::Advance(JobPhase::Deleted)).await.map(drop)
+        self.broadcast_request(self.map().data_shards().collect(), ShardRequest::PurgeJob { job }).await.map(drop)
+    }
+
+    async fn purge_job(&self, record: &JobRecord) -> Result<()> {
+        self.purge_on_shards(record.number).await?;
+        self.update_job(&record.name, JobEvent::Advance(JobPhase::Deleted)).await.map(drop)
     }
 
     /// Makes all shards cancel the job and refuse its launches, and waits for its last result.

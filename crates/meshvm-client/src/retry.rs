@@ -1,15 +1,17 @@
 //! Selects the programs of a job whose latest result is final and unsuccessful, and plans the run that launches them.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::future::ready;
 use std::path::PathBuf;
 
 use futures_util::TryStreamExt;
 use meshvm_protocol::{
-    HistoryRequest, HistoryResponse, JobCounts, JobDefinition, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX,
-    RequestError, RetryClaim, RetryLink, RunPhase, Status,
+    JobCounts, JobDefinition, JobNumber, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX, RequestError, RetryClaim,
+    RetryLink, RunPhase, Status,
 };
 
 use crate::catalog::{generate_job_id, refuse_deleted, refuse_retry};
+use crate::job_control::count_launches;
 use crate::{Client, ClientError, DefinitionArguments, Inputs, Result, RunOptions, RunPlan};
 
 /// For a retry as an independent job.
@@ -170,7 +172,7 @@ impl Client {
     /// Without `waits`, the programs that are running are left out, unless they are cancelled and so about to end.
     async fn find_failures(&self, job: &JobRecord, retries: &[JobRecord], waits: bool) -> Result<Failures> {
         let mut failures = self.read_failures(job, retries, waits).await?;
-        if self.may_have_forgotten_retry(job).await? {
+        if self.may_have_forgotten_retry(job).await? || self.may_have_unlinked_retry(job, &failures).await? {
             failures.written_ids.extend(failures.statuses.keys().cloned());
         }
         let (mut names, mut visited_names) = (self.list_predecessors(job).await?, HashSet::new());
@@ -197,15 +199,10 @@ impl Client {
         if !self.read_job_snapshot(job).await?.is_abandoned() {
             return Ok(false);
         }
-        let mut forgotten_jobs = BTreeSet::new();
-        for shard in Vec::from_iter(self.map().data_shards()) {
-            let request = HistoryRequest::ListOtherJobs { job: job.number };
-            let HistoryResponse::Jobs(numbers) = self.request_history(shard, request).await? else {
-                return Err(ClientError::unexpected_response("a list of job numbers"));
-            };
-            forgotten_jobs.extend(numbers.into_iter().filter(|&number| number > job.number));
-        }
-        for record in self.list_job_records().await? {
+        let mut forgotten_jobs = self.list_other_writing_jobs(job.number).await?.split_off(&job.number);
+        // A recovery can make a shard forget the purge of a deleted job.
+        let mut records = self.stream_all_job_records();
+        while let Some(record) = records.try_next().await? {
             forgotten_jobs.remove(&record.number);
         }
         if forgotten_jobs.is_empty() {
@@ -229,11 +226,35 @@ impl Client {
         Ok(false)
     }
 
+    /// Whether the catalog has another job that has written, but has lost a run of it that may have retried `failures`.
+    async fn may_have_unlinked_retry(&self, job: &JobRecord, failures: &Failures) -> Result<bool> {
+        if failures.statuses.is_empty() || !self.read_job_snapshot(job).await?.is_abandoned() {
+            return Ok(false);
+        }
+        let writing_jobs = self.list_other_writing_jobs(job.number).await?;
+        let mut others = self.stream_job_records(Some(JobNumber(job.incarnation.get_first_number())));
+        while let Some(other) = others.try_next().await? {
+            let is_linked = other.retried_job.is_some() || job.separate_retry.as_ref() == Some(&other.name);
+            if is_linked || !writing_jobs.contains(&other.number) {
+                continue;
+            }
+            let failed_ids = || failures.statuses.keys().cloned().collect();
+            // The homes may have lost those launches too.
+            if other.program_count == Some(0)
+                || Some(count_launches(&self.get_progress_by_shard(other.number).await?)) > other.program_count
+                    && !self.find_launches(other.number, failed_ids()).await?.is_empty()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns the names of the jobs that `job` retries separately, except some whose retried programs had not written.
     async fn list_predecessors(&self, job: &JobRecord) -> Result<Vec<String>> {
         let mut names = job.writing_predecessors.clone();
         if job.precedes_format_version_3() {
-            let mut earlier_jobs = self.stream_job_records(Some(job.number));
+            let mut earlier_jobs = self.stream_all_job_records().try_filter(|other| ready(other.number < job.number));
             while let Some(earlier) = earlier_jobs.try_next().await? {
                 if earlier.separate_retry.as_ref() == Some(&job.name)
                     || job.program.is_none() && format_default_retry_id(&earlier.name) == job.name
@@ -248,11 +269,12 @@ impl Client {
     /// Like `find_failures`, but without the writes of other jobs.
     async fn read_failures(&self, job: &JobRecord, retries: &[JobRecord], waits: bool) -> Result<Failures> {
         let (mut failures, mut replaced_ids, mut abandoned_count) = (Failures::default(), HashSet::new(), 0);
-        let mut has_repeated_writes = false;
+        let (mut has_repeated_writes, mut may_lack_launches) = (false, false);
         for record in retries.iter().rev().chain([job]) {
             let mut snapshot = self.read_job_snapshot(record).await?;
             abandoned_count += snapshot.unknown_count;
-            let may_hide_writes = snapshot.is_abandoned() && has_repeated_writes;
+            let is_abandoned = snapshot.is_abandoned();
+            let may_hide_writes = is_abandoned && has_repeated_writes;
             has_repeated_writes |= !record.writing_predecessors.is_empty() || record.precedes_format_version_3();
             // The ids that later retries have, and whose result in `record` may be lost.
             let mut unseen_ids: HashSet<_> =
@@ -279,11 +301,19 @@ impl Client {
                 }
             }
             if record.retried_job.is_some() {
-                let ids = self.read_recorded_ids(record).await?;
+                let mut ids = self.read_recorded_ids(record).await?;
+                // A recovery may have lost the ids, and also launches that have written.
+                if ids.is_empty() && is_abandoned {
+                    ids.extend(self.list_launches(record.number).await?.into_keys());
+                    may_lack_launches |= self.list_other_writing_jobs(job.number).await?.contains(&record.number);
+                }
                 unseen_ids = ids.iter().filter_map(|id| unseen_ids.take(id)).collect();
                 replaced_ids.extend(ids);
             }
             failures.written_ids.extend(unseen_ids);
+        }
+        if may_lack_launches {
+            failures.written_ids.extend(failures.statuses.keys().cloned());
         }
         failures.unknown_count += self.count_abandoned_ids(job, retries, abandoned_count).await?;
         Ok(failures)

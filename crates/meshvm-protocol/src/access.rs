@@ -59,6 +59,7 @@ impl ShardRequest {
             | Self::GetFoundingId
             | Self::GetCatalogId
             | Self::ListJobs { .. }
+            | Self::ScanJobs { .. }
             | Self::GetJobSource { .. }
             | Self::GetRetention
             | Self::GetJobDefinition { .. }

@@ -133,6 +133,13 @@ pub enum RestoreRequest {
     OpenImport { nonce: u64 },
     /// Stores `JobEntry::ProgramIds`, `JobEntry::History` and `JobEntry::IncompleteHistory` entries, and returns `Done`.
     LoadHistory(Vec<JobEntry>),
+    /// Metadata shard. Returns `Done`. If the catalog has no job yet, a restore that is abandoned before `EndCatalog`
+    /// deletes it, because its keys refer to each other.
+    BeginCatalog,
+    /// Metadata shard. Precedes all loads of the data shards, and returns `Done`.
+    EndCatalog,
+    /// Data shard, in any phase. Stores these numbers like a `JobEntry::IncompleteHistory`, and returns `Done`.
+    MarkIncompleteHistory(Range<u64>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,7 +165,7 @@ pub struct RestoreStatus {
     pub next_number: u64,
     /// The jobs that have unfinished programs with this home.
     pub running_jobs: Vec<JobNumber>,
-    /// `None` if the cluster has never had a job.
+    /// `None` if the shard has never had a job.
     pub last_job: Option<JobNumber>,
     pub incarnation: Incarnation,
 }

@@ -224,6 +224,10 @@ pub enum ShardRequest {
     },
     /// Stalls the shard if it has lost the entry of one of the receipts, and returns `Done`.
     VerifyReceipts(Vec<Receipt>),
+    /// Metadata shard. Returns `Jobs`: a page of all jobs, also deleted ones, in the order of their names; empty at the end.
+    ScanJobs {
+        start_after: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

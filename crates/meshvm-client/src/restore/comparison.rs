@@ -3,9 +3,11 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use futures_util::{StreamExt, stream};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
-    JobEntry, JobNumber, JobPhase, LaunchSelection, ProgramState, Response, RestoreRequest, ShardId, ShardRequest,
+    HistoryBlock, HistoryRequest, HistoryResponse, JobEntry, JobNumber, JobPhase, LaunchSelection, ProgramState,
+    RequestError, Response, RestoreRequest, ShardId, ShardRequest,
 };
 use twox_hash::XxHash3_64;
 
@@ -60,6 +62,52 @@ impl Client {
             }
         }
         Ok(None)
+    }
+
+    /// Precedes a restore of only the records of `backup`. Marks the jobs of which they have writes whose history a later
+    /// recovery has lost, so that no undo omits those.
+    pub async fn mark_lost_histories(&self, backup: &impl StoredBackup) -> Result<()> {
+        if self.get_restore_status(backup.get_id()).await?.incarnation <= backup.get_incarnation() {
+            return Ok(());
+        }
+        let mut expected_counts = BTreeMap::<_, usize>::new();
+        for block in backup.read_job_blocks()? {
+            for entry in block? {
+                let JobEntry::History(HistoryBlock { job: Some(job), writes, .. }) = entry else { continue };
+                for write in writes {
+                    *expected_counts.entry((job, self.map().locate_partition(&write.record.partition))).or_default() +=
+                        1;
+                }
+            }
+        }
+        stream::iter(expected_counts)
+            .map(Ok)
+            .try_for_each_concurrent(EXPORT_CONCURRENCY, async |((job, shard), expected_count)| {
+                if self.count_writes(job, shard).await? < expected_count {
+                    let request = RestoreRequest::MarkIncompleteHistory(job.0..job.0.saturating_add(1));
+                    self.send_request(shard, ShardRequest::Restore(backup.get_id(), request)).await?;
+                }
+                Ok(())
+            })
+            .await
+    }
+
+    /// Returns 0 if `shard` refuses to list the writes of `job`.
+    async fn count_writes(&self, job: JobNumber, shard: ShardId) -> Result<usize> {
+        let (mut write_count, mut next) = (0, Some(Bytes::new()));
+        while let Some(cursor) = next {
+            let request = HistoryRequest::ReadWrites { jobs: vec![job], cursor, is_finished: false };
+            match self.request_history(shard, request).await {
+                Ok(HistoryResponse::Writes { blocks, next_cursor }) => {
+                    write_count += blocks.iter().map(|block| block.writes.len()).sum::<usize>();
+                    next = next_cursor;
+                }
+                Ok(_) => return Err(ClientError::unexpected_response("the writes of a job")),
+                Err(ClientError::Refused(RequestError::JobDeleted | RequestError::Invalid(_))) => return Ok(0),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(write_count)
     }
 
     async fn is_job_deleted(&self, number: JobNumber) -> Result<bool> {

@@ -83,6 +83,11 @@ impl Client {
             .filter(|status| status.is_incomplete))
     }
 
+    /// Whether any shard has had a job. A recovery can make the catalog forget all of them.
+    pub async fn has_had_jobs(&self, id: BackupId) -> Result<bool> {
+        Ok(self.list_restore_statuses(id).await?.iter().any(|(_, status)| status.last_job.is_some()))
+    }
+
     /// Begins or continues the restore of only the `records` of the backup `id`.
     pub async fn restore_records(&self, id: BackupId, run: RestoreRun, records: Source) -> Result<()> {
         let load = async |loaded_shards: &BTreeSet<ShardId>| {
@@ -220,7 +225,12 @@ impl Client {
         let mut history_queues = ShardQueues::new(&window, |shard, queue| {
             load_shard(self.clone(), id, shard, queue, RestoreRequest::LoadHistory)
         });
-        let mut incomplete_jobs = HashSet::new();
+        let send_to_catalog = |request| self.send_request(ShardId::METADATA, ShardRequest::Restore(id, request));
+        let (mut incomplete_jobs, mut is_loading_catalog) =
+            (HashSet::new(), !loaded_shards.contains(&ShardId::METADATA));
+        if is_loading_catalog {
+            send_to_catalog(RestoreRequest::BeginCatalog).await?;
+        }
         for block in backup.read_job_blocks()? {
             let (mut catalog, mut programs, mut history) = (Vec::new(), Vec::new(), Vec::new());
             for entry in block? {
@@ -232,8 +242,7 @@ impl Client {
                         self.broadcast_request(self.map().data_shards().collect(), request).await?;
                     }
                     JobEntry::Definition(job, definition) => {
-                        let request = ShardRequest::Restore(id, RestoreRequest::LoadDefinition(job, definition));
-                        self.send_request(ShardId::METADATA, request).await?;
+                        send_to_catalog(RestoreRequest::LoadDefinition(job, definition)).await?;
                     }
                     JobEntry::Summary(_) | JobEntry::Program(_, ProgramState::Queued { .. }) => {}
                     JobEntry::ProgramIds(job, block) => {
@@ -262,8 +271,10 @@ impl Client {
                 }
             }
             if !catalog.is_empty() {
-                self.send_request(ShardId::METADATA, ShardRequest::Restore(id, RestoreRequest::LoadCatalog(catalog)))
-                    .await?;
+                send_to_catalog(RestoreRequest::LoadCatalog(catalog)).await?;
+            }
+            if !(programs.is_empty() && history.is_empty()) && std::mem::take(&mut is_loading_catalog) {
+                send_to_catalog(RestoreRequest::EndCatalog).await?;
             }
             programs.retain(|(shard, ..)| !loaded_shards.contains(shard));
             history.retain(|(shard, ..)| !loaded_shards.contains(shard));
@@ -273,6 +284,9 @@ impl Client {
             for group in group_by_shard(history) {
                 history_queues.push_group(group).await?;
             }
+        }
+        if is_loading_catalog {
+            send_to_catalog(RestoreRequest::EndCatalog).await?;
         }
         history_queues.finish().await?;
         queues.finish().await

@@ -8,7 +8,7 @@ use meshvm_protocol::{JobDefinition, JobNumber, LAUNCH_PAGE_LENGTH, LaunchSelect
 use crate::{Client, ClientError, Result};
 
 /// By program id, the hash of the input with which it was launched.
-pub(super) type InputHashes = HashMap<String, [u8; 16]>;
+pub(crate) type InputHashes = HashMap<String, [u8; 16]>;
 
 impl Client {
     /// Returns those of `ids` that are launched.
@@ -28,7 +28,7 @@ impl Client {
         Ok(try_join_all(requests).await?.into_iter().flatten().collect())
     }
 
-    pub(super) async fn list_launches(&self, job: JobNumber) -> Result<InputHashes> {
+    pub(crate) async fn list_launches(&self, job: JobNumber) -> Result<InputHashes> {
         let client = &self.prepare_broadcast();
         let requests = self.map().data_shards().map(|shard| async move {
             let mut launches: Vec<(String, _)> = Vec::new();

@@ -60,7 +60,7 @@ enum Space {
     JobSource = 38,
     /// Job, program id: the `RetainedInput` of a program that has ended without completing.
     RetainedInput = 39,
-    /// The last `StoredRestore`.
+    /// The last `StoredRestore`. With a 1: empty, and present while a restore has loaded only a part of the catalog.
     Restore = 40,
     /// How long finished jobs are kept.
     Retention = 41,
@@ -413,6 +413,10 @@ pub(crate) fn encode_job_counter() -> Key {
 
 pub(crate) fn encode_restore() -> Key {
     join(Space::Restore, &[])
+}
+
+pub(crate) fn encode_partial_catalog() -> Key {
+    join(Space::Restore, &[&[1]])
 }
 
 pub(crate) fn encode_catalog_id() -> Key {

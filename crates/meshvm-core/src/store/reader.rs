@@ -94,6 +94,16 @@ impl<'a> TableReader<'a> {
         Ok(self.get(key)?.map(ValueRef::expect_inline))
     }
 
+    /// Whether [`Self::scan`] would visit any key.
+    pub(crate) fn has_key(&self, prefix: &[u8], first_key: &[u8]) -> Result<bool> {
+        let mut has_key = false;
+        self.scan(prefix, first_key, |_, _| {
+            has_key = true;
+            Ok(ControlFlow::Break(()))
+        })?;
+        Ok(has_key)
+    }
+
     /// What [`Self::scan`] would visit, if that is a part of a copy in which no layer has a key.
     pub(crate) fn iter_copy(
         &self,

@@ -1,6 +1,7 @@
 //! What an interrupted restore refuses, and how it ends after a recovery or without its backup.
 
 use meshvm_admin::{ClusterOptions, wait_until};
+use meshvm_client::{BackupBlock, ClientError, Source, StoredBackup};
 use meshvm_protocol::{
     BackupId, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, Incarnation, JobEntry, JobNumber, Response,
     RestorePhase, RestoreRequest, RestoreRun, RestoreScope, ShardId, ShardRequest,
@@ -293,6 +294,112 @@ fn backup_keeps_the_refusal_to_undo_a_job_of_an_abandoned_restore() {
     target.load_catalog(&source, &backup);
     target.run_command("restore --abandon").assert_success();
     target.assert_copy_refuses_undo("credits");
+}
+
+#[test]
+fn repeat_after_a_later_job_loads_the_lost_results_and_history() {
+    let source = Bank::start_with_shards(1);
+    (0..8).for_each(|id| _ = source.run_credit("credits", &id.to_string()).assert_success());
+    let backup = source.create_backup("backup");
+    let bank = Bank::start_with_outdated_shards(&source, &backup, &[ShardId::METADATA]);
+    bank.abandon_jobs();
+    let request = ShardRequest::GetJobDefinition { job: JobNumber(1) };
+    let Ok(Response::JobDefinition(Some(definition))) = bank.send_request(ShardId::METADATA, request) else { panic!() };
+    bank.runtime.block_on(bank.client.create_job("later", definition)).unwrap();
+    bank.test.run_client(&["restore", &backup, "--overwrite"]).assert_success();
+    for command in ["job results credits", "job changes credits"] {
+        assert_eq!(bank.run_command(command).parse_json_lines().len(), 8, "{command}");
+    }
+    assert_eq!(bank.get_cents(), Some(8));
+}
+
+/// The entries of a cluster's jobs and the lines of its records. Reading fails after the entries if it `is_truncated`.
+pub(crate) struct MemoryBackup {
+    id: BackupId,
+    pub(crate) entries: Vec<JobEntry>,
+    records: Vec<u8>,
+    is_truncated: bool,
+}
+
+impl MemoryBackup {
+    pub(crate) fn read(source: &Bank, id: BackupId) -> Self {
+        let mut backup = Self { id, entries: Vec::new(), records: Vec::new(), is_truncated: false };
+        source.runtime.block_on(async {
+            let mut blocks = source.client.read_backup();
+            while let Some(block) = blocks.next().await.unwrap() {
+                match block {
+                    BackupBlock::Jobs(_, entries) => backup.entries.extend(entries),
+                    BackupBlock::Records(lines) => backup.records.extend(lines),
+                }
+            }
+        });
+        backup
+    }
+
+    pub(crate) fn restore_into(&self, target: &Bank) -> meshvm_client::Result<()> {
+        let run = RestoreRun { number: 1, scope: RestoreScope::RecordsAndJobs };
+        target.runtime.block_on(target.client.restore_backup(self, run))
+    }
+}
+
+impl StoredBackup for MemoryBackup {
+    fn get_id(&self) -> BackupId {
+        self.id
+    }
+
+    fn get_incarnation(&self) -> Incarnation {
+        Incarnation(0)
+    }
+
+    fn open_records(&self) -> meshvm_client::Result<Source> {
+        Ok(Source::from_reader("the records", std::io::Cursor::new(self.records.clone())))
+    }
+
+    fn read_job_blocks(&self) -> meshvm_client::Result<impl Iterator<Item = meshvm_client::Result<Vec<JobEntry>>>> {
+        let error = self.is_truncated.then(|| Err(ClientError::InvalidArgument("truncated".to_owned())));
+        Ok(self.entries.iter().map(|entry| Ok(vec![entry.clone()])).chain(error))
+    }
+}
+
+#[test]
+fn undo_of_a_later_job_conflicts_with_the_records_that_a_repeated_restore_has_loaded() {
+    let source = Bank::start_with_shards(1);
+    let run_credit = |bank: &Bank, job_id: &str, id: u32, partition: &str| {
+        bank.run_command(&format!("run credit.py --job-id {job_id} --id {id} --input \"{partition}\"")).assert_success()
+    };
+    let backup = source.create_backup("backup");
+    let bank = Bank::start_with_outdated_shards(&source, &backup, &[ShardId(2), ShardId::METADATA]);
+    let partition = bank.find_partition(FIRST_SHARD);
+    source.import_records([json!({"partition": partition, "key": "balance", "value": {"cents": 7}})].into_iter());
+    let id = (0..100).find(|id| bank.client.map().locate_program(JobNumber(1), &id.to_string()).0 == 2).unwrap();
+    run_credit(&bank, "later", id, &partition);
+    MemoryBackup::read(&source, read_backup_id(&backup)).restore_into(&bank).unwrap();
+    assert_eq!(bank.run_command("job undo later").code, Some(1));
+    assert_eq!(bank.run_command(&format!("get {partition} balance")).parse_json()["cents"], 7);
+}
+
+#[test]
+fn abandoned_restore_keeps_all_of_the_catalog_or_none() {
+    let source = Bank::start_with_shards(1);
+    source.write_program("fail.py", "def main(_):\n assert False");
+    for command in ["run fail.py --job-id=failed --input=0", "job retry failed"] {
+        assert_eq!(source.run_command(command).code, Some(1));
+    }
+    let MemoryBackup { id, entries, .. } = MemoryBackup::read(&source, BackupId(1));
+    let program_index = entries.iter().position(|entry| matches!(entry, JobEntry::Program(..))).unwrap();
+    let record_index = entries.iter().position(|entry| matches!(entry, JobEntry::Summary(_))).unwrap() + 1;
+    // The second case is a repeat that gets less far than the first command.
+    for (last_indexes, job_count) in [(&[record_index][..], 0), (&[program_index, record_index], 1)] {
+        let target = &Bank::start_with_shards(1);
+        for &index in last_indexes {
+            let backup = MemoryBackup { id, entries: entries[..=index].to_vec(), records: vec![], is_truncated: true };
+            assert_refused(backup.restore_into(target), "truncated");
+        }
+        target.run_command("restore --abandon").assert_success();
+        let jobs = target.run_command("job list --json").assert_success().parse_json();
+        assert_eq!(jobs["jobs"].as_array().unwrap().len(), job_count);
+        target.run_credit("credits", "0").assert_success();
+    }
 }
 
 fn read_backup_id(backup: &str) -> BackupId {

@@ -1,11 +1,17 @@
 //! What commands report about jobs after a restore or a recovery.
 
+use std::collections::HashSet;
+
 use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{Result, Source, StoredBackup};
-use meshvm_protocol::{BackupId, Incarnation, JobEntry, JobNumber, LaunchedProgram, ProgramState};
+use meshvm_protocol::{
+    BackupId, HistoryRequest, HistoryResponse, Incarnation, JobEntry, JobEvent, JobNumber, JobPhase, LaunchedProgram,
+    ProgramState, RecoveryStep, Response, ShardId, ShardRequest,
+};
 use serde_json::json;
 
 use crate::Bank;
+use crate::restore_repeats::MemoryBackup;
 use crate::support::TIMEOUT;
 
 #[test]
@@ -181,4 +187,124 @@ fn changes_of_a_job_with_a_lost_retry_are_complete_or_refused() {
     let is_complete = changes.parse_json_lines().len() >= record_count;
     assert!(is_complete || changes.code != Some(0), "the changes of the forgotten retry are missing");
     assert!(changes.stderr.contains("may have been a retry"), "{}", changes.stderr);
+}
+
+impl Bank {
+    /// Has the effect of a first recovery that loses nothing.
+    pub(crate) fn abandon_jobs(&self) {
+        let recover = ShardRequest::Recover { incarnation: Incarnation(1), step: RecoveryStep::DropLocks };
+        self.client.map().all_shards().for_each(|shard| _ = self.send_request(shard, recover.clone()).unwrap());
+    }
+
+    fn count_jobs_with_history(&self) -> usize {
+        let request = ShardRequest::History(HistoryRequest::ListOtherJobs { job: JobNumber(0) });
+        let list_jobs = |shard| match self.send_request(shard, request.clone()) {
+            Ok(Response::History(HistoryResponse::Jobs(jobs))) => jobs,
+            response => panic!("{response:?}"),
+        };
+        self.client.map().data_shards().flat_map(list_jobs).collect::<HashSet<_>>().len()
+    }
+}
+
+#[test]
+fn history_of_a_forgotten_job_is_purged_with_the_last_earlier_job() {
+    let bank = Bank::start_with_payments(false);
+    bank.run_and_forget_command("job retry pay --parameters true --retry-number 1");
+    for job_id in ["first", "second"] {
+        bank.run_command(&format!("run pay.py --job-id {job_id} --input 0 --parameters true")).assert_success();
+    }
+    bank.run_command("job delete first").assert_success();
+    assert_eq!(bank.count_jobs_with_history(), 2);
+    bank.run_command("job delete pay").assert_success();
+    assert_eq!(bank.count_jobs_with_history(), 1);
+    bank.run_command("job undo second").assert_success();
+}
+
+#[test]
+fn deleted_job_whose_purge_a_shard_has_lost_is_no_forgotten_retry() {
+    let bank = Bank::start_with_shards(1);
+    bank.write_program("fail.py", "def main(_):\n assert False");
+    assert_eq!(bank.run_command("run fail.py --job-id failed --id 0 --input 0").code, Some(1));
+    bank.run_credit("other", "0").assert_success();
+    // As after a recovery that has lost the purge.
+    bank.runtime.block_on(bank.client.update_job("other", JobEvent::Advance(JobPhase::Deleted))).unwrap();
+    bank.abandon_jobs();
+    for command in ["job changes failed", "job undo failed", "job delete failed"] {
+        bank.run_command(command).assert_success();
+    }
+    assert_eq!(bank.count_jobs_with_history(), 0);
+}
+
+#[test]
+fn retry_whose_ids_the_catalog_has_lost_does_not_run_again() {
+    let source = Bank::start_with_payments(false);
+    source.run_command("job retry pay --parameters true").assert_success();
+    let retry = source.get_job_number(&source.runtime.block_on(source.client.get_job("pay")).unwrap().retries[0].name);
+    let mut backup = MemoryBackup::read(&source, BackupId(1));
+    // Removes the submission of the retry, which has its ids.
+    let prefix = [&[32][..], &retry.0.to_be_bytes()].concat();
+    let entry_count = backup.entries.len();
+    backup.entries.retain(|entry| !matches!(entry, JobEntry::Catalog(entry) if entry.key.starts_with(&prefix)));
+    assert_eq!(backup.entries.len(), entry_count - 1);
+    // The home of this program has lost it too.
+    backup.entries.retain(
+        |entry| !matches!(entry, JobEntry::Program(launch, _) if launch.job == retry && launch.program_id == "7"),
+    );
+    let bank = Bank::start_with_shards(2);
+    backup.restore_into(&bank).unwrap();
+    bank.abandon_jobs();
+    bank.run_command("job retry pay").assert_error("1 of the programs of job pay ended early");
+    bank.run_command("job retry pay --repeat-writes").assert_success();
+    let records = bank.run_command("export").assert_success().parse_json_lines();
+    assert_eq!(records.iter().filter(|record| record["value"]["n"] == 1).count(), 59);
+}
+
+#[test]
+fn jobs_are_not_restored_onto_shards_that_have_forgotten_jobs() {
+    let (source, target) = (Bank::start_with_shards(1), Bank::start_with_payments(true));
+    source.run_credit("credits", "0").assert_success();
+    source.abandon_jobs();
+    target.lose_nodes(0);
+    target.test.run_client(&["restore", &source.create_backup("backup"), "--overwrite"]).assert_error("lacks job");
+}
+
+#[test]
+fn job_whose_writes_a_restore_has_loaded_without_their_history_is_not_undone() {
+    let bank = Bank::start_with_payments(true);
+    for shard in [3, 6] {
+        let partition = bank.find_partition(ShardId(shard));
+        bank.run_command(&format!("run pay.py --job-id {shard} --input {partition} --parameters true"))
+            .assert_success();
+    }
+    bank.create_backup("backup");
+    bank.lose_nodes(3);
+    bank.run_command("restore backup --overwrite").assert_success();
+    bank.run_command("job undo 3").assert_error("history of the job is incomplete");
+    bank.assert_copy_refuses_undo("pay");
+    assert_eq!(bank.run_command("job changes 6").assert_success().parse_json_lines().len(), 1);
+}
+
+#[test]
+fn separate_retry_whose_link_the_catalog_has_lost_does_not_run_again() {
+    let bank = Bank::start_with_payments(false);
+    let command = "run pay.py --job-id again --parameters true";
+    bank.run_command(&format!("{command} --id other --input 99")).assert_success();
+    bank.run_and_forget_command(&format!("{command} --retry-failed pay"));
+    bank.run_command("job retry pay --parameters true").assert_error("--repeat-writes");
+}
+
+#[test]
+#[should_panic(expected = "the lost run is repeated")]
+fn separate_retry_whose_link_and_launches_are_lost_does_not_run_again() {
+    let (source, bank) = (Bank::start_with_payments(false), Bank::start_with_shards(1));
+    let command = "run pay.py --job-id again --parameters true";
+    source.run_command(&format!("{command} --id other --input 99")).assert_success();
+    let earlier_entries = MemoryBackup::read(&source, BackupId(1)).entries;
+    source.run_command(&format!("{command} --retry-failed pay")).assert_success();
+    let mut backup = MemoryBackup::read(&source, BackupId(1));
+    backup.entries.retain(|entry| matches!(entry, JobEntry::History(_)));
+    backup.entries.splice(..0, earlier_entries.into_iter().filter(|entry| !matches!(entry, JobEntry::History(_))));
+    backup.restore_into(&bank).unwrap();
+    bank.abandon_jobs();
+    assert_ne!(bank.run_command("job retry pay --parameters true").code, Some(0), "the lost run is repeated");
 }

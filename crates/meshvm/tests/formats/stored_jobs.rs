@@ -91,6 +91,13 @@ fn separate_retry_of_format_version_2_counts_the_writes_of_its_job() {
     cluster.run_client(&["job", "retry", "payment-retry", "--parameters=3", "--repeat-writes"]).assert_success();
 }
 
+#[test]
+fn separate_retry_of_format_version_2_may_repeat_the_writes_of_its_deleted_job() {
+    let cluster = restore_archive(include_bytes!("job_chains_2.tar.zst"));
+    cluster.run_client(&["job", "delete", "payment", "--yes"]).assert_success();
+    cluster.run_client(&["job", "retry", "payment-retry", "--parameters=3"]).assert_error("--repeat-writes");
+}
+
 /// In the backup of release 0.2.0, `second` was interrupted while it launched the results of `first`.
 #[test]
 fn interrupted_job_of_format_version_2_keeps_the_job_of_its_inputs() {

@@ -11,7 +11,7 @@ use meshvm_protocol::{
 use super::job_pages::JOB_KEY_BYTES_MAX;
 use crate::codec::{decode, encode};
 use crate::context::Context;
-use crate::error::Result;
+use crate::error::{Result, create_busy_error};
 use crate::io::RequestId;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
 use crate::leader::history::{load_history, mark_incomplete_jobs};
@@ -21,7 +21,7 @@ use crate::leader::tail::{
     Completion, Proposal, REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES, StoredRestore, Tail, refuse_during_restore,
 };
 use crate::state::{Command, RestoredProgram, RetainedInput, Shard, close_trace};
-use crate::store::{Memtable, TableReader, keys};
+use crate::store::{Key, Memtable, TableReader, keys};
 
 fn create_refusal(message: &str) -> Failure {
     Failure::Confirmed(RequestError::Invalid(message.to_owned()))
@@ -36,7 +36,10 @@ fn read_status(backup: BackupId, shard: &Shard, reader: &TableReader<'_>) -> Res
         is_incomplete: stored.is_some_and(|stored| stored.is_incomplete_on(shard.id)),
         next_number: 1 + run.number.max(ledger.incarnation.get_first_number()),
         running_jobs: ledger.jobs.keys().copied().filter(|&job| !ledger.is_abandoned(job)).collect(),
-        last_job: reader.get_inline(&keys::encode_job_counter())?.map(decode).transpose()?,
+        last_job: match shard.id {
+            ShardId::METADATA => reader.get_inline(&keys::encode_job_counter())?.map(decode).transpose()?,
+            _ => (ledger.last_job.0 > 0).then_some(ledger.last_job),
+        },
         incarnation: ledger.incarnation,
     })
 }
@@ -65,6 +68,22 @@ fn compare_catalog(entries: Vec<CatalogEntry>, reader: &TableReader<'_>) -> Resu
     Ok(later_jobs)
 }
 
+/// Returns the last deleted key, or `None` if only the retention is left.
+fn delete_catalog_page(writes: &mut Memtable, reader: &TableReader<'_>) -> Result<Option<Key>> {
+    const PAGE_LENGTH: usize = 1000;
+    let mut last_key = None;
+    for prefix in (0..=u8::MAX).map(|space| [space]).filter(|prefix| keys::is_catalog_data(prefix)) {
+        reader.scan(&prefix, &[], |key, _| {
+            if writes.len() >= PAGE_LENGTH || key == &keys::encode_retention()[..] {
+                return Ok(ControlFlow::Break(()));
+            }
+            writes.delete(last_key.insert(Key::from_slice(key)).clone());
+            Ok(ControlFlow::Continue(()))
+        })?;
+    }
+    Ok(last_key)
+}
+
 pub(crate) fn handle_restore_request(
     request_id: RequestId,
     backup: BackupId,
@@ -84,6 +103,9 @@ pub(crate) fn handle_restore_request(
         RestoreRequest::CompareCatalog(entries) => {
             response = Response::Jobs(compare_catalog(entries, &tail.read(shard))?)
         }
+        RestoreRequest::MarkIncompleteHistory(jobs) if !is_metadata => {
+            mark_incomplete_jobs(vec![jobs], &mut writes, &tail.read(shard))?
+        }
         RestoreRequest::Advance(run, phase)
             if run == status.run && Some(phase) <= status.phase && !may_have_lost_loads => {}
         RestoreRequest::Advance(run, phase) => {
@@ -101,6 +123,15 @@ pub(crate) fn handle_restore_request(
             }
             if phase > RestorePhase::Loading && (may_have_lost_loads || run != status.run || status.phase.is_none()) {
                 return Err(create_refusal("a recovery may have lost restored data; repeat `meshvm restore`"));
+            }
+            if phase > RestorePhase::Loading && tail.read(shard).get(&keys::encode_partial_catalog())?.is_some() {
+                let last_key =
+                    if backup == BackupId::EMPTY { delete_catalog_page(&mut writes, &tail.read(shard))? } else { None };
+                if let Some(key) = last_key {
+                    let error = create_busy_error(format!("the partial catalog is deleted up to key {key:02x?}"));
+                    return Ok(tail.write_and_respond(writes, request_id, Response::Error(error), shard, context)?);
+                }
+                writes.delete(keys::encode_partial_catalog());
             }
             tail.read(shard).scan(&keys::get_import_prefix(), &[], |key, _| {
                 writes.delete(key.into());
@@ -126,6 +157,12 @@ pub(crate) fn handle_restore_request(
         _ if status.run.scope == RestoreScope::Records => {
             return Err(create_refusal("the current restore loads only records"));
         }
+        RestoreRequest::BeginCatalog if is_metadata => {
+            if !tail.read(shard).has_key(&keys::encode_catalog(""), &[])? {
+                writes.put(keys::encode_partial_catalog(), [][..].into());
+            }
+        }
+        RestoreRequest::EndCatalog if is_metadata => writes.delete(keys::encode_partial_catalog()),
         RestoreRequest::LoadCatalog(entries) if is_metadata => {
             for CatalogEntry { key, value } in entries {
                 check_length("a catalog key", key.len(), JOB_KEY_BYTES_MAX)?;

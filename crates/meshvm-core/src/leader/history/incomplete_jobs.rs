@@ -1,7 +1,7 @@
 //! The jobs whose history may not match the records, so that it can be neither listed nor undone.
 //!
-//! The catalog does not show them: an abandoned restore has loaded only a part of their history or of their writes, or a
-//! recovery has made the catalog forget their deletion. So a backup has their numbers.
+//! The catalog does not show them: a restore has loaded only a part of their history or of their writes, or a recovery
+//! has made the catalog forget their deletion. So a backup has their numbers.
 
 use std::ops::Range;
 
@@ -44,7 +44,7 @@ pub(super) fn refuse_incomplete_jobs(jobs: &[JobNumber], reader: &TableReader<'_
     let marked_jobs = read_marked_jobs(reader)?;
     if jobs.iter().any(|job| marked_jobs.contains(&job.0)) {
         let message = "the history of the job is incomplete, because its restore was abandoned or a recovery has lost \
-                       its deletion; its changes cannot be listed or undone";
+                       its deletion or its writes; its changes cannot be listed or undone";
         return Err(Failure::Confirmed(RequestError::Invalid(message.to_owned())));
     }
     Ok(())

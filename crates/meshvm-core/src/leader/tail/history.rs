@@ -85,8 +85,9 @@ pub(crate) fn read_span(job: JobNumber, reader: &TableReader<'_>) -> Result<Opti
     reader.get_inline(&keys::encode_history_span(job))?.map(decode).transpose()
 }
 
-/// Whether a write could be later than a change of a job. The records of a restore of jobs are not.
-fn has_earlier_changes(reader: &TableReader<'_>) -> Result<bool> {
+/// Whether a write could be later than a change of a job. The records of a restore of jobs are not, unless a job has
+/// written here since a recovery returned the shard to that restore.
+fn has_earlier_changes(has_open_block: bool, reader: &TableReader<'_>) -> Result<bool> {
     let mut has_span = false;
     reader.scan(&keys::get_history_span_prefix(), &[], |_, span| {
         // Nobody can undo that job, and its purge would have to remove each new block.
@@ -96,7 +97,11 @@ fn has_earlier_changes(reader: &TableReader<'_>) -> Result<bool> {
         has_span = true;
         Ok(ControlFlow::Break(()))
     })?;
-    Ok(has_span && !StoredRestore::read(reader)?.is_some_and(StoredRestore::is_loading_jobs))
+    if has_span && StoredRestore::read(reader)?.is_some_and(StoredRestore::is_loading_jobs) {
+        let first_unrestored_key = keys::encode_history(HistoryPosition::default());
+        return Ok(has_open_block || reader.has_key(&keys::get_history_prefix(), &first_unrestored_key)?);
+    }
+    Ok(has_span)
 }
 
 impl Tail {
@@ -127,7 +132,7 @@ impl Tail {
                 (Author::Program(ProgramReference { restore_count: 0, home, serial }), Some(job))
             }
             Writer::Undo(job) => (Author::Undo(job), None),
-            Writer::Other if has_earlier_changes(&self.read(shard))? => {
+            Writer::Other if has_earlier_changes(self.proposals.has_open_history(), &self.read(shard))? => {
                 let is_restore = StoredRestore::read(&self.read(shard))?.is_some_and(StoredRestore::is_loading);
                 (if is_restore { Author::Restore } else { Author::Other }, None)
             }

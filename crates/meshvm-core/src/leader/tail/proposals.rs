@@ -112,6 +112,10 @@ impl Proposals {
         self.batches.back().and_then(|batch| batch.history.position)
     }
 
+    pub(super) fn has_open_history(&self) -> bool {
+        self.batches.iter().any(|batch| batch.history.position.is_some())
+    }
+
     pub(super) fn has_open_batch(&self) -> bool {
         self.batches.len() > self.proposed_count
     }

@@ -60,6 +60,7 @@ impl StoredRestore {
         let reads_or_ends_job = match request {
             ShardRequest::GetJob { .. }
             | ShardRequest::ListJobs { .. }
+            | ShardRequest::ScanJobs { .. }
             | ShardRequest::GetJobSource { .. }
             | ShardRequest::GetJobDefinition { .. } => true,
             ShardRequest::UpdateJob { event, .. } => {

@@ -98,6 +98,14 @@ pub(crate) fn restore_backup(arguments: RestoreArguments, options: &GlobalOption
         let (id, record_count, records) = match backup {
             VerifiedBackup::Version1 { id, record_count, records } => (id, record_count, records),
             VerifiedBackup::Current(backup) if run.scope == RestoreScope::Records => {
+                // Only that restore loads the results and the history that a recovery has lost.
+                if let Some(incomplete) = client.find_incomplete_restore(backup.get_id()).await?
+                    && incomplete.phase.is_some()
+                    && incomplete.run.scope == RestoreScope::RecordsAndJobs
+                {
+                    client.restore_backup(&backup, incomplete.run).await?;
+                }
+                client.mark_lost_histories(&backup).await?;
                 (backup.get_id(), backup.manifest.counts.record_count, backup.open_records()?)
             }
             VerifiedBackup::Current(backup) => {
@@ -154,7 +162,7 @@ async fn choose_run(client: &Client, backup: &VerifiedBackup, overwrite: bool) -
     let is_accepted = overwrite || client.export_current_records("").next().await?.is_none();
     ensure!(is_accepted, "the cluster has records; pass --overwrite to restore on top of them");
     if let Some(backup) = backup {
-        if status.phase.is_none() && status.last_job.is_none() && status.incarnation <= backup.get_incarnation() {
+        if status.phase.is_none() && status.incarnation <= backup.get_incarnation() && !client.has_had_jobs(id).await? {
             return Ok(RestoreRun { number: status.next_number, scope: RestoreScope::RecordsAndJobs });
         }
         if let Some(job_id) = client.find_later_job(backup).await? {

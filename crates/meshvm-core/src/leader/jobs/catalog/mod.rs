@@ -60,6 +60,7 @@ pub(crate) fn decide_catalog_request(
             Response::Job(job.into())
         }
         ShardRequest::ListJobs { before } => catalog.list_jobs(before)?,
+        ShardRequest::ScanJobs { start_after } => catalog.scan_jobs(&start_after)?,
         ShardRequest::GetJobSource { job } => {
             Response::JobSource(reader.get_inline(&keys::encode_job_source(job))?.map(decode).transpose()?)
         }
@@ -188,6 +189,16 @@ impl Catalog<'_> {
         self.load_job(
             record.ok_or_else(|| FatalError::ViolatedInvariant(format!("indexed job {name:?} has no record")))?,
         )
+    }
+
+    fn scan_jobs(&self, start_after: &str) -> Result<Response, Failure> {
+        check_length("the job id", start_after.len(), NAME_BYTES_MAX)?;
+        let (first_key, mut jobs) = (keys::get_successor(&keys::encode_catalog(start_after)), Vec::new());
+        self.reader.scan(&keys::encode_catalog(""), &first_key, |_, value| {
+            jobs.push(self.load_job(value.expect_inline())?);
+            Ok(limit_page(jobs.len()))
+        })?;
+        Ok(Response::Jobs(jobs))
     }
 
     fn list_jobs(&mut self, before: Option<JobNumber>) -> Result<Response, FatalError> {
