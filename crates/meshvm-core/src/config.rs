@@ -39,6 +39,8 @@ pub struct Config {
     pub vm_panic_partition: Option<String>,
     /// The number of queued launches per shard beyond which launches are refused.
     pub backlog_max: u64,
+    /// A leader refuses a larger entry. The limits on stops and requests keep entries far below the default.
+    pub entry_bytes_max: usize,
     pub snapshot_chunk_bytes: usize,
     /// The CPU time of an unbatched request for a part of an input, in bytes that could be carried instead.
     pub input_request_cost_bytes: usize,
@@ -79,6 +81,8 @@ impl Default for Config {
             page_bytes_max: 256 << 10,
             vm_panic_partition: None,
             backlog_max: 1_000_000,
+            // Half of what a log record and a frame can hold.
+            entry_bytes_max: 512 << 20,
             snapshot_chunk_bytes: 1 << 20,
             input_request_cost_bytes: 64 << 10,
             snapshot_bytes_per_second: const { NonZeroU64::new(64 << 20).unwrap() },

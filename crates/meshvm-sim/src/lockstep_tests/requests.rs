@@ -77,3 +77,23 @@ impl Cluster {
         ShardRequest::Launch { job: JOB, definition: Some(definition), launches, run_id: None, planned_count: 0 }
     }
 }
+
+#[test]
+fn oversized_entry_is_refused_and_the_shard_serves_without_it() {
+    let mut cluster = Cluster::initialize(2, Config { entry_bytes_max: 4096, ..Config::default() });
+    let shard = programs::DATA_SHARD;
+    let partition = cluster.find_partition(shard);
+    let response = cluster.call_shard(shard, ShardRequest::OpenImport { nonce: 1 });
+    let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
+    let records = (0..5000).map(|index| build_record(&partition, &index.to_string(), index * index)).collect();
+    let response =
+        cluster.call_shard(shard, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
+    assert!(matches!(response, Response::Error(_)), "the oversized batch got {response:?}");
+
+    cluster.run_for(Duration::from_secs(5), |_, _, _| true);
+    cluster.import_record(&partition, "key", 1);
+    let query = meshvm_protocol::RecordQuery::for_partition(&partition, "", None, None);
+    let response = cluster.call_shard(shard, ShardRequest::ReadRecords(query));
+    let Response::Records { records, .. } = response else { panic!("ReadRecords returned {response:?}") };
+    assert_eq!(records, [build_record(&partition, "key", 1)]);
+}

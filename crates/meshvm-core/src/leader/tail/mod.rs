@@ -287,10 +287,13 @@ impl Tail {
         self.write_buffer.shrink_to(WRITE_BUFFER_BYTES_MAX);
         while context.router.may_propose() && group.can_propose() && self.proposals.is_next_batch_due() {
             self.proposals.propose_next(self.epoch, context.now, |entry| {
-                // Later commands depend on the entry, and every leader would build it again. Peers accept it all the same.
                 debug_assert!(entry.len() <= ENTRY_BYTES_MAX, "an entry has {} bytes", entry.len());
-                if entry.len() > ENTRY_BYTES_MAX {
-                    tracing::error!(shard = %self.shard, "an entry of {} bytes exceeds {ENTRY_BYTES_MAX}", entry.len());
+                let bytes_max = context.config.entry_bytes_max;
+                if entry.len() > bytes_max {
+                    // Later commands depend on the entry, so the leader resigns, which discards the whole tail.
+                    tracing::error!(shard = %self.shard, "resigning: an entry of {} bytes exceeds {bytes_max}", entry.len());
+                    group.observe_epoch(Epoch(self.epoch.0 + 1));
+                    return u64::MAX;
                 }
                 context.counters.entries_proposed += 1;
                 context.counters.entry_bytes_proposed += entry.len() as u64;
