@@ -7,14 +7,20 @@ use std::time::Duration;
 use meshvm_protocol::{NodeId, RequestError, Response, ShardId};
 
 use super::Context;
-use crate::io::RequestId;
+use crate::io::{RequestId, Timestamp};
 use crate::token::QueueKey;
 use crate::wire::{
-    Acknowledgement, Body, CustodyMessage, GroupMessage, Lane, MembershipMessage, PayloadId, PeerMessage, RelayHeader,
+    Acknowledgement, Body, CustodyMessage, GroupMessage, Lane, MembershipMessage, PayloadId, PeerMessage, RaftKind,
+    RelayHeader,
 };
 
 /// The size at which a batch of consensus messages is closed.
 const CONSENSUS_BATCH_BYTES: usize = 1 << 20;
+/// A peer's `Lane::Bypass` is used for this long after a backlog.
+const BYPASS_DURATION: Duration = Duration::from_secs(60);
+
+/// The messages and their size.
+type ConsensusBatch = (Vec<(ShardId, GroupMessage)>, usize);
 
 #[derive(Default)]
 struct Receipts {
@@ -26,8 +32,10 @@ struct Receipts {
 pub(super) struct Outgoing {
     messages: Vec<(NodeId, PeerMessage)>,
     responses: Vec<(RequestId, Response)>,
-    /// By peer, the messages and their size.
-    consensus_batches: BTreeMap<NodeId, (Vec<(ShardId, GroupMessage)>, usize)>,
+    /// By peer and by whether they bypass entries.
+    consensus_batches: BTreeMap<(NodeId, bool), ConsensusBatch>,
+    /// By peer, the last time at which it had a backlog of this node's entries.
+    backlog_times: BTreeMap<NodeId, Timestamp>,
     /// By custodian node. They are sent together, in one message each.
     receipts: BTreeMap<NodeId, Receipts>,
     /// Messages from this node to itself.
@@ -43,7 +51,7 @@ impl Context {
     pub(crate) fn send(&mut self, node: NodeId, body: Body) {
         if node == self.node {
             self.outgoing.local_messages.push_back(body);
-        } else if body.get_lane() == Lane::Consensus
+        } else if matches!(body.get_lane(), Lane::Consensus | Lane::Bypass)
             || matches!(body, Body::Snapshot(..) | Body::Membership(MembershipMessage::LinkProbe))
         {
             // Replicas need their direct link anyway, and a detour would reorder the messages of a snapshot.
@@ -91,14 +99,27 @@ impl Context {
         }
     }
 
+    pub(crate) fn record_backlog(&mut self, node: NodeId) {
+        self.outgoing.backlog_times.insert(node, self.now);
+    }
+
     pub(crate) fn send_to_group(&mut self, node: NodeId, shard: ShardId, message: GroupMessage) {
-        let (messages, bytes) = self.outgoing.consensus_batches.entry(node).or_default();
+        // A leader's heartbeats stay behind its entries, so that it is replaced if those do not arrive. So do votes,
+        // because on congested links each winner would soon be replaced (journal/bug-concurrent-large-entries.md).
+        let may_bypass = match &message {
+            GroupMessage::Raft(message, _) => message.kind == RaftKind::AppendResponse,
+            GroupMessage::Heartbeat { committed, .. } => committed.is_none(),
+            _ => false,
+        };
+        let bypasses_entries =
+            may_bypass && self.outgoing.backlog_times.get(&node).is_some_and(|&time| self.now - time < BYPASS_DURATION);
+        let (messages, bytes) = self.outgoing.consensus_batches.entry((node, bypasses_entries)).or_default();
         *bytes += message.estimate_bytes();
         messages.push((shard, message));
         if *bytes >= CONSENSUS_BATCH_BYTES {
             *bytes = 0;
             let messages = mem::take(messages);
-            self.send(node, self.build_consensus_batch(node, messages));
+            self.send(node, self.build_consensus_batch(node, bypasses_entries, messages));
         }
     }
 
@@ -106,7 +127,12 @@ impl Context {
         self.outgoing.consensus_batches.clear();
     }
 
-    fn build_consensus_batch(&self, node: NodeId, messages: Vec<(ShardId, GroupMessage)>) -> Body {
+    fn build_consensus_batch(
+        &self,
+        node: NodeId,
+        bypasses_entries: bool,
+        messages: Vec<(ShardId, GroupMessage)>,
+    ) -> Body {
         let is_stopping = self.outgoing.is_stopping || self.outgoing.has_lasting_lag;
         Body::Consensus {
             process: self.process,
@@ -116,6 +142,7 @@ impl Context {
             is_stopping,
             is_idle: self.outgoing.is_idle,
             is_lagging: self.outgoing.is_lagging,
+            bypasses_entries,
             messages,
         }
     }
@@ -178,9 +205,9 @@ impl Context {
     /// Appends the buffered messages that are due, consensus first.
     pub(crate) fn drain_messages(&mut self, messages: &mut Vec<(NodeId, PeerMessage)>) {
         messages.append(&mut self.outgoing.messages);
-        for (node, (batch, _)) in mem::take(&mut self.outgoing.consensus_batches) {
+        for ((node, bypasses_entries), (batch, _)) in mem::take(&mut self.outgoing.consensus_batches) {
             if !batch.is_empty() {
-                messages.push((node, self.build_consensus_batch(node, batch).into()));
+                messages.push((node, self.build_consensus_batch(node, bypasses_entries, batch).into()));
             }
         }
         self.router.drain_due(messages, self.now);

@@ -101,10 +101,7 @@ impl Node {
             }
             Body::FoundingRefusal(_) => {}
             Body::KnownProcess(process) => self.handle_known_process(process),
-            Body::MtuProbe { is_answer: false, padding } => {
-                context.send(sender, Body::MtuProbe { is_answer: true, padding })
-            }
-            Body::MtuProbe { is_answer: true, .. } => self.mtu_check.record_answer(context.now),
+            Body::MtuProbe { is_answer, is_behind, .. } => self.handle_mtu_probe(sender, is_answer, is_behind),
             Body::Admission(message) => self.handle_admission_message(sender, message)?,
             Body::Consensus {
                 process, recipient, map_version, is_stopping, is_idle, is_lagging, mut messages, ..

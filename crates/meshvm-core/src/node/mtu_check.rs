@@ -1,6 +1,7 @@
 //! Detects that the large packets of this node are lost, which heartbeats do not show (journal/bug-mtu-black-hole.md).
 //!
 //! The live peers take turns at returning a padded message, so the fault of one peer or link does not count against this node.
+//! Each message also tells whether its sender is behind, because it takes a connection on which no entries wait.
 
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::Node;
 use crate::io::Timestamp;
-use crate::wire::Body;
+use crate::wire::{Body, STALL_TIMEOUT};
 
 /// Fills a jumbo frame.
 static PADDING: [u8; 9 << 10] = [0; _];
@@ -30,19 +31,36 @@ impl MtuCheck {
     pub(super) fn has_failed(&self) -> bool {
         self.unanswered_count > UNANSWERED_COUNT_MAX
     }
-
-    pub(super) fn record_answer(&mut self, now: Timestamp) {
-        (self.next_probe, self.unanswered_count) = (now + PROBE_INTERVAL, 0);
-    }
 }
 
 impl Node {
-    /// A long message of `peer` is arriving, so its large packets are not lost. Its probes wait behind that message.
+    fn send_padded_message(&mut self, peer: NodeId, is_answer: bool) {
+        let context = &self.context;
+        let is_behind = self.replicas.values().any(|replica| replica.group.is_behind_third_node(peer, context.now))
+            || self.raft_services.node_lag.has_late_commits(context.now)
+            || context.disk.estimate_sync_duration() > STALL_TIMEOUT / 4
+            || context.memory.must_await_checkpoint();
+        self.context.send(peer, Body::MtuProbe { is_answer, is_behind, padding: Bytes::from_static(&PADDING) });
+    }
+
+    pub(super) fn handle_mtu_probe(&mut self, peer: NodeId, is_answer: bool, is_behind: bool) {
+        if is_behind {
+            self.raft_services.node_lag.record_peer_lag();
+        }
+        if is_answer {
+            let interval = if self.raft_services.node_lag.is_behind { RETRY_INTERVAL } else { PROBE_INTERVAL };
+            (self.mtu_check.next_probe, self.mtu_check.unanswered_count) = (self.context.now + interval, 0);
+        } else {
+            self.send_padded_message(peer, true);
+        }
+    }
+
+    /// A long message of `peer` is arriving, so its large packets are not lost. That message may delay its probes.
     pub(super) fn answer_delayed_mtu_probes(&mut self, peer: NodeId) {
         let next_answer = self.mtu_check.next_early_answers.entry(peer).or_default();
         if self.context.now >= *next_answer {
             *next_answer = self.context.now + PROBE_INTERVAL;
-            self.context.send(peer, Body::MtuProbe { is_answer: true, padding: Bytes::from_static(&PADDING) });
+            self.send_padded_message(peer, true);
         }
     }
 
@@ -57,7 +75,7 @@ impl Node {
         if let Some(index) = check.probe_count.checked_rem(peers.len()) {
             check.probe_count += 1;
             check.unanswered_count += 1;
-            self.context.send(peers[index], Body::MtuProbe { is_answer: false, padding: Bytes::from_static(&PADDING) });
+            self.send_padded_message(peers[index], false);
         }
     }
 }

@@ -79,6 +79,9 @@ impl Node {
         if self.idle_detector.is_heartbeat_due(&self.replicas, &self.raft_services, context) {
             self.replicas.values_mut().for_each(|replica| replica.send_heartbeats(&self.raft_services, context));
         }
+        for node in self.replicas.values().flat_map(|replica| replica.group.iter_backlogged_peers(now)) {
+            context.record_backlog(node);
+        }
         self.membership.tick(&mut self.replicas, &mut self.raft_services, context)?;
         context.routes.age_hop_latency();
         context.memory.link_count = self.replicas.values().map(|replica| replica.shard.ledger.count_links()).sum();

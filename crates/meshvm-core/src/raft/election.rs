@@ -293,7 +293,7 @@ impl Group {
         })
     }
 
-    /// Whether a node with a lasting lag gets acknowledgements too late to drain for a handover, as behind a slow inbound
+    /// Whether a node with a lasting lag gets acknowledgements too late to drain for a handover, as behind a slow
     /// link, while followers without such a lag form a quorum.
     fn is_handover_stalled(&self, raft_services: &RaftServices, context: &Context) -> bool {
         let (log, configuration) = (&self.raw.raft.raft_log, self.configurations.get_effective());
@@ -308,7 +308,8 @@ impl Group {
         };
         raft_services.node_lag.is_continuous
             && log.committed < log.last_index()
-            && !configuration.has_quorum(|&node: &NodeId| !is_late(node))
+            && (raft_services.node_lag.is_commit_late(self.shard, context.now)
+                || !configuration.has_quorum(|&node: &NodeId| !is_late(node)))
             && configuration.has_quorum(is_healthy_follower)
     }
 

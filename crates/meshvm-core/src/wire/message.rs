@@ -35,6 +35,8 @@ pub enum Lane {
     Transfer,
     /// Served by a thread of its own, which sends while the core's thread is late.
     Keepalive,
+    /// MTU probes, and the acknowledgements and resignations for a peer whose `Consensus` lane has a backlog of entries.
+    Bypass,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,6 +77,9 @@ pub(crate) enum Body {
         is_idle: bool,
         /// See `flow::CheckpointLag`.
         is_lagging: bool,
+        /// Selects `Lane::Bypass` at the sender.
+        #[serde(skip)]
+        bypasses_entries: bool,
         messages: Vec<(ShardId, GroupMessage)>,
     },
     /// The sender's process runs, but its next `Consensus` message is late.
@@ -139,6 +144,8 @@ pub(crate) enum Body {
     /// See `node::mtu_check`.
     MtuProbe {
         is_answer: bool,
+        /// The sender is slow too: behind in a shard that a third node leads, in its own commits, or on its disk.
+        is_behind: bool,
         padding: Bytes,
     },
 }
@@ -264,10 +271,10 @@ impl CustodyMessage {
 impl Body {
     pub(crate) fn get_lane(&self) -> Lane {
         match self {
+            Body::Consensus { bypasses_entries: true, .. } | Body::MtuProbe { .. } => Lane::Bypass,
             Body::Consensus { .. }
             | Body::Admission(_)
             | Body::FoundingRefusal(_)
-            | Body::MtuProbe { .. }
             | Body::Membership(MembershipMessage::Map(..)) => Lane::Consensus,
             Body::Keepalive => Lane::Keepalive,
             _ => Lane::Transfer,

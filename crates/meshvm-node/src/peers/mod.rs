@@ -27,7 +27,7 @@ use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::quota::{InboundQuota, OutboundLimits, OutboundQuota};
 
-pub(crate) const LANE_COUNT: usize = 3;
+pub(crate) const LANE_COUNT: usize = 4;
 const CONSENSUS_LANE: u8 = 0;
 const TRANSFER_LANE: u8 = 1;
 /// The decoded messages of one lane that may wait for the core's thread.
@@ -148,6 +148,7 @@ impl PeerLinks {
             Lane::Consensus => CONSENSUS_LANE,
             Lane::Transfer => TRANSFER_LANE,
             Lane::Keepalive => 2,
+            Lane::Bypass => 3,
         };
         let link = self.links.entry((peer, lane)).or_insert_with(|| start_link(&self.context, peer, lane));
         let bytes = size_of_val(&message) + message.estimate_bytes();

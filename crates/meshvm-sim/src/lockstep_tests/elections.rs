@@ -251,7 +251,6 @@ fn lagging_leader_resigns_if_its_acknowledgements_wait_behind_a_backlog() {
 }
 
 #[test]
-#[should_panic(expected = "B312: a leadership has moved")]
 fn leaders_stay_while_all_nodes_send_long_messages() {
     let mut cluster = Cluster::initialize(3, Config::default());
     let election_count = cluster.sum_counter("elections_started");
@@ -268,4 +267,62 @@ fn leaders_stay_while_all_nodes_send_long_messages() {
     }
     cluster.run_for(STALL_TIMEOUT, |_, _, _| true);
     assert_eq!(cluster.sum_counter("elections_started"), election_count, "B312: a leadership has moved");
+}
+
+/// Gives each shard of `FIRST_LEADER` an entry. For `duration`, the consensus lanes that `is_slow` selects by sender
+/// and recipient deliver only parts of a frame, at intervals of `part_interval`.
+fn simulate_backlog(
+    cluster: &mut Cluster,
+    duration: Duration,
+    part_interval: Duration,
+    is_slow: impl Fn(NodeId, NodeId) -> bool,
+) {
+    for shard in (0..=cluster.data_shard_count).map(ShardId) {
+        let request = match shard {
+            ShardId::METADATA => ShardRequest::GetRetention,
+            _ => ShardRequest::OpenImport { nonce: cluster.now.as_secs() },
+        };
+        let (id, request) =
+            (RequestId(cluster.now.as_millis() as u64 + u64::from(shard.0)), Request::Shard(shard, request));
+        cluster.pass_input(FIRST_LEADER, Input::Request { id, request });
+    }
+    let end_time = cluster.now + duration;
+    while cluster.now < end_time {
+        for (sender, recipient) in ALL_NODES.into_iter().flat_map(|sender| ALL_NODES.map(|node| (sender, node))) {
+            if sender != recipient && is_slow(sender, recipient) {
+                cluster.pass_input(recipient, Input::ConsensusProgress(sender, 256 << 10));
+            }
+        }
+        cluster.run_for(part_interval, |sender, recipient, message| {
+            !is_slow(sender, recipient) || message.lane() != Lane::Consensus
+        });
+    }
+}
+
+#[test]
+fn leader_with_a_slow_outbound_link_is_replaced_and_does_not_return_at_once() {
+    let mut cluster = Cluster::initialize(3, Config::default());
+    simulate_backlog(&mut cluster, Duration::from_secs(16), STALL_TIMEOUT / 20, |sender, _| sender == FIRST_LEADER);
+    assert!(cluster.is_leader(CANDIDATE) || cluster.is_leader(VOTER), "the shard has no other leader");
+    (0..10).for_each(|_| cluster.run_for(STALL_TIMEOUT, |_, _, _| true));
+    assert!(!cluster.is_leader(FIRST_LEADER));
+    (0..30).for_each(|_| cluster.run_for(STALL_TIMEOUT, |_, _, _| true));
+    assert!(cluster.is_leader(FIRST_LEADER));
+}
+
+#[test]
+fn leaders_stay_while_all_links_have_backlogs_of_small_entries() {
+    let mut cluster = Cluster::initialize(3, Config::default());
+    let election_count = cluster.sum_counter("elections_started");
+    simulate_backlog(&mut cluster, Duration::from_secs(30), STALL_TIMEOUT / 20, |_, _| true);
+    assert_eq!(cluster.sum_counter("elections_started"), election_count);
+}
+
+#[test]
+#[should_panic(expected = "B312: an election has started")]
+fn leader_stays_while_packet_loss_delays_one_part_of_a_long_message() {
+    let mut cluster = Cluster::initialize(3, Config::default());
+    let election_count = cluster.sum_counter("elections_started");
+    simulate_backlog(&mut cluster, Duration::from_secs(3), Duration::from_secs(3), |sender, _| sender == FIRST_LEADER);
+    assert_eq!(cluster.sum_counter("elections_started"), election_count, "B312: an election has started");
 }
