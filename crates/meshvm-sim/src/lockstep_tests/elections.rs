@@ -326,3 +326,30 @@ fn leader_stays_while_packet_loss_delays_one_part_of_a_long_message() {
     simulate_backlog(&mut cluster, Duration::from_secs(3), Duration::from_secs(3), |sender, _| sender == FIRST_LEADER);
     assert_eq!(cluster.sum_counter("elections_started"), election_count, "B312: an election has started");
 }
+
+/// For `duration`, `FIRST_LEADER` receives no entries, although another leader has some for it.
+fn simulate_inbound_backlog(cluster: &mut Cluster, duration: Duration) {
+    let shard = (1..=3).map(ShardId).find(|&shard| cluster.find_leader(shard) == Some(CANDIDATE)).unwrap();
+    let request = Request::Shard(shard, ShardRequest::OpenImport { nonce: 0 });
+    cluster.pass_input(CANDIDATE, Input::Request { id: RequestId(2), request });
+    simulate_backlog(cluster, duration, STALL_TIMEOUT / 20, |_, recipient| recipient == FIRST_LEADER);
+}
+
+#[test]
+fn leader_commits_while_the_entries_of_other_shards_wait_on_its_inbound_link() {
+    let mut cluster = Cluster::initialize(3, Config::default());
+    simulate_inbound_backlog(&mut cluster, Duration::from_secs(1));
+    let applied_index = cluster.get_replica(FIRST_LEADER).applied_index;
+    simulate_backlog(&mut cluster, Duration::from_secs(1), STALL_TIMEOUT / 20, |_, recipient| {
+        recipient == FIRST_LEADER
+    });
+    assert!(cluster.get_replica(FIRST_LEADER).applied_index > applied_index);
+}
+
+#[test]
+#[should_panic(expected = "B303: the slow node still leads")]
+fn node_with_a_slow_inbound_link_leads_nothing_after_seven_seconds() {
+    let mut cluster = Cluster::initialize(3, Config::default());
+    simulate_inbound_backlog(&mut cluster, Duration::from_secs(7));
+    assert!(!cluster.is_leader(FIRST_LEADER), "B303: the slow node still leads");
+}
