@@ -16,4 +16,7 @@ outside the memory budget: 32,000 `with` statements around a `yield` added 329 M
 
 An attempt at the remainder failed. Freeing the intermediate representation before the snapshot lowered the peak of `meshvm check`
 by at most 26 MiB over ten worst-case sources, and the worst stayed at 373 MiB. Even 262,000 lines of one name take 193 MiB, so a
-lower limit on constructs cannot help. Not tried: compiling in a child process, or generating code statement by statement.
+lower limit on constructs cannot help. Not tried: generating code statement by statement.
+
+A child process was measured with `meshvm check`, and not built into the node. It peaks at 371 MiB, which a container's limit counts like the node's own memory.
+With `RLIMIT_DATA` at 256 MiB it panics while it maps its stack.

@@ -12,3 +12,11 @@
   about twice as many leaderships ended under [B312](bug-concurrent-large-entries.md).
 - **Test:** `lagging_leader_resigns_if_its_acknowledgements_wait_behind_a_backlog`.
 - **Cost:** The node's shards stall for about 12 s first. At 30 and 50 Mbit/s it may keep leaderships, and the job then takes over 45 s, as it did before B253's fix.
+
+## The remainder at 30 and 50 Mbit/s
+
+- **Cause (inferred from the effect of the fix):** The node's acknowledgements arrived behind the entries of other shards. That throttled the job so that the node was never behind for 2 s.
+- **Fix:** A peer whose acknowledgements take over 200 ms gets its own on a connection without entries (`Lane::Bypass`). The node then falls behind, and hands over
+  all four shards. At 30 Mbit/s the job takes 37 s, where it had not ended after 60 s; at 10 Mbit/s it took 39 s (one run each, debug build, loaded machine).
+- **Test:** `leader_commits_while_the_entries_of_other_shards_wait_on_its_inbound_link`.
+- **Open:** The handover still takes 12 s or more. `node_with_a_slow_inbound_link_leads_nothing_after_seven_seconds` is expected to fail.

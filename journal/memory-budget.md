@@ -89,3 +89,15 @@ with 36 inserts each, on a busy machine.
 | 128 | 141 | 144 |
 
 So the larger reserve does not break the default budget. Both versions exceed a budget of 128 MiB under this load.
+
+## Two leads, measured
+
+Peak anonymous memory of three release nodes with a budget of 512 MiB and two workers, for which the manual allows 1.1 GB. One run each.
+
+| Load | MiB |
+|---|---|
+| 24 jobs with a dict of 100,000 items each; 48 such jobs | 562; 617 |
+| 24 jobs with 3.9 MB of bytecode each | 644 (over 780 resident, with the store's pages) |
+| 24 jobs of 8 programs that scan 200,000 records of a partition with a name of 512 bytes; the same with `@atomic` | 354; 346 |
+
+The reported 1.07 GB did not repeat. Modules take the node past the budget alone, because their half of it does not shrink under memory pressure.

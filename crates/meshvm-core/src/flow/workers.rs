@@ -272,6 +272,7 @@ mod tests {
                 && (queue.is_empty() || scheduler.interrupt_expired_task(job, now).is_none())
             {
                 now = now + Duration::from_millis(10);
+                assert!(now - start_time < Duration::from_secs(1000), "the run has not expired");
             }
             scheduler.end_task(task, now);
             if now - start_time < duration {
