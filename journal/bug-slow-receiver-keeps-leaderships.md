@@ -20,3 +20,4 @@
   all four shards. At 30 Mbit/s the job takes 37 s, where it had not ended after 60 s; at 10 Mbit/s it took 39 s (one run each, debug build, loaded machine).
 - **Test:** `leader_commits_while_the_entries_of_other_shards_wait_on_its_inbound_link`.
 - **Open:** The handover still takes 12 s or more. `node_with_a_slow_inbound_link_leads_nothing_after_seven_seconds` is expected to fail.
+- **Failed attempt:** A lag of 3 s instead of 10 s passes that test, but `leaders_stay_while_all_logs_are_equally_slow` and two tests of the handover then fail.
