@@ -10,7 +10,9 @@ from _native import (
     MISSING,
     bind_arguments,
     clear_origins,
+    copy_without_origins,
     merge_operand_origins,
+    merge_origins,
     move_to_front,
     new_instance,
     refuse,
@@ -89,6 +91,9 @@ class OrderedDict(_DerivedDict):
     _is_read_by_key = True
 
     def __init__(self, source: Any = (), /, **entries: Any) -> None:
+        if type(self) is OrderedDict and type(source) is dict:
+            merge_origins(self, source)
+            source = copy_without_origins(source)
         update_dict(self, source, **entries)
 
     def update(self, source: Any = (), /, **entries: Any) -> None:
@@ -307,8 +312,10 @@ class deque:
 
     def extend(self, iterable: Iterable[Any], /) -> None:
         merge_operand_origins(self, iterable)
-        if self._limit is None and type(iterable) in (list, tuple, range):
-            self._back += tuple(iterable)
+        if type(iterable) in (list, tuple, range) and (self._limit is None or len(self) + len(iterable) <= self._limit):
+            # An empty list shares the unused items of a record, which defers their reread.
+            self._back += iterable
+            clear_origins(self._back)
             self._version += 1 if iterable else 0
             return
         append = deque.append

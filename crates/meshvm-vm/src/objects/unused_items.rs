@@ -19,16 +19,21 @@ impl Heap {
         matches!(origin.kind(), Kind::RecordSource | Kind::Origin).then_some((storage, origin))
     }
 
+    /// Whether `value` is an encoded list whose first use would be a reread.
+    fn is_encoded_reread(&mut self, value: Value) -> Result<bool> {
+        let is_encoded = value.has_tag(Kind::List)
+            && matches!(*self.read(value.to_block())?, [_, encoding, _] if encoding.has_tag(Kind::Document));
+        Ok(is_encoded && self.awaits_reread(value)?)
+    }
+
     /// Returns the collapsed storage of `value`, if that is a list whose first use would be a reread.
     #[inline]
     pub(crate) fn defer_reread(&mut self, value: Value) -> Result<Option<Value>> {
         if !value.has_tag(Kind::List) || self.try_get_item_block(value).is_some() {
             return Ok(None);
         }
-        if let [length, encoding, _] = *self.read(value.to_block())?
-            && encoding.has_tag(Kind::Document)
-            && self.awaits_reread(value)?
-        {
+        if self.is_encoded_reread(value)? {
+            let [length] = self.read_fields(value)?;
             let (origin, (storage, item_count)) = (self.get_origins(value)?[0], self.decode_children(value)?);
             let fields = [self.read(Block { length: item_count, ..storage })?, &[length, origin]].concat();
             let collapsed = self.new_tuple(&fields)?;
@@ -48,8 +53,15 @@ impl Heap {
 
     /// Like [`Self::get_item_block`], for a caller that neither changes the items nor passes them to the program.
     pub(crate) fn peek_item_block(&mut self, sequence: Value) -> Result<Block> {
-        match self.defer_reread(sequence)? {
-            Some(storage) => Ok(Block { length: storage.to_block().length.saturating_sub(2), ..storage.to_block() }),
+        // Temporary items leave the list encoded, so that it does not count as a copy at a hop.
+        if self.is_encoded_reread(sequence)? {
+            let (storage, length) = self.decode_children(sequence)?;
+            return Ok(Block { length, ..storage });
+        }
+        match self.find_unused_items(sequence) {
+            Some((storage, _)) => {
+                Ok(Block { length: storage.to_block().length.saturating_sub(2), ..storage.to_block() })
+            }
             None => self.get_item_block(sequence),
         }
     }

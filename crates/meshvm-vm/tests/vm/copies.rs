@@ -438,6 +438,13 @@ fn stale_copy_conflicts_after_an_unrelated_reread() {
 
 #[test]
 #[should_panic(expected = "lost update")]
+fn stale_copy_conflicts_after_an_unused_copy_of_the_current_dict() {
+    let statement = "value = OrderedDict(stale); dict(get('key'))";
+    assert!(has_conflict("{'weight': 1}", "{'weight': 2}", statement), "lost update");
+}
+
+#[test]
+#[should_panic(expected = "lost update")]
 fn stale_copy_conflicts_after_its_only_item_is_removed_and_added_again() {
     assert!(has_conflict("[1]", "[2]", "value = [*stale]; value.append(value.pop())"), "lost update");
 }
@@ -549,6 +556,55 @@ fn formatting_the_current_record_is_no_reread() {
             check_copies(initial, current, &[&statement]);
             let statement = format!("{statement}\n    for item in record: pass");
             assert!(!has_conflict(initial, current, &statement), "{statement}");
+        }
+    }
+}
+
+#[test]
+fn printed_list_that_survives_a_hop_is_no_reread() {
+    let statement = "value = [*stale]; current = get('key'); print(current); hop('a'); assert len(current) == 1";
+    check_copies("[[1]]", "[[2]]", &[statement]);
+}
+
+#[test]
+fn cleared_copy_of_the_current_dict_is_a_reread_only_if_its_entries_were_used() {
+    let (initial, changed) = ("{'weight': 1}", "{'weight': 2}");
+    for copy in
+        ["dict(current)", "current.copy()", "{**current}", "current | {}", "Account(current)", "OrderedDict(current)"]
+    {
+        let copy = format!("current = get('key'); value = {copy}");
+        let statements = [
+            format!("{copy}; value.clear(); value.update(stale.items())"),
+            format!("{copy}; value.clear(); value.update(OrderedDict(stale))"),
+            format!("{copy}; value.clear(); value = OrderedDict(stale)"),
+        ];
+        check_copies(initial, changed, &statements.each_ref().map(String::as_str));
+        let uses = [
+            "sum(value.values()); value.clear()",
+            "value.popitem(); value.clear()",
+            "list(current); value.clear()",
+            "list(get('key')); value.clear()",
+            "value.update(OrderedDict(get('other'))); list(value); value.clear()",
+            "hop('a'); value.clear()",
+            "value['weight']",
+        ];
+        for statement in uses.map(|usage| format!("taken = OrderedDict(stale); {copy}; {usage}; value = taken")) {
+            assert!(!has_conflict(initial, changed, &statement), "{statement}");
+        }
+    }
+}
+
+#[test]
+fn deque_of_the_current_list_is_a_reread_only_if_its_items_are_used() {
+    for copy in ["deque(get('key'))", "deque(get('key'), maxlen=5)", "deque(); queue += get('key')"] {
+        let statements = [
+            format!("queue = {copy}; queue.clear(); queue.extend(stale); value = list(queue)"),
+            format!("queue = {copy}; value = [*stale]; assert len(queue) == 1"),
+        ];
+        check_copies("[1]", "[2]", &statements.each_ref().map(String::as_str));
+        for usage in ["queue.popleft()", "queue.pop()", "queue[0]", "sum(queue)", "hop('a') or queue.popleft()"] {
+            let statement = format!("value = [*stale]; queue = {copy}; assert ({usage}) == 2");
+            assert!(!has_conflict("[1]", "[2]", &statement), "{statement}");
         }
     }
 }
