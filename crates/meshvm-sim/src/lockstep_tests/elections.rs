@@ -315,6 +315,10 @@ fn leaders_stay_while_all_links_have_backlogs_of_small_entries() {
     let mut cluster = Cluster::initialize(3, Config::default());
     let election_count = cluster.sum_counter("elections_started");
     simulate_backlog(&mut cluster, Duration::from_secs(30), STALL_TIMEOUT / 20, |_, _| true);
+    for (sender, recipient, message) in std::mem::take(&mut cluster.undelivered) {
+        cluster.pass_input(recipient, Input::Message { sender, message });
+    }
+    cluster.run_for(STALL_TIMEOUT, |_, _, _| true);
     assert_eq!(cluster.sum_counter("elections_started"), election_count);
 }
 
