@@ -78,12 +78,13 @@ impl Heap {
         }
         let objects = self.list_reachable_objects(roots, self.patches.shared_length)?;
         for object in objects {
+            let Some((_, origin)) = self.find_unused_items(object) else { continue };
             // Any other reread of the record is the later one.
-            if let Some((_, origin)) = self.find_unused_items(object)
-                && !self.rereads.contains(self.read_location_hash(origin)?)
-            {
+            if !self.rereads.contains(self.read_location_hash(origin)?) {
                 self.record_direct_origins(origin)?;
             }
+            // The expanded storage has neither the length nor the origin.
+            self.run_without_rereads(|heap| heap.decode_list(object))?;
         }
         Ok(())
     }

@@ -561,6 +561,26 @@ fn formatting_the_current_record_is_no_reread() {
 }
 
 #[test]
+fn unused_copy_takes_no_more_state_than_a_used_one() {
+    for copy in ["list(record)", "[*record]", "deque(record)"] {
+        let [unused_bytes, used_bytes] = ["True", "record[0] >= 0"].map(|condition| {
+            let mut runner = Runner::new(&format!(
+                "{HEADER}
+    put_many({{str(index): [index] for index in range(1000)}})
+    before = [record for _, record in scan()]
+    hop('a')
+    after = [{copy} for _, record in scan() if {condition}]
+    hop('a')
+    return before == [list(items) for items in after]"
+            ));
+            assert_eq!(format_result(&runner.run("null")), "true");
+            measure_heap(&runner.states[2])
+        });
+        assert!(unused_bytes <= used_bytes, "{copy}: {unused_bytes} > {used_bytes}");
+    }
+}
+
+#[test]
 fn printed_list_that_survives_a_hop_is_no_reread() {
     let statement = "value = [*stale]; current = get('key'); print(current); hop('a'); assert len(current) == 1";
     check_copies("[[1]]", "[[2]]", &[statement]);
