@@ -28,3 +28,7 @@ the history's lookups 25%, and the rest 14%. So the prefetch now checks 8,192 ke
 The proposal is still one step (`large_commit_reads_its_old_values_in_several_steps` is expected to fail). Reading the old values in
 earlier steps was not built: it would hold them all in memory, and encoding and applying the entry would stay linear. Only an
 entry in several parts bounds the step, and that changes the protocol.
+
+**Failed attempt.** To see the most that earlier reads could gain, a build made only 8,192 of the history's lookups. For 400,000 puts among
+1,000,000 records on three debug nodes, the slowest read took 0.46 to 0.90 s, against 0.64 to 1.25 s (six runs each). The rest of the
+step stays linear, so the limit would only move.
