@@ -191,3 +191,45 @@ fn late_batch_is_refused_by_another_leader_and_after_a_recovery() {
         assert!(cluster.send_first_batch(import_id, known_index, 0..1).is_err(), "loses_disks={loses_disks}");
     }
 }
+
+/// Keeps keys "0" and "1" protected in turns, so that the protections overlap, and calls `start_writer` meanwhile.
+fn run_alternating_feeds(start_writer: impl FnOnce(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let import_ids = [(); 12].map(|()| cluster.open_late_import());
+    let (partition, leader) = (cluster.find_partition(DATA_SHARD), cluster.find_leader(DATA_SHARD).unwrap());
+    ["0", "1"].into_iter().for_each(|key| cluster.import_record(&partition, key, 1));
+    let (mut imports, mut start_writer) = (Vec::new(), Some(start_writer));
+    for (index, import_id) in (0..).zip(import_ids) {
+        let (id, records) = (RequestId(1000 + index), vec![build_record(&partition, &(index % 2).to_string(), -1)]);
+        let request = ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records };
+        cluster.pass_input(leader, Input::Request { id, request: Request::Shard(DATA_SHARD, request) });
+        cluster.confirm_refused_batches(&mut imports);
+        imports.push((id, import_id));
+        cluster.run_for(Duration::from_millis(100), |_, _, _| true);
+        start_writer.take().into_iter().for_each(|start_writer| start_writer(&mut cluster));
+    }
+    cluster
+}
+
+#[test]
+fn writer_of_several_keys_runs_between_overlapping_protections() {
+    for decorator in ["", "@atomic"] {
+        let body = "hop(data)\nput('0', 1)\nput('1', 1)";
+        let cluster = run_alternating_feeds(|cluster| cluster.launch_job(1, 1, decorator, body));
+        assert_eq!(cluster.sum_counter("results_committed"), 1, "the program has no result");
+    }
+}
+
+#[test]
+fn batch_with_several_keys_is_admitted_between_overlapping_protections() {
+    let id = RequestId(999);
+    let cluster = run_alternating_feeds(|cluster| {
+        let (import_id, partition) = (cluster.open_late_import(), cluster.find_partition(DATA_SHARD));
+        let records = ["0", "1"].map(|key| build_record(&partition, key, 2)).into();
+        let request =
+            Request::Shard(DATA_SHARD, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
+        cluster.pass_input(cluster.find_leader(DATA_SHARD).unwrap(), Input::Request { id, request });
+    });
+    let response = cluster.responses.get(&id);
+    assert!(matches!(response, Some(Response::BatchImported { .. } | Response::BatchOutdated { .. })), "{response:?}");
+}

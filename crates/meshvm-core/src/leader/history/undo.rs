@@ -213,7 +213,8 @@ fn propose_page(
         tail.propose_writes(Proposal { writes: plan_writes, reservation, ..Proposal::default() }, shard, context)?;
         return Ok(Some(wait));
     }
-    if tail.watches.blocks_writes(&writes) {
+    // It ignores the protections of imports, because a repeated request would miss the end of each drain.
+    if tail.watches.has_task_conflict(&writes) {
         return Err(Failure::Immediate(create_busy_error("a long stop is using a record that the undo reverts")));
     }
     if !tail.preserve_written_records(&writes, shard, context)? {

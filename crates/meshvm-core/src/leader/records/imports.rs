@@ -2,8 +2,10 @@
 //! atomic programs cannot starve it.
 //!
 //! The client of a batch may have died. So a batch that would overwrite a write of which its client cannot know is refused.
-//! A live client confirms it at once, and the other writers of its keys wait for that.
+//! A live client confirms it at once, and the other writers of its keys wait for that. Once a writer waits, the shard drains:
+//! it refuses no further batch until all protections have ended and the woken stops have run.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
@@ -114,10 +116,12 @@ struct BlockedImport {
 #[derive(Default)]
 pub(crate) struct Imports {
     blocked: Vec<BlockedImport>,
-    /// Batches that would outdate a protected long stop or batch.
+    /// Batches that would outdate a protected long stop or batch, and outdated ones during a drain.
     deferred: Vec<DeferredBatch>,
     retained: Vec<RetainedBatch>,
     refused: Vec<RefusedBatch>,
+    /// The partitions whose stops the end of a protection has woken, until those have run.
+    woken_partitions: BTreeSet<QueueKey>,
     last_serial: u64,
 }
 
@@ -215,7 +219,10 @@ impl Imports {
             if self.refused.iter().all(|later| later.import_id != batch.import_id) {
                 tail.watches.imports.end_protection(batch.import_id);
             }
-            batch.records.iter().for_each(|record| inbox.unpark_partition(get_queue_key(record)));
+            for partition in batch.records.iter().map(get_queue_key) {
+                inbox.unpark_partition(partition);
+                self.woken_partitions.extend(inbox.has_resumed_stops(partition).then_some(partition));
+            }
             if let Some(owner) = batch.owner {
                 remove_claims(&batch.records, owner, &mut participant.locks);
                 participant.notify_dependents(owner.id, inbox, tail, context);
@@ -231,11 +238,12 @@ impl Imports {
         context: &mut Context,
     ) -> Result<()> {
         if find_protected_record(&batch, tail, shard.applied.index).is_none() {
-            if batch.is_outdated(tail, shard)? {
+            if !batch.is_outdated(tail, shard)? {
+                return propose_import(batch, tail, shard, context);
+            } else if !tail.watches.imports.is_draining() {
                 self.refuse_outdated_batch(batch, None, tail, shard, context);
                 return Ok(());
             }
-            return propose_import(batch, tail, shard, context);
         }
         context.counters.writers_deferred += 1;
         let reservation = context.memory.uncommitted_requests.reserve(batch.records.iter().map(measure_record).sum());
@@ -331,9 +339,20 @@ impl Imports {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
+        // The results of workers have seen only the protections that ended before this call.
+        let is_drained = !tail.watches.imports.has_protected_keys();
         self.release_refused_batches(participant, tail, inbox, context);
+        self.woken_partitions.retain(|&partition| inbox.has_resumed_stops(partition));
+        let is_overdue = || self.deferred.iter().any(|deferred| deferred.deferral.deadline <= context.now);
+        if is_drained && (self.woken_partitions.is_empty() || is_overdue()) {
+            tail.watches.imports.end_drain();
+        }
         for deferred in std::mem::take(&mut self.deferred) {
             let (batch, may_wait) = (&deferred.batch, context.now < deferred.deferral.deadline);
+            if may_wait && tail.watches.imports.is_draining() {
+                self.deferred.push(deferred);
+                continue;
+            }
             match find_protected_record(batch, tail, shard.applied.index) {
                 // The writers that have waited for one protection run before the next begins.
                 None if may_wait
@@ -350,7 +369,9 @@ impl Imports {
                     }
                 }
                 Some(_) if may_wait => self.deferred.push(deferred),
-                Some(Record { partition, key, .. }) => {
+                Some(record) => {
+                    // The client takes another reason for progress, and the keys that imports protect keep changing.
+                    let Record { partition, key, .. } = find_protected_record(batch, tail, 0).unwrap_or(record);
                     let reason =
                         format!("another import or a long stop is using key {key:?} of partition {partition:?}");
                     context.refuse(batch.request, create_busy_error(reason));
@@ -367,8 +388,15 @@ impl Imports {
                 self.blocked.push(import);
                 continue;
             }
+            let is_draining = tail.watches.imports.is_draining();
+            // It keeps its claims, or the next atomic program could lock its keys during each drain.
+            if is_draining && context.now < import.deadline && import.batch.is_outdated(tail, shard)? {
+                self.blocked.push(import);
+                continue;
+            }
             let BlockedImport { batch, owner, .. } = import;
             if blocker.is_none()
+                && !is_draining
                 && find_protected_record(&batch, tail, shard.applied.index).is_none()
                 && batch.is_outdated(tail, shard)?
             {

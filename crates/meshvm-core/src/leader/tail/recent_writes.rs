@@ -4,6 +4,7 @@
 //! applied index only after a later entry is committed, so it has outlived the start of every write with that index or a
 //! lower one. So the batches that are refused at one index do not outdate each other.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::FxHashSet;
@@ -49,6 +50,8 @@ pub(crate) struct RecentWrites {
     writes: VecDeque<RecentWrite>,
     /// By `RecentWrite::import_hash`. A watch ends when a later write has one of its keys.
     watches: BTreeMap<u64, BatchWatch>,
+    /// Set when a protection blocks any writer. No protection begins until `end_drain`, since they could overlap forever.
+    is_draining: Cell<bool>,
 }
 
 fn hash_import(import_id: u128) -> u64 {
@@ -112,7 +115,15 @@ impl RecentWrites {
         self.watches.entry(hash_import(import_id)).and_modify(|watch| watch.is_protected = false);
     }
 
-    pub(super) fn has_protected_keys(&self) -> bool {
+    pub(crate) fn is_draining(&self) -> bool {
+        self.is_draining.get()
+    }
+
+    pub(crate) fn end_drain(&mut self) {
+        self.is_draining.set(false);
+    }
+
+    pub(crate) fn has_protected_keys(&self) -> bool {
         self.watches.values().any(|watch| watch.is_protected)
     }
 
@@ -120,10 +131,13 @@ impl RecentWrites {
         self.blocks_write(key, u64::MAX)
     }
 
-    /// Whether a write with `start_index` would outdate a protected batch.
+    /// Whether a write with `start_index` would outdate a protected batch. If so, a drain begins.
     pub(crate) fn blocks_write(&self, key: &[u8], start_index: u64) -> bool {
         let mut earlier_watches = self.watches.values().filter(|watch| watch.applied_index < start_index);
-        earlier_watches.any(|watch| watch.is_protected && watch.key_hashes.contains(&XxHash3_64::oneshot(key)))
+        let is_blocked =
+            earlier_watches.any(|watch| watch.is_protected && watch.key_hashes.contains(&XxHash3_64::oneshot(key)));
+        self.is_draining.set(self.is_draining() || is_blocked);
+        is_blocked
     }
 
     #[inline]

@@ -70,6 +70,10 @@ impl Watches {
         self.imports.has_protected_keys() && keys.any(|key| self.imports.is_protected(key))
     }
 
+    pub(crate) fn has_task_conflict(&self, writes: &Memtable) -> bool {
+        !self.tasks.is_empty() && writes.iter_from(&[]).any(|(key, _)| self.is_protected_by_task(&key.into()))
+    }
+
     pub(crate) fn blocks_writes(&self, writes: &Memtable) -> bool {
         self.has_protected_keys() && writes.iter_from(&[]).any(|(key, _)| self.is_protected(&key.into()))
     }
