@@ -31,6 +31,7 @@ struct Calls {
     next_id: CallId,
     waiting: FxHashMap<CallId, oneshot::Sender<Response>>,
     failure: Option<TransportError>,
+    last_transfer_at: Option<Instant>,
 }
 
 fn lock_calls(calls: &Mutex<Calls>) -> MutexGuard<'_, Calls> {
@@ -103,6 +104,11 @@ impl Connection {
             && self.token_map_version == get_token_map_version(credentials)
     }
 
+    /// When a part of a frame was last sent or received, whose rest had to wait. Later frames queue behind it.
+    pub fn get_last_transfer_time(&self) -> Option<Instant> {
+        lock_calls(&self.calls).last_transfer_at
+    }
+
     /// Whether the connection has failed, so that every call fails.
     pub fn is_closed(&self) -> bool {
         lock_calls(&self.calls).failure.is_some()
@@ -142,7 +148,7 @@ async fn send_requests(
             sleep_until(flushed_at + flush_interval).await;
         }
         if writer.is_full() || requests.is_empty() {
-            writer.flush().await?;
+            writer.flush_with_progress(|| record_transfer(calls)).await?;
             flushed_at = Instant::now();
         }
     }
@@ -151,9 +157,18 @@ async fn send_requests(
 
 async fn receive_responses(mut reader: FrameReader, calls: &Mutex<Calls>) -> Result<(), TransportError> {
     loop {
-        let (id, response) = reader.read().await?;
-        complete_call(calls, id, response);
+        while let Some(((id, response), _)) = reader.decode_buffered()? {
+            complete_call(calls, id, response);
+        }
+        if reader.count_buffered_bytes() > 0 {
+            record_transfer(calls);
+        }
+        reader.fill_buffer().await?;
     }
+}
+
+fn record_transfer(calls: &Mutex<Calls>) {
+    lock_calls(calls).last_transfer_at = Some(Instant::now());
 }
 
 fn complete_call(calls: &Mutex<Calls>, id: CallId, response: Response) {

@@ -173,7 +173,19 @@ impl FrameWriter {
 
     /// Writes the buffered frames. If the future is cancelled, the connection must be dropped.
     pub async fn flush(&mut self) -> Result<(), TransportError> {
-        self.stream.write_all(&self.buffer).await?;
+        self.flush_with_progress(|| ()).await
+    }
+
+    /// Like [`Self::flush`], and calls `on_partial_write` after each write that leaves bytes in the buffer.
+    pub(crate) async fn flush_with_progress(&mut self, on_partial_write: impl Fn()) -> Result<(), TransportError> {
+        let mut rest = &self.buffer[..];
+        while !rest.is_empty() {
+            if self.stream.write_buf(&mut rest).await? == 0 {
+                return Err(std::io::Error::from(std::io::ErrorKind::WriteZero).into());
+            } else if !rest.is_empty() {
+                on_partial_write();
+            }
+        }
         release_buffer(&mut self.buffer);
         Ok(self.stream.flush().await?)
     }
@@ -187,5 +199,18 @@ impl FrameWriter {
     pub(crate) fn push_unframed(&mut self, bytes: &[u8]) {
         acquire_buffer(&mut self.buffer);
         self.buffer.extend_from_slice(bytes);
+    }
+}
+
+#[tokio::test]
+async fn only_a_write_that_leaves_bytes_reports_progress() {
+    let ((stream, mut peer), write_count) = (tokio::io::duplex(100), std::cell::Cell::new(0));
+    let mut writer = FrameWriter::new(Box::new(stream));
+    for (length, expected) in [(100, 0), (250, 2)] {
+        writer.push_unframed(&vec![0; length]);
+        let mut buffer = vec![1; length];
+        let flush = writer.flush_with_progress(|| write_count.set(write_count.get() + 1));
+        let (outcome, _) = tokio::join!(flush, peer.read_exact(&mut buffer));
+        assert_eq!((outcome.is_ok(), write_count.get(), buffer), (true, expected, vec![0; length]));
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::future::join_all;
@@ -18,6 +18,8 @@ use crate::{Client, ClientError, Result};
 
 /// How long a failed import tries to close itself. An unavailable shard has already had the whole request timeout.
 const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A batch that is outdated more often fails after the request timeout. A suspended client causes one refusal of any duration.
+const REFUSAL_COUNT_MAX: u32 = 8;
 
 #[derive(Clone, Copy)]
 struct OpenImport {
@@ -63,6 +65,7 @@ impl ImportSession {
         let send_batch = |batch_index: u64, batch: Batch<Record>| async move {
             let follows_outdated_batch = |index: &Option<u64>| index.is_some_and(|index| index < batch_index);
             let (mut receiver, mut is_retained) = (outdated_index.subscribe(), false);
+            let (started_at, mut refusal_count, timeout) = (Instant::now(), 0, client.options().request_timeout);
             loop {
                 // The retries of this batch would delay the confirmation of its predecessor on a slow link.
                 let _ = receiver.wait_for(|index| !follows_outdated_batch(index)).await;
@@ -80,7 +83,14 @@ impl ImportSession {
                 };
                 match response {
                     Response::BatchMissing if is_retained => is_retained = false,
+                    Response::BatchOutdated { .. }
+                        if refusal_count >= REFUSAL_COUNT_MAX && started_at.elapsed() >= timeout =>
+                    {
+                        let causes = "others have written its keys before each confirmation of a batch".to_owned();
+                        return Err(ClientError::ShardUnavailable { shard, timeout, causes });
+                    }
                     Response::BatchOutdated { applied_index } => {
+                        refusal_count += 1;
                         last_index.store(applied_index, Relaxed);
                         outdated_index.send_replace(Some(batch_index));
                         is_retained = true;

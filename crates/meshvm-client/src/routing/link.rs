@@ -74,6 +74,13 @@ impl Link {
         self.last_response_at.lock().unwrap().elapsed()
     }
 
+    /// Whether the connection has moved a part of a large frame within the last `duration`.
+    pub(super) fn is_transferring(&self, duration: Duration) -> bool {
+        let slot = self.connection.lock().unwrap();
+        let connection = slot.as_ref().and_then(|pending| pending.peek()?.as_ref().ok());
+        connection.and_then(Connection::get_last_transfer_time).is_some_and(|time| time.elapsed() < duration)
+    }
+
     /// Waits for the response without a timeout. The error describes why the connection failed.
     pub(super) async fn send(&self, request: &Request) -> Result<Response, String> {
         self.call(request).await.map_err(|error| error.to_string())

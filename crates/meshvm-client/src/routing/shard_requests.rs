@@ -73,16 +73,19 @@ impl Client {
                 uses_gateway,
                 detects_disconnection: !disconnected_nodes.contains(&node),
             };
-            let retry = match stopwatch.run_with_timeout(time_limit, attempt.send_request(request)).await {
-                Some(Ok(Response::Error(error))) => return Err(error.into()),
-                Some(Ok(response)) => return Ok(response),
-                Some(Err(retry)) => retry,
-                None => {
-                    attempt_timeout *= 2;
-                    topology.get_link(shard, node).disconnect();
-                    Retry::Disconnected("no response".to_owned())
-                }
-            };
+            // On a slow link, a request or its response waits behind the client's other ones.
+            let is_progressing = || topology.get_link(shard, node).is_transferring(time_limit / 2);
+            let retry =
+                match stopwatch.run_until_stalled(time_limit, attempt.send_request(request), is_progressing).await {
+                    Some(Ok(Response::Error(error))) => return Err(error.into()),
+                    Some(Ok(response)) => return Ok(response),
+                    Some(Err(retry)) => retry,
+                    None => {
+                        attempt_timeout *= 2;
+                        topology.get_link(shard, node).disconnect();
+                        Retry::Disconnected("no response".to_owned())
+                    }
+                };
             let (suggested_node, busy_delay) = match retry {
                 Retry::NotLeader(leader) => {
                     if leader.is_some_and(|leader| disconnected_nodes.contains(&leader))

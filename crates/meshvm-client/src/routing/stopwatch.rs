@@ -1,6 +1,7 @@
 //! Measures timeouts in the time for which this process has run. A suspended process could not have read a response,
 //! so that time says nothing about the cluster.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -30,6 +31,22 @@ impl Stopwatch {
         let end = self.read_elapsed().saturating_add(duration);
         while self.read_elapsed() < end {
             sleep((end - self.elapsed).min(TICK)).await;
+        }
+    }
+
+    /// Like `run_with_timeout`, but the time does not count, and starts again, if `is_progressing` holds at its end.
+    pub(crate) async fn run_until_stalled<T>(
+        &mut self,
+        timeout: Duration,
+        future: impl Future<Output = T>,
+        is_progressing: impl Fn() -> bool,
+    ) -> Option<T> {
+        let (mut future, start) = (pin!(future), self.read_elapsed());
+        loop {
+            match self.run_with_timeout(timeout, &mut future).await {
+                None if is_progressing() => self.elapsed = start,
+                output => return output,
+            }
         }
     }
 

@@ -11,6 +11,7 @@ use meshvm_protocol::{
     Status, Submission, SubmissionKey, SubmissionRequest, unpack,
 };
 use meshvm_transport::{Accepted, CallId, ServerIdentity, TransportError, accept};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
@@ -27,6 +28,8 @@ pub(crate) struct State {
     pub(crate) is_partitioned: bool,
     /// Delays every response. New connections then time out.
     pub(crate) congestion_delay: Duration,
+    /// Connections that begin while it is set send the bytes of the next response one by one, over this time.
+    pub(crate) response_transfer_time: Option<Duration>,
     pub(crate) dropped_launch_count: usize,
     /// The nodes answer with this map.
     pub(crate) later_map: Option<ClusterMap>,
@@ -97,7 +100,31 @@ impl MockCluster {
         Client::connect(&self.get_addresses(), ClientOptions::default()).await.unwrap()
     }
 
-    async fn serve_connection(self, socket: TcpStream, node: NodeId) -> Result<(), TransportError> {
+    /// Returns a socket whose bytes pass to and from `socket`. See `response_transfer_time`.
+    async fn insert_relay(self, socket: TcpStream) -> std::io::Result<TcpStream> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let (mut responses, mut node_writer) = TcpStream::connect(listener.local_addr()?).await?.into_split();
+        let (mut requests, mut client_writer) = socket.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut requests, &mut node_writer).await });
+        tokio::spawn(async move {
+            let mut bytes = Vec::new();
+            while responses.read_buf(&mut bytes).await? > 0 {
+                let transfer_time = self.lock_state().response_transfer_time.replace(Duration::ZERO);
+                let delay = transfer_time.unwrap_or_default() / bytes.len() as u32;
+                for part in std::mem::take(&mut bytes).chunks(if delay.is_zero() { usize::MAX } else { 1 }) {
+                    tokio::time::sleep(delay).await;
+                    client_writer.write_all(part).await?;
+                }
+            }
+            std::io::Result::Ok(())
+        });
+        Ok(listener.accept().await?.0)
+    }
+
+    async fn serve_connection(self, mut socket: TcpStream, node: NodeId) -> Result<(), TransportError> {
+        if self.lock_state().response_transfer_time.is_some() {
+            socket = self.clone().insert_relay(socket).await?;
+        }
         let is_blocked = |state: &State| state.is_partitioned || !state.congestion_delay.is_zero();
         while is_blocked(&self.lock_state()) {
             tokio::time::sleep(Duration::from_millis(10)).await;

@@ -275,3 +275,24 @@ async fn successor_of_an_outdated_batch_is_not_repeated_until_that_is_imported()
     let batch_indexes = Vec::from_iter(later_requests.map(|(batch_index, ..)| *batch_index));
     assert_eq!(batch_indexes, [0, 0, 0, 0, 0, 0, 0, 0, 0, 1]);
 }
+
+#[tokio::test]
+async fn batch_that_stays_outdated_times_out() {
+    let cluster = MockCluster::start().await;
+    cluster.lock_state().first_batch_responses = vec![Response::BatchOutdated { applied_index: 1 }; 100].into();
+    cluster.lock_state().commit_delay = Duration::from_millis(100);
+    let client = connect_with_timeout(&cluster, Duration::from_secs(3)).await;
+    let source = Source::from_reader("rows", &br#"{"partition":"p","key":"k","value":1}"#[..]);
+    let error = client.import_records(source, &FileOptions::default(), &ImportProgress::default()).await.unwrap_err();
+    assert!(error.to_string().contains("others have written its keys"), "{error}");
+}
+
+#[tokio::test]
+async fn response_that_keeps_arriving_does_not_time_out() {
+    let cluster = MockCluster::start().await;
+    cluster.lock_state().response_transfer_time = Some(Duration::ZERO);
+    let client = connect_with_timeout(&cluster, Duration::from_secs(3)).await;
+    launch_program(&client, "a").await.unwrap();
+    cluster.lock_state().response_transfer_time = Some(Duration::from_secs(5));
+    assert_eq!(launch_program(&client, "a").await.unwrap(), 0);
+}

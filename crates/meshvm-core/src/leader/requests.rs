@@ -164,7 +164,15 @@ impl Leader {
             }
             ShardRequest::Import { import_id, batch_index, known_index, records }
             | ShardRequest::Merge { import_id, batch_index, known_index, records } => {
-                let batch = ImportBatch { request: id, import_id, batch_index, known_index, records, is_merge };
+                let batch = ImportBatch {
+                    request: id,
+                    import_id,
+                    batch_index,
+                    known_index,
+                    records,
+                    is_merge,
+                    refusal_count: 0,
+                };
                 self.imports.handle_import(batch, &mut self.participant.locks, &mut self.tail, shard, context)?
             }
             ShardRequest::ConfirmBatch { import_id, batch_index, known_index } => {

@@ -233,3 +233,18 @@ fn batch_with_several_keys_is_admitted_between_overlapping_protections() {
     let response = cluster.responses.get(&id);
     assert!(matches!(response, Some(Response::BatchImported { .. } | Response::BatchOutdated { .. })), "{response:?}");
 }
+
+#[test]
+fn protection_grows_for_a_client_with_a_long_round_trip() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let import_id = cluster.open_outdated_imports(1)[0].1;
+    let known_index = cluster.send_first_batch(import_id, 0, 0..1).unwrap_err();
+    let mut confirm_after_write = |job, known_index| {
+        cluster.launch_job(job, 1, "", "hop(data)\nput('0', 1)");
+        cluster.run_for(Duration::from_secs(4), |_, _, _| true);
+        cluster.confirm_first_batch(import_id, known_index)
+    };
+    let response = confirm_after_write(1, known_index);
+    let Response::BatchOutdated { applied_index } = response else { panic!("ConfirmBatch returned {response:?}") };
+    assert!(matches!(confirm_after_write(2, applied_index), Response::BatchImported { .. }));
+}

@@ -34,6 +34,8 @@ use crate::token::{AttemptId, QueueKey};
 const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long the other writers of its keys wait for the repeat of an outdated batch.
 const REPEAT_TIMEOUT: Duration = Duration::from_secs(3);
+/// That doubles with each confirmation that came too late, up to this.
+const REPEAT_TIMEOUT_MAX: Duration = Duration::from_secs(24);
 /// How long the records of an outdated batch are kept for `ConfirmBatch`.
 const RETENTION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A small batch can update large records, so it is merged in parts that end after this many bytes.
@@ -48,6 +50,8 @@ pub(crate) struct ImportBatch {
     pub is_merge: bool,
     /// See `ShardRequest::Import`.
     pub known_index: u64,
+    /// How often this leader has refused the batch as outdated.
+    pub refusal_count: u32,
 }
 
 impl ImportBatch {
@@ -192,14 +196,15 @@ impl Imports {
             records,
             deferral: None,
             owner,
-            deadline: context.now + REPEAT_TIMEOUT,
+            deadline: context.now
+                + (REPEAT_TIMEOUT * 2_u32.saturating_pow(batch.refusal_count)).min(REPEAT_TIMEOUT_MAX),
             _reservation: context.memory.uncommitted_requests.reserve(byte_count),
         });
         if let Some(reservation) =
             context.memory.retained_batches.try_reserve(batch.records.iter().map(measure_record).sum())
         {
             self.retained.push(RetainedBatch {
-                batch,
+                batch: ImportBatch { refusal_count: batch.refusal_count + 1, ..batch },
                 deadline: context.now + RETENTION_TIMEOUT,
                 _reservation: reservation,
             });
