@@ -81,13 +81,12 @@ impl Attempt<'_> {
         let delay =
             if is_long_poll { client.map().get_result_poll_timeout() + LONG_POLL_PROBE_DELAY } else { PROBE_DELAY };
         let detour = *topology.nodes[&node].detour.lock().unwrap();
-        let (first_node, request) = match detour {
+        let (link, first_node, request) = match detour {
             Some((gateway, end)) if end > Instant::now() && topology.nodes.contains_key(&gateway) => {
-                (gateway, Request::Forward(node, shard, request))
+                (topology.get_link(shard, gateway, &request), gateway, Request::Forward(node, shard, request))
             }
-            _ => (node, Request::Shard(shard, request)),
+            _ => (topology.get_link(shard, node, &request), node, Request::Shard(shard, request)),
         };
-        let link = topology.get_link(shard, first_node);
         // A node that answers other requests would also answer this one if it no longer led the shard.
         let wait_until_leader = |replica| async move {
             loop {

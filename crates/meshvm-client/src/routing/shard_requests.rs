@@ -74,7 +74,7 @@ impl Client {
                 detects_disconnection: !disconnected_nodes.contains(&node),
             };
             // On a slow link, a request or its response waits behind the client's other ones.
-            let is_progressing = || topology.get_link(shard, node).is_transferring(time_limit / 2);
+            let is_progressing = || topology.get_link(shard, node, request).is_transferring(time_limit / 2);
             let retry =
                 match stopwatch.run_until_stalled(time_limit, attempt.send_request(request), is_progressing).await {
                     Some(Ok(Response::Error(error))) => return Err(error.into()),
@@ -82,7 +82,7 @@ impl Client {
                     Some(Err(retry)) => retry,
                     None => {
                         attempt_timeout *= 2;
-                        topology.get_link(shard, node).disconnect();
+                        topology.get_link(shard, node, request).disconnect();
                         Retry::Disconnected("no response".to_owned())
                     }
                 };

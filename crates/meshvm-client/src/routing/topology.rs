@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterId, ClusterMap, NodeId, Request, Response, ShardId};
+use meshvm_protocol::{ClusterId, ClusterMap, CutRequest, NodeId, Request, Response, ShardId, ShardRequest};
 use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
@@ -17,7 +17,7 @@ use crate::Result;
 /// The minimum time between two refreshes, however many requests fail.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(300);
 
-/// Catalog requests and probes have their own connection, so that they never wait behind launches or records.
+/// Catalog requests, renewals and probes have their own connection, so that they never wait behind launches or records.
 pub(super) struct NodeLinks {
     pub control: Link,
     pub data: Link,
@@ -52,9 +52,11 @@ impl Topology {
         Arc::new(Self { nodes: nodes.collect(), gateways: Gateways::new(&map, options), map })
     }
 
-    pub(super) fn get_link(&self, shard: ShardId, node: NodeId) -> &Link {
+    pub(super) fn get_link(&self, shard: ShardId, node: NodeId, request: &ShardRequest) -> &Link {
         let links = &self.nodes[&node];
-        if shard == ShardId::METADATA { &links.control } else { &links.data }
+        let is_renewal =
+            matches!(request.strip_fence(), ShardRequest::Cut(_, CutRequest::Renew | CutRequest::RenewStalled));
+        if shard == ShardId::METADATA || is_renewal { &links.control } else { &links.data }
     }
 
     pub(super) fn describe_causes(&self, causes: &BTreeMap<NodeId, String>) -> String {
@@ -105,4 +107,16 @@ impl Client {
             });
         }
     }
+}
+
+#[tokio::test]
+async fn renewal_of_a_cut_does_not_share_the_connection_of_its_pages() {
+    let member = |port| meshvm_protocol::Member { address: format!("127.0.0.1:{port}"), failure_domain: String::new() };
+    let map = ClusterMap::new(ClusterId(1), [1, 2, 3].map(member).into(), Some(2)).unwrap();
+    let topology = Topology::new(map, &BTreeMap::new(), &ClientOptions::default());
+    let read = CutRequest::Read { partition_prefix: String::new(), start_after: None, limit: None };
+    let [page_link, renewal_link] = [read, CutRequest::Renew].map(|request| {
+        topology.get_link(ShardId(1), NodeId(1), &ShardRequest::Cut(meshvm_protocol::CutId(1), request))
+    });
+    assert!(!std::ptr::eq(page_link, renewal_link));
 }

@@ -215,3 +215,26 @@ fn endless_stop_does_not_block_the_other_long_stops_of_its_job() {
     let _endless_task = cluster.get_member(leader).tasks.pop();
     cluster.finish_programs(39);
 }
+
+#[test]
+fn repeated_batch_precedes_later_outdated_stops_for_a_limited_time() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let (map, partition) = (cluster.build_map(), cluster.find_partition(DATA_SHARD));
+    let other =
+        (0..).map(|index| format!("other/{index}")).find(|name| map.locate_partition(name) == DATA_SHARD).unwrap();
+    let Response::ImportOpened { import_id } = cluster.call_shard(DATA_SHARD, ShardRequest::OpenImport { nonce: 9 })
+    else {
+        panic!("the import is not open")
+    };
+    let records = vec![build_record(&partition, "key", 2), build_record(&other, "imported", 2)];
+    let batch = ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records };
+    cluster.launch_outdated_stop(1, &partition);
+    cluster.call_shard(DATA_SHARD, batch.clone());
+    cluster.launch_outdated_stop(2, &other);
+    let task_counts = [(); 5].map(|()| {
+        cluster.call_shard(DATA_SHARD, batch.clone());
+        cluster.run_for(Duration::from_millis(100), |_, _, _| true);
+        cluster.sum_counter("tasks_started")
+    });
+    assert_eq!(task_counts, [3, 3, 3, 4, 4]);
+}
