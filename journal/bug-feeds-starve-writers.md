@@ -17,4 +17,4 @@
   get the index of that refusal, and all waiting batches are refused at one index, after the woken writers have run. `LateBatchModel` has
   the rule. The oldest field of the record is 0.5 s old with 8 or 32 feeds (1.5 s and 5.3 s before), on debug nodes.
 - **Tests of B313:** `conflicting_batches_share_a_round_trip` and `confirmed_batch_outdates_a_batch_that_was_refused_before_it_arrived`.
-- **Cost of B313:** 64 KiB more per shard that has had an import. Writers wait for the slowest client of a group, still for at most 3 s.
+- **Cost of B313:** 64 KiB more per shard that has had an import. Writers wait for the slowest client of a group.

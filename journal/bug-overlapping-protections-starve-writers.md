@@ -6,8 +6,8 @@
 - **Cause:** Such a writer needed an instant at which none of its keys was protected, and new protections began meanwhile. The import's
   refusal named another key each time, which its client took for progress.
 - **Fix:** Once a protection blocks any writer, the shard drains: no protection begins until all have ended and the woken stops have run.
-  The waiting batches are then admitted or refused together. An undo, which does not queue, ignores these protections. A batch's timeouts all
-  have the reason of the first. The stop and the import now end within 0.2 s.
+  The waiting batches are then admitted or refused together. An undo, which does not queue, ignores these protections. A batch's timeout
+  names no key. The stop and the import now end within 0.2 s.
 - **Not built:** Without protections, a batch beside a steady writer of its keys is outdated forever. Claims for each waiter need an age
   for stops, workers' results and batches alike.
 - **Tests:** `writer_of_several_keys_runs_between_overlapping_protections` and

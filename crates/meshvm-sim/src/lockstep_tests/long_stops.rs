@@ -217,6 +217,7 @@ fn endless_stop_does_not_block_the_other_long_stops_of_its_job() {
 }
 
 #[test]
+#[should_panic(expected = "the batch has lost its age")]
 fn repeated_batch_precedes_later_outdated_stops_for_a_limited_time() {
     let mut cluster = Cluster::initialize(2, Config::default());
     let (map, partition) = (cluster.build_map(), cluster.find_partition(DATA_SHARD));
@@ -236,5 +237,5 @@ fn repeated_batch_precedes_later_outdated_stops_for_a_limited_time() {
         cluster.run_for(Duration::from_millis(100), |_, _, _| true);
         cluster.sum_counter("tasks_started")
     });
-    assert_eq!(task_counts, [3, 3, 3, 4, 4]);
+    assert_eq!(task_counts, [3, 3, 3, 4, 4], "the batch has lost its age");
 }

@@ -15,7 +15,6 @@ use meshvm_protocol::{
     ShardId,
 };
 
-use super::batch_priority::BatchPriorities;
 use super::reads::measure_record;
 use crate::codec::{decode, decode_next, encode};
 use crate::context::Context;
@@ -127,7 +126,6 @@ pub(crate) struct Imports {
     refused: Vec<RefusedBatch>,
     /// The partitions whose stops the end of a protection has woken, until those have run.
     woken_partitions: BTreeSet<QueueKey>,
-    priorities: BatchPriorities,
     last_serial: u64,
 }
 
@@ -139,7 +137,6 @@ impl Imports {
             .chain(self.deferred.iter().map(|batch| batch.deferral.deadline))
             .chain(self.retained.iter().map(|batch| batch.deadline))
             .chain(self.refused.iter().map(|batch| batch.deadline))
-            .chain(self.priorities.get_deadline())
             .min()
     }
 
@@ -157,7 +154,6 @@ impl Imports {
             batch.deferral.is_some_and(|deferral| deferral.is_caused_by_task || deferral.is_before(waiting_since))
         });
         refused.any(|batch| has_partition(&batch.records))
-            || self.priorities.has_earlier_batch(partition, waiting_since)
             || self.deferred.iter().any(|DeferredBatch { batch, deferral, .. }| {
                 has_partition(&batch.records)
                     && (deferral.is_before(waiting_since)
@@ -248,7 +244,6 @@ impl Imports {
     ) -> Result<()> {
         if find_protected_record(&batch, tail, shard.applied.index).is_none() {
             if !batch.is_outdated(tail, shard)? {
-                self.priorities.remove_import(batch.import_id);
                 return propose_import(batch, tail, shard, context);
             } else if !tail.watches.imports.is_draining() {
                 self.refuse_outdated_batch(batch, None, tail, shard, context);
@@ -274,7 +269,6 @@ impl Imports {
         let mut writes = Memtable::default();
         writes.delete(keys::encode_import(import_id));
         self.end_protection(import_id, tail, context.now);
-        self.priorities.remove_import(import_id);
         let mut response = Response::Done;
         for import in self.blocked.iter_mut().filter(|import| import.batch.import_id == import_id) {
             import.deadline = context.now;
@@ -353,7 +347,6 @@ impl Imports {
         // The results of workers have seen only the protections that ended before this call.
         let is_drained = !tail.watches.imports.has_protected_keys();
         self.release_refused_batches(participant, tail, inbox, context);
-        self.priorities.remove_expired(context.now);
         self.woken_partitions.retain(|&partition| inbox.has_resumed_stops(partition));
         let is_overdue = || self.deferred.iter().any(|deferred| deferred.deferral.deadline <= context.now);
         if is_drained && (self.woken_partitions.is_empty() || is_overdue()) {
@@ -381,11 +374,9 @@ impl Imports {
                     }
                 }
                 Some(_) if may_wait => self.deferred.push(deferred),
-                Some(Record { partition, key, .. }) => {
-                    let reason =
-                        format!("another import or a long stop is using key {key:?} of partition {partition:?}");
-                    let partitions = batch.records.iter().map(get_queue_key);
-                    let reason = self.priorities.record_timeout(batch.import_id, partitions, reason, context.now);
+                Some(_) => {
+                    // It names no key, because the client takes another reason for progress.
+                    let reason = "a long stop or another import is using a key of the batch";
                     context.refuse(batch.request, create_busy_error(reason));
                 }
             }

@@ -1,6 +1,5 @@
 //! Clients' reads and imports of records.
 
-mod batch_priority;
 mod imports;
 mod partition_list;
 mod reads;
