@@ -6,17 +6,14 @@
 - **Fix:** A program without `put` and `put_many` merges no origins. A state that exceeds its limit drops
   [indirect origins](bug-refilled-dict-false-conflict.md), those of the values with the most first. Within a stop, so do values
   with 16 or more when the heap exceeds 64 MiB.
-- **Undone:** The first fix also limited a value to 4,096 origins, or one per item up to 65,536. A second reading found that this
-  lost updates although the state had room, so the limit is gone.
-- **Tests:** `small_value_is_checked_against_each_of_thousands_of_records` failed with the limit.
-  `origins_of_one_small_value_do_not_exceed_the_state_limit`, `many_small_values_do_not_fill_the_state_with_origins` and
-  `program_without_put_accumulates_no_origins`.
-- **Cost:** A small value that is merged from n records carries 46 n bytes, and [their keys](bug-scan-is-no-reread.md), at every hop:
-  427 KB for 8,000 records instead of at most 205 KB. Each hop pays 1 gas per 64 bytes. On three nodes of a debug build and a loaded
-  machine, the top three of 240,000 records in 240 stops took 17 s in two runs, and 2.0 s with a comprehension, which keeps no origins. For 20,000
-  records it was 0.6 s and 0.2 s. Two tests that asserted the limit now assert
-  56 bytes per record, and one of them checks all 8,000 records instead of four.
-- **No fix is possible** at the state's limit, which about 180,000 origins reach by themselves. Telling `put("top", top)` from a
+  A value also keeps at most 4,096 origins, or one per item up to 65,536.
+- **Failed attempt:** That limit loses updates although the state has room, so 6b3efd3 removed it. Every hop then carried up to 8 MiB of
+  origins. An ordinary job took 13.1 s instead of 4.8 s (B360), and programs that work in 0.2.0 ended with `MemoryError` (B358, B359).
+  0.2.0 checks no such value at all, so the limit is back.
+- **Tests:** `origins_of_one_small_value_do_not_exceed_the_state_limit`, `many_small_values_do_not_fill_the_state_with_origins` and
+  `program_without_put_accumulates_no_origins`. `small_value_is_checked_against_each_of_thousands_of_records` is expected to fail.
+- **Cost:** A small value carries 46 bytes, and [the key](bug-scan-is-no-reread.md), for each of up to 4,096 records at every hop.
+- **No fix is possible** at the state's limit. Telling `put("top", top)` from a
   write to one of its n sources needs state in proportion to n. Keeping all origins was this bug, a lossy summary gives false
   conflicts, and refusing to write a value that has lost origins would fail `put("top", top)`, which works in 0.2.0.
   Expected failure: `extended_list_is_checked_at_the_state_limit`.

@@ -15,5 +15,9 @@ A fix exists in principle, but each does more harm. None was built.
 
 No stop is lost or repeated; the format fixtures check that. To have one release compute a whole job, let it finish first.
 
+**Second reading.** An independent reader found that the brief's promise holds for its faults, but not across an upgrade, and that equal gas
+needs the earlier VM. The reader named a partial fix: select the rules of `ConflictError` by the revision of a program's compiler. It is not
+built, because a job with calls keeps its bytecode for ever, and would keep the lost updates of B3.
+
 **Expected failure:** `program_in_flight_has_the_result_of_the_release_that_launched_it`. It has an archive of its own, because the
 programs of the format fixtures return the same values in every release.

@@ -48,6 +48,7 @@ Those without a row only follow a changed interface, gain cases, or are expected
 | `long_stops_and_short_writers_*`: two of eight seeds (2e963bd) | Both versions depend on the seeds. `short_writer_outdates_a_long_stop_once_and_waits_for_its_repeat` constructs the event, and fails if the writer is not deferred. |
 | `initialization_does_not_reuse_the_id_*` compared only the ids | The old test was wrong to refuse a request that names no founding, as a new client's does. A request for the lost founding must now be refused. |
 | `source_keeps_the_log_*`: 22 KB, not 80 KB (fca464c) | Keeping the log without a limit was B203. The new test waits longer, and fails if the keepalives are ignored. The old workload runs again, and must end with one more snapshot per shard. |
+| Two tests of `copies.rs` lost their bound on the origins of a value (6b3efd3) | The reader of that commit found both weaker. They and [the bound](bug-origins-fill-state.md) are back, with 8 more bytes per origin for its key (B294). |
 | K39: a disk loss during the restart of a node that shares no shard with it | `disk_loss_during_the_restart_of_a_node_of_other_shards_needs_no_operator` passes for 24 combinations of node and delay. The seeds keep their rule per cluster. |
 | K44: a non-ASCII format character in bytes | CPython 3.11.7 raises `OverflowError` while it formats its own `ValueError`. A test now requires the `ValueError`. |
 

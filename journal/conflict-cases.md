@@ -6,7 +6,7 @@ or `OrderedDict(stale)`, and the record has changed since.
 
 | Before `put` | Outcome | Bug |
 |---|---|---|
-| Any whole copy of `stale`, also merged from thousands of records | Conflict | B3, B181 |
+| Any whole copy of `stale`, also merged from up to 4,096 records | Conflict | B3, B181 |
 | `stale + get(key)`; `[9] + get(key)[:0] + stale` | Conflict | B179, B269 |
 | The current list, or an unused copy or `deque` of it, is cleared and extended with `stale` | Conflict | B179 |
 | A plain copy or `OrderedDict` of the current dict is cleared without an iteration, and gets the entries of `stale` | Conflict | B179 |

@@ -66,13 +66,7 @@ impl<'a> Lowerer<'a> {
                 materializes_first_argument = matches!(&*name, "tuple" | "sorted");
             }
             (None, Expr::Attribute(method)) if let Some(owner) = self.find_method_owner(method) => {
-                let name = Constant::Str(self.link_attribute(&method.attr));
-                let mut call = self.call_library("_borrowed_methods", "call_borrowed_method", Vec::new(), line);
-                if let ExpressionKind::Call(_, lowered) = &mut call.kind {
-                    *lowered = self.lower_arguments(arguments, false)?;
-                    lowered.values.splice(..0, [owner.at_line(line), name.at_line(line)]);
-                }
-                return Ok(call);
+                return self.lower_borrowed_call(owner, method, arguments, line);
             }
             (None, Expr::Attribute(method)) => {
                 let receiver = self.lower_boxed(&method.value)?;
@@ -85,6 +79,41 @@ impl<'a> Lowerer<'a> {
         }
         let callee = self.lower_boxed(&call.func)?;
         Ok(ExpressionKind::Call(callee, self.lower_arguments(arguments, materializes_first_argument)?).at_line(line))
+    }
+
+    /// Lowers a call such as `dict.__getitem__(self, key)`, whose method does not check the type of its receiver.
+    fn lower_borrowed_call(
+        &mut self,
+        owner: Constant,
+        method: &'a ast::ExprAttribute,
+        arguments: &'a ast::Arguments,
+        line: u32,
+    ) -> Result<Expression> {
+        let name = self.link_attribute(&method.attr);
+        let prefix = [owner.clone().at_line(line), Constant::Str(name.clone()).at_line(line)];
+        let mut checked_call = self.call_library("_borrowed_methods", "call_borrowed_method", prefix.into(), line);
+        let ExpressionKind::Call(_, checked_arguments) = &mut checked_call.kind else { return Ok(checked_call) };
+        let mut lowered = self.lower_arguments(arguments, false)?;
+        let is_object = owner == Constant::Builtin("object".into());
+        match lowered.values.first().map(|receiver| &receiver.kind) {
+            // The checked call takes more gas and a frame, so here it only raises the error.
+            Some(&ExpressionKind::Variable(receiver)) if !is_object => {
+                checked_arguments.values.push(receiver.read_at(line));
+                let operands = vec![receiver.read_at(line), owner.clone().at_line(line)];
+                lowered.values[0] = ExpressionKind::Conditional {
+                    condition: Constant::Builtin("isinstance".into()).at_line(line).call_with(operands).into(),
+                    if_true: receiver.read_at(line).into(),
+                    if_false: checked_call.into(),
+                }
+                .at_line(line);
+                Ok(ExpressionKind::CallMethod(owner.at_line(line).into(), name, lowered).at_line(line))
+            }
+            _ => {
+                lowered.values.splice(..0, checked_arguments.values.drain(..));
+                *checked_arguments = lowered;
+                Ok(checked_call)
+            }
+        }
     }
 
     /// Refuses a call of the builtin `name` with a constant regular expression that the VM does not support.

@@ -29,6 +29,7 @@ pub(crate) struct CopyOptions {
     pub short_input_bytes: usize,
     /// Drops the unused capacity of lists, dicts and strs, and the keys of origins.
     pub trims_capacity: bool,
+    pub drops_origin_keys: bool,
     pub packs_dicts: bool,
     /// Also packs the small dicts of scalars in the input that are not decoded yet.
     pub decodes_input: bool,
@@ -194,7 +195,9 @@ impl Collector {
         if let Some(copy) = self.span_copies.get(&value) {
             return Ok(*copy);
         }
-        let copy = if let Some(origin) = heap.resolve_origin(value, self.options.trims_capacity)? {
+        let copy = if let Some(origin) =
+            heap.resolve_origin(value, self.options.trims_capacity || self.options.drops_origin_keys)?
+        {
             let offset = self.append_bytes(&origin)?;
             Value::from_span(Kind::Origin, Span { offset, length: origin.len(), ..span })
                 .with_appendable_flag(value.is_appendable())

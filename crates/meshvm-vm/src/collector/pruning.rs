@@ -30,7 +30,12 @@ impl Heap {
     pub(crate) fn prune_origins(&mut self, roots: &[Value], threshold: usize) -> Result<bool> {
         let objects = if self.symbols.can_put { self.list_reachable_objects(roots, 0)? } else { Vec::new() };
         let mut has_pruned = false;
-        for container in objects.into_iter().filter(|object| matches!(object.kind(), Kind::List | Kind::Dict)) {
+        // The first reference to a dict can be a view.
+        let containers = objects.into_iter().filter_map(|object| match object.kind() {
+            Kind::List => Some(object),
+            _ => crate::objects::is_dict_or_view(object).then(|| Value::from_block(Kind::Dict, object.to_block())),
+        });
+        for container in containers {
             if self.count_indirect_origins(container)? >= threshold {
                 self.remove_indirect_origins(container)?;
                 has_pruned = true;

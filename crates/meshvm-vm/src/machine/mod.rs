@@ -325,10 +325,11 @@ impl Interpreter {
         }
     }
 
-    fn collect_garbage(&mut self, module: &Module, options: CopyOptions) -> Result<()> {
+    fn collect_garbage(&mut self, module: &Module, mut options: CopyOptions) -> Result<()> {
         let (stack_length, output) = (self.get_stack_length(module), self.stack[OUTPUT_SLOT]);
         if self.heap.words.len() * WORD_BYTES > MEMORY_BYTES_MAX {
             self.heap.prune_origins(&self.stack[..stack_length], MEMORY_PRUNING_THRESHOLD)?;
+            options.drops_origin_keys = true;
         }
         // A failed collection ends the program and moves nothing, and the outcome still needs the output.
         let result = self.collector.collect_nursery(&mut self.heap, options, &mut self.stack[..stack_length]);

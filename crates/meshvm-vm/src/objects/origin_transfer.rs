@@ -8,6 +8,13 @@ use crate::fault::Result;
 use crate::heap::Heap;
 use crate::value::{Kind, Value};
 
+/// A value keeps one origin per item, but the limit is within these bounds. An origin takes about 46 bytes of the state.
+const ORIGIN_LIMIT_MIN: usize = 1 << 12;
+const ORIGIN_LIMIT_MAX: usize = 1 << 16;
+const FREE_MERGE_COUNT_MAX: usize = 16;
+/// Per stop. At the default limit of hops, these merges take less than half of the default gas.
+const MERGED_COUNT_MAX: usize = 4096;
+
 /// How a target receives the items of a source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Transfer {
@@ -97,15 +104,68 @@ impl Heap {
                 direct.push(mark_direct(origin));
             }
         }
-        let mut tries: Origins = origins.into_iter().filter(|origin| !is_direct(*origin)).collect();
-        if !added_tries.is_empty() {
-            let precedence =
-                if transfer == Transfer::AddedItems { Precedence::EarlierStop } else { Precedence::Source };
-            let mut operands = tries.drain(..).chain(added_tries);
-            direct.push(operands.try_fold(Value::ZERO, |merged, trie| self.merge_tries(merged, trie, precedence))?);
-        }
-        direct.extend(tries);
+        let tries = origins.into_iter().filter(|origin| !is_direct(*origin)).collect();
+        let precedence = if transfer == Transfer::AddedItems { Precedence::EarlierStop } else { Precedence::Source };
+        let item_counts = [self.count_source_items(target)?, self.count_source_items(source)?];
+        direct.extend(self.merge_indirect_origins(tries, added_tries, precedence, item_counts)?);
         self.set_origins(target, &direct)
+    }
+
+    /// Returns one trie. Beyond the limit for the items of the target and the source, returns the largest trie and one added origin.
+    fn merge_indirect_origins(
+        &mut self,
+        tries: Origins,
+        added_tries: Origins,
+        precedence: Precedence,
+        [target_count, source_count]: [usize; 2],
+    ) -> Result<Origins> {
+        if added_tries.is_empty() {
+            return Ok(tries);
+        }
+        let (mut merged, mut largest) = (Value::ZERO, Value::ZERO);
+        for &trie in tries.iter().chain(&added_tries) {
+            merged = self.merge_within_limit(merged, trie, precedence, source_count)?;
+            if self.count_origins(trie)? > self.count_origins(largest)? {
+                largest = trie;
+            }
+        }
+        if self.count_origins(merged)? <= (target_count + source_count).clamp(ORIGIN_LIMIT_MIN, ORIGIN_LIMIT_MAX) {
+            return Ok(Origins::from_slice(&[merged]));
+        }
+        let last = match added_tries.iter().find(|trie| !trie.has_tag(Kind::Tuple)) {
+            Some(&origin) => self.search_trie(merged, self.read_location_hash(origin)?)?,
+            None => None,
+        };
+        match last {
+            Some(last) if self.search_trie(largest, self.read_location_hash(last)?)?.is_none() => {
+                Ok(Origins::from_slice(&[largest, last]))
+            }
+            _ => Ok(Origins::from_slice(&[self.merge_tries(
+                largest,
+                last.unwrap_or(Value::ZERO),
+                Precedence::Source,
+            )?])),
+        }
+    }
+
+    /// A merge takes time for each origin of the smaller trie. If those are many more than the `item_count` items that the
+    /// operation copies, they count against `MERGED_COUNT_MAX`, beyond which only the larger trie remains.
+    fn merge_within_limit(
+        &mut self,
+        target: Value,
+        source: Value,
+        precedence: Precedence,
+        item_count: usize,
+    ) -> Result<Value> {
+        let (target_count, source_count) = (self.count_origins(target)?, self.count_origins(source)?);
+        let smaller_count = target_count.min(source_count);
+        if smaller_count > item_count + FREE_MERGE_COUNT_MAX && target != source {
+            if self.rereads.merged_count + smaller_count > MERGED_COUNT_MAX {
+                return Ok(if source_count > target_count { source } else { target });
+            }
+            self.rereads.merged_count += smaller_count;
+        }
+        self.merge_tries(target, source, precedence)
     }
 
     /// The str keys of a dict, or of the tuples in a list. `None` for another `container`.

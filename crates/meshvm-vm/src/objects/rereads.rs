@@ -19,7 +19,6 @@ use crate::value::{Kind, Value};
 pub(crate) const MISSING_DOCUMENT: &[u8] = &[];
 /// Further scans of a stop widen its last range.
 const SCANNED_RANGE_COUNT_MAX: usize = 256;
-const KEY_SEARCH_GAS: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 struct Reread {
@@ -34,7 +33,8 @@ struct Reread {
 pub(crate) struct Rereads {
     /// Has an entry for the location of each origin from an earlier stop, which bounds its size. `None` until needed.
     locations: Option<FxHashMap<u64, Option<Reread>>>,
-    /// The keys of the origins from earlier stops in the current partition. `None` until a scan needs them.
+    /// The keys of the origins from earlier stops in the current partition, unless a scan has found their records
+    /// missing since their last reread. `None` until a scan needs them.
     earlier_keys: Option<BTreeSet<Vec<u8>>>,
     /// The key ranges of the scans of this stop, in which `put` looks up the record of an origin that has no key.
     scanned_ranges: Vec<Range<Vec<u8>>>,
@@ -43,6 +43,8 @@ pub(crate) struct Rereads {
     is_suspended: bool,
     /// Whether this stop has used the items of a value with a trie of origins, which may have any copied record.
     has_used_trie: bool,
+    /// What this stop has used of `origin_transfer::MERGED_COUNT_MAX`.
+    pub(super) merged_count: usize,
     pub(super) write_backs: WriteBacks,
 }
 
@@ -165,6 +167,10 @@ impl Heap {
             let is_copy = is_copy && previous.is_none_or(|reread| reread.is_copy);
             let reread = if is_direct(source) && previous.is_none_or(|reread| reread.source != source) {
                 self.charge_bytes(source.to_span().length)?;
+                if self.rereads.earlier_keys.is_some() {
+                    let key = self.read_origin_key(source)?.to_vec();
+                    self.rereads.earlier_keys.get_or_insert_default().extend((!key.is_empty()).then_some(key));
+                }
                 Some(Reread { source, origin: self.read_origin(source)?, is_copy })
             } else {
                 previous.map(|reread| Reread { is_copy, ..reread })
@@ -219,13 +225,12 @@ impl Heap {
         if range.is_empty() || self.get_earlier_locations().is_empty() {
             return Ok(());
         }
-        let earlier_keys = self.rereads.earlier_keys.take().unwrap_or_else(|| self.collect_earlier_keys());
-        for key in earlier_keys.range(range.clone()) {
-            self.charge(KEY_SEARCH_GAS)?;
-            let read_key = |pair: &Value| self.get_bytes(self.read_fields::<1>(*pair).ok()?[0]).ok();
-            if records.binary_search_by_key(&Some(&key[..]), read_key).is_err() {
-                self.record_itemless_reread(self.compute_origin(key, MISSING_DOCUMENT));
-            }
+        let mut earlier_keys = self.rereads.earlier_keys.take().unwrap_or_else(|| self.collect_earlier_keys());
+        let read_key = |pair: &Value| self.get_bytes(self.read_fields::<1>(*pair).ok()?[0]).ok();
+        let is_missing = |key: &Vec<u8>| records.binary_search_by(|pair| read_key(pair).cmp(&Some(&key[..]))).is_err();
+        // This needs no gas: each key is in `records`, or leaves the set, for whose origins the hop has paid.
+        for key in Vec::from_iter(earlier_keys.extract_if(range.clone(), is_missing)) {
+            self.record_itemless_reread(self.compute_origin(&key, MISSING_DOCUMENT));
         }
         self.rereads.earlier_keys = Some(earlier_keys);
         self.rereads.add_scanned_range(range);

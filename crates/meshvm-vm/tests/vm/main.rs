@@ -8,6 +8,7 @@ mod copies;
 mod images;
 mod limits;
 mod mutation;
+mod origin_costs;
 mod random_heaps;
 mod records;
 mod resource_bounds;

@@ -1,0 +1,142 @@
+//! The gas and memory that ordinary programs pay for the origins of their values.
+
+use crate::support::{Runner, format_result};
+
+const HEADER: &str = "
+from collections import Counter
+from meshvm import ConflictError, delete, get, hop, put, put_many, scan
+
+def main(request):
+    hop('a')";
+
+/// The gas of `body`, divided by that of the same program with half as many records.
+fn measure_gas_growth(body: &str) -> f64 {
+    let [small, large] = [2000, 4000].map(|record_count| {
+        let outcome = Runner::new(&format!("{HEADER}{body}")).run(&record_count.to_string());
+        assert!(outcome.error.is_none(), "{outcome:?}");
+        outcome.usage.gas_used as f64
+    });
+    large / small
+}
+
+#[test]
+fn draining_a_queue_with_scans_takes_linear_gas() {
+    let body = "
+    put_many({f'queue/{index:05}': {'id': index} for index in range(request)})
+    taken = []
+    while page := scan('queue/', limit=1):
+        delete(page[0][0])
+        taken.append(page[0][1])
+        if len(taken) % 500 == 0:
+            hop('a')
+    put('archive', taken)";
+    assert!(measure_gas_growth(body) < 2.5, "{}", measure_gas_growth(body));
+}
+
+#[test]
+fn combining_two_accumulators_for_each_record_takes_linear_gas() {
+    let body = "
+    put_many({str(index): {'count': index} for index in range(request)})
+    received, shipped, total = Counter(), Counter(), Counter()
+    for index in range(request):
+        (received if index % 2 else shipped).update(get(str(index)))
+        total.update(received - shipped)
+        if index % 500 == 0:
+            hop('a')
+    put('total', total)";
+    assert!(measure_gas_growth(body) < 2.5, "{}", measure_gas_growth(body));
+}
+
+/// With how many of two changed records the last of `sum_count` sums of two accumulators conflicts.
+fn count_conflicts_of_sum(sum_count: usize) -> String {
+    let body = "
+    put_many({str(index): {'count': 1} for index in range(4000)})
+    halves = [Counter(), Counter()]
+    for index in range(4000):
+        halves[index % 2].update(get(str(index)))
+    for _ in range(request):
+        total = halves[0] + halves[1]
+    put_many({'100': {}, '101': {}})
+    hop('a')
+    conflict_count = 0
+    for key in ['100', '101']:
+        try:
+            put(key, total)
+        except ConflictError:
+            conflict_count += 1
+    return conflict_count";
+    format_result(&Runner::new(&format!("{HEADER}{body}")).run(&sum_count.to_string()))
+}
+
+#[test]
+fn sum_of_two_accumulators_is_checked_against_the_records_of_both() {
+    assert_eq!(count_conflicts_of_sum(1), "2");
+}
+
+#[test]
+#[should_panic(expected = "lost update")]
+fn repeated_sum_of_two_accumulators_is_checked_against_the_records_of_both() {
+    assert_eq!(count_conflicts_of_sum(3), "2", "lost update");
+}
+
+#[test]
+fn origins_of_dicts_that_only_views_reach_do_not_fill_the_state() {
+    for view in ["keys", "values", "items"] {
+        let body = format!(
+            "
+    put_many({{str(index): {{'count': index}} for index in range(10_000)}})
+    dicts, text = [{{}} for _ in range(10)], 'x' * 8_200_000
+    for index in range(10_000):
+        dicts[index % 10].update(get(str(index)))
+    dicts = [merged.{view}() for merged in dicts]
+    hop('a')
+    return len(dicts), len(text)"
+        );
+        assert_eq!(format_result(&Runner::new(&format!("{HEADER}{body}")).run("null")), "[10,8200000]", "{view}");
+    }
+}
+
+#[test]
+fn origins_of_a_small_value_leave_the_memory_to_a_later_stop() {
+    let body = "
+    latest = {}
+    for batch in range(6):
+        put_many({f'{batch}/{index}': {'count': index} for index in range(20_000)})
+        for _, record in scan(f'{batch}/'):
+            latest.update(record)
+        hop('a')
+    text = 'x' * 62_000_000
+    for _ in range(20):
+        garbage = 'y' * (2_000_000 + len(latest))
+    return len(latest), len(text)";
+    assert_eq!(format_result(&Runner::new(&format!("{HEADER}{body}")).run("null")), "[1,62000000]");
+}
+
+#[test]
+fn keys_of_origins_do_not_exceed_the_memory_of_a_stop() {
+    let body = "
+    for batch in range(20):
+        put_many({f'{batch * 1000 + index:0500}': {'kg': 1} for index in range(1000)})
+        hop('a')
+    text, values, last = 'x' * 58_000_000, [], None
+    while page := scan(start_after=last, limit=100):
+        values += [value for _, value in page]
+        last = page[-1][0]
+    for _ in range(100):
+        garbage = 'y' * (1_000_000 + len(values))
+    put('count', len(values))
+    return len(values), len(text)";
+    assert_eq!(format_result(&Runner::new(&format!("{HEADER}{body}")).run("null")), "[20000,58000000]");
+}
+
+#[test]
+fn call_of_a_builtin_method_by_its_type_costs_about_as_much_as_one_by_super() {
+    let [by_type, by_super] = ["dict.__getitem__(self, key)", "super().__getitem__(key)"].map(|call| {
+        let source = format!(
+            "class Table(dict):\n    def __getitem__(self, key):\n        return {call}\n\
+             def main(request):\n    table = Table(a=1)\n    return sum(table['a'] for _ in range(1000))"
+        );
+        Runner::new(&source).run("null").usage.gas_used
+    });
+    assert!(by_type < by_super * 5 / 4, "{by_type} and {by_super}");
+}
