@@ -75,7 +75,8 @@ impl Simulation<'_> {
             let actual: BTreeSet<_> = status.replicas.iter().map(|replica| replica.shard).collect();
             require!(actual == expected, NothingLeaks, "node {node} has shards {actual:?}, expected {expected:?}");
         }
-        require!(map.version == 0 || is_balanced(map, &usable_nodes), NodesStayHealthy, "unbalanced: {map:?}");
+        let is_first_placement = map.version == map.tokens.change_count;
+        require!(is_first_placement || is_balanced(map, &usable_nodes), NodesStayHealthy, "unbalanced: {map:?}");
         Ok(())
     }
 }
