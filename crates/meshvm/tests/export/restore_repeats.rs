@@ -387,7 +387,9 @@ fn abandoned_restore_keeps_all_of_the_catalog_or_none() {
     }
     let MemoryBackup { id, entries, .. } = MemoryBackup::read(&source, BackupId(1));
     let program_index = entries.iter().position(|entry| matches!(entry, JobEntry::Program(..))).unwrap();
-    let record_index = entries.iter().position(|entry| matches!(entry, JobEntry::Summary(_))).unwrap() + 1;
+    // The keys of the submissions follow the records and the job counter.
+    let is_submission = |entry: &JobEntry| matches!(entry, JobEntry::Catalog(entry) if entry.key[0] == 32);
+    let record_index = entries.iter().position(is_submission).unwrap();
     // The second case is a repeat that gets less far than the first command.
     for (last_indexes, job_count) in [(&[record_index][..], 0), (&[program_index, record_index], 1)] {
         let target = &Bank::start_with_shards(1);
