@@ -273,6 +273,21 @@ def test_rows_in_transit_at_a_disconnect_overwrite_no_later_write(node: Node) ->
         raise LostWriteError
 
 
+@pytest.mark.xfail(strict=True, raises=LostWriteError, reason="B365: bytes after the body hide the connection's end")
+def test_disconnect_after_a_trailing_line_break_overwrites_no_later_write(node: Node) -> None:
+    begin_blocked_imports(node, [])
+    rows = encode_rows("locked", 3, 10)
+    request = node.begin_request("POST /v1/records", rows + b"\r\n", {"Content-Length": str(len(rows))})
+    time.sleep(1)
+    request.close()
+    node.send_request("POST /v1/records", b'{"partition":"locked","key":"00001","value":"later"}')
+    node.send_request("POST /v1/jobs/lock/cancel")
+    for _ in range(300):
+        if node.send_request("GET /v1/record?partition=locked&key=00001") != b'"later"':
+            raise LostWriteError
+        time.sleep(0.1)
+
+
 def test_import_that_has_read_ahead_stores_every_row(node: Node) -> None:
     begin_blocked_imports(node, [])
     rows = encode_rows("locked", 15_000, 10_000)

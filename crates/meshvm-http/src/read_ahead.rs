@@ -21,8 +21,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::ApiError;
 
-/// An import has stalled once a frame has waited for this long.
+/// An import has stalled once its connection has not been polled for this long.
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// A wait for the client is interrupted this often, so that a longer gap shows a pause of the process.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// More than the socket buffers of both ends. Linux's defaults allow 4 MiB and 32 MiB.
 const READ_AHEAD_BYTES: usize = 48 << 20;
 /// How long a read-ahead waits for the client in total.
@@ -111,7 +113,7 @@ pub(crate) struct BodyForwarder<'a> {
     spool: Spool<'a>,
     /// The frame that waits for the import, which precedes `spool`.
     next_frame: Option<Bytes>,
-    /// When the connection was last read.
+    /// When the connection was last polled.
     read_at: Instant,
     /// Whether the import has stalled since the last read-ahead.
     has_stalled: bool,
@@ -135,26 +137,27 @@ impl<'a> BodyForwarder<'a> {
         mut checks: mpsc::UnboundedReceiver<SourceCheck>,
     ) -> Result<Infallible, ApiError> {
         let mut is_end_sent = false;
-        self.note_stall();
         loop {
             if self.next_frame.is_none() {
                 self.take_spooled_frame().await?;
             }
             let needs_frame = self.next_frame.is_none() && !self.frames.is_done();
             tokio::select! {
-                frame = self.frames.next(), if needs_frame => {
-                    (self.next_frame, self.read_at) = (frame.transpose().map_err(describe_body_error)?, Instant::now());
+                outcome = timeout(POLL_INTERVAL, self.frames.next()), if needs_frame => {
+                    self.next_frame = outcome.unwrap_or_default().transpose().map_err(describe_body_error)?;
+                    self.note_poll();
                 }
                 Ok(permit) = sender.reserve(), if !needs_frame && !is_end_sent => {
-                    self.note_stall();
                     is_end_sent = self.next_frame.is_none();
                     permit.send(self.next_frame.take());
                 }
                 Some(check) = checks.recv() => {
-                    if !needs_frame {
-                        self.note_stall();
+                    if needs_frame {
+                        self.note_poll();
                     }
-                    if std::mem::take(&mut self.has_stalled) {
+                    // After the end of the body, the server itself sees the end of the connection.
+                    self.has_stalled |= !self.frames.is_done() && self.read_at.elapsed() >= STALL_TIMEOUT;
+                    if self.has_stalled {
                         self.read_ahead().await?;
                     }
                     let _ = check.send(());
@@ -164,9 +167,9 @@ impl<'a> BodyForwarder<'a> {
         }
     }
 
-    fn note_stall(&mut self) {
-        // After the end of the body, the server itself sees the end of the connection.
-        self.has_stalled |= !self.frames.is_done() && self.read_at.elapsed() >= STALL_TIMEOUT;
+    fn note_poll(&mut self) {
+        self.has_stalled |= self.read_at.elapsed() >= STALL_TIMEOUT;
+        self.read_at = Instant::now();
     }
 
     /// Also reads the connection, whose frames are smaller, so the spool shrinks.
@@ -176,26 +179,54 @@ impl<'a> BodyForwarder<'a> {
             if let Some(Some(frame)) = self.frames.next().now_or_never() {
                 self.spool.push_frame(frame.map_err(describe_body_error)?).await?;
             }
-            self.read_at = Instant::now();
+            self.note_poll();
         }
         Ok(())
     }
 
     /// Reads all that a dead client can have left in the connection.
     async fn read_ahead(&mut self) -> Result<(), ApiError> {
-        let (mut byte_count, mut remaining_time) = (0, READ_AHEAD_TIMEOUT);
-        while byte_count < READ_AHEAD_BYTES && !remaining_time.is_zero() && self.spool.quota.has_room() {
-            let started_at = Instant::now();
-            let Ok(frame) = timeout(remaining_time, self.frames.next()).await else { break };
-            remaining_time = remaining_time.saturating_sub(started_at.elapsed());
+        let (mut byte_count, mut wait_time) = (0, Duration::ZERO);
+        loop {
+            self.note_poll();
+            if std::mem::take(&mut self.has_stalled) {
+                (byte_count, wait_time) = (0, Duration::ZERO);
+            }
+            if byte_count >= READ_AHEAD_BYTES || wait_time >= READ_AHEAD_TIMEOUT || !self.spool.quota.has_room() {
+                return Ok(());
+            }
+            let outcome = timeout(POLL_INTERVAL, self.frames.next()).await;
+            wait_time += self.read_at.elapsed();
+            let Ok(frame) = outcome else { continue };
             let Some(frame) = frame.transpose().map_err(describe_body_error)? else {
                 sleep(DISCONNECT_DELAY).await;
-                break;
+                return Ok(());
             };
             byte_count += frame.len();
             self.spool.push_frame(frame).await?;
         }
-        self.read_at = Instant::now();
-        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn check_reads_ahead_after_a_pause_of_the_process() {
+    let directory = tempfile::tempdir().unwrap();
+    let quota = SpoolQuota::new(directory.path().to_owned());
+    let (body_sender, mut body_frames) = mpsc::unbounded_channel::<io::Result<Bytes>>();
+    let body = Body::from_stream(futures_util::stream::poll_fn(move |context| body_frames.poll_recv(context)));
+    let ((frame_sender, _frames), (check_sender, checks)) = (mpsc::channel(1), mpsc::unbounded_channel());
+    let send_check = async {
+        std::thread::sleep(STALL_TIMEOUT);
+        for frame in [Ok("a".into()), Ok("b".into()), Ok("c".into()), Err(io::ErrorKind::UnexpectedEof.into())] {
+            body_sender.send(frame).unwrap();
+        }
+        let (check, answer) = tokio::sync::oneshot::channel();
+        check_sender.send(check).unwrap();
+        answer.await
+    };
+    tokio::select! {
+        biased;
+        Err(_) = BodyForwarder::new(body, &quota).forward_frames(frame_sender, checks) => {}
+        _ = send_check => panic!("the check was answered although the connection had ended"),
     }
 }
