@@ -138,6 +138,8 @@ pub(crate) struct Memory {
     pub remaining_log_bytes: u64,
     /// Since when writes have been waiting for the checkpoint in progress.
     pub checkpoint_wait_start: Option<Timestamp>,
+    /// Of the checkpoint in progress.
+    pub checkpoint_start: Option<Timestamp>,
     /// The links of all replicas, as of the last heartbeat.
     pub link_count: u64,
     /// The unsynced log bytes beyond which appends from leaders are dropped.
@@ -179,6 +181,7 @@ impl Memory {
             checkpoint_lag: CheckpointLag::new(memtable_limit),
             remaining_log_bytes: u64::MAX,
             checkpoint_wait_start: None,
+            checkpoint_start: None,
             link_count: 0,
             log_backlog_limit: share(8) as u64,
         }
@@ -258,6 +261,11 @@ impl Memory {
     /// compressed bytes.
     pub(crate) fn get_apply_limit(&self) -> usize {
         self.get_write_limit() + APPLY_MARGIN_BYTES
+    }
+
+    /// Unlike `is_checkpoint_stalled`, this also holds while the memtables have room. A received snapshot waits all the same.
+    pub(crate) fn is_checkpoint_overdue(&self, now: Timestamp) -> bool {
+        self.checkpoint_start.is_some_and(|start_time| now - start_time > CHECKPOINT_STALL_TIMEOUT)
     }
 
     pub(crate) fn is_checkpoint_stalled(&self, now: Timestamp) -> bool {

@@ -233,7 +233,8 @@ impl Membership {
         };
         let silent_nodes = list_nodes(&|silence| silence.duration >= timeout / 2);
         let dead_nodes = list_nodes(&|silence| silence.duration_as_leader >= timeout);
-        self.disk_stall_duration = match context.is_disk_stalled() {
+        self.disk_stall_duration = match context.is_disk_stalled() || context.memory.is_checkpoint_overdue(context.now)
+        {
             true => self.disk_stall_duration + context.config.heartbeat_interval,
             false => Duration::ZERO,
         };

@@ -277,6 +277,7 @@ impl Checkpointer {
         (self.log_position, self.referenced_position) = (end, kept_positions.fold(end, u64::min));
         self.current_requests.append(&mut self.next_requests);
         self.log_end_max = context.disk.log.end().saturating_add(context.config.checkpoint_log_bytes.saturating_mul(2));
+        context.memory.checkpoint_start = Some(context.now);
         self.phase = Phase::AwaitingSync(Box::new(checkpoint), context.disk.log.end());
     }
 
@@ -289,7 +290,7 @@ impl Checkpointer {
     ) {
         assert!(matches!(self.phase, Phase::Writing), "no checkpoint was being written");
         (self.phase, self.log_end_max) = (Phase::Idle, LogPosition::MAX);
-        context.memory.checkpoint_wait_start = None;
+        (context.memory.checkpoint_wait_start, context.memory.checkpoint_start) = (None, None);
         context.counters.checkpoints_written += 1;
         let retained_position = self.log_position.saturating_sub(context.config.retained_log_bytes);
         // A snapshot would put more load on a follower that is behind because of its load.

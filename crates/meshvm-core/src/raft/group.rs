@@ -412,14 +412,20 @@ impl Group {
         context.send_to_group(node, self.shard, GroupMessage::Raft(probe, self.mark));
     }
 
-    /// raft-rs ignores an acknowledgement of the match index, such as that of a probe which nothing has preceded.
+    /// raft-rs ignores an acknowledgement of the match index, such as that of a probe which nothing has preceded. It
+    /// also lets a late rejection move the next index below that, and then ignores the acknowledgement of each probe.
     fn resume_follower(&mut self, node: NodeId, acknowledged_index: u64) {
         if self.is_leader()
             && acknowledged_index < self.get_last_entry().index
             && let Some(progress) = self.raw.raft.mut_prs().get_mut(node.0.into())
-            && (progress.matched, progress.next_idx) == (acknowledged_index, acknowledged_index + 1)
+            && progress.matched >= acknowledged_index
+            && progress.next_idx == acknowledged_index + 1
         {
-            progress.become_replicate();
+            if progress.matched == acknowledged_index {
+                progress.become_replicate()
+            } else {
+                progress.resume()
+            }
             self.raw.raft.send_append(node.0.into());
         }
     }

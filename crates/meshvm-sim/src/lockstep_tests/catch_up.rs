@@ -185,3 +185,37 @@ fn slow_link_carries_each_missed_entry_once() {
     assert_eq!(link.count_values(VALUE_BYTES), 3);
     assert!(cluster.get_shard_replica(follower, SHARD).applied_index >= committed_index);
 }
+
+#[test]
+fn follower_catches_up_after_its_rejections_arrive_in_reverse_order() {
+    let mut cluster = Cluster::elect_first_leader();
+    cluster.run_for(Duration::from_millis(300), |_, _, _| true);
+    let is_delivered = |sender, recipient, message: &PeerMessage| {
+        ![sender, recipient].contains(&VOTER)
+            || !["Append", "AppendResponse"].iter().any(|kind| has_raft_message(message, kind))
+    };
+    // Returns the message of `kind` that the next steps hold back.
+    let take_message = |cluster: &mut Cluster, kind: &str| {
+        cluster.undelivered.clear();
+        (0..3).for_each(|_| cluster.step_nodes(is_delivered));
+        let is_match = |(.., message): &(_, _, PeerMessage)| format!("{message:?}").contains(kind);
+        cluster.undelivered.drain(..).find(is_match).expect("a message was held back").2
+    };
+    let appends = [1, 2, 3].map(|version| {
+        let setting = meshvm_protocol::RetentionSetting { duration: None, version };
+        let request = Request::Shard(ShardId::METADATA, ShardRequest::SetRetention(setting));
+        cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(version), request });
+        take_message(&mut cluster, "entries: [(")
+    });
+    let [first_rejection, acknowledgement, second_rejection] = [1, 0, 2].map(|index| {
+        cluster.pass_input(VOTER, Input::Message { sender: FIRST_LEADER, message: appends[index].clone() });
+        take_message(&mut cluster, "AppendResponse")
+    });
+    for message in [acknowledgement, second_rejection, first_rejection] {
+        cluster.pass_input(FIRST_LEADER, Input::Message { sender: VOTER, message });
+    }
+    // The repeated entries are lost.
+    cluster.step_nodes(is_delivered);
+    cluster.run_for(Duration::from_secs(1), |_, _, _| true);
+    assert_eq!(cluster.get_replica(VOTER).applied_index, cluster.get_replica(FIRST_LEADER).applied_index);
+}

@@ -83,6 +83,32 @@ fn node_with_a_stalled_log_gets_no_replica_until_it_syncs() {
     cluster.run_until(is_target, |_, _, _| true);
 }
 
+#[test]
+fn move_leaves_a_node_whose_checkpoint_of_a_snapshot_hangs() {
+    let config = Config {
+        rebuild_timeout: Duration::from_secs(8),
+        retained_log_bytes: 0,
+        checkpoint_log_bytes: 1,
+        ..Config::default()
+    };
+    let mut cluster = Cluster::initialize(3, config);
+    let run_until = |cluster: &mut Cluster, duration, is_done: fn(&Cluster) -> bool| {
+        let deadline = cluster.now + Duration::from_secs(duration);
+        while cluster.now < deadline && !is_done(cluster) {
+            cluster.step_nodes(|_, _, _| true);
+            cluster.write_checkpoints(&ALL_NODES);
+        }
+        is_done(cluster)
+    };
+    run_until(&mut cluster, 1, |_| false);
+    cluster.config.checkpoint_log_bytes = Config::default().checkpoint_log_bytes;
+    cluster.add_joiner();
+    cluster.get_member(JOINER).is_checkpoint_stalled = true;
+    assert!(run_until(&mut cluster, 1, |cluster| cluster.get_map().count_moves() > 0));
+    assert!(!run_until(&mut cluster, 10, |cluster| cluster.get_map().count_moves() == 0));
+    assert!(run_until(&mut cluster, 20, |cluster| cluster.get_map().count_moves() == 0), "{:?}", cluster.get_map());
+}
+
 /// The fourth founder shares no shard with `FIRST_LEADER`, and knows a process that the disk of that node lacks.
 fn rebuild_with_former_peer(is_reachable_earlier: bool) {
     let start_cluster = |clock_seconds| {
