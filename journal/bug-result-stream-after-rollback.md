@@ -17,7 +17,7 @@ If a result is gone and the client is an admin, as all are without credentials, 
 | Stall the shard on any client's word | Any token that may read results could then stop a shard until `cluster recover`. |
 
 The last two rows left a lost launch, and a result that another role had read, without a stall. So each acknowledgement of a launch and each page now has a receipt:
-the shard's last applied entry, authenticated with a key that follows the cluster's token. A client that sees a loss returns its receipts. The shard stalls only if one is
+the shard's last applied entry, authenticated with a key that follows the cluster's token. A client returns its receipts when the epoch changes. The shard stalls only if one is
 authentic, and lies between two consecutive entries of its log (`state/receipts.rs`). No error of a client and no other token can cause that. A rotation of the cluster's token
 or 64 elections void a receipt, so the admin's report stays.
 

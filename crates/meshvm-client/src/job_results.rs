@@ -11,6 +11,7 @@ use tokio::time::sleep;
 use crate::catalog::{JOB_POLL_INTERVAL, SILENT_POLL_COUNT, refuse_deleted};
 use crate::job_control::JobSnapshot;
 use crate::result_cursor::ResultCursor;
+use crate::rollback_check::verify_all_receipts;
 use crate::{Client, FinishedProgram, Result, ResultBatch, ResultCounts, TaskStream};
 
 /// With a limited read-ahead, batches of this size add little to the memory of the pages.
@@ -194,11 +195,16 @@ impl Client {
         batches.page_gate = self.page_gate.clone();
         let page_permits = Arc::new(Semaphore::new(self.page_count_max.unwrap_or(shards.len())));
         let batch_bytes = if self.page_count_max.is_some() { SMALL_BATCH_BYTES } else { BATCH_BYTES };
+        // Each task holds a receiver, so the channel closes when the last one ends.
+        let (task_tracker, mut checks) = (tokio::sync::watch::Sender::new(()), Vec::new());
         for (shard, progress) in shards.into_iter().filter(|(_, progress)| progress.get_final_result_count() > 0) {
             let (mut cursor, sender, unread_count) =
                 (ResultCursor::new(&client, shard, job), sender.clone(), unread_count.clone());
             let (client, page_permits) = (client.clone(), page_permits.clone());
+            checks.push((shard, cursor.rollback_check.clone()));
+            let task_guard = task_tracker.subscribe();
             batches.spawn(async move {
+                let _task_guard = task_guard;
                 let mut end_index = progress.get_final_result_count();
                 let mut is_end_confirmed = end_index == progress.finished_count();
                 while cursor.next_index < end_index || !is_end_confirmed {
@@ -227,6 +233,10 @@ impl Client {
                 Ok(())
             });
         }
+        batches.spawn(async move {
+            task_tracker.closed().await;
+            verify_all_receipts(&client, &checks).await
+        });
         batches
     }
 

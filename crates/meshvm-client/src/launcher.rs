@@ -18,6 +18,7 @@ use crate::backlog::BacklogLimit;
 use crate::batching::{Batch, BatchReceiver, LAUNCH_BATCH_LENGTH_MAX, PIPELINE_DEPTH, SendLimit};
 use crate::job_control::count_launches;
 use crate::result_cursor::ResultCursor;
+use crate::rollback_check::{RollbackCheck, verify_all_receipts};
 use crate::{Client, ClientError, Result, ResultBatch};
 
 /// The unfinished programs per shard whose latency a run over partitions measures.
@@ -39,8 +40,16 @@ pub(crate) struct RunState {
     pub(crate) acknowledgement_times: Mutex<Option<(Instant, Instant)>>,
     pub(crate) new_count: AtomicU64,
     pub(crate) received_count: AtomicU64,
+    pub(crate) rollback_checks: Mutex<Vec<(ShardId, RollbackCheck)>>,
     pub(crate) is_submission_closed: AtomicBool,
     pub is_cancelled: AtomicBool,
+}
+
+impl RunState {
+    pub(crate) async fn verify_receipts(&self) -> Result<()> {
+        let checks = self.rollback_checks.lock().unwrap().clone();
+        verify_all_receipts(&self.client, &checks).await
+    }
 }
 
 impl Client {
@@ -82,6 +91,7 @@ pub(crate) async fn run_shard(
 ) -> Result<()> {
     let mut matcher = ResultMatcher { partition_prefix: run.partition_prefix.as_deref(), ..Default::default() };
     let mut cursor = ResultCursor::new(&run.client, shard, run.job);
+    run.rollback_checks.lock().unwrap().push((shard, cursor.rollback_check.clone()));
     let mut batches = pin!(unfold(queue.limit_batch_length(LAUNCH_BATCH_LENGTH_MAX), |mut queue| async {
         let batch = match &run.send_limit {
             Some(limit) => limit.receive_batch(&mut queue).await.map(|(batch, permit)| (batch, Some(permit))),
@@ -131,12 +141,14 @@ pub(crate) async fn run_shard(
         tokio::select! {
             () = backlog.wait_and_grow(), if is_queue_open && is_backlogged => {}
             batch = batches.next(), if is_queue_open && !is_backlogged && launches.len() < PIPELINE_DEPTH => match batch {
-                Some((batch, send_permit)) => launches.push(send_launches(&run, shard, batch, needs_definition, send_permit)),
+                Some((batch, send_permit)) => {
+                    let rollback_check = cursor.rollback_check.clone();
+                    launches.push(send_launches(&run, shard, batch, needs_definition, rollback_check, send_permit))
+                }
                 None => is_queue_open = false,
             },
             Some(acknowledgement) = launches.next() => {
-                let (program_ids, sent_at, reported_count, receipt) = acknowledgement?;
-                cursor.rollback_check.add_receipt(receipt);
+                let (program_ids, sent_at, reported_count) = acknowledgement?;
                 (needs_definition, new_count) = (false, new_count.max(reported_count));
                 if output.is_some() {
                     matcher.add_launches(program_ids, sent_at);
@@ -154,8 +166,9 @@ async fn send_launches(
     shard: ShardId,
     batch: Batch<Launch>,
     needs_definition: bool,
+    rollback_check: RollbackCheck,
     _send_permit: Option<SemaphorePermit<'_>>,
-) -> Result<(Vec<String>, Instant, u64, Receipt)> {
+) -> Result<(Vec<String>, Instant, u64)> {
     let program_ids: Vec<_> = batch.items.iter().map(|launch| launch.program_id.clone()).collect();
     let sent_at = Instant::now();
     let request = ShardRequest::Launch {
@@ -167,10 +180,11 @@ async fn send_launches(
     };
     let (new_count, receipt) = run.client.send_launch_request(shard, request).await?;
     drop(batch.permit);
+    rollback_check.verify_receipt(&run.client, shard, receipt).await?;
     let now = Instant::now();
     run.acknowledgement_times.lock().unwrap().get_or_insert((now, now)).1 = now;
     run.acknowledged_count.send_modify(|count| *count += program_ids.len() as u64);
-    Ok((program_ids, sent_at, new_count, receipt))
+    Ok((program_ids, sent_at, new_count))
 }
 
 /// Pairs a shard's results with acknowledged launches, in whichever order they arrive. A result without such a launch

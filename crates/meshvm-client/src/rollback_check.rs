@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use meshvm_protocol::{
-    Epoch, HistoryId, JobNumber, PageOrigin, ProgramResult, Receipt, RequestError, ShardId, ShardRequest,
+    Epoch, HistoryId, JobNumber, PageOrigin, ProgramResult, Receipt, RequestError, Response, ShardId, ShardRequest,
 };
 use twox_hash::XxHash3_64;
 
@@ -25,17 +25,32 @@ pub(crate) struct RollbackCheck {
     result_count: u64,
     result_hash: u64,
     checked: Arc<Mutex<CheckedHistories>>,
-    /// The latest one of each epoch.
+    /// The latest one of each epoch, until a leader of a later epoch has verified it.
     receipts: Arc<Mutex<BTreeMap<Epoch, Receipt>>>,
 }
 
 impl RollbackCheck {
-    pub(crate) fn add_receipt(&self, receipt: Receipt) {
-        let mut receipts = self.receipts.lock().unwrap();
-        let latest = receipts.entry(receipt.epoch).or_insert(receipt);
-        if receipt.index > latest.index {
-            *latest = receipt;
+    /// Keeps `receipt`, and fails if `shard` has lost the entry of one from an earlier epoch.
+    pub(crate) async fn verify_receipt(&self, client: &Client, shard: ShardId, receipt: Receipt) -> Result<()> {
+        let earlier_receipts: Vec<_> = {
+            let mut receipts = self.receipts.lock().unwrap();
+            let latest = receipts.entry(receipt.epoch).or_insert(receipt);
+            if receipt.index > latest.index {
+                *latest = receipt;
+            }
+            receipts.values().rev().skip(1).copied().collect()
+        };
+        self.send_receipts(client, shard, earlier_receipts).await
+    }
+
+    async fn send_receipts(&self, client: &Client, shard: ShardId, receipts: Vec<Receipt>) -> Result<()> {
+        if !receipts.is_empty() {
+            if client.send_request(shard, ShardRequest::VerifyReceipts(receipts.clone())).await? != Response::Done {
+                return Err(create_rollback_error(shard));
+            }
+            self.receipts.lock().unwrap().retain(|_, receipt| !receipts.contains(receipt));
         }
+        Ok(())
     }
 
     pub(crate) fn add_results(&mut self, results: &[ProgramResult]) {
@@ -54,7 +69,7 @@ impl RollbackCheck {
         origin: Option<PageOrigin>,
     ) -> Result<()> {
         let PageOrigin { history, receipt } = origin.unwrap_or_default();
-        self.add_receipt(receipt);
+        self.verify_receipt(client, shard, receipt).await?;
         let mut checked = *self.checked.lock().unwrap();
         let checks_results = self.result_count > 0 && checked.results != history;
         if let Some(boot_id) = history
@@ -74,8 +89,6 @@ impl RollbackCheck {
                 let _ = client.send_request(shard, ShardRequest::ReportLostResults { job, boot_id }).await;
             }
             if has_loss {
-                let receipts = self.receipts.lock().unwrap().values().rev().copied().collect();
-                let _ = client.send_request(shard, ShardRequest::VerifyReceipts(receipts)).await;
                 return Err(if progress.is_abandoned {
                     RequestError::JobAbandoned.into()
                 } else {
@@ -97,6 +110,15 @@ impl RollbackCheck {
         }
         Ok(current.result_hash)
     }
+}
+
+/// Fails if a shard has lost the entry of any receipt. A home that owes no more responses shows no change of its epoch.
+pub(crate) async fn verify_all_receipts(client: &Client, checks: &[(ShardId, RollbackCheck)]) -> Result<()> {
+    let verifications = checks.iter().map(|(shard, check)| {
+        let receipts = check.receipts.lock().unwrap().values().copied().filter(|receipt| receipt.index > 0).collect();
+        check.send_receipts(client, *shard, receipts)
+    });
+    futures_util::future::try_join_all(verifications).await.map(drop)
 }
 
 async fn is_job_purged(client: &Client, shard: ShardId, job: JobNumber) -> bool {

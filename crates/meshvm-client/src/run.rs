@@ -200,6 +200,7 @@ impl Client {
             acknowledgement_times: Default::default(),
             new_count: Default::default(),
             received_count: Default::default(),
+            rollback_checks: Default::default(),
             is_submission_closed: Default::default(),
             is_cancelled: Default::default(),
         });
@@ -385,7 +386,12 @@ async fn close_when_launched(
     program_count: u64,
 ) -> Result<()> {
     let _ = state.acknowledged_count.subscribe().wait_for(|&count| count == program_count).await;
-    state.client.close_submission(&job, key).await.map(|()| state.is_submission_closed.store(true, Relaxed))
+    let result = state.client.close_submission(&job, key).await;
+    // The disks that have lost the submission may have lost launches too.
+    if let Err(ClientError::Refused(RequestError::Invalid(_))) = result {
+        state.verify_receipts().await?;
+    }
+    result.map(|()| state.is_submission_closed.store(true, Relaxed))
 }
 
 async fn launch_inputs(
@@ -419,5 +425,6 @@ async fn launch_inputs(
             }
         }
     }
-    queues.finish().await
+    queues.finish().await?;
+    state.verify_receipts().await
 }

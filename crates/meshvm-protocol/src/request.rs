@@ -222,7 +222,7 @@ pub enum ShardRequest {
     SealJob {
         job: JobNumber,
     },
-    /// Stalls the shard if it has lost the entry of one of the receipts, and returns `Done`.
+    /// Returns `Done`, or stalls the shard and returns `EntryLost` if it has lost the entry of one of the receipts.
     VerifyReceipts(Vec<Receipt>),
     /// Metadata shard. Returns `Jobs`: a page of all jobs, also deleted ones, in the order of their names; empty at the end.
     ScanJobs {
@@ -415,6 +415,7 @@ pub enum Response {
     },
     /// The leader does not have the records for `ConfirmBatch`, so the client sends them again.
     BatchMissing,
+    EntryLost,
 }
 
 impl Response {

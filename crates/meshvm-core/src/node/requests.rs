@@ -92,8 +92,7 @@ impl Node {
                         Response::Done
                     }
                     ShardRequest::VerifyReceipts(receipts) => {
-                        replica.verify_receipts(&receipts, &self.raft_services, &mut self.context);
-                        Response::Done
+                        replica.verify_receipts(&receipts, &self.raft_services, &mut self.context)
                     }
                     ShardRequest::Recover { incarnation, step }
                         if replica.needs_audit() || replica.get_working_leader().is_some() =>

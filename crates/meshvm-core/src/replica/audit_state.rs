@@ -1,9 +1,10 @@
 //! Whether a replica may serve, or waits for the audit of its shard (see `recovery`).
 
-use meshvm_protocol::{AuditState, Epoch, JobNumber, Receipt};
+use meshvm_protocol::{AuditState, Epoch, JobNumber, Receipt, RequestError, Response};
 
 use super::Replica;
 use crate::context::Context;
+use crate::error::create_busy_error;
 use crate::raft::RaftServices;
 use crate::state::ControlEntry;
 
@@ -58,13 +59,21 @@ impl Replica {
         receipts: &[Receipt],
         raft_services: &RaftServices,
         context: &mut Context,
-    ) {
+    ) -> Response {
         let is_lost = |&&receipt: &&Receipt| self.shard.has_lost_entry(receipt, &context.receipt_key, context.founding);
-        if self.leader.is_some()
-            && self.group.can_propose()
-            && let Some(Receipt { epoch, index, .. }) = receipts.iter().take(RECEIPT_COUNT_MAX).find(is_lost)
-        {
-            self.report_regression(&format!("a client has entry {index} of epoch {epoch}"), raft_services, context);
+        let (shard, is_serving) = (self.shard.id, self.leader.is_some() && self.group.can_propose());
+        match receipts.iter().take(RECEIPT_COUNT_MAX).find(is_lost) {
+            Some(_) if self.shard.ledger.has_regressed => Response::EntryLost,
+            Some(Receipt { epoch, index, .. }) if is_serving => {
+                self.report_regression(&format!("a client has entry {index} of epoch {epoch}"), raft_services, context);
+                Response::EntryLost
+            }
+            None if is_serving => Response::Done,
+            _ if self.group.is_leader() => Response::Error(create_busy_error(format!("shard {shard} is not serving"))),
+            _ => Response::Error(RequestError::NotLeader {
+                shard,
+                leader: self.group.get_leader(raft_services, context),
+            }),
         }
     }
 

@@ -28,7 +28,10 @@ fn only_the_authentic_receipt_of_a_lost_launch_stalls_its_shard() {
 
     let forged_receipt = Receipt { index: lost_receipt.index + 1, ..lost_receipt };
     for (receipts, expected) in [(vec![kept_receipt, forged_receipt, later_receipt], 0), (vec![lost_receipt], 1)] {
-        assert_eq!(cluster.call_shard(shard, ShardRequest::VerifyReceipts(receipts)), Response::Done);
+        assert_eq!(
+            cluster.call_shard(shard, ShardRequest::VerifyReceipts(receipts)),
+            [Response::Done, Response::EntryLost][expected as usize]
+        );
         assert_eq!(cluster.sum_counter("regressions_detected"), expected);
     }
 }

@@ -123,6 +123,10 @@ enum ClientEvidence {
     AdminLaunch,
     /// `job results` has read it, not `run`.
     ListedResult,
+    /// The job's count of launches is as high as the client's, because of another client's program.
+    SharedJobLaunch,
+    /// The client reads no results, and has more inputs to launch.
+    DetachedLaunch,
 }
 
 #[test]
@@ -143,6 +147,50 @@ fn shard_stalls_if_it_has_lost_a_result_that_a_writer_has_read() {
 #[test]
 fn shard_stalls_if_it_has_lost_an_acknowledged_launch() {
     check_open_result_stream(ClientEvidence::AdminLaunch);
+}
+
+#[test]
+fn shard_stalls_if_it_has_lost_a_launch_of_a_shared_job() {
+    check_open_result_stream(ClientEvidence::SharedJobLaunch);
+}
+
+#[test]
+fn shard_stalls_if_it_has_lost_a_launch_of_a_detached_run() {
+    check_open_result_stream(ClientEvidence::DetachedLaunch);
+}
+
+#[test]
+fn job_results_fails_if_a_finished_home_has_lost_a_result() {
+    let test = &start_with_options(ClusterOptions { shard_count: Some(2), ..ClusterOptions::new(3) });
+    let map = test.cluster.monitor().get_cluster_map().unwrap();
+    let gates = [1, 2].map(|shard| {
+        let mut names = (0..).map(|index| format!("g{index}"));
+        names.find(|id| map.locate_program(JobNumber(1), id) == ShardId(shard)).unwrap()
+    });
+    let source = "from meshvm import get, hop\ndef main(gate):\n    hop('gates')\n    while not get(gate):\n        hop('gates')\n";
+    test.sandbox.write_file("gate.py", source);
+    let inputs = gates.each_ref().map(|gate| serde_json::json!({"id": gate, "input": gate}).to_string());
+    test.sandbox.write_file("gates.jsonl", inputs.join("\n"));
+    let open_gate = |key: &str| {
+        let record = serde_json::json!({"partition": "gates", "key": key, "value": 1});
+        test.sandbox.write_file("gate.jsonl", record.to_string());
+        test.run_client(&["import", "gate.jsonl"]).assert_success();
+    };
+    let start_client =
+        |arguments: &str| test.sandbox.spawn_command(test.cluster.build_client_command().args(arguments.split(' ')));
+    test.cluster.get_node(NodeId(3)).kill().unwrap();
+    let run = "run gate.py --inputs=gates.jsonl --max-hops=100000000 --job-id=job";
+    wait_for_exit(start_client(&format!("{run} --detach"))).assert_success();
+    copy_disks(test, [1, 2]);
+    let mut reader = start_client("job results job --request-timeout=600");
+    open_gate(&gates[0]);
+    reader.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    kill_process(Pid::from_child(&reader), Signal::STOP).unwrap();
+    restore_disks(test, [1, 2], RESTORE_IN_PLACE);
+    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+    open_gate(&gates[1]);
+    kill_process(Pid::from_child(&reader), Signal::CONT).unwrap();
+    wait_for_exit(reader).assert_error("has lost results or launches");
 }
 
 fn check_open_result_stream(evidence: ClientEvidence) {
@@ -187,13 +235,37 @@ fn check_open_result_stream(evidence: ClientEvidence) {
     };
     test.cluster.get_node(NodeId(3)).kill().unwrap();
     let mut reader;
-    if evidence == ClientEvidence::AdminLaunch {
+    if matches!(
+        evidence,
+        ClientEvidence::AdminLaunch | ClientEvidence::SharedJobLaunch | ClientEvidence::DetachedLaunch
+    ) {
         let arguments = r#"run gate.py --id=a --input="a" --max-hops=100000000 --job-id=job --detach"#;
         test.run_client(&Vec::from_iter(arguments.split(' '))).assert_success();
         copy_disks(test, [1, 2]);
-        reader = start_run("job");
-        wait_for_count("job", "launched_count", 2);
+        if evidence == ClientEvidence::SharedJobLaunch {
+            test.sandbox.write_file("gates.jsonl", r#"{"id": "b", "input": "b"}"#);
+        }
+        if evidence == ClientEvidence::DetachedLaunch {
+            let inputs =
+                (0..100).map(|index| format!("{}\n", serde_json::json!({"id": index.to_string(), "input": "b"})));
+            test.sandbox.write_file("gates.jsonl", String::from_iter(inputs));
+            let arguments = "run gate.py --inputs=gates.jsonl --max-hops=100000000 --job-id=job --detach --rate=2";
+            reader = test.sandbox.spawn_command(test.cluster.build_client_command().args(arguments.split(' ')));
+            // The client has the acknowledgements of all but its last few launches.
+            wait_until("five programs are launched", TIMEOUT, || {
+                Ok(test.run_client(&["job", "status", "job", "--json"]).parse_json()["launched_count"].as_u64()
+                    >= Some(5))
+            })
+            .unwrap();
+        } else {
+            reader = start_run("job");
+            wait_for_count("job", "launched_count", 2);
+        }
+        // A stall of shard 1 during the audit would leave the metadata shard unconfirmed.
+        kill_process(Pid::from_child(&reader), Signal::STOP).unwrap();
         restore_disks(test, [1, 2], RESTORE_IN_PLACE);
+        test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+        kill_process(Pid::from_child(&reader), Signal::CONT).unwrap();
     } else {
         reader = if evidence == ClientEvidence::ListedResult {
             test.run_client(&[
