@@ -17,25 +17,24 @@ pub(crate) const ORIGIN_FILE: &str = "origin";
 pub struct CopiedDirectory(PathBuf);
 
 impl CopiedDirectory {
-    /// Call before the log is opened. A directory that has no origin yet counts as the original.
+    /// Call before the log is opened. In a directory that has no origin yet, only the log files can show a copy.
     pub(crate) fn detect(directory: &Path, log_directory: &Path) -> io::Result<Option<Self>> {
         let path = directory.join(ORIGIN_FILE);
-        if !path.try_exists()? {
-            return write_origin(directory).map(|()| None);
-        }
-        let origin = path.metadata().add_context("inspect", &path)?;
+        let origin = path.try_exists()?.then(|| path.metadata().add_context("inspect", &path)).transpose()?;
+        let origin_time = origin.as_ref().and_then(|origin| origin.modified().ok());
         // `rsync` replaces only the files that differ. Those are then newer than their last modification.
-        let is_restored = |file: Metadata| {
-            file.created().is_ok_and(|time| Some(time) > file.modified().ok().max(origin.modified().ok()))
-        };
+        let is_restored =
+            |file: Metadata| file.created().is_ok_and(|time| Some(time) > file.modified().ok().max(origin_time));
         let mut log_files = log_directory.read_dir().into_iter().flatten().flatten();
-        if fs::read(&path).add_context("read", &path)? == identify_file(&origin).as_bytes()
-            && !log_files.any(|file| file.metadata().is_ok_and(is_restored))
-        {
-            return Ok(None);
+        if !log_files.any(|file| file.metadata().is_ok_and(is_restored)) {
+            let Some(origin) = origin else { return write_origin(directory).map(|()| None) };
+            if fs::read(&path).add_context("read", &path)? == identify_file(&origin).as_bytes() {
+                return Ok(None);
+            }
         }
         // The verdict must outlast the next write to the log.
         build_write_options()
+            .create(true)
             .truncate(true)
             .open(&path)
             .and_then(|file| file.sync_all())

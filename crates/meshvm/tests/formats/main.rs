@@ -72,7 +72,10 @@ impl RestoredCluster {
     fn start(fixture_path: &Path) -> Self {
         let sandbox = Sandbox::new();
         let decoder = zstd::Decoder::new(File::open(fixture_path).unwrap()).unwrap();
-        tar::Archive::new(decoder).unpack(sandbox.scope.directory()).unwrap();
+        let mut archive = tar::Archive::new(decoder);
+        // With their old modification times, the log files would count as copies, and wait for `accept-disks`.
+        archive.set_preserve_mtime(false);
+        archive.unpack(sandbox.scope.directory()).unwrap();
         let metadata = meshvm_storage::read_metadata(&sandbox.get_path("node-1")).unwrap().unwrap();
         let (addresses, address_lock, credentials, credentials_option) = if metadata.format_version == 1 {
             (replace_addresses(&sandbox), None, None, "")

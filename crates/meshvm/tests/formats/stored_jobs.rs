@@ -77,7 +77,10 @@ fn jobs_of_format_version_2_are_recognized_by_their_code() {
 
 fn restore_archive(archive: &[u8]) -> TestCluster {
     let cluster = TestCluster::start(ClusterOptions::new(3));
-    tar::Archive::new(zstd::Decoder::new(archive).unwrap()).unpack(cluster.sandbox.scope.directory()).unwrap();
+    let mut archive = tar::Archive::new(zstd::Decoder::new(archive).unwrap());
+    // With their old modification times, the log files would count as copies, and wait for `accept-disks`.
+    archive.set_preserve_mtime(false);
+    archive.unpack(cluster.sandbox.scope.directory()).unwrap();
     cluster.run_client(&["restore", "backup"]).assert_success();
     cluster
 }

@@ -83,6 +83,12 @@ fn copied_directories_need_a_witness_or_the_operator() {
     assert_restored_disks_need_the_operator(r#"rm -r "$2"; cp -r "$1" "$2""#);
 }
 
+/// Releases up to 0.2.0 wrote no `origin`.
+#[test]
+fn copied_directories_without_an_origin_need_the_operator() {
+    assert_restored_disks_need_the_operator(r#"rm -r "$2"; cp -a "$1" "$2"; rm "$2"/origin"#);
+}
+
 /// The lost import has left no trace in any other shard.
 #[test]
 fn two_copied_directories_need_the_operator_despite_a_witness() {
