@@ -79,6 +79,18 @@ impl Client {
         let ids = submission.ids.ok_or_else(|| ClientError::unexpected_response("a submission with ids"))?;
         let has_other_owner = options.job_id.is_some() && job.owner.is_some() && job.run_phase < RunPhase::Detached;
         let comparison = Comparison { client: self, opening: &opener.opening, inputs };
+        // An earlier release may have converted the same file differently. The homes would refuse the run only after it
+        // has launched other programs, and then neither conversion could resume the job.
+        if job.precedes_format_version_3() && options.job_id.is_some() && inputs.partition_prefix().is_none() {
+            let differing_id = tokio::select! {
+                id = comparison.find_differing_input(&job) => id?,
+                error = self.send_launch_heartbeats(&job.name) => return Err(error),
+            };
+            if let Some(id) = differing_id {
+                return Err(ClientError::from(RequestError::LaunchConflict(id))
+                    .explain_launch_conflict(&inputs.get_type_causes()));
+            }
+        }
         let is_partial = has_other_owner
             && tokio::select! {
                 is_covered = comparison.covers_owner_submission(&job) => !is_covered?,

@@ -239,7 +239,7 @@ impl Comparison<'_> {
     }
 
     /// Returns the id of a program that `job` has launched with another input.
-    async fn find_differing_input(&self, job: &JobRecord) -> Result<Option<String>> {
+    pub(super) async fn find_differing_input(&self, job: &JobRecord) -> Result<Option<String>> {
         let mut chunks = self.inputs.clone().into_launches(self.client);
         while let Some(launches) = chunks.next().await? {
             let ids = launches.iter().map(|launch| launch.program_id.clone()).collect();

@@ -75,6 +75,19 @@ fn jobs_of_format_version_2_are_recognized_by_their_code() {
     assert_eq!(Vec::from_iter(records.iter().map(|record| &record["value"]["count"])), [1; 3 * PROGRAM_COUNT]);
 }
 
+#[test]
+fn job_of_format_version_2_refuses_another_input_before_any_launch() {
+    let cluster = restore_archive(include_bytes!("stored_jobs_2.tar.zst"));
+    let inputs = std::fs::read_to_string(cluster.sandbox.get_path("named.jsonl")).unwrap();
+    // In reverse order, the ids that are not launched come first.
+    let lines = Vec::from_iter(inputs.lines().rev().map(|line| line.replace("}}", r#", "amount": "19.90"}}"#)));
+    cluster.sandbox.write_file("converted.jsonl", lines.join("\n"));
+    let run_job =
+        |file_name| cluster.run_client(&["run", "count.py", "--job-id=named", "--rate=20", "--inputs", file_name]);
+    run_job("converted.jsonl").assert_error("with another input");
+    run_job("named.jsonl").assert_success();
+}
+
 fn restore_archive(archive: &[u8]) -> TestCluster {
     let cluster = TestCluster::start(ClusterOptions::new(3));
     let mut archive = tar::Archive::new(zstd::Decoder::new(archive).unwrap());
