@@ -30,12 +30,12 @@ def encode_parquet(table, **options):
 def import_values(client, tmp_path):
     """Return a function that imports a table or a Parquet file with a column `key`, and returns the stored values."""
 
-    def import_source(source):
+    def import_source(source, **options):
         if isinstance(source, bytes):
             (tmp_path / "table.parquet").write_bytes(source)
             source = tmp_path / "table.parquet"
         partition = uuid.uuid4().hex
-        client.import_records(source, partition_template=partition)
+        client.import_records(source, partition_template=partition, **options)
         return [value for _, value in client.scan(partition)]
 
     return import_source
@@ -284,6 +284,45 @@ def test_cells_without_a_common_type_keep_their_values(import_values, layout, ce
     elif layout != "column":
         frame = frame.set_index("x" if layout == "index" else ["key", "x"])
     assert repr([value["x"] for value in import_values(frame)]) == repr(expected)
+
+
+def test_rows_of_a_series_are_flat_although_their_keys_differ(client):
+    def import_series(*fields):
+        rows = [{"partition": "ragged", "key": str(index), **row} for index, row in enumerate(fields)]
+        client.import_records(pandas.Series(rows))
+        return [value for _, value in client.scan("ragged")]
+
+    for rows in [
+        [{"value": {"cents": 1}, "note": "x"}, {"value": {"cents": 2}}],
+        [{"x": None}, {"y": 1}],
+        [{}, {"x": "a", "y": 1}],
+    ]:
+        assert import_series(*rows) == rows
+    with pytest.raises(MeshvmError, match="row 2 of the Series is not a dict"):
+        client.import_records(pandas.Series([{"partition": "ragged", "key": "0"}, None]))
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected"),
+    [
+        (
+            [pandas.Timestamp(1001), pandas.Timestamp(1000)],
+            ["1970-01-01T00:00:00.000001001", "1970-01-01T00:00:00.000001"],
+        ),
+        ([pandas.Timedelta(1001), pandas.Timedelta(1000)], [1.001e-6, 1e-6]),
+        ([3, numpy.float16(1.5)], [3, 1.5]),
+        ([[3], [numpy.float16(1.5)]], [[3], [1.5]]),
+    ],
+)
+def test_object_column_keeps_the_precision_of_its_cells(import_values, cells, expected):
+    frame = pandas.DataFrame({"key": ["a", "b"], "x": pandas.Series(cells, dtype=object)})
+    for source in (frame, pandas.Series([{"key": key, "x": cell} for key, cell in zip("ab", cells, strict=True)])):
+        assert [value["x"] for value in import_values(source)] == expected
+
+
+def test_declared_type_reads_bytes_among_other_cells_as_utf_8(import_values):
+    frame = pandas.DataFrame({"key": ["a", "b"], "x": [b"ab", "cd"]})
+    assert import_values(frame, column_types={"x": "str"}) == [{"x": "ab"}, {"x": "cd"}]
 
 
 def test_elements_of_sets_keep_their_values(import_values):

@@ -21,6 +21,9 @@ class Table(Protocol):
 FilePath = str | os.PathLike[str]
 Rows = FilePath | Table | Iterable[Mapping[str, Any]]
 
+# The cell of a row that lacks the column.
+_ABSENT = object()
+
 
 def _is_library_instance(value: object, module_name: str, class_name: str) -> bool:
     """Like `isinstance`, without importing the module."""
@@ -28,15 +31,19 @@ def _is_library_instance(value: object, module_name: str, class_name: str) -> bo
 
 
 def unpack_series(rows: Any) -> Any:
-    """Return a Series of rows as a DataFrame, or as an iterable if no one set of columns fits all of them."""
+    """Return a Series of rows as a DataFrame with the columns of all of them."""
     if _is_library_instance(rows, "polars", "Series") and rows.dtype == sys.modules["polars"].Struct:
         return rows.struct.unnest()
     if not _is_library_instance(rows, "pandas", "Series") or rows.dtype != object or rows.empty:
         return rows
-    cells = list(rows)
-    if all(isinstance(cell, dict) and cell.keys() == cells[0].keys() for cell in cells):
-        return sys.modules["pandas"].DataFrame(cells, dtype=object)
-    return map(_convert_cell, cells)
+    for row_number, row in enumerate(rows, 1):
+        if not hasattr(row, "keys"):
+            raise MeshvmError(f"the table: row {row_number} of the Series is not a dict")
+    dicts = list(map(dict, rows))
+    pandas, titles = sys.modules["pandas"], dict.fromkeys(title for row in dicts for title in row)
+    return pandas.DataFrame(
+        {title: pandas.Series([row.get(title, _ABSENT) for row in dicts], dtype=object) for title in titles}
+    )
 
 
 def split_table(table: Any) -> Iterator[Any]:
@@ -104,7 +111,7 @@ def _prepare_pandas_frame(frame: Any) -> Any:
     schema = table.schema
     level_titles = (schema.pandas_metadata or {})["index_columns"]
     for index in [*json_columns, *(schema.get_field_index(level_titles[number]) for number in json_levels)]:
-        schema = schema.set(index, schema.field(index).with_metadata({"ARROW:extension:name": "arrow.json"}))
+        schema = schema.set(index, schema.field(index).with_metadata({"ARROW:extension:name": "meshvm.cell"}))
     return pyarrow.Table.from_arrays(table.columns, schema=schema)
 
 
@@ -115,7 +122,14 @@ def _needs_json(cells: Any) -> bool:
 
 
 def _encode_cells(cells: Any) -> Any:
-    return sys.modules["pandas"].Index([encode_value(_convert_cell(cell)) for cell in cells], name=cells.name)
+    return sys.modules["pandas"].Index(list(map(_encode_cell, cells)), dtype=object, name=cells.name)
+
+
+def _encode_cell(cell: Any) -> bytes | None:
+    """Return an element of the Arrow extension type `meshvm.cell`, which `arrow_values.rs` defines."""
+    if cell is _ABSENT:
+        return None
+    return b"b" + cell if isinstance(cell, bytes | bytearray) else encode_value(_convert_cell(cell)).encode()
 
 
 def _convert_cell(value: Any) -> Any:
@@ -134,7 +148,9 @@ def _convert_cell(value: Any) -> Any:
         case date() | time():
             return value.isoformat()
         case timedelta() | numpy.timedelta64():
-            return pandas.Timedelta(value).total_seconds()
+            return float(pandas.Timedelta(value).to_timedelta64() / numpy.timedelta64(1, "s"))
+        case numpy.floating():
+            return float(value)
         case Decimal():
             return f"{value:f}" if "." in f"{value:f}" else int(value)
         case bytes() | bytearray():
@@ -150,6 +166,9 @@ def _classify_type(value_type: type) -> type:
     groups = [
         (bool, numpy.bool_),
         (numpy.timedelta64,),
+        # Among integers, pyarrow truncates these.
+        (numpy.float16,),
+        (numpy.longdouble,),
         (float, int, Decimal, numpy.number),
         (str,),
         (bytes, bytearray),
@@ -159,14 +178,22 @@ def _classify_type(value_type: type) -> type:
     return next((group[0] for group in groups if issubclass(value_type, group)), value_type)
 
 
+def _count_nanoseconds(value: datetime | timedelta) -> int:
+    return getattr(value, "nanosecond", 0) or getattr(value, "nanoseconds", 0)
+
+
 def _lacks_common_type(cells: Iterable[Any]) -> bool:
-    """pyarrow would convert all `cells` to the type and the time zone of one, and drop the offset of a `time`."""
+    """pyarrow would give all `cells` the type and the time zone of one, and drop nanoseconds and a `time`'s offset."""
     array = sys.modules["numpy"].fromiter(cells, dtype=object)
     values = array[~sys.modules["pandas"].isna(array)].tolist()
     value_types = set(map(_classify_type, set(map(type, values))))
     if len(value_types) != 1:
         return bool(value_types)
     (value_type,) = value_types
+    if value_type is object:
+        return True
+    if issubclass(value_type, datetime | timedelta) and any(map(_count_nanoseconds, values)):
+        return True
     if issubclass(value_type, datetime):
         return len({value.tzinfo is None for value in values}) > 1
     if issubclass(value_type, time):

@@ -16,9 +16,14 @@ use crate::json::write_member;
 /// Appends the element with the given index.
 type Encoder<'a> = Box<dyn Fn(usize, &mut Vec<u8>) -> Result<(), String> + 'a>;
 
+/// The extension type of the Python client for binary cells without a common type. Each is JSON, or `BYTES_TAG` followed
+/// by bytes. A null omits the field from its row.
+const CELL_EXTENSION: &str = "meshvm.cell";
+const BYTES_TAG: &[u8] = b"b";
+
 pub(super) struct ObjectEncoder<'a> {
-    /// The name of each field, the text before its value, and its encoder.
-    members: Vec<(&'a str, Vec<u8>, Encoder<'a>)>,
+    /// The name of each field, the text before its value, its encoder, and the array whose nulls omit it.
+    members: Vec<(&'a str, Vec<u8>, Encoder<'a>, Option<&'a ArrayRef>)>,
 }
 
 impl<'a> ObjectEncoder<'a> {
@@ -27,16 +32,19 @@ impl<'a> ObjectEncoder<'a> {
         let mut members = Vec::new();
         for (field, array, prefers_text) in fields {
             let mut prefix = Vec::new();
-            write_member(if members.is_empty() { b"" } else { b"," }, field.name(), &mut prefix);
+            write_member(b"", field.name(), &mut prefix);
             prefix.push(b':');
-            members.push((field.name().as_str(), prefix, create_encoder(field, array, prefers_text)?));
+            let cells = (field.extension_type_name() == Some(CELL_EXTENSION)).then_some(array);
+            members.push((field.name().as_str(), prefix, create_encoder(field, array, prefers_text)?, cells));
         }
         Ok(Self { members })
     }
 
     pub(super) fn write_object(&self, index: usize, output: &mut Vec<u8>) -> Result<(), String> {
         output.push(b'{');
-        for (name, prefix, encode) in &self.members {
+        let members = self.members.iter().filter(|(.., cells)| cells.is_none_or(|cells| cells.is_valid(index)));
+        for (position, (name, prefix, encode, _)) in members.enumerate() {
+            output.extend((position > 0).then_some(b','));
             output.extend_from_slice(prefix);
             encode(index, output).map_err(|message| format!("in the column {name:?}, {message}"))?;
         }
@@ -55,12 +63,19 @@ pub(super) fn create_encoder<'a>(
     let refuse =
         |name: &dyn Display| Err(format!("the column {:?} has the type {name}; cast it to a string", field.name()));
     let extension = field.extension_type_name();
-    if let Some(name) = extension.filter(|name| ![Bool8::NAME, Json::NAME, Uuid::NAME].contains(name)) {
+    if let Some(name) = extension.filter(|name| ![Bool8::NAME, Json::NAME, Uuid::NAME, CELL_EXTENSION].contains(name)) {
         return refuse(&name);
     }
     let encode: Encoder = match array.data_type() {
         DataType::Int8 if extension == Some(Bool8::NAME) => encode_with(|index, output| {
             write_member(b"", &(array.as_primitive::<Int8Type>().value(index) != 0), output)
+        }),
+        DataType::Binary if extension == Some(CELL_EXTENSION) => Box::new(move |index, output| {
+            let cell = array.as_binary::<i32>().value(index);
+            match cell.strip_prefix(BYTES_TAG) {
+                Some(bytes) => write_bytes(bytes, false, prefers_text, output),
+                None => write_json_text(cell, output),
+            }
         }),
         DataType::Null => encode_with(|_, output| output.extend_from_slice(b"null")),
         DataType::Boolean => encode_with(|index, output| write_member(b"", &array.as_boolean().value(index), output)),
@@ -180,29 +195,33 @@ fn encode_strings<'a>(field: &Field, array: impl ArrayAccessor<Item = &'a str> +
     if field.extension_type_name() != Some(Json::NAME) {
         return encode_with(move |index, output| write_member(b"", array.value(index), output));
     }
-    Box::new(move |index, output| {
-        let mut document = Vec::new();
-        meshvm_document::encode_json(array.value(index).as_bytes(), &mut document)
-            .and_then(|()| meshvm_document::write_json(&document, output))
-            .map_err(|error| error.to_string())
-    })
+    Box::new(move |index, output| write_json_text(array.value(index).as_bytes(), output))
+}
+
+fn write_json_text(text: &[u8], output: &mut Vec<u8>) -> Result<(), String> {
+    let mut document = Vec::new();
+    meshvm_document::encode_json(text, &mut document)
+        .and_then(|()| meshvm_document::write_json(&document, output))
+        .map_err(|error| error.to_string())
 }
 
 fn encode_bytes<'a>(field: &Field, array: impl ArrayAccessor<Item = &'a [u8]> + 'a, prefers_text: bool) -> Encoder<'a> {
     let is_uuid = field.extension_type_name() == Some(Uuid::NAME);
-    Box::new(move |index, output| {
-        if prefers_text && !is_uuid {
-            write_member(b"", str::from_utf8(array.value(index)).map_err(|error| error.to_string())?, output);
-            return Ok(());
-        }
-        output.push(b'"');
-        for (offset, byte) in array.value(index).iter().enumerate() {
-            output.extend((is_uuid && matches!(offset, 4 | 6 | 8 | 10)).then_some(b'-'));
-            output.extend([byte >> 4, byte & 15].map(|digit| b"0123456789abcdef"[usize::from(digit)]));
-        }
-        output.push(b'"');
-        Ok(())
-    })
+    Box::new(move |index, output| write_bytes(array.value(index), is_uuid, prefers_text, output))
+}
+
+fn write_bytes(bytes: &[u8], is_uuid: bool, prefers_text: bool, output: &mut Vec<u8>) -> Result<(), String> {
+    if prefers_text && !is_uuid {
+        write_member(b"", str::from_utf8(bytes).map_err(|error| error.to_string())?, output);
+        return Ok(());
+    }
+    output.push(b'"');
+    for (offset, byte) in bytes.iter().enumerate() {
+        output.extend((is_uuid && matches!(offset, 4 | 6 | 8 | 10)).then_some(b'-'));
+        output.extend([byte >> 4, byte & 15].map(|digit| b"0123456789abcdef"[usize::from(digit)]));
+    }
+    output.push(b'"');
+    Ok(())
 }
 
 /// Writes what Python's `isoformat` does. A timestamp with a time zone is written in UTC.
