@@ -89,6 +89,11 @@ pub(crate) async fn import_records(
     } else if content_type.starts_with(b"text/csv") {
         options.format = Some(FileFormat::Csv);
     }
+    for parameter in String::from_utf8_lossy(&content_type).split(';') {
+        if let Some(charset) = parameter.trim().strip_prefix("charset=") {
+            options.apply_charset(charset.trim_matches('"'));
+        }
+    }
     let forwarder = BodyForwarder::new(request.into_body(), &api.spool_quota);
     let (client, mut slot) = (api.get_client().await?, api.import_slots.acquire_slot().await);
     let ((frame_sender, frames), (check_sender, checks)) = (mpsc::channel(1), mpsc::unbounded_channel());

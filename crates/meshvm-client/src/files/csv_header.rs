@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
-use super::CsvOptions;
 use super::csv_delimiter::{DELIMITERS, choose_delimiter};
 use super::csv_numbers::is_digits;
-use super::csv_rows::{Row, RowBlock, RowError, RowParser, count_line_breaks, truncate_text};
+use super::csv_rows::{Row, RowBlock, RowError, RowParser, count_line_breaks, get_valid_lines, truncate_text};
 use super::rows::RowLayout;
 use super::template::{find_column, is_same_title};
+use super::{CsvOptions, QuoteStyle};
 
 /// The header must end within this many bytes.
 pub(super) const HEADER_SEARCH_BYTES: usize = 256 << 10;
@@ -136,7 +136,7 @@ impl Header {
                 );
             }
         }
-        if has_header_row && row.len() == 1 && self.title_count > 1 && self.is_delimited_header(row.get_cell(0)) {
+        if has_header_row && self.title_count > 1 && self.is_delimited_header(row) {
             return Err("the row is a second header with another delimiter; import each file by itself".to_owned());
         }
         let has_title = |&index: &usize| row.iter_cells().any(|cell| is_same_title(cell, &self.titles[index]));
@@ -155,7 +155,11 @@ impl Header {
             // A number shows data, unless it resembles a numeric title, or several names are their own titles.
             let is_own_title = |&index: &usize| self.is_name_column(index) && row.get_cell(index) == self.titles[index];
             let is_data = || {
-                let resembles_title = |cell: &str| self.titles.iter().any(|title| may_follow_title(cell, title));
+                // Titles that count from 0 are indexes.
+                let resembles_title = |cell: &str| {
+                    self.titles.iter().any(|title| may_follow_title(cell, title))
+                        && (is_digits(cell) || self.titles.iter().all(|title| title != "0"))
+                };
                 row.iter_cells().any(|cell| is_number(cell) && !resembles_title(cell))
                     && (0..self.titles.len()).filter(is_own_title).count() < 2
             };
@@ -177,14 +181,20 @@ impl Header {
         Err(format!("the row has {} cells, but the header has {}; {hint}", row.len(), self.titles.len()))
     }
 
-    /// Whether some delimiter splits `cell` into parts among which are the titles of all names.
-    fn is_delimited_header(&self, cell: &str) -> bool {
-        DELIMITERS.into_iter().map(char::from).filter(|&delimiter| cell.contains(delimiter)).any(|delimiter| {
-            let parts = cell.split(delimiter).map(|part| part.trim().trim_matches('"'));
-            self.name_indexes
-                .iter()
-                .flatten()
-                .all(|&index| parts.clone().any(|part| is_same_title(part, &self.titles[index])))
+    /// Whether another delimiter splits `row` into parts among which are the titles of all names. In a row of several
+    /// cells it must occur in the first one or in a name, and a number or a `|` shows data.
+    fn is_delimited_header(&self, row: Row) -> bool {
+        let iter_name_indexes = || self.name_indexes.iter().flatten().copied();
+        DELIMITERS.into_iter().map(char::from).any(|delimiter| {
+            let split_cell = |index| row.get_cell(index).split(delimiter).map(|part| part.trim().trim_matches('"'));
+            let is_split = |index: &usize| row.get_cell(*index).contains(delimiter);
+            let has_titles = |cell_index| {
+                iter_name_indexes()
+                    .all(|index| split_cell(cell_index).any(|part| is_same_title(part, &self.titles[index])))
+            };
+            (row.len() == 1 || ![self.delimiter.into(), '|'].contains(&delimiter))
+                && [0].into_iter().chain(iter_name_indexes()).filter(is_split).any(has_titles)
+                && (row.len() == 1 || !(0..row.len()).flat_map(split_cell).any(is_number))
         })
     }
 
@@ -202,12 +212,19 @@ fn is_number(cell: &str) -> bool {
     is_digits(&cell.replace(['.', ',', '-'], ""))
 }
 
-/// Whether `number` could be in the series of a numeric `title`. Any can, except that a series of dates keeps its year.
+/// Whether `number` could be in the series of a numeric `title`. Any can, except that a series of dates keeps its year,
+/// and that a fraction follows only a smaller integer.
 fn may_follow_title(number: &str, title: &str) -> bool {
     let has_year = |text: &str| {
         text.split(['.', '-'])
             .any(|part| part.len() >= 4 && ["19", "20"].iter().any(|century| part.starts_with(century)))
     };
+    if let (Ok(title), Ok(value)) = (title.parse::<u32>(), number.replace(',', ".").parse::<f64>())
+        && !is_digits(number)
+        && value < title.into()
+    {
+        return false;
+    }
     is_number(title) && (!has_year(title) || has_year(number) || title.len() == number.len())
 }
 
@@ -220,20 +237,25 @@ pub(super) struct TitleDetector {
     last_rows: VecDeque<(u64, u64)>,
 }
 
-fn get_cell_mask(row: Row) -> u64 {
-    row.iter_cells()
-        .take(u64::BITS as usize)
-        .enumerate()
-        .map(|(index, cell)| u64::from(!cell.is_empty()) << index)
-        .sum()
+fn get_cell_mask<'a>(cells: impl Iterator<Item = &'a str>) -> u64 {
+    let has_text = |cell: &str| !cell.trim_matches('"').is_empty();
+    cells.take(u64::BITS as usize).enumerate().map(|(index, cell)| u64::from(has_text(cell)) << index).sum()
 }
 
 impl TitleDetector {
-    /// `header_lines` end with the header.
+    /// `header_lines` end with the header. In a title that is not valid CSV, quotes are text.
     pub(super) fn new(header_lines: &[u8], header: &Header, options: &CsvOptions) -> Self {
-        let (rows, _) = RowParser::new(header.delimiter, options.quote_style).parse_block(header_lines, true);
-        let title_rows = rows.iter_rows().take_while(|&row| !header.is_repeated_by(row));
-        Self { title_masks: title_rows.map(get_cell_mask).collect(), last_rows: VecDeque::new() }
+        let (mut rest, mut title_masks) = (get_valid_lines(header_lines), Vec::new());
+        while !rest.is_empty() {
+            let parse_row = |quote_style| RowParser::new(header.delimiter, quote_style).parse_first_row(rest);
+            let row = parse_row(options.quote_style).or_else(|| parse_row(Some(QuoteStyle::None)));
+            let cells;
+            (cells, rest) = row.unwrap_or((Vec::new(), rest.split_once(['\r', '\n']).unwrap_or_default().1));
+            title_masks.extend(
+                Some(get_cell_mask(cells.iter().map(String::as_str))).filter(|&mask| mask != 0 && !rest.is_empty()),
+            );
+        }
+        Self { title_masks, last_rows: VecDeque::new() }
     }
 
     /// Removes the first title rows of `block` and all rows after them, and then fails.
@@ -248,7 +270,7 @@ impl TitleDetector {
             if self.last_rows.len() == self.title_masks.len() {
                 self.last_rows.pop_front();
             }
-            self.last_rows.push_back((row.line_number, get_cell_mask(row)));
+            self.last_rows.push_back((row.line_number, get_cell_mask(row.iter_cells())));
             None
         });
         let Some(header_line_number) = header_line_number else { return Ok(()) };

@@ -260,7 +260,7 @@ fn find_encoding(label: &str) -> Result<&'static Encoding> {
 }
 
 /// Returns the format that the extension of `file_name` names, before any `.gz` or `.zst`.
-fn infer_format(file_name: &str) -> Result<Option<FileFormat>, String> {
+pub(crate) fn infer_format(file_name: &str) -> Result<Option<FileFormat>, String> {
     let file_name = file_name.to_lowercase();
     let stem = [".gz", ".zst"].iter().find_map(|suffix| file_name.strip_suffix(suffix)).unwrap_or(&file_name);
     let extension = stem.rsplit_once('.').map_or("", |(_, extension)| extension);

@@ -57,6 +57,17 @@ pub struct FileOptions {
     pub is_merge: bool,
 }
 
+impl FileOptions {
+    /// Makes the `charset` of a media type the default encoding, if its text would pass for UTF-8 with other characters.
+    /// Other labels are ignored, because many clients send `iso-8859-1` or `us-ascii` with UTF-8.
+    pub fn apply_charset(&mut self, charset: &str) {
+        let encoding = encoding_rs::Encoding::for_label(charset.as_bytes());
+        if encoding.map_or(charset.eq_ignore_ascii_case("utf-7"), |encoding| !encoding.is_ascii_compatible()) {
+            self.encoding.get_or_insert_with(|| charset.to_owned());
+        }
+    }
+}
+
 /// How the rows of a table become records or inputs. Column names match regardless of case and surrounding spaces.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CsvOptions {

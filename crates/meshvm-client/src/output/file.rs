@@ -10,6 +10,7 @@ use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags, access, list
 use rustix::io::Errno;
 
 use super::{OutputEncoder, OutputFormat, TableKind};
+use crate::files::{FileFormat, infer_format};
 
 /// The most results that the sync at the end of a run has to write.
 const WRITEBACK_BYTES: usize = 1 << 20;
@@ -33,12 +34,24 @@ pub struct OutputFile {
     writeback_offset: u64,
 }
 
+/// Fails if an import would read `path` in another format than it is written in.
+fn check_extension(path: &Path) -> io::Result<()> {
+    let is_parquet = OutputFormat::from_extension(path) == OutputFormat::Parquet;
+    match infer_format(&path.to_string_lossy()) {
+        Ok(None | Some(FileFormat::JsonLines)) => Ok(()),
+        Ok(Some(FileFormat::Parquet)) if is_parquet => Ok(()),
+        _ => Err(io::Error::other("its extension names another format than .jsonl, .jsonl.gz, .jsonl.zst or .parquet")),
+    }
+}
+
 impl OutputFile {
     /// Opens `path`, or stdout if it is `None` or `-`.
     pub fn open(path: Option<&Path>) -> io::Result<Self> {
         let (name, file, is_named_file) = match path.filter(|&path| path != Path::new("-")) {
             Some(path) => {
-                let file = open_file(path).map_err(add_context("cannot write to", &path.to_string_lossy()))?;
+                let file = check_extension(path)
+                    .and_then(|()| open_file(path))
+                    .map_err(add_context("cannot write to", &path.to_string_lossy()))?;
                 let is_regular = file.metadata()?.is_file();
                 (path.display().to_string(), file, is_regular)
             }

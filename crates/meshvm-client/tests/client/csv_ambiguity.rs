@@ -198,3 +198,32 @@ async fn titles_that_only_a_second_file_has_are_refused() {
     let outcome = import_values("key,city\na,Oslo\nFebruary,\nkey,city\nb,Kiel\n", &create_options(&[])).await;
     assert!(outcome.is_err(), "the title was stored");
 }
+
+#[tokio::test]
+async fn fraction_that_cannot_continue_integer_titles_is_data() {
+    for text in ["key,0,1\nkey,-0.75,0.125\n", "key,0,1\nkey,1.5,2\n", "key,1,2\nkey,0.5,1.5\n"] {
+        assert!(import_values(text, &create_options(&[])).await.is_ok(), "{text:?}");
+    }
+    let error = import_values("key,9,10\na,1,2\nkey,10.5,11\n", &create_options(&[])).await.unwrap_err();
+    assert!(error.contains("line 3: the row is a second header"), "{error}");
+}
+
+#[tokio::test]
+async fn titles_of_a_second_file_are_refused_after_a_title_with_stray_quotes() {
+    for title in ["\"Acme\" stock,,\n", "\"Acme stock,,\r\n", "\"Acme\nstock\",,\n\"\",\"\"\n"] {
+        let text = format!("{title}key,x,y\na,1,2\nFebruary,,\nkey,x,y\nb,3,4\n");
+        let error = import_values(&text, &create_options(&[])).await.unwrap_err();
+        assert!(error.contains("look like its titles"), "{title:?}: {error}");
+    }
+}
+
+#[tokio::test]
+async fn second_header_with_both_delimiters_is_refused() {
+    for text in ["key,net\na,1\nkey;price, net\nb;1,5\n", "key;net\na;1\nKey,price; net\n"] {
+        let error = import_values(text, &create_options(&[])).await.unwrap_err();
+        assert!(error.contains("line 3: the row is a second header with another delimiter"), "{error}");
+    }
+    for row in ["key|a,b", "key;1,b", "key;a,1", "a,key;net"] {
+        assert!(import_values(&format!("key,net\n{row}\n"), &create_options(&[])).await.is_ok(), "{row}");
+    }
+}

@@ -52,3 +52,13 @@ fn export_through_a_link_to_a_descriptor_writes_the_open_file() {
     output.finish().unwrap();
     assert_eq!(std::io::read_to_string(file).unwrap(), "1\n");
 }
+
+#[test]
+fn extension_of_a_format_that_is_not_written_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    for name in ["export.csv", "export.TSV.gz", "export.xlsx", "export.parquet.zst"] {
+        let error = OutputFile::open(Some(&directory.path().join(name))).err().expect(name);
+        assert!(error.to_string().contains("names another format"), "{error}");
+    }
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+}
