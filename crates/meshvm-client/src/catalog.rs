@@ -62,6 +62,15 @@ impl Client {
         if job.phase < JobPhase::Deleting { retries.into_iter().map(refuse_deleted).collect() } else { Ok(retries) }
     }
 
+    /// Fails if the deletion of `job` has begun since that record was read. A purged job or retry reads like an empty
+    /// one, so a reader calls this after its last request.
+    pub(crate) async fn refuse_new_deletion(&self, job: &JobRecord) -> Result<()> {
+        if job.phase < JobPhase::Deleting {
+            refuse_deleted(self.get_job(&job.name).await?)?;
+        }
+        Ok(())
+    }
+
     /// Returns the jobs and retries that are not deleted, oldest first.
     pub async fn list_job_records(&self) -> Result<Vec<JobRecord>> {
         let mut jobs: Vec<_> = self.stream_job_records(None).try_collect().await?;

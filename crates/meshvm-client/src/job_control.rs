@@ -131,10 +131,7 @@ impl Client {
         // First, so that the counts of a complete job include all its launches.
         let incomplete_submission = self.find_incomplete_submission(job).await?;
         let shards = self.get_progress_by_shard(job.number).await?;
-        if job.phase < JobPhase::Deleting {
-            // A purged shard reports no programs, which must not pass for a complete answer.
-            refuse_deleted(self.get_job(&job.name).await?)?;
-        }
+        self.refuse_new_deletion(job).await?;
         let launched_count = count_launches(&shards);
         // In format version 1, launches beyond the recorded count are the only trace of an interrupted batch.
         let has_unrecorded_launches = job.submission_count == 0 && job.program_count < Some(launched_count);

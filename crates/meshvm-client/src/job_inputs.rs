@@ -7,6 +7,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{JobNumber, JobRecord, LAUNCH_PAGE_LENGTH, Launch, Response, ShardId, ShardRequest, Status};
 use tokio::sync::mpsc;
 
+use crate::catalog::refuse_deleted;
 use crate::json::{write_document, write_member};
 use crate::records::EXPORT_CONCURRENCY;
 use crate::task_stream::run_blocking;
@@ -23,9 +24,11 @@ impl Client {
         let mut missing_ids = self.send_job_inputs(job, ids, &output).await?;
         if !missing_ids.is_empty() {
             // A recovery may have lost the home of a program, but not that of its retry.
-            for retry in self.get_retries(&self.get_job(&job_name).await?).await? {
+            let record = refuse_deleted(self.get_job(&job_name).await?)?;
+            for retry in self.get_retries(&record).await? {
                 missing_ids = self.send_job_inputs(retry.number, missing_ids, &output).await?;
             }
+            self.refuse_new_deletion(&record).await?;
         }
         missing_ids.iter().min().map_or(Ok(()), |id| {
             Err(ClientError::InvalidArgument(format!(

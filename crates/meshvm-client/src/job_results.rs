@@ -145,6 +145,7 @@ impl Client {
                 }
                 if is_retry && snapshot.unknown_count > 0 {
                     replaced_ids.extend(client.read_recorded_ids(&job).await?);
+                    client.refuse_new_deletion(&job).await?;
                 }
             }
             Ok(())

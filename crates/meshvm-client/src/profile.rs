@@ -155,6 +155,7 @@ impl Client {
                 .for_each(|trace| profiler.lock().unwrap().add_trace(trace));
             stream::iter(finished_homes).buffer_unordered(EXPORT_CONCURRENCY).try_collect::<()>().await?;
         }
+        self.refuse_new_deletion(&job).await?;
         let mut profiler = profiler.into_inner().unwrap();
         let partitions = profiler.take_slowest_partitions(LISTED_COUNT);
         let partitions = partitions.map(|(partition, times)| PartitionProfile { partition, times }).collect();
@@ -175,7 +176,7 @@ impl Client {
                 return Err(ClientError::unexpected_response("traces"));
             };
             if page.is_empty() {
-                return refuse_deleted(self.get_job(&job.name).await?).map(drop);
+                return self.refuse_new_deletion(job).await;
             }
             for (program_id, entries) in page.into_iter().take((count - first_index) as usize) {
                 let mut trace = ProgramTrace::new(job.name.clone(), program_id, home);

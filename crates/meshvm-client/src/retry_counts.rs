@@ -37,6 +37,9 @@ impl Client {
                 counts.status_counts = latest.status_counts;
             }
         }
+        if may_lack_results && !retries.is_empty() {
+            self.refuse_new_deletion(job).await?;
+        }
         Ok(counts)
     }
 

@@ -123,12 +123,16 @@ impl Client {
     /// retry counts.
     pub async fn trace_program(&self, job_id: &str, program_id: &str) -> Result<ProgramTrace> {
         let job = refuse_deleted(self.get_job(job_id).await?)?;
+        let mut latest = job.clone();
         for retry in self.get_retries(&job).await?.into_iter().rev() {
             if !self.find_launches(retry.number, vec![program_id.to_owned()]).await?.is_empty() {
-                return self.trace_launch(retry, program_id).await;
+                latest = retry;
+                break;
             }
         }
-        self.trace_launch(job, program_id).await
+        let trace = self.trace_launch(latest, program_id).await;
+        self.refuse_new_deletion(&job).await?;
+        trace
     }
 
     pub(crate) async fn trace_launch(&self, job: JobRecord, program_id: &str) -> Result<ProgramTrace> {

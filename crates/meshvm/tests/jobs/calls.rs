@@ -1,7 +1,12 @@
 //! `POST /v1/call` and `meshvm call`.
 
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::Poll;
+
 use meshvm_admin::wait_until;
-use meshvm_protocol::{JobEvent, JobPhase, ShardRequest};
+use meshvm_client::ClientError;
+use meshvm_protocol::{JobEvent, JobPhase, RequestError, ShardRequest};
 use serde_json::{Value, json};
 
 use crate::lifecycle::connect_client;
@@ -114,4 +119,52 @@ fn call_does_not_return_a_replaced_result_while_its_job_is_deleted() {
         }
     });
     assert_eq!(send_call(&cluster, 0, body).0, 410);
+}
+
+/// Pauses a trace and a profile at each of their first awaits, while a deletion purges the retry.
+#[test]
+fn trace_and_profile_do_not_omit_a_retry_while_their_job_is_deleted() {
+    let cluster = start_cluster(&[]);
+    cluster.sandbox.write_file("failing.py", "def main(request): 1 / 0");
+    cluster.sandbox.write_file("corrected.py", "def main(request): pass");
+    let (runtime, client) = connect_client(&cluster);
+    for poll_count in 1..=6 {
+        let job_id = &format!("job-{poll_count}");
+        assert_eq!(run_command(&cluster, &format!("run failing.py --job-id {job_id} --id 1 --input 0")).code, Some(1));
+        run_command(&cluster, &format!("job retry {job_id} corrected.py")).assert_success();
+        runtime.block_on(async {
+            let finished_count = client.profile_job(job_id).await.unwrap().finished_count;
+            let mut trace = Box::pin(client.trace_program(job_id, "1"));
+            let mut profile = Box::pin(client.profile_job(job_id));
+            let (early_trace, early_profile) =
+                (poll_future(&mut trace, poll_count).await, poll_future(&mut profile, poll_count).await);
+            let deletion = || JobEvent::Advance(JobPhase::Deleting);
+            let retry_id = client.update_job(job_id, deletion()).await.unwrap().retries[0].name.clone();
+            let job = client.update_job(&retry_id, deletion()).await.unwrap().number;
+            for request in [ShardRequest::CloseJob { job }, ShardRequest::PurgeJob { job }] {
+                client.send_request(client.map().locate_program(job, "1"), request).await.unwrap();
+            }
+            let trace = if let Some(trace) = early_trace { trace } else { trace.await };
+            let profile = if let Some(profile) = early_profile { profile } else { profile.await };
+            let outcomes = [
+                trace.map(|trace| trace.error.is_none()),
+                profile.map(|profile| profile.finished_count == finished_count),
+            ];
+            let is_valid =
+                |outcome: &_| matches!(outcome, Ok(true) | Err(ClientError::Refused(RequestError::JobDeleted)));
+            assert!(outcomes.iter().all(is_valid), "after {poll_count} polls: {outcomes:?}");
+        });
+    }
+}
+
+/// Returns `None` if `future` is pending after `poll_count` polls.
+async fn poll_future<F: Future + Unpin>(future: &mut F, mut poll_count: usize) -> Option<F::Output> {
+    poll_fn(|context| {
+        poll_count -= 1;
+        match Pin::new(&mut *future).poll(context) {
+            Poll::Pending if poll_count == 0 => Poll::Ready(None),
+            poll => poll.map(Some),
+        }
+    })
+    .await
 }
