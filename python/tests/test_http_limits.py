@@ -273,11 +273,11 @@ def test_rows_in_transit_at_a_disconnect_overwrite_no_later_write(node: Node) ->
         raise LostWriteError
 
 
-@pytest.mark.xfail(strict=True, raises=LostWriteError, reason="B365: bytes after the body hide the connection's end")
-def test_disconnect_after_a_trailing_line_break_overwrites_no_later_write(node: Node) -> None:
+@pytest.mark.parametrize("suffix", [b"\r\n", b"x" * 1_000_000], ids=["line_break", "megabyte"])
+def test_disconnect_after_trailing_bytes_overwrites_no_later_write(node: Node, suffix: bytes) -> None:
     begin_blocked_imports(node, [])
     rows = encode_rows("locked", 3, 10)
-    request = node.begin_request("POST /v1/records", rows + b"\r\n", {"Content-Length": str(len(rows))})
+    request = node.begin_request("POST /v1/records", rows + suffix, {"Content-Length": str(len(rows))})
     time.sleep(1)
     request.close()
     node.send_request("POST /v1/records", b'{"partition":"locked","key":"00001","value":"later"}')
@@ -286,6 +286,37 @@ def test_disconnect_after_a_trailing_line_break_overwrites_no_later_write(node: 
         if node.send_request("GET /v1/record?partition=locked&key=00001") != b'"later"':
             raise LostWriteError
         time.sleep(0.1)
+
+
+@pytest.mark.parametrize(("padding_bytes", "response_count_min"), [(0, 20), (5000, 20), (100_000, 1)])
+def test_pipelined_requests_are_served_whole_or_not_at_all(
+    node: Node, padding_bytes: int, response_count_min: int
+) -> None:
+    requests = b""
+    for index in range(20):
+        body = b" " * padding_bytes + ROW % index
+        requests += b"POST /v1/records HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n" % len(body)
+        requests += (b"Connection: close\r\n" if index == 19 else b"") + b"\r\n" + body
+    host, port = node.address.rsplit(":", 1)
+    responses = b""
+    with socket.create_connection((host, int(port)), TIMEOUT_SECONDS) as connection:
+        with suppress(ConnectionError):
+            connection.sendall(requests)
+        with suppress(ConnectionResetError):
+            while data := connection.recv(1 << 16):
+                responses += data
+    stored_count = len(node.send_request("GET /v1/records?partition=feeds").splitlines())
+    assert responses.count(b"HTTP/1.1 ") == responses.count(b"HTTP/1.1 200") == stored_count >= response_count_min
+    assert responses.count(b"connection: close") == 1
+
+
+def test_charset_that_utf_8_would_misread_is_the_encoding(node: Node) -> None:
+    for charset, encoding in [('"ISO-2022-JP"', "iso-2022-jp"), ("utf-16le", "utf-16le"), ("iso-8859-1", "utf-8")]:
+        body = "partition,key,city\ncities,a,東京\n".encode(encoding)
+        node.send_request("POST /v1/records", body, {"Content-Type": f"text/csv; header=present; charset={charset}"})
+        assert json.loads(node.send_request("GET /v1/record?partition=cities&key=a")) == {"city": "東京"}
+    for charset in ["utf-7", "iso-2022-kr"]:
+        node.send_request("POST /v1/records", b"partition,key\n", {"Content-Type": f"text/csv;charset={charset}"}, 400)
 
 
 def test_import_that_has_read_ahead_stores_every_row(node: Node) -> None:

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use axum::Router;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use meshvm_transport::{HttpStream, TransportError, WriteHalf};
@@ -18,6 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep};
 
 use crate::connection_slots::Slot;
+use crate::http_disconnect::{SharedReader, observe_body_end};
 
 /// A connection is stalled once a write has waited for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -54,8 +56,12 @@ impl HttpServer {
     async fn serve_requests(&self, stream: HttpStream, slot: &Slot) -> Result<(), TransportError> {
         let (reader, writer) = stream.into_inner();
         let writer = StallLimiter { writer, permits: self.stall_permits.clone(), timeout: STALL_TIMEOUT, stall: None };
-        let (stream, service) =
-            (TokioIo::new(tokio::io::join(reader, writer)), TowerToHyperService::new(self.router.clone()));
+        let (reader, router) = (SharedReader::new(reader), TowerToHyperService::new(self.router.clone()));
+        let stream = TokioIo::new(tokio::io::join(reader.clone(), writer));
+        let service = service_fn(move |request| {
+            let (request, body_end) = observe_body_end(request);
+            reader.clone().respond_until_disconnect(router.call(request), body_end)
+        });
         // The timer enables hyper's timeout for request headers.
         let mut connection = pin!(
             http1::Builder::new()

@@ -13,6 +13,7 @@ mod disk;
 mod driver;
 mod fault_injection;
 mod http;
+mod http_disconnect;
 mod inbox;
 mod io_runtime;
 mod lifecycle;
