@@ -10,5 +10,10 @@
 ## Remainder: bytes after the body
 
 After a complete body, hyper looks for the end of the connection only while its buffer is empty (`mid_message_detect_eof`). So a trailing
-CRLF hides it. `test_disconnect_after_a_trailing_line_break_overwrites_no_later_write` is expected to fail. A fix was not attempted. It
-needs a second reader of the socket beside hyper's, on every HTTP connection.
+CRLF hid it.
+
+- **Fix:** From the end of a request's body to its response, `http_disconnect.rs` reads the connection too, and drops the request at its end. It
+  keeps 128 KiB for hyper. Beyond that it discards the bytes, and the response closes the connection.
+- **Tests:** `test_disconnect_after_trailing_bytes_overwrites_no_later_write` and `test_pipelined_requests_are_served_whole_or_not_at_all`.
+- **Cost:** A client that pipelines more than that behind a request with a body must repeat the unanswered requests. One that closes its
+  sending side after trailing bytes gets no response, like one without them.

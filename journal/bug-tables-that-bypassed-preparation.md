@@ -5,10 +5,10 @@
   set lost its time. Polars objects in batches were stored as addresses, `["abc", b"\x01"]` as hexadecimal, `[1.5, True]` as
   floats, a categorical Period as 648, and a `time` without its offset. A name was truncated at a NUL.
 - **Cause:** Only the object columns of a DataFrame were prepared, and only for times and dicts.
-- **Fix:** A Series of rows becomes a DataFrame, or an iterable if its rows differ in keys. Each Polars batch is prepared
+- **Fix:** A Series of rows becomes a DataFrame (see B370). Each Polars batch is prepared
   like a DataFrame. Index levels and categories are checked like columns, and any mixture of types other than numbers is
   converted cell by cell. A pyarrow schema with a NUL or with categories of an extension type is refused.
 - **Test:** `test_dicts_in_a_series_keep_their_own_keys` and the five tests after it.
-- **Cost:** A Series whose rows differ in keys needs a column option to be read as flat rows, like any iterable. The reader
+- **Cost:** The reader
   of a table takes the GIL once more at its end. The stream of a library other than pandas, Polars and pyarrow is read
   unchecked.
