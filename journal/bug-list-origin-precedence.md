@@ -18,10 +18,11 @@
   `print(get(key))`. A whole copy of an unused list now defers the reread to the first access to an item, or to the hop that it
   survives. `repr` records none. Tests: `copy_of_the_current_list_is_a_reread_only_if_its_items_are_used`,
   `formatting_the_current_record_is_no_reread`. Cost: such a copy is expanded at its first use, and its hop traverses the state once.
-- **Remainder for dicts and deques:** `value = dict(get(key)); value.clear(); value.update(stale.items())` lost an update too, and so
-  did a cleared `deque(get(key))`. A deque now shares the unused items of the list. A copy of a dict is a provisional reread, which
-  an iteration confirms and `clear()` revokes. Counting no copy at all was rejected: a copy that is iterated after a hop would give a
-  false conflict. Tests: `cleared_copy_of_the_current_dict_is_a_reread_only_if_its_entries_were_used`,
-  `deque_of_the_current_list_is_a_reread_only_if_its_items_are_used`. Cost: fields that are read by name from a copy before it is
-  cleared are no reread, like those of the record. `OrderedDict(dict)` makes a temporary copy.
+- **Remainder for deques:** A cleared `deque(get(key))` lost an update too. A deque now shares the unused items of the list.
+  Test: `deque_of_the_current_list_is_a_reread_only_if_its_items_are_used`.
+- **Failed attempt for dicts:** `value = dict(get(key)); value.clear(); value.update(stale.items())` loses an update, as in 0.2.0.
+  132db56 made a copy of a dict a provisional reread, which an iteration confirmed and `clear()` revoked. That broke programs that
+  work in 0.2.0 ([B383](bug-cleared-source-false-conflict.md), [B388](bug-ordered-dict-third-copy.md)), so it is undone. Counting no
+  copy at all gives a false conflict for a copy that is iterated after a hop. Expected failure:
+  `stale_entries_that_refill_a_cleared_copy_of_the_current_dict_conflict`.
 - [The cases](conflict-cases.md) lists what stays open, and why.

@@ -9,7 +9,6 @@ or `OrderedDict(stale)`, and the record has changed since.
 | Any whole copy of `stale`, also merged from up to 4,096 records | Conflict | B3, B181 |
 | `stale + get(key)`; `[9] + get(key)[:0] + stale` | Conflict | B179, B269 |
 | The current list, or an unused copy or `deque` of it, is cleared and extended with `stale` | Conflict | B179 |
-| A plain copy or `OrderedDict` of the current dict is cleared without an iteration, and gets the entries of `stale` | Conflict | B179 |
 | `copy`, after a test, `len`, `print` or `repr` of the current record, or a read of its fields, also before a hop | Conflict | B179, B252, B355 |
 | Stale entries overwrite current ones; `stale` gets only some current entries, also after a `del` | Conflict | B179, B298, B351 |
 | `get(key) + stale`; stale entries that share no key with the current ones | Written | B179, B300 |
@@ -29,7 +28,7 @@ allows: "a value that the program built itself always overwrites", and "`get` th
 | `value = get(key); value.pop(); value[:0] = stale` | Consuming the current item and returning the taken ones. A test of B252 requires that this very statement is written. |
 | `copy.append(copy.pop())` with one item | Draining a work list, and adding a computed item that equals the last one |
 | `OrderedDict(stale)` after `list(get(key))` | `for name in list(get(key)): value[name] = 0`, where `value` has those keys already |
-| `OrderedDict(stale)` after an unused copy of the current dict that is not cleared | Assigning every field from that copy by name |
+| `OrderedDict(stale)` after an unused copy of the current dict, also a cleared one | Assigning every field from that copy by name, or from its items after a hop |
 
 ## Comparison
 
@@ -37,4 +36,4 @@ allows: "a value that the program built itself always overwrites", and "`get` th
 75 to the result of 0.2.0, and 10 to a conflict for a stale copy after `print(get(key))` or an unused copy of the current list.
 
 4,000 generated programs ran on clusters before and after B351, B355 and the remainder of B179 for dicts and deques. 27 changed, each
-with a new conflict after a removed field, a cleared copy of the current dict or an unused deque.
+with a new conflict after a removed field, a cleared copy of the current dict or an unused deque. The part for dicts is undone (B383).

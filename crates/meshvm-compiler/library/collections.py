@@ -10,9 +10,7 @@ from _native import (
     MISSING,
     bind_arguments,
     clear_origins,
-    copy_without_origins,
     merge_operand_origins,
-    merge_origins,
     move_to_front,
     new_instance,
     refuse,
@@ -91,9 +89,6 @@ class OrderedDict(_DerivedDict):
     _is_read_by_key = True
 
     def __init__(self, source: Any = (), /, **entries: Any) -> None:
-        if type(self) is OrderedDict and type(source) is dict:
-            merge_origins(self, source)
-            source = copy_without_origins(source)
         update_dict(self, source, **entries)
 
     def update(self, source: Any = (), /, **entries: Any) -> None:
@@ -312,7 +307,9 @@ class deque:
 
     def extend(self, iterable: Iterable[Any], /) -> None:
         merge_operand_origins(self, iterable)
-        if type(iterable) in (list, tuple, range) and (self._limit is None or len(self) + len(iterable) <= self._limit):
+        if type(iterable) in (list, tuple, range) and (
+            self._limit is None or len(self._front) + len(self._back) + len(iterable) <= self._limit
+        ):
             # An empty list shares the unused items of a record, which defers their reread.
             self._back += iterable
             clear_origins(self._back)
@@ -343,10 +340,10 @@ class deque:
     def index(self, item: Any, start: int = 0, stop: int | None = None, /) -> int:
         if (index := search_items(self._list_items()[start:stop], item)) is None:
             raise ValueError(f"{item!r} is not in deque")
-        return range(len(self))[start:stop][index]
+        return range(len(self._front) + len(self._back))[start:stop][index]
 
     def insert(self, index: int, item: Any, /) -> None:
-        if len(self) == self._limit:
+        if len(self._front) + len(self._back) == self._limit:
             raise IndexError("deque already at its maximum size")
         (items := self._list_items()).insert(index, item)
         self._replace_items(items)
@@ -360,7 +357,7 @@ class deque:
 
     def rotate(self, n: int = 1, /) -> None:
         source, destination = (self._back, self._front) if n > 0 else (self._front, self._back)
-        for _ in range(abs(n) % max(len(self), 1)):
+        for _ in range(abs(n) % max(len(self._front) + len(self._back), 1)):
             destination.append(self._pull(source, destination))
 
     def _locate(self, index: Any) -> tuple[list[Any], int]:

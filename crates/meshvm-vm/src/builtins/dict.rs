@@ -75,7 +75,7 @@ pub(crate) fn update_dict(heap: &mut Heap, dict: Value, source: Value) -> Result
     heap.add_origins(dict, source, if is_plain_copy { Transfer::DirectEntries } else { Transfer::Entries })?;
     if source.has_tag(Kind::Dict) {
         return heap
-            .collect_copied_entries(source)?
+            .collect_entries(source)?
             .into_iter()
             .try_for_each(|(key, value)| heap.set_dict_item(dict, key, value));
     }

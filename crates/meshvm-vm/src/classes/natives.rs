@@ -49,9 +49,6 @@ pub(crate) const NATIVES: &[Native] = &[
         Ok(if value.has_tag(Kind::Instance) { heap.read_fields::<2>(value)?[HASH_FIELD] } else { Value::ZERO })
     }),
     Native::new("_native.copy_value", "value, /", |heap, &[value, ..]| copy_value(heap, value)),
-    Native::new("_native.copy_without_origins", "source, /", |heap, &[source, ..]| {
-        if source.has_tag(Kind::Dict) { heap.copy_without_origins(source) } else { Err(new_corruption_error()) }
-    }),
     Native::new("_native.merge_origins", "target, source, /", |heap, &[target, source, ..]| {
         heap.add_origins(target, source, crate::objects::Transfer::Entries).map(|()| Value::NONE)
     }),

@@ -307,7 +307,7 @@ fn extend_collection(heap: &mut Heap, collection: Value, source: Value, reject_d
         _ => {
             let dict = expect_kind(collection, Kind::Dict)?;
             heap.add_origins(dict, source, crate::objects::Transfer::DirectEntries)?;
-            for (key, value) in heap.collect_copied_entries(source)? {
+            for (key, value) in heap.collect_entries(source)? {
                 if reject_duplicates && heap.get_dict_item(dict, key)?.is_some() {
                     return Err(exception!(
                         TypeError,

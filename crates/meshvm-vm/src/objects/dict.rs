@@ -517,15 +517,9 @@ impl Heap {
         let entries = self.allocate(2 * length)?;
         let length = self.copy_entries(source, entries)?;
         self.set_entries(copy, entries, length)?;
-        if kind == Kind::Dict { self.record_copy(source) } else { self.record_reread(source) }?;
+        self.record_reread(source)?;
         self.add_origins(copy, source, super::Transfer::DirectEntries)?;
         Ok(copy)
-    }
-
-    /// A copy of `dict` whose iteration is no reread, for a caller that passes the origins on with the entries.
-    pub(crate) fn copy_without_origins(&mut self, dict: Value) -> Result<Value> {
-        let copy = self.copy_table(Kind::Dict, dict)?;
-        self.set_origins(copy, &[]).map(|()| copy)
     }
 
     /// Gives `destination` the entries of `source`, which must not be used afterwards.

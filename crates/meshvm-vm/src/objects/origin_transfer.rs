@@ -253,7 +253,6 @@ impl Heap {
 
     /// Follows `dict.clear()`. Only the origin of the record that `dict` is a copy of remains, as an indirect one.
     pub(crate) fn keep_first_origin(&mut self, dict: Value) -> Result<()> {
-        self.revoke_copied_rereads(dict)?;
         let Some(&first) = self.get_origins(dict)?.first() else { return Ok(()) };
         self.set_origins(dict, is_direct(first).then(|| mark_indirect(first)).as_slice())
     }

@@ -25,8 +25,6 @@ struct Reread {
     /// The reference from which `origin` was computed, so that a loop does not hash the record again.
     source: Value,
     origin: Origin,
-    /// Whether the stop has only copied the dict. Clearing it or a copy then revokes the reread.
-    is_copy: bool,
 }
 
 #[derive(Debug, Default)]
@@ -41,8 +39,6 @@ pub(crate) struct Rereads {
     /// Whether this stop has deferred a reread. See `unused_items`.
     pub(super) has_unused_items: bool,
     is_suspended: bool,
-    /// Whether this stop has used the items of a value with a trie of origins, which may have any copied record.
-    has_used_trie: bool,
     /// What this stop has used of `origin_transfer::MERGED_COUNT_MAX`.
     pub(super) merged_count: usize,
     pub(super) write_backs: WriteBacks,
@@ -117,65 +113,25 @@ impl Heap {
         result
     }
 
-    /// Must accompany a copy of the entries of `dict` into a dict that receives its origins.
-    pub(crate) fn record_copy(&mut self, dict: Value) -> Result<()> {
-        self.record_origins(&self.get_origins(dict)?, true)
-    }
-
-    /// Like [`Self::collect_entries`], for a caller that only copies the entries and the origins of `dict` to a dict.
-    pub(crate) fn collect_copied_entries(&mut self, dict: Value) -> Result<Vec<(Value, Value)>> {
-        self.record_copy(dict)?;
-        self.run_without_rereads(|heap| heap.collect_entries(dict))
-    }
-
-    /// Follows `dict.clear()`.
-    pub(super) fn revoke_copied_rereads(&mut self, dict: Value) -> Result<()> {
-        if self.rereads.locations.is_none() || self.rereads.has_used_trie {
-            return Ok(());
-        }
-        for source in self.get_origins(dict)? {
-            if !source.has_tag(Kind::Tuple) && !self.is_from_earlier_stop(source) {
-                let location_hash = self.read_location_hash(source)?;
-                self.get_earlier_locations()
-                    .get_mut(&location_hash)
-                    .map(|entry| entry.take_if(|reread| reread.is_copy));
-            }
-        }
-        Ok(())
-    }
-
     pub(super) fn record_direct_origins(&mut self, metadata: Value) -> Result<()> {
-        self.record_origins(&self.unpack_origins(metadata)?, false)
-    }
-
-    /// An indirect origin is no reread, but using its items confirms that of the copy.
-    fn record_origins(&mut self, origins: &[Value], is_copy: bool) -> Result<()> {
         if self.rereads.is_suspended {
             return Ok(());
         }
-        for &source in origins {
-            if source.has_tag(Kind::Tuple) {
-                self.rereads.has_used_trie |= !is_copy && self.rereads.locations.is_some();
-                continue;
-            }
-            let may_apply = is_direct(source) || self.rereads.locations.is_some();
-            if !may_apply || self.is_from_earlier_stop(source) || self.get_earlier_locations().is_empty() {
+        for source in self.unpack_origins(metadata)? {
+            if !is_direct(source) || self.is_from_earlier_stop(source) || self.get_earlier_locations().is_empty() {
                 continue;
             }
             let location_hash = self.read_location_hash(source)?;
-            let Some(&previous) = self.get_earlier_locations().get(&location_hash) else { continue };
-            let is_copy = is_copy && previous.is_none_or(|reread| reread.is_copy);
-            let reread = if is_direct(source) && previous.is_none_or(|reread| reread.source != source) {
+            let entry = self.get_earlier_locations().get(&location_hash);
+            if entry.is_some_and(|reread| reread.is_none_or(|reread| reread.source != source)) {
                 self.charge_bytes(source.to_span().length)?;
                 if self.rereads.earlier_keys.is_some() {
                     let key = self.read_origin_key(source)?.to_vec();
                     self.rereads.earlier_keys.get_or_insert_default().extend((!key.is_empty()).then_some(key));
                 }
-                Some(Reread { source, origin: self.read_origin(source)?, is_copy })
-            } else {
-                previous.map(|reread| Reread { is_copy, ..reread })
-            };
-            self.get_earlier_locations().insert(location_hash, reread);
+                let origin = self.read_origin(source)?;
+                self.get_earlier_locations().insert(location_hash, Some(Reread { source, origin }));
+            }
         }
         Ok(())
     }
@@ -209,7 +165,7 @@ impl Heap {
 
     fn record_itemless_reread(&mut self, origin: Origin) {
         if let Some(entry) = self.get_earlier_locations().get_mut(&origin.location_hash) {
-            *entry = Some(Reread { source: Value::NONE, origin, is_copy: false });
+            *entry = Some(Reread { source: Value::NONE, origin });
         }
     }
 
