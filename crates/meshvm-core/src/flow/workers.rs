@@ -6,6 +6,7 @@
 //! To swap back, that job must wait for twice the duration of the run that it lost, so the shorter stop ends first.
 //!
 //! Within a job, the stops take turns: its latest run expires if another stop waits (journal/bug-overlapping-run-starves.md).
+//! That does not end a turn that the job has taken from another.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -42,6 +43,9 @@ struct Slot {
     task: TaskId,
     job: JobNumber,
     start_time: Timestamp,
+    /// Present if the job has taken this turn from another. The turn then outlasts the expiry of a run.
+    turn_start: Option<Timestamp>,
+    has_expired: bool,
     /// Of the stop's earlier runs.
     expiry_count: u32,
     is_preemptible: bool,
@@ -71,6 +75,8 @@ pub(crate) struct WorkerScheduler {
     slots: Vec<Slot>,
     shares: FxHashMap<JobNumber, JobShare>,
     last_task: TaskId,
+    /// The job and the `turn_start` of the run that has just expired on the worker that is not preempted.
+    continued_turn: Option<(JobNumber, Timestamp)>,
 }
 
 impl WorkerScheduler {
@@ -91,10 +97,10 @@ impl WorkerScheduler {
             self.shares.entry(job).or_insert(JobShare { turn_time: now, ..JobShare::default() });
         }
         if self.slots.len() < worker_count && self.slots.iter().all(|slot| slot.is_preemptible) {
-            return waiting_jobs
-                .iter()
-                .copied()
-                .min_by_key(|job| (self.shares[job].turn_time, self.shares[job].used_time));
+            let is_new_turn = |job| self.continued_turn.is_none_or(|(continued_job, _)| continued_job != job);
+            let get_rank =
+                |job: &JobNumber| (is_new_turn(*job), self.shares[job].turn_time, self.shares[job].used_time);
+            return waiting_jobs.iter().copied().min_by_key(get_rank);
         }
         let (used_time, job) = waiting_jobs.iter().map(|&job| (self.get_used_time(job, now), job)).min()?;
         if self.slots.len() < worker_count {
@@ -118,12 +124,15 @@ impl WorkerScheduler {
         let duration_min = TURN_DURATION_MIN.max(2 * lost_duration);
         let has_expired_turn = |slot: &Slot| {
             let turn_duration = self.shares.get(&slot.job).map_or(Duration::ZERO, |share| share.turn_duration);
-            !slot.is_preemptible && slot.job != job && now - slot.start_time > turn_duration.max(duration_min)
+            !slot.is_preemptible
+                && slot.job != job
+                && now - slot.turn_start.unwrap_or(slot.start_time) > turn_duration.max(duration_min)
         };
         if self.shares.get(&job).is_some_and(|share| share.preemption_count >= PREEMPTION_COUNT_MAX)
             && let Some(turn_index) = self.slots.iter().position(has_expired_turn)
         {
-            self.slots[index].is_preemptible = false;
+            let slot = &mut self.slots[index];
+            (slot.is_preemptible, slot.turn_start) = (false, Some(slot.start_time));
             index = turn_index;
             let slot = &mut self.slots[index];
             slot.is_preemptible = true;
@@ -143,16 +152,16 @@ impl WorkerScheduler {
 
     /// For a `job` with a stop that has found no worker. Interrupts its latest task if that has expired, and returns it.
     pub(crate) fn interrupt_expired_task(&mut self, job: JobNumber, now: Timestamp) -> Option<TaskId> {
-        let mut slots = self.slots.iter().filter(|slot| slot.job == job);
-        let is_interrupted = slots.clone().any(|slot| slot.cancellation.load(Ordering::Relaxed));
-        let slot = slots.next_back().filter(|_| !is_interrupted)?;
+        let is_interrupted = self.slots.iter().any(|slot| slot.job == job && slot.cancellation.load(Ordering::Relaxed));
         let expected_duration = self.get_expected_duration(job);
+        let slot = self.slots.iter_mut().rfind(|slot| slot.job == job && !is_interrupted)?;
         let share = self.shares.get_mut(&job)?;
         // The job's count finds the duration of many equal stops after few runs.
         let timeout = compute_run_timeout(STOP_TIMEOUT_BASE, slot.expiry_count)
             .max(compute_run_timeout(JOB_TIMEOUT_BASE, share.expiry_count));
         (now - slot.start_time > timeout.max(expected_duration)).then(|| {
             share.expiry_count += 1;
+            slot.has_expired = true;
             slot.cancellation.store(true, Ordering::Relaxed);
             slot.task
         })
@@ -170,10 +179,13 @@ impl WorkerScheduler {
         if let Some(share) = self.shares.get_mut(&job).filter(|_| !is_preemptible) {
             share.turn_time = now;
         }
+        let continued_turn = self.continued_turn.take_if(|_| !is_preemptible).filter(|turn| turn.0 == job);
         self.slots.push(Slot {
             task: self.last_task,
             job,
             start_time: now,
+            turn_start: continued_turn.map(|(_, turn_start)| turn_start),
+            has_expired: false,
             expiry_count,
             is_preemptible,
             cancellation: Arc::clone(&cancellation),
@@ -183,6 +195,9 @@ impl WorkerScheduler {
 
     pub(crate) fn end_task(&mut self, task: TaskId, now: Timestamp) {
         for slot in self.slots.extract_if(.., |slot| slot.task == task) {
+            if slot.has_expired && !slot.is_preemptible {
+                self.continued_turn = slot.turn_start.map(|turn_start| (slot.job, turn_start));
+            }
             self.shares.entry(slot.job).and_modify(|share| {
                 share.used_time += now - slot.start_time;
                 if !slot.cancellation.load(Ordering::Relaxed) {
@@ -300,6 +315,56 @@ mod tests {
             let end_seconds = list_end_seconds(&vec![Duration::from_secs(10); stop_count], stop_count);
             assert_eq!(end_seconds[stop_count - 1] - 10 * stop_count as u64, 40);
         }
+    }
+
+    /// Two workers run `stops` and a job of 250 ms that starts 200 ms after its predecessor. Returns the second at which the
+    /// last finite stop has ended.
+    fn find_end_second(stops: &[(u64, Duration)]) -> u64 {
+        const STEP: Duration = Duration::from_millis(10);
+        let (mut scheduler, mut now) = (WorkerScheduler::default(), Timestamp::default());
+        let mut queue = Vec::from_iter(stops.iter().map(|&(job, duration)| (JobNumber(job), duration, 0)));
+        let mut finite_count = stops.iter().filter(|(_, duration)| *duration < Duration::MAX).count();
+        let (mut runs, mut expired_task, mut small_start) = (Vec::new(), None, Some(now + Duration::from_secs(5)));
+        while finite_count > 0 && now.0.as_secs() < 3000 {
+            now = now + STEP;
+            if small_start.take_if(|start_time| *start_time <= now).is_some() {
+                queue.push((JobNumber(now.0.as_millis() as u64), Duration::from_millis(250), 0));
+            }
+            while let Some(job) = scheduler.choose_job(&Vec::from_iter(queue.iter().map(|stop| stop.0)), 2, now) {
+                let stop = queue.remove(queue.iter().position(|stop| stop.0 == job).unwrap());
+                runs.push((stop, now, scheduler.begin_task(job, stop.2, now)));
+            }
+            queue
+                .iter()
+                .for_each(|stop| expired_task = expired_task.or_else(|| scheduler.interrupt_expired_task(stop.0, now)));
+            runs.retain(|&((job, duration, expiry_count), start_time, (task, ref cancellation))| {
+                if cancellation.load(Ordering::Relaxed) {
+                    let has_expired = expired_task.take_if(|expired| *expired == task).is_some();
+                    queue.push((job, duration, expiry_count + u32::from(has_expired)));
+                } else if now - start_time < duration {
+                    return true;
+                } else if job.0 < 5000 {
+                    finite_count -= 1;
+                } else {
+                    small_start = Some(now + Duration::from_millis(200));
+                }
+                scheduler.end_task(task, now);
+                false
+            });
+        }
+        now.0.as_secs()
+    }
+
+    #[test]
+    fn stops_of_a_job_end_beside_endless_stops_of_another_and_small_jobs() {
+        let end_seconds = [1, 2, 5].map(|endless_count| {
+            [(1, 7), (2, 4), (2, 7), (2, 9), (3, 20)].map(|(finite_count, seconds)| {
+                let finite_stops = vec![(2, Duration::from_secs(seconds)); finite_count];
+                let end_second = find_end_second(&[vec![(1, Duration::MAX); endless_count], finite_stops].concat());
+                end_second / (finite_count as u64 * seconds)
+            })
+        });
+        assert!(end_seconds.as_flattened().iter().all(|&slowdown| slowdown < 10), "{end_seconds:?}");
     }
 
     #[test]
