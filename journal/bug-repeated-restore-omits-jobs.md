@@ -16,3 +16,11 @@ its history once a job has written there, so the undo of that job reports confli
 `crates/meshvm/tests/export/restore_repeats.rs`.
 
 **Cost.** After a later job, the records are read twice.
+
+## B379: the repeat fails for ever once a job with queued programs is deleted
+
+**Found by** the independent test of retry and undo, as a regression of this fix. The cluster stayed degraded.
+
+**Cause.** The repeat launches the queued programs again. It accepted `JobAbandoned`, but a home returns `JobDeleted` first.
+
+**Fix.** It skips the programs of a deleted or undone job. **Test:** `repeat_skips_the_queued_programs_of_a_deleted_job`.

@@ -15,3 +15,13 @@ but would refuse `job changes` for those that have lost nothing.
 `crates/meshvm/tests/export/restored_jobs.rs`.
 
 **Cost.** Such a restore reads the history of the backup's jobs from the cluster. The changes of a marked job cannot be listed.
+
+## B380: a second recovery drops the mark
+
+**Found by** the independent test of retry and undo. `job changes` listed 51 of 60 writes and exited with 0.
+
+**Cause.** Only the lost shard had the mark, and a restore of only the records ignored the marks of the backup.
+
+**Fix.** It sends them to all data shards. **Test:** `second_restore_of_only_records_keeps_the_mark_of_an_incomplete_history`.
+
+**Cost.** Every such restore reads the jobs of the backup once more.

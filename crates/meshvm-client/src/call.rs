@@ -158,10 +158,12 @@ impl Client {
                 }
                 // After a recovery, the home may have lost the launch of a program that has run.
                 let progress = self.collect_progress(vec![home], ShardRequest::GetJobProgress { job: retry.number });
-                if progress.await?.iter().any(|(_, progress)| progress.is_abandoned)
-                    && self.read_recorded_ids(retry).await?.contains(program_id)
-                {
-                    return Err(RequestError::JobAbandoned.into());
+                if progress.await?.iter().any(|(_, progress)| progress.is_abandoned) {
+                    // The catalog may have lost the ids.
+                    let ids = self.read_recorded_ids(retry).await?;
+                    if ids.is_empty() || ids.contains(program_id) {
+                        return Err(RequestError::JobAbandoned.into());
+                    }
                 }
             }
             if !retries.is_empty() {

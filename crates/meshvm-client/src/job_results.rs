@@ -4,7 +4,7 @@ use std::collections::{HashSet, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use meshvm_protocol::{BATCH_BYTES, JobNumber, JobPhase, JobProgress, JobRecord, ShardId};
+use meshvm_protocol::{BATCH_BYTES, JobNumber, JobPhase, JobProgress, JobRecord, ShardId, Status};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::sleep;
 
@@ -129,22 +129,28 @@ impl Client {
     pub(crate) fn stream_latest_results(&self, jobs: Vec<(JobRecord, JobSnapshot)>) -> TaskStream<ResultBatch> {
         let (client, (sender, mut latest_batches)) = (self.clone(), self.create_page_stream());
         latest_batches.spawn(async move {
-            let mut replaced_ids = HashSet::new();
+            let (mut replaced_ids, mut may_replace_any_id) = (HashSet::new(), false);
             for (job, snapshot) in jobs {
-                let is_retry = job.retried_job.is_some();
+                let (is_retry, is_abandoned) = (job.retried_job.is_some(), snapshot.is_abandoned());
                 let mut batches = client.prepare_inner_stream().stream_results(job.number, snapshot.shards);
                 while let Some(slot) = client.reserve_page(&sender).await
                     && let Some(batch) = batches.next().await?
                 {
-                    let batch = batch.select_programs(|FinishedProgram { program_id: id, .. }| {
-                        if is_retry { replaced_ids.insert(id.clone()) } else { !replaced_ids.contains(id) }
+                    let batch = batch.select_programs(|FinishedProgram { program_id: id, outcome, .. }| {
+                        let is_latest =
+                            if is_retry { replaced_ids.insert(id.clone()) } else { !replaced_ids.contains(id) };
+                        is_latest
+                            && (!may_replace_any_id || matches!(outcome.status, Status::Completed | Status::Unknown))
                     });
                     if !batch.programs.is_empty() {
                         slot.send(batch);
                     }
                 }
-                if is_retry && snapshot.unknown_count > 0 {
-                    replaced_ids.extend(client.read_recorded_ids(&job).await?);
+                if is_retry && is_abandoned {
+                    let ids = client.read_recorded_ids(&job).await?;
+                    // A recovery may have lost the ids, and also launches that have run.
+                    may_replace_any_id |= ids.is_empty();
+                    replaced_ids.extend(ids);
                     client.refuse_new_deletion(&job).await?;
                 }
             }

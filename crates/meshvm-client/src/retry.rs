@@ -1,17 +1,15 @@
 //! Selects the programs of a job whose latest result is final and unsuccessful, and plans the run that launches them.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::future::ready;
 use std::path::PathBuf;
 
 use futures_util::TryStreamExt;
 use meshvm_protocol::{
-    JobCounts, JobDefinition, JobNumber, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX, RequestError, RetryClaim,
-    RetryLink, RunPhase, Status,
+    JobCounts, JobDefinition, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX, RequestError, Response, RetryClaim,
+    RetryLink, RunPhase, ShardId, ShardRequest, Status,
 };
 
 use crate::catalog::{generate_job_id, refuse_deleted, refuse_retry};
-use crate::job_control::count_launches;
 use crate::{Client, ClientError, DefinitionArguments, Inputs, Result, RunOptions, RunPlan};
 
 /// For a retry as an independent job.
@@ -67,6 +65,8 @@ struct Failures {
     statuses: BTreeMap<String, Status>,
     /// Those of `statuses` for which the latest program or an earlier one has left writes, or may have.
     written_ids: HashSet<String>,
+    /// The catalog may have lost a retry of the job, so `written_ids` has all of `statuses`.
+    may_have_lost_retry: bool,
     unknown_count: u64,
 }
 
@@ -84,6 +84,14 @@ impl Failures {
     fn confirm_retry(&self, job_id: &str, may_repeat_writes: bool) -> Result<()> {
         let (partial_write_count, unknown_count) = (self.written_ids.len(), self.unknown_count);
         if partial_write_count > 0 && !may_repeat_writes {
+            if self.may_have_lost_retry {
+                return refuse(format!(
+                    "`meshvm cluster recover` may have lost the record of an earlier retry of job {job_id}, so \
+                     {partial_write_count} of its programs may have run since they failed, also with @atomic, and a \
+                     retry would apply their writes a second time. Pass --repeat-writes if no such retry has run, or if \
+                     that is harmless."
+                ));
+            }
             return refuse(format!(
                 "{partial_write_count} of the programs of job {job_id} ended early after writing, or an earlier \
                  result of theirs is lost, and a retry would apply those writes a second time. Pass --repeat-writes if \
@@ -111,7 +119,7 @@ impl Client {
         retry: &RetryOptions,
         retry_job_id: Option<String>,
     ) -> Result<RetrySelection> {
-        let open_names = self.list_open_records(&self.get_job(&retry.job_id).await?).await?;
+        let cancellation_counts = self.count_cancellations(&self.get_job(&retry.job_id).await?).await?;
         let job = self.wait_until_launched(&retry.job_id).await?;
         refuse_retry(&job)?;
         self.refuse_version_1_retry(&job, Some(&retry.derive_job_id(retry_job_id)?)).await?;
@@ -122,7 +130,7 @@ impl Client {
             }
         }
         let failures = self.find_failures(&job, &retries, true).await?;
-        self.refuse_new_cancellation(&job.name, &open_names).await?;
+        self.refuse_new_cancellation(&job.name, &cancellation_counts).await?;
         let may_lack_calls = job.accepts_calls && self.read_job_snapshot(&job).await?.is_abandoned();
         failures.confirm_retry(&job.name, retry.may_repeat_writes)?;
         let inputs = inputs.select_programs(failures.statuses.into_keys().collect())?;
@@ -136,16 +144,16 @@ impl Client {
         Ok(RetrySelection { inputs, unknown_count: failures.unknown_count, may_lack_calls, claim })
     }
 
-    /// Returns the names of those of `job` and its retries that are not cancelled.
-    async fn list_open_records(&self, job: &JobRecord) -> Result<BTreeSet<String>> {
+    /// Returns the `cancellation_count` of `job` and of each of its retries, by name.
+    async fn count_cancellations(&self, job: &JobRecord) -> Result<BTreeMap<String, u64>> {
         let retries = self.get_retries(job).await?;
-        let records = retries.iter().chain([job]).filter(|record| record.phase == JobPhase::Open);
-        Ok(records.map(|record| record.name.clone()).collect())
+        Ok(retries.iter().chain([job]).map(|record| (record.name.clone(), record.cancellation_count)).collect())
     }
 
-    /// Fails if one of `open_names` is cancelled. The catalog has a cancellation before that ends a program.
-    async fn refuse_new_cancellation(&self, job_id: &str, open_names: &BTreeSet<String>) -> Result<()> {
-        if !open_names.is_subset(&self.list_open_records(&refuse_deleted(self.get_job(job_id).await?)?).await?) {
+    /// Fails if one of `earlier_counts` has risen. The catalog has a cancellation before that ends a program.
+    async fn refuse_new_cancellation(&self, job_id: &str, earlier_counts: &BTreeMap<String, u64>) -> Result<()> {
+        let counts = self.count_cancellations(&refuse_deleted(self.get_job(job_id).await?)?).await?;
+        if earlier_counts.iter().any(|(name, count)| counts.get(name) != Some(count)) {
             return refuse(format!(
                 "job {job_id} was cancelled while this retry waited for its programs; repeat the command to retry them"
             ));
@@ -172,14 +180,15 @@ impl Client {
     /// Without `waits`, the programs that are running are left out, unless they are cancelled and so about to end.
     async fn find_failures(&self, job: &JobRecord, retries: &[JobRecord], waits: bool) -> Result<Failures> {
         let mut failures = self.read_failures(job, retries, waits).await?;
-        if self.may_have_forgotten_retry(job).await? || self.may_have_unlinked_retry(job, &failures).await? {
+        failures.may_have_lost_retry = self.may_lack_catalog_entries(job).await?;
+        if failures.may_have_lost_retry {
             failures.written_ids.extend(failures.statuses.keys().cloned());
         }
         let (mut names, mut visited_names) = (self.list_predecessors(job).await?, HashSet::new());
         while let Some(name) = names.pop() {
             let predecessor = self.get_job(&name).await?;
-            if predecessor.phase >= JobPhase::Deleting {
-                // Only its results showed which programs had written.
+            if predecessor.phase >= JobPhase::Deleting || self.may_lack_catalog_entries(&predecessor).await? {
+                // Only its results, or a lost retry, showed which programs had written.
                 failures.written_ids.extend(failures.statuses.keys().cloned());
             } else if visited_names.insert(name) {
                 let earlier = self.read_failures(&predecessor, &self.get_retries(&predecessor).await?, false).await?;
@@ -194,7 +203,16 @@ impl Client {
         Ok(failures)
     }
 
-    /// Whether the data shards have writes of a job that the catalog has lost, and that may have been a retry of `job`.
+    /// Whether a recovery may have lost entries of the catalog since `job` began. Only the catalog links a job to its
+    /// retries, so nothing then proves that a failed program has not run again.
+    async fn may_lack_catalog_entries(&self, job: &JobRecord) -> Result<bool> {
+        match self.send_request(ShardId::METADATA, ShardRequest::GetIntactIncarnation).await? {
+            Response::Incarnation(incarnation) => Ok(job.number.0 < incarnation.get_first_number()),
+            _ => Err(ClientError::unexpected_response("an incarnation")),
+        }
+    }
+
+    /// Whether the data shards have writes of a job that the catalog has lost, and that may be among the `retries` of `job`.
     pub(crate) async fn may_have_forgotten_retry(&self, job: &JobRecord) -> Result<bool> {
         if !self.read_job_snapshot(job).await?.is_abandoned() {
             return Ok(false);
@@ -226,40 +244,19 @@ impl Client {
         Ok(false)
     }
 
-    /// Whether the catalog has another job that has written, but has lost a run of it that may have retried `failures`.
-    async fn may_have_unlinked_retry(&self, job: &JobRecord, failures: &Failures) -> Result<bool> {
-        if failures.statuses.is_empty() || !self.read_job_snapshot(job).await?.is_abandoned() {
-            return Ok(false);
-        }
-        let writing_jobs = self.list_other_writing_jobs(job.number).await?;
-        let mut others = self.stream_job_records(Some(JobNumber(job.incarnation.get_first_number())));
-        while let Some(other) = others.try_next().await? {
-            let is_linked = other.retried_job.is_some() || job.separate_retry.as_ref() == Some(&other.name);
-            if is_linked || !writing_jobs.contains(&other.number) {
-                continue;
-            }
-            let failed_ids = || failures.statuses.keys().cloned().collect();
-            // The homes may have lost those launches too.
-            if other.program_count == Some(0)
-                || Some(count_launches(&self.get_progress_by_shard(other.number).await?)) > other.program_count
-                    && !self.find_launches(other.number, failed_ids()).await?.is_empty()
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// Returns the names of the jobs that `job` retries separately, except some whose retried programs had not written.
     async fn list_predecessors(&self, job: &JobRecord) -> Result<Vec<String>> {
         let mut names = job.writing_predecessors.clone();
         if job.precedes_format_version_3() {
-            let mut earlier_jobs = self.stream_all_job_records().try_filter(|other| ready(other.number < job.number));
-            while let Some(earlier) = earlier_jobs.try_next().await? {
-                if earlier.separate_retry.as_ref() == Some(&job.name)
-                    || job.program.is_none() && format_default_retry_id(&earlier.name) == job.name
+            // `--retry-failed` accepts an existing job, so a linked predecessor can have a higher number.
+            let mut others = self.stream_all_job_records();
+            while let Some(other) = others.try_next().await? {
+                if other.separate_retry.as_ref() == Some(&job.name)
+                    || job.program.is_none()
+                        && other.number < job.number
+                        && format_default_retry_id(&other.name) == job.name
                 {
-                    names.push(earlier.name);
+                    names.push(other.name);
                 }
             }
         }
@@ -269,7 +266,7 @@ impl Client {
     /// Like `find_failures`, but without the writes of other jobs.
     async fn read_failures(&self, job: &JobRecord, retries: &[JobRecord], waits: bool) -> Result<Failures> {
         let (mut failures, mut replaced_ids, mut abandoned_count) = (Failures::default(), HashSet::new(), 0);
-        let (mut has_repeated_writes, mut may_lack_launches) = (false, false);
+        let (mut has_repeated_writes, mut may_replace_any_id) = (false, false);
         for record in retries.iter().rev().chain([job]) {
             let mut snapshot = self.read_job_snapshot(record).await?;
             abandoned_count += snapshot.unknown_count;
@@ -290,7 +287,7 @@ impl Client {
                 for program in batch.programs {
                     unseen_ids.remove(&program.program_id);
                     match program.outcome.status {
-                        _ if replaced_ids.contains(&program.program_id) => {}
+                        _ if may_replace_any_id || replaced_ids.contains(&program.program_id) => {}
                         Status::Completed => {}
                         Status::Unknown => failures.unknown_count += 1,
                         status => _ = failures.statuses.insert(program.program_id.clone(), status),
@@ -301,19 +298,16 @@ impl Client {
                 }
             }
             if record.retried_job.is_some() {
-                let mut ids = self.read_recorded_ids(record).await?;
-                // A recovery may have lost the ids, and also launches that have written.
+                let ids = self.read_recorded_ids(record).await?;
+                // A recovery may have lost the ids, and also launches that have run.
                 if ids.is_empty() && is_abandoned {
-                    ids.extend(self.list_launches(record.number).await?.into_keys());
-                    may_lack_launches |= self.list_other_writing_jobs(job.number).await?.contains(&record.number);
+                    may_replace_any_id = true;
+                } else {
+                    unseen_ids = ids.iter().filter_map(|id| unseen_ids.take(id)).collect();
                 }
-                unseen_ids = ids.iter().filter_map(|id| unseen_ids.take(id)).collect();
                 replaced_ids.extend(ids);
             }
             failures.written_ids.extend(unseen_ids);
-        }
-        if may_lack_launches {
-            failures.written_ids.extend(failures.statuses.keys().cloned());
         }
         failures.unknown_count += self.count_abandoned_ids(job, retries, abandoned_count).await?;
         Ok(failures)
@@ -349,7 +343,7 @@ impl Client {
     pub async fn plan_retry(&self, request: &JobRetry) -> Result<Option<RunPlan>> {
         let mut job = refuse_deleted(self.get_job(&request.job_id).await?)?;
         refuse_retry(&job)?;
-        let mut open_names = self.list_open_records(&job).await?;
+        let mut cancellation_counts = self.count_cancellations(&job).await?;
         if !request.options.is_detached || job.phase == JobPhase::Cancelled {
             job = self.wait_until_launched(&job.name).await?;
         }
@@ -385,13 +379,13 @@ impl Client {
             } else if !snapshot.is_launch_complete && !snapshot.is_abandoned() {
                 // Its remaining programs end as cancelled, which gives each id a final result.
                 self.cancel_job(&base.name).await?;
-                open_names.remove(&base.name);
+                cancellation_counts.remove(&base.name);
                 let plan = plan_resumption(RunOptions { is_detached: true, ..Default::default() }).await?;
                 self.start_run(plan.definition, plan.inputs, plan.options).await?.finish().await?;
             }
         }
         let failures = self.find_failures(&job, &retries, !request.options.is_detached).await?;
-        self.refuse_new_cancellation(&job.name, &open_names).await?;
+        self.refuse_new_cancellation(&job.name, &cancellation_counts).await?;
         let may_be_repeat = index.is_none() && base.retried_job.is_some() && base.run_phase == RunPhase::Delivered;
         if may_be_repeat
             && base.phase == JobPhase::Open

@@ -50,7 +50,9 @@ impl Client {
         retries: &[JobRecord],
         program_count: u64,
     ) -> Result<u64> {
-        let abandoned = if program_count > 0 { self.read_abandoned_results(job, retries).await? } else { None };
+        // `program_count` omits the lost launches of a retry whose ids a recovery has lost.
+        let may_lack_results = program_count > 0 || retries.iter().any(|retry| retry.open_submission_count > 0);
+        let abandoned = if may_lack_results { self.read_abandoned_results(job, retries).await? } else { None };
         Ok(abandoned.map_or(program_count, |abandoned| abandoned.missing_count))
     }
 

@@ -60,6 +60,7 @@ impl ShardRequest {
             | Self::GetCatalogId
             | Self::ListJobs { .. }
             | Self::ScanJobs { .. }
+            | Self::GetIntactIncarnation
             | Self::GetJobSource { .. }
             | Self::GetRetention
             | Self::GetJobDefinition { .. }

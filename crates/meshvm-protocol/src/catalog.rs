@@ -69,6 +69,9 @@ pub struct JobRecord {
     /// The `Submission::index` of the ids of `owner`.
     #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
     pub owner_submission_index: u64,
+    /// Advances with each cancellation, also of a job that is already cancelled.
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub cancellation_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -273,7 +276,10 @@ impl JobRecord {
             JobEvent::AdvanceRun { .. } | JobEvent::RevokeDelivery { .. } | JobEvent::Finished(_) => {}
             JobEvent::AdvanceHistory(_) if self.history == HistoryState::Missing => {}
             JobEvent::AdvanceHistory(state) => self.history = self.history.max(state),
-            JobEvent::Advance(phase) => self.phase = self.phase.max(phase),
+            JobEvent::Advance(phase) => {
+                self.cancellation_count += u64::from(phase == JobPhase::Cancelled);
+                self.phase = self.phase.max(phase)
+            }
         }
     }
 

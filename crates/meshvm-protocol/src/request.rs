@@ -228,6 +228,8 @@ pub enum ShardRequest {
     ScanJobs {
         start_after: String,
     },
+    /// Metadata shard. Returns `Incarnation`: the first one of whose jobs the catalog is known to have lost no entry.
+    GetIntactIncarnation,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -416,6 +418,7 @@ pub enum Response {
     /// The leader does not have the records for `ConfirmBatch`, so the client sends them again.
     BatchMissing,
     EntryLost,
+    Incarnation(Incarnation),
 }
 
 impl Response {

@@ -65,20 +65,29 @@ impl Client {
     }
 
     /// Precedes a restore of only the records of `backup`. Marks the jobs of which they have writes whose history a later
-    /// recovery has lost, so that no undo omits those.
+    /// recovery has lost, and those that `backup` marks, so that no undo omits those writes.
     pub async fn mark_lost_histories(&self, backup: &impl StoredBackup) -> Result<()> {
-        if self.get_restore_status(backup.get_id()).await?.incarnation <= backup.get_incarnation() {
-            return Ok(());
-        }
-        let mut expected_counts = BTreeMap::<_, usize>::new();
+        let incarnation = self.get_restore_status(backup.get_id()).await?.incarnation;
+        let (mut expected_counts, mut marked_jobs) = (BTreeMap::<_, usize>::new(), HashSet::new());
         for block in backup.read_job_blocks()? {
             for entry in block? {
-                let JobEntry::History(HistoryBlock { job: Some(job), writes, .. }) = entry else { continue };
-                for write in writes {
-                    *expected_counts.entry((job, self.map().locate_partition(&write.record.partition))).or_default() +=
-                        1;
+                match entry {
+                    JobEntry::IncompleteHistory(numbers) => _ = marked_jobs.insert(numbers),
+                    JobEntry::History(HistoryBlock { job: Some(job), writes, .. })
+                        if incarnation > backup.get_incarnation() =>
+                    {
+                        for write in writes {
+                            let shard = self.map().locate_partition(&write.record.partition);
+                            *expected_counts.entry((job, shard)).or_default() += 1;
+                        }
+                    }
+                    _ => {}
                 }
             }
+        }
+        for numbers in marked_jobs {
+            let request = ShardRequest::Restore(backup.get_id(), RestoreRequest::MarkIncompleteHistory(numbers));
+            self.broadcast_request(self.map().data_shards().collect(), request).await?;
         }
         stream::iter(expected_counts)
             .map(Ok)

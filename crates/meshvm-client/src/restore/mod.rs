@@ -328,6 +328,8 @@ impl Client {
                         has_abandoned_jobs.store(true, Relaxed);
                         Ok(())
                     }
+                    // A user has deleted the job since an earlier command had completed this restore.
+                    Err(ClientError::Refused(RequestError::JobDeleted)) => Ok(()),
                     outcome => outcome.map(drop),
                 }
             })

@@ -3,8 +3,9 @@
 use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{BackupBlock, ClientError, Source, StoredBackup};
 use meshvm_protocol::{
-    BackupId, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, Incarnation, JobEntry, JobNumber, Response,
-    RestorePhase, RestoreRequest, RestoreRun, RestoreScope, ShardId, ShardRequest,
+    BackupId, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, Incarnation, JobEntry, JobNumber,
+    LaunchedProgram, ProgramState, Response, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, ShardId,
+    ShardRequest,
 };
 use serde_json::{Value, json};
 
@@ -313,9 +314,31 @@ fn repeat_after_a_later_job_loads_the_lost_results_and_history() {
     assert_eq!(bank.get_cents(), Some(8));
 }
 
+#[test]
+fn repeat_skips_the_queued_programs_of_a_deleted_job() {
+    let source = Bank::start_with_shards(1);
+    source.run_credit("credits", "0").assert_success();
+    let path = source.create_backup("backup");
+    let mut backup = MemoryBackup::read(&source, read_backup_id(&path));
+    let job = source.get_job_number("credits");
+    let request = ShardRequest::GetJobDefinition { job };
+    let Ok(Response::JobDefinition(Some(definition))) = source.send_request(ShardId::METADATA, request) else {
+        panic!()
+    };
+    backup.entries.push(JobEntry::Definition(job, definition));
+    let launch = LaunchedProgram { job, program_id: "queued".to_owned(), input_hash: Default::default() };
+    backup.entries.push(JobEntry::Program(launch, ProgramState::Queued { packed_input: vec![0].into() }));
+    let bank = Bank::start_with_outdated_shards(&source, &path, &[ShardId::METADATA]);
+    bank.abandon_jobs();
+    bank.run_command("job delete credits").assert_success();
+    backup.restore_into(&bank).unwrap();
+    assert_eq!(bank.get_cents(), Some(1));
+}
+
 /// The entries of a cluster's jobs and the lines of its records. Reading fails after the entries if it `is_truncated`.
 pub(crate) struct MemoryBackup {
     id: BackupId,
+    pub(crate) incarnation: Incarnation,
     pub(crate) entries: Vec<JobEntry>,
     records: Vec<u8>,
     is_truncated: bool,
@@ -323,7 +346,8 @@ pub(crate) struct MemoryBackup {
 
 impl MemoryBackup {
     pub(crate) fn read(source: &Bank, id: BackupId) -> Self {
-        let mut backup = Self { id, entries: Vec::new(), records: Vec::new(), is_truncated: false };
+        let mut backup =
+            Self { id, incarnation: Incarnation(0), entries: Vec::new(), records: Vec::new(), is_truncated: false };
         source.runtime.block_on(async {
             let mut blocks = source.client.read_backup();
             while let Some(block) = blocks.next().await.unwrap() {
@@ -348,7 +372,7 @@ impl StoredBackup for MemoryBackup {
     }
 
     fn get_incarnation(&self) -> Incarnation {
-        Incarnation(0)
+        self.incarnation
     }
 
     fn open_records(&self) -> meshvm_client::Result<Source> {
@@ -394,7 +418,13 @@ fn abandoned_restore_keeps_all_of_the_catalog_or_none() {
     for (last_indexes, job_count) in [(&[record_index][..], 0), (&[program_index, record_index], 1)] {
         let target = &Bank::start_with_shards(1);
         for &index in last_indexes {
-            let backup = MemoryBackup { id, entries: entries[..=index].to_vec(), records: vec![], is_truncated: true };
+            let backup = MemoryBackup {
+                id,
+                incarnation: Incarnation(0),
+                entries: entries[..=index].to_vec(),
+                records: vec![],
+                is_truncated: true,
+            };
             assert_refused(backup.restore_into(target), "truncated");
         }
         target.run_command("restore --abandon").assert_success();

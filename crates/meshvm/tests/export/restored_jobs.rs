@@ -136,13 +136,17 @@ impl Bank {
 
     /// Runs `command`, and recovers the metadata shard from a replica that has missed it.
     fn run_and_forget_command(&self, command: &str) {
+        self.run_and_forget_commands(&[command]);
+    }
+
+    fn run_and_forget_commands(&self, commands: &[&str]) {
         let cluster = &self.test.cluster;
         self.run_command("cluster wait --timeout=180").assert_success();
         // The replica logs the commit of the earlier entries with this one.
         self.run_command("job retention off").assert_success();
         self.run_command("cluster wait --timeout=180").assert_success();
         cluster.nodes()[0].kill().unwrap();
-        self.run_command(command).assert_success();
+        commands.iter().for_each(|command| _ = self.run_command(command).assert_success());
         cluster.nodes()[1..3].iter().for_each(|node| node.wipe().unwrap());
         cluster.nodes()[..3].iter().for_each(|node| assert!(cluster.start_node(node.id).unwrap()));
         let is_lost = || Ok(self.run_command("cluster recover").stderr.contains("shard 0 restarts"));
@@ -253,10 +257,16 @@ fn retry_whose_ids_the_catalog_has_lost_does_not_run_again() {
     let bank = Bank::start_with_shards(2);
     backup.restore_into(&bank).unwrap();
     bank.abandon_jobs();
-    bank.run_command("job retry pay").assert_error("1 of the programs of job pay ended early");
-    bank.run_command("job retry pay --repeat-writes").assert_success();
+    bank.run_command("call pay --id 7 --input 7").assert_error("abandoned");
+    let status = bank.run_command("job status pay --json").parse_json();
+    assert_eq!((&status["status_counts"], &status["unknown_count"]), (&json!({"completed": 59}), &json!(1)));
+    for command in ["job results pay", "job retry pay", "job retry pay --repeat-writes"] {
+        let finished = bank.run_command(command);
+        assert!(finished.code == Some(1) && finished.stderr.contains("abandoned 1 "), "{finished:?}");
+        assert!(finished.parse_json_lines().iter().all(|result| result["status"] == "completed"), "{finished:?}");
+    }
     let records = bank.run_command("export").assert_success().parse_json_lines();
-    assert_eq!(records.iter().filter(|record| record["value"]["n"] == 1).count(), 59);
+    assert_eq!(records.iter().filter(|record| record["value"]["n"] == 1).count(), 60);
 }
 
 #[test]
@@ -294,7 +304,6 @@ fn separate_retry_whose_link_the_catalog_has_lost_does_not_run_again() {
 }
 
 #[test]
-#[should_panic(expected = "the lost run is repeated")]
 fn separate_retry_whose_link_and_launches_are_lost_does_not_run_again() {
     let (source, bank) = (Bank::start_with_payments(false), Bank::start_with_shards(1));
     let command = "run pay.py --job-id again --parameters true";
@@ -304,7 +313,64 @@ fn separate_retry_whose_link_and_launches_are_lost_does_not_run_again() {
     let mut backup = MemoryBackup::read(&source, BackupId(1));
     backup.entries.retain(|entry| matches!(entry, JobEntry::History(_)));
     backup.entries.splice(..0, earlier_entries.into_iter().filter(|entry| !matches!(entry, JobEntry::History(_))));
+    // The backup follows the recovery that has lost the other entries.
+    backup.incarnation = Incarnation(1);
     backup.restore_into(&bank).unwrap();
-    bank.abandon_jobs();
-    assert_ne!(bank.run_command("job retry pay --parameters true").code, Some(0), "the lost run is repeated");
+    bank.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
+}
+
+const LOST_CATALOG_ERROR: &str = "may have lost the record of an earlier retry";
+const SEPARATE_RETRY: &str = "run pay.py --job-id again --parameters true --retry-failed pay";
+
+#[test]
+fn forgotten_retry_that_was_deleted_does_not_run_again() {
+    let bank = Bank::start_with_payments(false);
+    bank.run_and_forget_commands(&[SEPARATE_RETRY, "job delete again"]);
+    for command in ["job retry pay --parameters true", SEPARATE_RETRY] {
+        bank.run_command(command).assert_error(LOST_CATALOG_ERROR);
+    }
+    bank.run_command("job retry pay --parameters true --repeat-writes").assert_success();
+    assert_eq!(bank.run_command("run pay.py --job-id later --input 0 --parameters false").code, Some(1));
+    bank.run_command("job retry later --parameters true").assert_success();
+}
+
+#[test]
+fn forgotten_retry_with_other_programs_does_not_run_again() {
+    let bank = Bank::start_with_payments(false);
+    bank.run_and_forget_commands(&["run pay.py --job-id again --parameters true --id a --input 99", SEPARATE_RETRY]);
+    bank.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
+    // The results of this job do not show the writes of the forgotten one either.
+    assert_eq!(bank.run_command("run pay.py --retry-failed pay --parameters false --repeat-writes").code, Some(1));
+    bank.run_command("job retry pay-retry --parameters true").assert_error("--repeat-writes");
+}
+
+#[test]
+fn unlinked_retry_whose_job_has_lost_other_launches_does_not_run_again() {
+    let bank = Bank::start_with_payments(false);
+    bank.write_lines("others.jsonl", (100..700).map(|index| json!({"id": index, "input": index})));
+    bank.run_command("run pay.py --job-id again --parameters true --inputs others.jsonl").assert_success();
+    bank.run_and_forget_command(SEPARATE_RETRY);
+    bank.run_command("cluster wait --timeout=180").assert_success();
+    bank.lose_nodes(3);
+    bank.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
+}
+
+#[test]
+fn retry_needs_no_option_after_a_recovery_that_left_the_catalog_intact() {
+    let bank = Bank::start_with_payments(false);
+    bank.lose_nodes(3);
+    let results = bank.run_command("job retry pay --parameters true").parse_json_lines();
+    assert!(!results.is_empty() && results.iter().all(|result| result["status"] == "completed"), "{results:?}");
+}
+
+#[test]
+fn second_restore_of_only_records_keeps_the_mark_of_an_incomplete_history() {
+    let bank = Bank::start_with_payments(true);
+    for name in ["first", "second"] {
+        bank.create_backup(name);
+        bank.lose_nodes(3);
+        bank.run_command(&format!("restore {name} --overwrite")).assert_success();
+        bank.run_command("job changes pay").assert_error("history of the job is incomplete");
+        bank.run_command("cluster wait --timeout=180").assert_success();
+    }
 }

@@ -114,6 +114,14 @@ fn separate_retry_of_format_version_2_may_repeat_the_writes_of_its_deleted_job()
     cluster.run_client(&["job", "retry", "payment-retry", "--parameters=3"]).assert_error("--repeat-writes");
 }
 
+/// In the backup of release 0.2.0, `fixes` has retried `monday`, and then the later job `tuesday`, which had written.
+#[test]
+fn separate_retry_of_format_version_2_counts_the_writes_of_a_later_job() {
+    let cluster = restore_archive(include_bytes!("shared_retry_2.tar.zst"));
+    cluster.run_client(&["job", "retry", "fixes", "--parameters=2"]).assert_error("ended early after writing");
+    cluster.run_client(&["job", "retry", "fixes", "--parameters=2", "--repeat-writes"]).assert_success();
+}
+
 /// In the backup of release 0.2.0, `second` was interrupted while it launched the results of `first`.
 #[test]
 fn interrupted_job_of_format_version_2_keeps_the_job_of_its_inputs() {

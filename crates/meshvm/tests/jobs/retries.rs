@@ -221,13 +221,16 @@ fn waiting_retry_launches_nothing_after_a_cancellation() {
     let request = JobRetry { job_id: "a".to_owned(), may_repeat_writes: true, ..Default::default() };
     runtime.block_on(async {
         client.get_job("a").await.unwrap();
-        let mut plan = Box::pin(client.plan_retry(&request));
-        // This sends the request for the job's record, which the next one follows on its connection.
-        assert!(plan.as_mut().now_or_never().is_none());
-        client.get_job("a").await.unwrap();
-        client.cancel_job("a").await.unwrap();
-        let error = plan.await.err().expect("the retry has selected the cancelled programs").to_string();
-        assert!(error.contains("was cancelled while"), "{error}");
+        // The second cancellation changes no phase.
+        for _ in 0..2 {
+            let mut plan = Box::pin(client.plan_retry(&request));
+            // This sends the request for the job's record, which the next one follows on its connection.
+            assert!(plan.as_mut().now_or_never().is_none());
+            client.get_job("a").await.unwrap();
+            client.cancel_job("a").await.unwrap();
+            let error = plan.await.err().expect("the retry has selected the cancelled programs").to_string();
+            assert!(error.contains("was cancelled while"), "{error}");
+        }
         assert!(client.plan_retry(&request).await.unwrap().is_some());
     });
 }

@@ -52,7 +52,7 @@ fn retry_and_repeated_run_fail_if_results_are_missing() {
     run_command("job retry b --parameters 2 --detach").assert_success();
     recover_from_one_disk(test);
 
-    let retry = run_command("job retry a --parameters 1");
+    let retry = run_command("job retry a --parameters 1 --repeat-writes");
     assert_eq!(retry.parse_json()["status"], "completed");
     let repeat = run_command(&format!("{run} --job-id b --input false"));
     for finished in [retry, repeat, run_command("job retry a --detach")] {
@@ -96,7 +96,7 @@ fn separate_retry_fails_if_calls_may_be_lost() {
     test.sandbox.write_file("program.py", SOURCE);
     test.run_client(&["call", "a", "program.py", "--id=0", "--input=false"]);
     recover_from_one_disk(test);
-    let retry = test.run_client(&["run", "program.py", "--retry-failed=a", "--parameters=1"]);
+    let retry = test.run_client(&["run", "program.py", "--retry-failed=a", "--parameters=1", "--repeat-writes"]);
     assert_eq!(retry.parse_json()["status"], "completed");
     assert!(retry.code == Some(1) && retry.stderr.contains("may have lost calls"), "{retry:?}");
 }

@@ -61,6 +61,7 @@ impl StoredRestore {
             ShardRequest::GetJob { .. }
             | ShardRequest::ListJobs { .. }
             | ShardRequest::ScanJobs { .. }
+            | ShardRequest::GetIntactIncarnation
             | ShardRequest::GetJobSource { .. }
             | ShardRequest::GetJobDefinition { .. } => true,
             ShardRequest::UpdateJob { event, .. } => {

@@ -10,8 +10,8 @@ mod version_2;
 use std::ops::ControlFlow;
 
 use meshvm_protocol::{
-    HistoryState, JobDefinition, JobEvent, JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX, RequestError, Response,
-    ShardRequest,
+    HistoryState, Incarnation, JobDefinition, JobEvent, JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX, RequestError,
+    Response, ShardRequest,
 };
 use twox_hash::XxHash3_128;
 
@@ -19,6 +19,7 @@ use super::launch_queries::read_definition;
 use crate::codec::{decode, encode};
 use crate::error::FatalError;
 use crate::leader::failure::{Failure, check_length, create_invalid_failure};
+use crate::leader::tail::StoredRestore;
 use crate::state::Shard;
 use crate::store::{Key, Memtable, TableReader, keys};
 
@@ -61,6 +62,7 @@ pub(crate) fn decide_catalog_request(
         }
         ShardRequest::ListJobs { before } => catalog.list_jobs(before)?,
         ShardRequest::ScanJobs { start_after } => catalog.scan_jobs(&start_after)?,
+        ShardRequest::GetIntactIncarnation => Response::Incarnation(read_intact_incarnation(shard, reader)?),
         ShardRequest::GetJobSource { job } => {
             Response::JobSource(reader.get_inline(&keys::encode_job_source(job))?.map(decode).transpose()?)
         }
@@ -76,6 +78,18 @@ pub(crate) fn decide_catalog_request(
 pub(crate) fn read_last_job(shard: &Shard, reader: &TableReader<'_>) -> Result<JobNumber, FatalError> {
     let counter = reader.get_inline(&keys::encode_job_counter())?.map_or(Ok(0), decode)?;
     Ok(JobNumber(shard.ledger.incarnation.get_first_number().max(counter)).max(shard.ledger.last_job))
+}
+
+/// See `ShardRequest::GetIntactIncarnation`. The log index names the last recovery that has restarted this shard. A backup
+/// does not say which shards its recoveries have restarted, so every recovery before a restore counts too.
+fn read_intact_incarnation(shard: &Shard, reader: &TableReader<'_>) -> Result<Incarnation, FatalError> {
+    let restore_incarnation = match StoredRestore::read(reader)? {
+        None => Incarnation::default(),
+        // Format version 2 stored neither `run` nor `incarnation`.
+        Some(stored) if stored.run.number == 0 => shard.ledger.incarnation,
+        Some(stored) => stored.incarnation,
+    };
+    Ok(Incarnation::from_number(shard.applied.index).max(restore_incarnation))
 }
 
 pub(crate) fn decode_job(value: &[u8]) -> Result<JobRecord, FatalError> {

@@ -34,6 +34,7 @@ mod tests {
             &job.writing_predecessors,
             job.incarnation,
             job.owner_submission_index,
+            job.cancellation_count,
         ));
         let mut value = encode(&(RECORD_MARKER, &job));
         if job.program.is_some() {
