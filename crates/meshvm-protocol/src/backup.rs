@@ -167,5 +167,7 @@ pub struct RestoreStatus {
     pub running_jobs: Vec<JobNumber>,
     /// `None` if the shard has never had a job.
     pub last_job: Option<JobNumber>,
+    /// Whether the metadata shard is between `BeginCatalog` and `EndCatalog`.
+    pub has_partial_catalog: bool,
     pub incarnation: Incarnation,
 }

@@ -8,6 +8,8 @@ mod backup;
 mod credits;
 #[path = "export/history.rs"]
 mod history;
+#[path = "export/partial_catalogs.rs"]
+mod partial_catalogs;
 #[path = "export/restore.rs"]
 mod restore;
 #[path = "export/restore_concurrency.rs"]

@@ -25,6 +25,19 @@ impl Client {
         self.run_phases(id, run, prepare, async |_| Ok(()), async { Ok(()) }).await
     }
 
+    /// Whether [`Self::abandon_restore`] would drop a partial catalog although the records may have writes of its jobs. The
+    /// catalog is loaded first, so that takes a recovery of the metadata shard.
+    pub async fn would_abandon_forget_jobs(&self) -> Result<bool> {
+        let status = self.get_restore_status(BackupId::EMPTY).await?;
+        if !status.has_partial_catalog {
+            return Ok(false);
+        }
+        // The data shards may be waiting for it.
+        self.enter_incarnation(status.incarnation).await?;
+        let statuses = self.list_restore_statuses(BackupId::EMPTY).await?;
+        Ok(statuses.iter().any(|(shard, status)| *shard != ShardId::METADATA && status.last_job.is_some()))
+    }
+
     /// `status` is that of the metadata shard.
     async fn find_abandoned_scope(&self, status: &RestoreStatus) -> Result<RestoreScope> {
         // The data shards may be waiting for the incarnation of the metadata shard.

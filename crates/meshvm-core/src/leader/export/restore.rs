@@ -40,6 +40,7 @@ fn read_status(backup: BackupId, shard: &Shard, reader: &TableReader<'_>) -> Res
             ShardId::METADATA => reader.get_inline(&keys::encode_job_counter())?.map(decode).transpose()?,
             _ => (ledger.last_job.0 > 0).then_some(ledger.last_job),
         },
+        has_partial_catalog: reader.get(&keys::encode_partial_catalog())?.is_some(),
         incarnation: ledger.incarnation,
     })
 }
@@ -124,7 +125,7 @@ pub(crate) fn handle_restore_request(
             if phase > RestorePhase::Loading && (may_have_lost_loads || run != status.run || status.phase.is_none()) {
                 return Err(create_refusal("a recovery may have lost restored data; repeat `meshvm restore`"));
             }
-            if phase > RestorePhase::Loading && tail.read(shard).get(&keys::encode_partial_catalog())?.is_some() {
+            if phase > RestorePhase::Loading && status.has_partial_catalog {
                 let last_key =
                     if backup == BackupId::EMPTY { delete_catalog_page(&mut writes, &tail.read(shard))? } else { None };
                 if let Some(key) = last_key {
@@ -144,6 +145,14 @@ pub(crate) fn handle_restore_request(
             if abandons_jobs && !is_metadata && stored.is_none_or(StoredRestore::is_loading) {
                 let abandoned_jobs = 0..incarnation.get_first_number();
                 mark_incomplete_jobs(vec![abandoned_jobs], &mut writes, &tail.read(shard))?;
+            }
+            if backup != BackupId::EMPTY
+                && run.scope == RestoreScope::RecordsAndJobs
+                && run != status.run
+                && status.last_job.is_none()
+            {
+                // Any marks are those of a catalog that was dropped.
+                writes.delete(keys::encode_incomplete_history());
             }
             let stored = StoredRestore { backup, phase, run, incarnation };
             writes.put(keys::encode_restore(), stored.encode()[..].into());

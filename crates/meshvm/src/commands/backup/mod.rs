@@ -41,6 +41,9 @@ pub(crate) struct RestoreArguments {
     /// End an interrupted restore whose backup is lost, and keep the part that it has loaded
     #[arg(long, conflicts_with_all = ["directory", "overwrite"])]
     abandon: bool,
+    /// With --abandon, accept that a job whose id is lost runs again if its command is repeated
+    #[arg(long, conflicts_with = "directory")]
+    forget_jobs: bool,
 }
 
 #[derive(Serialize)]
@@ -86,8 +89,16 @@ pub(crate) fn create_backup(arguments: BackupArguments, options: &GlobalOptions)
 }
 
 pub(crate) fn restore_backup(arguments: RestoreArguments, options: &GlobalOptions) -> Result<ExitCode> {
-    let RestoreArguments { directory: Some(directory), overwrite, abandon: false } = arguments else {
-        block_on(async { Ok(options.connect().await?.abandon_restore().await?) })?;
+    let RestoreArguments { directory: Some(directory), overwrite, abandon: false, .. } = arguments else {
+        block_on(async {
+            let client = options.connect().await?;
+            ensure!(
+                arguments.forget_jobs || !client.would_abandon_forget_jobs().await?,
+                "a recovery has lost a part of the job catalog, and the records may have the writes of those jobs; repeat \
+                 the restore, or pass --forget-jobs and repeat none of its jobs"
+            );
+            Ok(client.abandon_restore().await?)
+        })?;
         eprintln!("the restore is abandoned; each record has the value of the backup or its earlier one");
         return Ok(ExitCode::SUCCESS);
     };
