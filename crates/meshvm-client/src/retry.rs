@@ -212,9 +212,10 @@ impl Client {
         }
     }
 
-    /// Whether the data shards have writes of a job that the catalog has lost, and that may be among the `retries` of `job`.
+    /// Whether the data shards have writes of a later job that the catalog has lost. Any such job may be a retry of `job`,
+    /// because the same recovery may have lost the failed programs.
     pub(crate) async fn may_have_forgotten_retry(&self, job: &JobRecord) -> Result<bool> {
-        if !self.read_job_snapshot(job).await?.is_abandoned() {
+        if !self.may_lack_catalog_entries(job).await? {
             return Ok(false);
         }
         let mut forgotten_jobs = self.list_other_writing_jobs(job.number).await?.split_off(&job.number);
@@ -223,25 +224,7 @@ impl Client {
         while let Some(record) = records.try_next().await? {
             forgotten_jobs.remove(&record.number);
         }
-        if forgotten_jobs.is_empty() {
-            return Ok(false);
-        }
-        let failures = self.read_failures(job, &[], false).await?;
-        if failures.statuses.is_empty() {
-            return Ok(false);
-        }
-        for number in forgotten_jobs {
-            let homes = self.get_progress_by_shard(number).await?;
-            // A retry has only ids of failed programs, unless their homes are lost.
-            let launched_count: u64 = homes.iter().map(|(_, home)| home.launched_count).sum();
-            let launches = self.find_launches(number, failures.statuses.keys().cloned().collect()).await?;
-            let has_only_failed_ids = launched_count <= launches.len() as u64 + failures.unknown_count
-                || job.accepts_calls && !launches.is_empty();
-            if has_only_failed_ids && homes.iter().any(|(_, home)| home.is_abandoned) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        Ok(!forgotten_jobs.is_empty())
     }
 
     /// Returns the names of the jobs that `job` retries separately, except some whose retried programs had not written.

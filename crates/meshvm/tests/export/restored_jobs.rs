@@ -358,6 +358,8 @@ fn unlinked_retry_whose_job_has_lost_other_launches_does_not_run_again() {
 #[test]
 fn retry_needs_no_option_after_a_recovery_that_left_the_catalog_intact() {
     let bank = Bank::start_with_payments(false);
+    let partition = bank.find_partition(ShardId(6));
+    bank.run_command(&format!("call service pay.py --id a --input {partition} --parameters true")).assert_success();
     bank.lose_nodes(3);
     let results = bank.run_command("job retry pay --parameters true").parse_json_lines();
     assert!(!results.is_empty() && results.iter().all(|result| result["status"] == "completed"), "{results:?}");
@@ -373,4 +375,30 @@ fn second_restore_of_only_records_keeps_the_mark_of_an_incomplete_history() {
         bank.run_command("job changes pay").assert_error("history of the job is incomplete");
         bank.run_command("cluster wait --timeout=180").assert_success();
     }
+}
+
+#[test]
+fn job_whose_failed_result_and_retry_are_lost_has_no_partial_undo_or_changes() {
+    let bank = Bank::start_with_payments(true);
+    // The home of this program restarts empty.
+    let id = (0..1000).find(|id| bank.client.map().locate_program(JobNumber(2), &id.to_string()).0 == 3).unwrap();
+    let command = format!("run pay.py --job-id lost --id {id} --input {}", bank.find_partition(ShardId(1)));
+    assert_eq!(bank.run_command(&format!("{command} --parameters false")).code, Some(1));
+    assert_eq!(bank.get_job_number("lost"), JobNumber(2));
+    bank.run_and_forget_command("job retry lost --parameters true");
+    bank.run_command("cluster wait --timeout=180").assert_success();
+    bank.lose_nodes(3);
+    assert!(bank.run_command("export").parse_json_lines().iter().any(|record| record["value"]["n"] == 2));
+    for command in ["job changes lost", "job undo lost"] {
+        bank.run_command(command).assert_error("may have been a retry");
+    }
+}
+
+#[test]
+fn unlinked_retry_that_is_deleted_after_the_recovery_does_not_run_again() {
+    let bank = Bank::start_with_payments(false);
+    bank.run_command("run pay.py --job-id again --parameters true --id a --input 99").assert_success();
+    bank.run_and_forget_command(SEPARATE_RETRY);
+    bank.run_command("job delete again").assert_success();
+    bank.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
 }
