@@ -32,12 +32,14 @@ ENDLESS_JOB = {
     "placement": "move",
 }
 ROW = b'{"partition": "feeds", "key": "%d", "value": 1}\n'
+SO_MAX_PACING_RATE = 47
 JSON5 = {"Accept": "application/json5"}
 
 
 class Node:
     def __init__(self, description: dict[str, Any], cleanup: ExitStack) -> None:
         self.address, self.pid, self.cleanup = description["address"], description["pid"], cleanup
+        self.peers: list[Node] = []
 
     def begin_request(self, line: str, body: Any = None, headers: dict[str, str] | None = None) -> HTTPConnection:
         connection = self.cleanup.enter_context(closing(HTTPConnection(self.address, timeout=TIMEOUT_SECONDS)))
@@ -85,7 +87,9 @@ def node(start_cluster: StartCluster) -> Iterator[Node]:
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_count_max, descriptor_count_max))
     with ExitStack() as cleanup:
         nodes = start_cluster()
-        yield Node(nodes[0], cleanup)
+        node = Node(nodes[0], cleanup)
+        node.peers = [Node(description, cleanup) for description in nodes[1:]]
+        yield node
     for description in nodes:
         os.kill(description["pid"], signal.SIGKILL)
 
@@ -250,6 +254,26 @@ def test_disconnected_import_overwrites_no_later_write(node: Node, row_count: in
         time.sleep(0.1)
 
 
+@pytest.mark.parametrize("row_count", [3, 100, 2000])
+def test_import_that_ended_before_its_node_read_it_overwrites_no_later_write(node: Node, row_count: int) -> None:
+    """The connection waits in the paused node's accept queue, and its end follows `row_count` rows."""
+    node.send_request("POST /v1/records", ROW % 0)
+    later_row = b'{"partition":"paused","key":"00001","value":"later"}\n'
+    os.kill(node.pid, signal.SIGSTOP)
+    feed = node.begin_feed(b"")
+    feed.sock.settimeout(2)
+    # The rows that exceed the receive buffer arrive gradually, as over a network.
+    feed.sock.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 10_000_000)
+    with suppress(TimeoutError):
+        send_chunk(feed, encode_rows("paused", row_count, 1000))
+    feed.close()
+    node.peers[0].send_request("POST /v1/records", later_row)
+    os.kill(node.pid, signal.SIGCONT)
+    for _ in range(30):
+        assert node.send_request("GET /v1/records?partition=paused&prefix=00001") == later_row
+        time.sleep(0.1)
+
+
 class LostWriteError(Exception):
     pass
 
@@ -257,9 +281,9 @@ class LostWriteError(Exception):
 @pytest.mark.xfail(strict=True, raises=LostWriteError, reason="B311: the end of a connection follows its rows")
 def test_rows_in_transit_at_a_disconnect_overwrite_no_later_write(node: Node) -> None:
     node.send_request("POST /v1/records", ROW % 0)
-    feed, so_max_pacing_rate = node.begin_feed(b""), 47
+    feed = node.begin_feed(b"")
     feed.sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
-    feed.sock.setsockopt(socket.SOL_SOCKET, so_max_pacing_rate, 20_000)
+    feed.sock.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 20_000)
     feed.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     # The kernel does not pace the first segments.
     for _ in range(20):

@@ -1,5 +1,6 @@
 //! Finds the end of an upload's connection behind its unread bytes. A shard refuses a late batch unless its sender is alive,
 //! but the sender of an upload's batches is this node. So an import that has stalled reads ahead before its next batch.
+//! So does a new one: its connection may have waited for any time, in the accept queue of a paused node or in a proxy.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -31,6 +32,8 @@ const READ_AHEAD_BYTES: usize = 48 << 20;
 const READ_AHEAD_TIMEOUT: Duration = Duration::from_secs(1);
 /// Lets the server see an end of the connection that follows the body.
 const DISCONNECT_DELAY: Duration = Duration::from_millis(100);
+/// The same before the first batch, where it delays imports that have not stalled.
+const INITIAL_DISCONNECT_DELAY: Duration = Duration::from_millis(5);
 const SPOOL_FRAME_BYTES: u64 = 256 << 10;
 /// The spools of a node together take at most this fraction of the free space.
 const FREE_SPACE_DIVISOR: u64 = 8;
@@ -136,7 +139,7 @@ impl<'a> BodyForwarder<'a> {
         sender: mpsc::Sender<Option<Bytes>>,
         mut checks: mpsc::UnboundedReceiver<SourceCheck>,
     ) -> Result<Infallible, ApiError> {
-        let mut is_end_sent = false;
+        let (mut is_end_sent, mut is_first_check) = (false, true);
         loop {
             if self.next_frame.is_none() {
                 self.take_spooled_frame().await?;
@@ -158,8 +161,11 @@ impl<'a> BodyForwarder<'a> {
                     // After the end of the body, the server itself sees the end of the connection.
                     self.has_stalled |= !self.frames.is_done() && self.read_at.elapsed() >= STALL_TIMEOUT;
                     if self.has_stalled {
-                        self.read_ahead().await?;
+                        self.read_ahead(DISCONNECT_DELAY).await?;
+                    } else if is_first_check && !self.frames.is_done() {
+                        self.read_ahead(INITIAL_DISCONNECT_DELAY).await?;
                     }
+                    is_first_check = false;
                     let _ = check.send(());
                 }
                 else => return std::future::pending().await,
@@ -185,7 +191,7 @@ impl<'a> BodyForwarder<'a> {
     }
 
     /// Reads all that a dead client can have left in the connection.
-    async fn read_ahead(&mut self) -> Result<(), ApiError> {
+    async fn read_ahead(&mut self, disconnect_delay: Duration) -> Result<(), ApiError> {
         let (mut byte_count, mut wait_time) = (0, Duration::ZERO);
         loop {
             self.note_poll();
@@ -199,7 +205,7 @@ impl<'a> BodyForwarder<'a> {
             wait_time += self.read_at.elapsed();
             let Ok(frame) = outcome else { continue };
             let Some(frame) = frame.transpose().map_err(describe_body_error)? else {
-                sleep(DISCONNECT_DELAY).await;
+                sleep(disconnect_delay).await;
                 return Ok(());
             };
             byte_count += frame.len();
