@@ -5,8 +5,8 @@
 - **Cause:** A value kept the origin of every record that it was ever merged from.
 - **Fix:** A program without `put` and `put_many` merges no origins. A state that exceeds its limit drops
   [indirect origins](bug-refilled-dict-false-conflict.md), those of the values with the most first. Within a stop, so do values
-  with 16 or more when the heap exceeds 64 MiB.
-  A value also keeps at most 4,096 origins, or one per item up to 65,536.
+  with 16 or more when the live data exceeds 64 MiB.
+  A value also keeps at most 4,096 origins, or one per item up to 65,536, and [a state has a limit too](bug-grouped-origins.md).
 - **Failed attempt:** That limit loses updates although the state has room, so 6b3efd3 removed it. Every hop then carried up to 8 MiB of
   origins. An ordinary job took 13.1 s instead of 4.8 s (B360), and programs that work in 0.2.0 ended with `MemoryError` (B358, B359).
   0.2.0 checks no such value at all, so the limit is back.

@@ -11,3 +11,6 @@
 - **Cost:** If the record has changed, a program that removes a field from the current record and merges that into a stale
   one with a further key conflicts, even if it assigns the field afterwards. `dict(stale, **get(key))` still conflicts, as in
   0.2.0.
+- **Failed attempt:** For a reduced record from an earlier stop, the fix kept both origins. That caused
+  [B401](bug-reduced-stale-record-loses-update.md) and is undone, so such a merge loses the update, as in 0.2.0. Expected failure:
+  `record_of_an_earlier_stop_without_a_field_leaves_that_field_stale`.

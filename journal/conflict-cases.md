@@ -6,11 +6,11 @@ or `OrderedDict(stale)`, and the record has changed since.
 
 | Before `put` | Outcome | Bug |
 |---|---|---|
-| Any whole copy of `stale`, also merged from up to 4,096 records | Conflict | B3, B181 |
+| Any whole copy of `stale`, also merged from up to 4,096 records, within the limits of [a state](bug-grouped-origins.md) and [a stop](bug-merge-budget-loses-small-values.md) | Conflict | B3, B181 |
 | `stale + get(key)`; `[9] + get(key)[:0] + stale` | Conflict | B179, B269 |
 | The current list, or an unused copy or `deque` of it, is cleared and extended with `stale` | Conflict | B179 |
 | `copy`, after a test, `len`, `print` or `repr` of the current record, or a read of its fields, also before a hop | Conflict | B179, B252, B355 |
-| Stale entries overwrite current ones; `stale` gets only some current entries, also after a `del` | Conflict | B179, B298, B351 |
+| Stale entries overwrite current ones; `stale` gets only some current entries, also after a `del` in that stop | Conflict | B179, B298, B351 |
 | `get(key) + stale`; stale entries that share no key with the current ones | Written | B179, B300 |
 | `copy`, after a use of the current items, or after it has lost its last item | Written | B177, B224, B252 |
 | `copy`, after `get` or `scan` has found the record empty or missing, in any stop | Written | B294 |

@@ -147,28 +147,42 @@ pub(crate) fn parse_files(source: &str, read_file: &mut dyn FnMut(&str) -> Optio
     files
 }
 
-/// Returns the names that the top level of `package` assigns after it has imported its submodule of that name. Only the
-/// first import of a submodule rebinds the name.
-pub(crate) fn list_reassigned_submodules<'a>(files: &'a [SourceFile], package: &'a SourceFile) -> BTreeSet<&'a str> {
+/// The names that the top level of a package assigns after it has imported its submodule of that name. Only the first
+/// import of a submodule rebinds the name.
+pub(crate) struct Reassignments<'a> {
+    /// The modules that the top level imports, also indirectly, in the order of its statements.
+    pub(crate) imported_names: IndexSet<String>,
+    /// For each name, the first statement that reassigns it, and the number of `imported_names` up to that statement.
+    pub(crate) names: BTreeMap<&'a str, (&'a Stmt, usize)>,
+}
+
+/// Considers only the top-level statements for which `is_executed` is true.
+pub(crate) fn list_reassigned_submodules<'a>(
+    files: &'a [SourceFile],
+    package: &'a SourceFile,
+    is_executed: fn(&Stmt) -> bool,
+) -> Reassignments<'a> {
     let mut pending_files: BTreeMap<_, _> = files.iter().map(|file| (&file.name, file)).collect();
     pending_files.retain(|name, _| !list_module_chain(&package.name).any(|started_name| started_name == *name));
-    let (mut imported_names, mut reassigned_names) = (BTreeSet::new(), BTreeSet::new());
-    for statement in package.statements.iter().filter(|statement| !is_script_guard(statement)) {
+    let (mut imported_names, mut names) = (IndexSet::new(), BTreeMap::new());
+    for statement in package.statements.iter().filter(|statement| is_executed(statement)) {
         let bindings = Bindings::of_statements([statement]);
         let mut pending_imports = vec![(package, bindings.imports)];
         while let Some((file, imports)) = pending_imports.pop() {
             let mut collector = ImportCollector { file, names: IndexSet::new() };
             imports.into_iter().for_each(|import| collector.visit_stmt(import));
             for file in collector.names.iter().filter_map(|name| pending_files.remove(name)) {
-                let statements = file.statements.iter().filter(|statement| !is_script_guard(statement));
+                let statements = file.statements.iter().filter(|statement| is_executed(statement));
                 pending_imports.push((file, Bindings::of_statements(statements).imports));
             }
             imported_names.extend(collector.names);
         }
         let is_imported = |name: &&str| imported_names.contains(&format!("{}.{name}", package.name));
-        reassigned_names.extend(bindings.binding_counts.into_keys().filter(is_imported));
+        for name in bindings.binding_counts.into_keys().filter(is_imported) {
+            names.entry(name).or_insert((statement, imported_names.len()));
+        }
     }
-    reassigned_names
+    Reassignments { imported_names, names }
 }
 
 /// Returns whether each file may be part of a cycle of imports: a cycle reaches it, and it imports such a file.

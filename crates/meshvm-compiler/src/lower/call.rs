@@ -1,5 +1,6 @@
 //! Calls, and the choice of those whose generator argument is inlined.
 
+use meshvm_vm::bytecode::CompareOperator;
 use meshvm_vm::find_unsupported_pattern_feature;
 use ruff_python_ast::{self as ast, Expr, ExprCall, ExprGenerator, Operator};
 use rustc_hash::FxHashSet;
@@ -8,7 +9,7 @@ use super::Lowerer;
 use super::comprehension::Reduction;
 use super::expression::build_tuple;
 use super::scope::Symbol;
-use crate::ir::{Arguments, Constant, Expression, ExpressionKind, Item};
+use crate::ir::{Arguments, Constant, Expression, ExpressionKind, Item, Statement};
 use crate::source::{Refusal, Result};
 
 const VERBOSE_FLAG: i64 = 64;
@@ -24,6 +25,15 @@ fn is_order_independent(expression: &Expr) -> bool {
             parameters.iter_non_variadic_params().all(|parameter| parameter.default.is_none())
         }),
         _ => expression.is_literal_expr(),
+    }
+}
+
+/// Returns a copy of `operand`, if that is a constant or a variable.
+fn copy_operand(operand: &Expression) -> Option<Expression> {
+    match &operand.kind {
+        ExpressionKind::Constant(constant) => Some(constant.clone().at_line(operand.line)),
+        ExpressionKind::Variable(variable) => Some(variable.read_at(operand.line)),
+        _ => None,
     }
 }
 
@@ -93,27 +103,49 @@ impl<'a> Lowerer<'a> {
         let prefix = [owner.clone().at_line(line), Constant::Str(name.clone()).at_line(line)];
         let mut checked_call = self.call_library("_borrowed_methods", "call_borrowed_method", prefix.into(), line);
         let ExpressionKind::Call(_, checked_arguments) = &mut checked_call.kind else { return Ok(checked_call) };
-        let mut lowered = self.lower_arguments(arguments, false)?;
-        let is_object = owner == Constant::Builtin("object".into());
-        match lowered.values.first().map(|receiver| &receiver.kind) {
-            // The checked call takes more gas and a frame, so here it only raises the error.
-            Some(&ExpressionKind::Variable(receiver)) if !is_object => {
-                checked_arguments.values.push(receiver.read_at(line));
-                let operands = vec![receiver.read_at(line), owner.clone().at_line(line)];
-                lowered.values[0] = ExpressionKind::Conditional {
-                    condition: Constant::Builtin("isinstance".into()).at_line(line).call_with(operands).into(),
-                    if_true: receiver.read_at(line).into(),
-                    if_false: checked_call.into(),
-                }
-                .at_line(line);
-                Ok(ExpressionKind::CallMethod(owner.at_line(line).into(), name, lowered).at_line(line))
-            }
-            _ => {
-                lowered.values.splice(..0, checked_arguments.values.drain(..));
-                *checked_arguments = lowered;
-                Ok(checked_call)
-            }
+        let Arguments { mut values, keywords } = self.lower_arguments(arguments, false)?;
+        if arguments.args.is_empty() {
+            checked_arguments.values.extend(values);
+            checked_arguments.keywords = keywords;
+            return Ok(checked_call);
         }
+        // The check follows the evaluation of the arguments, so all up to the last computed one are stored first.
+        let stored_count = values.iter().rposition(|value| copy_operand(value).is_none()).map_or(0, |index| index + 1);
+        let (mut locals, mut body) = (Vec::new(), Vec::new());
+        for value in values[..stored_count].iter_mut().filter(|value| value.as_constant().is_none()) {
+            let variable = self.create_temporary("argument");
+            locals.push(variable);
+            body.push(Statement::assign(variable, std::mem::replace(value, variable.read_at(line))));
+        }
+        let read_receiver = || values.iter().take(1).filter_map(copy_operand);
+        let select = |condition: Expression, if_true: Expression, if_false: Expression| {
+            let (condition, if_true, if_false) = (condition.into(), if_true.into(), if_false.into());
+            ExpressionKind::Conditional { condition, if_true, if_false }.at_line(line)
+        };
+        let call_method = |values, keywords| {
+            ExpressionKind::CallMethod(owner.clone().at_line(line).into(), name, Arguments { values, keywords })
+                .at_line(line)
+        };
+        // The checked call takes more gas and a frame, so it runs only for a wrapped value, or to raise the error.
+        let call = if owner == Constant::Builtin("object".into()) {
+            checked_arguments.values.extend(values.iter().filter_map(copy_operand));
+            checked_arguments.keywords.clone_from(&keywords);
+            let unwrapped =
+                Constant::Builtin("_native.unwrap".into()).at_line(line).call_with(read_receiver().collect());
+            let comparisons = read_receiver().map(|receiver| (CompareOperator::Is, receiver)).collect();
+            let is_plain = ExpressionKind::Compare(unwrapped.into(), comparisons).at_line(line);
+            select(is_plain, call_method(values, keywords), checked_call)
+        } else {
+            checked_arguments.values.extend(read_receiver());
+            let operands = read_receiver().chain([owner.clone().at_line(line)]).collect();
+            let is_instance = Constant::Builtin("isinstance".into()).at_line(line).call_with(operands);
+            let receiver = select(is_instance, values.remove(0), checked_call);
+            values.insert(0, receiver);
+            call_method(values, keywords)
+        };
+        let Some(&result) = locals.first() else { return Ok(call) };
+        body.push(Statement::assign(result, call));
+        Ok(ExpressionKind::Block { locals, body, result }.at_line(line))
     }
 
     /// Refuses a call of the builtin `name` with a constant regular expression that the VM does not support.

@@ -10,8 +10,8 @@ use super::library::list_public_modules;
 use super::scope::{ScopeKind, Symbol};
 use super::unit::{Origin, Phase};
 use super::{Lowerer, hints};
-use crate::bindings::{Bindings, find_first_reads, get_bound_name};
-use crate::files::{list_module_chain, list_reassigned_submodules};
+use crate::bindings::{Bindings, find_first_reads, get_bound_name, is_script_guard};
+use crate::files::{Reassignments, list_module_chain, list_reassigned_submodules};
 use crate::ir::{Constant, FunctionId, Statement, StatementKind};
 use crate::source::{Refusal, Result};
 
@@ -59,9 +59,8 @@ impl<'a> Lowerer<'a> {
         match statement {
             Stmt::Import(import) => {
                 for alias in &import.names {
-                    let module = if alias.asname.is_some() { &alias.name } else { get_bound_name(alias) };
-                    let outcome = self.recover_from(|lowerer| lowerer.check_module(&alias.name, alias));
-                    symbols.push((alias, outcome.map_or(Symbol::Invalid, |()| Symbol::Module(module.into()))));
+                    let symbol = self.recover_from(|lowerer| lowerer.resolve_module_alias(alias));
+                    symbols.push((alias, symbol.unwrap_or(Symbol::Invalid)));
                 }
             }
             Stmt::ImportFrom(import) => {
@@ -76,6 +75,50 @@ impl<'a> Lowerer<'a> {
             _ => {}
         }
         symbols
+    }
+
+    /// In CPython, `import a.b as c` reads the attribute `b` of `a`, which the package may have reassigned by then.
+    fn resolve_module_alias(&mut self, alias: &Alias) -> Result<Symbol> {
+        self.check_module(&alias.name, alias)?;
+        if alias.asname.is_none() {
+            return Ok(Symbol::Module(get_bound_name(alias).into()));
+        }
+        match alias.name.rsplit_once('.') {
+            Some((package, name)) if self.is_reassigned_before(package, name, alias) => {
+                self.resolve_own_member(package, &Identifier::new(name, alias.name.range))
+            }
+            _ => Ok(Symbol::Module(alias.name.as_str().into())),
+        }
+    }
+
+    /// Whether `package` certainly reassigns `name`, which is also its submodule, before the current scope imports `alias`.
+    fn is_reassigned_before(&mut self, package: &str, name: &str, alias: &Alias) -> bool {
+        let (Some(index), Some(reader)) = (self.find_file(package), self.get_file_index()) else { return false };
+        let (files, is_top_level) = (self.files, self.get_scope().kind == ScopeKind::Module);
+        let [possible, certain] = self.get_reassignments(index);
+        let (Some((_, imported_count)), Some((statement, _))) = (possible.names.get(name), certain.names.get(name))
+        else {
+            return false;
+        };
+        let is_early = if reader == index {
+            alias.start() < statement.end()
+        } else {
+            possible.imported_names.get_index_of(&files[reader].name).is_some_and(|position| position < *imported_count)
+        };
+        !(is_top_level && is_early)
+    }
+
+    /// The reassignments of the package `index` if all its branches are taken, and if none is.
+    fn get_reassignments(&mut self, index: usize) -> &[Reassignments<'a>; 2] {
+        let filters: [fn(&Stmt) -> bool; 2] = [
+            |statement| !is_script_guard(statement),
+            |statement| {
+                !matches!(statement, Stmt::If(_) | Stmt::Try(_) | Stmt::For(_) | Stmt::While(_) | Stmt::Match(_))
+            },
+        ];
+        let files = self.files;
+        let list_reassignments = |is_executed| list_reassigned_submodules(files, &files[index], is_executed);
+        self.units[index].reassigned_submodules.get_or_insert_with(|| filters.map(list_reassignments))
     }
 
     fn resolve_member(&mut self, module: &str, name: &Identifier) -> Result<Symbol> {
@@ -174,8 +217,8 @@ impl<'a> Lowerer<'a> {
             Some(symbol) if symbol == Symbol::Module(module.into()) || !self.is_own_module(module) => return Ok(()),
             Some(_) => {}
         }
-        let (files, names) = (self.files, &mut self.units[index].reassigned_submodules);
-        if names.get_or_insert_with(|| list_reassigned_submodules(files, &files[index])).contains(name) {
+        let [possible, _] = self.get_reassignments(index);
+        if possible.names.contains_key(name) {
             return Ok(());
         }
         let message = format!("importing `{module}` would replace `{name}` in the package `{package}` with the module");

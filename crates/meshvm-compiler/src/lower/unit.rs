@@ -1,13 +1,11 @@
 //! The state of each file of the program, and the switch from one file to another.
 
-use std::collections::BTreeSet;
-
 use indexmap::IndexMap;
 use ruff_python_ast::Stmt;
 
 use super::scope::{Scope, ScopeKind, Symbol};
 use super::{FunctionContext, Lowerer};
-use crate::files::SourceFile;
+use crate::files::{Reassignments, SourceFile};
 use crate::ir::{FunctionId, VariableId};
 
 /// The index of the main file, and of the function that is its top level and the entry point.
@@ -31,8 +29,8 @@ pub(super) struct Unit<'a> {
     pub(super) is_circular: bool,
     /// If `is_circular`, the variable through which the files of cycles read each constant name, with its statement.
     pub(super) exported_variables: IndexMap<&'a str, (VariableId, &'a Stmt)>,
-    /// The result of `list_reassigned_submodules`, once it is needed.
-    pub(super) reassigned_submodules: Option<BTreeSet<&'a str>>,
+    /// The result of `get_reassignments`, once it is needed.
+    pub(super) reassigned_submodules: Option<[Reassignments<'a>; 2]>,
     /// False after `from __future__ import annotations`.
     pub(super) evaluates_annotations: bool,
     /// The top-level statements, each with the symbol that replaces it.

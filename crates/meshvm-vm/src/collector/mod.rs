@@ -90,6 +90,15 @@ impl Collector {
         Ok(())
     }
 
+    /// Whether the survivors of the nursery are within the memory limit. Changes neither `heap` nor `roots`.
+    pub(crate) fn can_collect_nursery(&mut self, heap: &Heap, options: CopyOptions, roots: &[Value]) -> bool {
+        let mut roots = roots.to_vec();
+        for (index, bits) in heap.remembered.iter().enumerate().filter(|(_, bits)| **bits != 0) {
+            roots.extend((0..64).filter(|bit| bits >> bit & 1 != 0).map(|bit| heap.words[index * 64 + bit]));
+        }
+        self.copy_reachable(heap, heap.nursery_start, options, &mut roots).is_ok()
+    }
+
     /// Copies the objects from `start` on that `roots` reach, and updates `roots`, but not `heap`.
     pub(crate) fn copy_reachable(
         &mut self,

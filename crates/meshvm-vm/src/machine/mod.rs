@@ -46,7 +46,7 @@ const WINDOW_LENGTH: usize = 256;
 const COLLECTION_INTERVAL_MIN: usize = 32 << 10;
 /// A larger read is followed by a collection, which enforces the memory limit.
 const POSTPONING_READ_WORDS_MAX: usize = 1 << 20;
-/// Before a collection that could exceed the memory limit, values with this many indirect origins lose them.
+/// Before a collection that would exceed the memory limit, values with this many indirect origins lose them.
 const MEMORY_PRUNING_THRESHOLD: usize = 16;
 /// The size of the buffers that an idle machine may keep for the next stop.
 const IDLE_BYTES_MAX: usize = 2 << 20;
@@ -327,7 +327,10 @@ impl Interpreter {
 
     fn collect_garbage(&mut self, module: &Module, mut options: CopyOptions) -> Result<()> {
         let (stack_length, output) = (self.get_stack_length(module), self.stack[OUTPUT_SLOT]);
-        if self.heap.words.len() * WORD_BYTES > MEMORY_BYTES_MAX {
+        if self.heap.words.len() * WORD_BYTES > MEMORY_BYTES_MAX
+            && self.heap.symbols.can_put
+            && !self.collector.can_collect_nursery(&self.heap, options, &self.stack[..stack_length])
+        {
             self.heap.prune_origins(&self.stack[..stack_length], MEMORY_PRUNING_THRESHOLD)?;
             options.drops_origin_keys = true;
         }

@@ -121,6 +121,7 @@ impl Interpreter {
             || (is_census_hop && !is_census_near)
             || image_length > self.layout.census_threshold as usize
         {
+            self.heap.prune_excess_origins(&self.stack[..self.get_stack_length(module)])?;
             self.take_census(module, is_too_long)?;
         }
         for threshold in STATE_PRUNING_THRESHOLDS {

@@ -6,7 +6,7 @@
 //!
 //! An origin is *direct* in the record itself and in its plain copies, and *indirect* in every other value that received
 //! its items together. `put` always checks a direct origin. An indirect one only says that the value may be outdated: it
-//! ends with a [reread](super::rereads), with the last item of the value, and when the program runs out of memory.
+//! ends with a [reread](super::rereads), with the last item of the value, and when the program has too many.
 //!
 //! The third field of a dict or list holds zero, its index, one origin, or a `Storage` of
 //! `[index or zero, direct origins.., tries of indirect origins..]`, in which the first match for a location counts. The
@@ -162,7 +162,7 @@ impl Heap {
 
     /// The dict or list that has, or would get, the origins of `value`.
     #[inline]
-    fn find_origin_holder(&self, value: Value) -> Option<Value> {
+    pub(crate) fn find_origin_holder(&self, value: Value) -> Option<Value> {
         let value = self.unwrap_instance(value);
         match value.kind() {
             Kind::Dict | Kind::DictItems => Some(value),

@@ -69,9 +69,10 @@ impl Heap {
                 continue;
             };
             let is_earlier = self.is_from_earlier_stop(origin);
-            if overwrites && is_earlier && is_direct(other) && is_reduced(other) && self.may_keep_entry(base, source)? {
+            let is_current_part = is_direct(other) && is_reduced(other) && !self.is_from_earlier_stop(other);
+            if overwrites && is_earlier && is_current_part && self.may_keep_entry(base, source)? {
                 // The entries that the source has lost stay those of the target.
-                direct.extend([origin].into_iter().chain(self.is_from_earlier_stop(other).then_some(other)));
+                direct.push(origin);
             } else if is_direct(convert(other)) || !self.is_from_earlier_stop(other) {
                 // An indirect copy may lack entries, so it cannot make those of the target current.
                 direct.push(if overwrites && is_earlier && !is_direct(other) { origin } else { mark_direct(other) });
@@ -106,7 +107,7 @@ impl Heap {
         }
         let tries = origins.into_iter().filter(|origin| !is_direct(*origin)).collect();
         let precedence = if transfer == Transfer::AddedItems { Precedence::EarlierStop } else { Precedence::Source };
-        let item_counts = [self.count_source_items(target)?, self.count_source_items(source)?];
+        let item_counts = [self.count_stored_items(target)?, self.count_stored_items(source)?];
         direct.extend(self.merge_indirect_origins(tries, added_tries, precedence, item_counts)?);
         self.set_origins(target, &direct)
     }
@@ -132,7 +133,10 @@ impl Heap {
         if self.count_origins(merged)? <= (target_count + source_count).clamp(ORIGIN_LIMIT_MIN, ORIGIN_LIMIT_MAX) {
             return Ok(Origins::from_slice(&[merged]));
         }
-        let last = match added_tries.iter().find(|trie| !trie.has_tag(Kind::Tuple)) {
+        // If the source has a trie, its newest origins precede that.
+        let mut singles = added_tries.iter().filter(|trie| !trie.has_tag(Kind::Tuple));
+        let has_trie = added_tries.iter().any(|trie| trie.has_tag(Kind::Tuple));
+        let last = match if has_trie { singles.next() } else { singles.next_back() } {
             Some(&origin) => self.search_trie(merged, self.read_location_hash(origin)?)?,
             None => None,
         };
@@ -224,6 +228,17 @@ impl Heap {
     /// The length of [`Self::get_item_source`], or 1 if that is no builtin container.
     fn count_source_items(&self, iterable: Value) -> Result<usize> {
         Ok(self.get_container_length(self.get_item_source(iterable))?.unwrap_or(1))
+    }
+
+    /// Like [`Self::count_source_items`], but counts the items of a `deque`, which are in the lists among its attributes.
+    pub(crate) fn count_stored_items(&mut self, iterable: Value) -> Result<usize> {
+        let source = self.get_item_source(iterable);
+        let Some(attributes) = self.find_origin_holder(source).filter(|_| source.has_tag(Kind::Instance)) else {
+            return self.count_source_items(iterable);
+        };
+        let entries = self.get_entry_block(attributes)?;
+        let lists = self.read(entries)?.iter().filter(|field| field.has_tag(Kind::List));
+        lists.map(|list| self.count_source_items(*list)).sum()
     }
 
     /// Adds the origins of `source` to `target`, which has the items of `base` and receives those of `source`.

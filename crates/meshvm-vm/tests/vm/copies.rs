@@ -661,3 +661,98 @@ fn deque_of_the_current_list_is_a_reread_only_if_its_items_are_used() {
         }
     }
 }
+
+#[test]
+fn deque_with_an_item_from_each_of_many_records_is_checked_against_each() {
+    let body = "
+    put_many({str(index): [0] for index in range(10_000)})
+    merged = deque()
+    for _, record in scan():
+        merged.extend(record)
+    keys = ['0', '5000', '9000']
+    put_many(dict.fromkeys(keys, 1))
+    hop('a')
+    return sum(conflicts(key, list(merged)) for key in keys)";
+    assert_eq!(evaluate(body), "3");
+}
+
+fn has_conflict_at_origin_limit(operand: &str) -> bool {
+    let statement = format!(
+        "put_many({{f'n{{index}}': [0] for index in range(4200)}}); value = []
+    for _, record in scan('n'): value = (value + record)[-3:]
+    value = value + {operand}"
+    );
+    has_conflict("[1]", "[2]", &statement)
+}
+
+#[test]
+fn value_at_the_origin_limit_is_checked_against_the_last_of_two_added_records() {
+    assert!(has_conflict_at_origin_limit("(get('other') + stale)"));
+}
+
+#[test]
+#[should_panic(expected = "lost update")]
+fn value_at_the_origin_limit_is_checked_against_the_last_of_three_added_records() {
+    assert!(has_conflict_at_origin_limit("(get('other') + get('n999') + stale)"), "lost update");
+}
+
+#[test]
+#[should_panic(expected = "lost update")]
+fn dropped_copy_of_a_current_list_that_survives_a_hop_is_no_reread() {
+    let statement = "value = [*stale]; current = get('key'); list(current); hop('a'); assert len(current) == 1";
+    assert!(has_conflict("[1]", "[2]", statement), "lost update");
+}
+
+/// Whether a copy of a deleted record conflicts, if `statement` follows its read, and a later stop scans for the record.
+fn has_conflict_after_scan(statement: &str) -> bool {
+    let body = format!(
+        "
+    put('queue', [1])
+    taken = [*get('queue')]
+    delete('queue')
+    {statement}
+    hop('a')
+    assert not scan('queue')
+    hop('a')
+    return conflicts('queue', taken)"
+    );
+    evaluate(&body).parse().unwrap()
+}
+
+#[test]
+fn origins_keep_their_keys_if_only_garbage_exceeds_the_memory_limit() {
+    let statement = "table = [[0] * 1000 for _ in range(5000)]
+    for _ in range(100_000): row = [0] * 100
+    assert table";
+    assert!(!has_conflict_after_scan(statement));
+}
+
+#[test]
+fn origins_keep_their_keys_if_other_values_are_pruned() {
+    let statement = "put_many({f'n{index}': {'count': 1} for index in range(12_000)}); groups = [{}, {}, {}, {}]
+    for index, (_, record) in enumerate(scan('n')): groups[index % 4].update(record)
+    hop('a'); assert groups";
+    assert!(!has_conflict_after_scan(statement));
+}
+
+#[test]
+fn copy_of_a_merge_with_a_reduced_stale_record_conflicts() {
+    let copies = [
+        "value = merged",
+        "value = {**account, **merged}",
+        "value = (lambda **fields: fields)(**merged)",
+        "value = dict(merged.items())",
+        "value = OrderedDict(merged)",
+        "value = get('other'); value.update(merged)",
+        "value = OrderedDict(get('other')); value.update(merged)",
+    ];
+    let merge = "account = get('key'); del stale['note']; hop('a'); merged = {**account, **stale}";
+    let statements = copies.map(|copy| format!("{merge}; {copy}"));
+    let (initial, changed) = ("{'weight': 1, 'note': ''}", "{'weight': 2, 'note': ''}");
+    check_copies(initial, changed, &statements.each_ref().map(String::as_str));
+    assert!(!has_conflict(
+        initial,
+        initial,
+        &format!("{merge}; value = merged; value['weight'] = 3; put('key', value)")
+    ));
+}

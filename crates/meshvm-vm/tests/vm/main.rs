@@ -13,6 +13,7 @@ mod random_heaps;
 mod records;
 mod resource_bounds;
 mod snapshots;
+mod submodule_aliases;
 mod support;
 mod unreadable_state;
 mod unsupported;
