@@ -311,6 +311,40 @@ fn leader_with_a_slow_outbound_link_is_replaced_and_does_not_return_at_once() {
 }
 
 #[test]
+#[should_panic(expected = "B398: a leadership has moved")]
+fn leader_stays_while_its_own_load_fills_a_link_as_fast_as_the_others() {
+    const BYTES_PER_STEP: isize = 50;
+    let mut cluster = Cluster::initialize(1, Config::default());
+    let (shard, election_count) = (ShardId(1), cluster.sum_counter("elections_started"));
+    let leader = cluster.find_leader(shard).unwrap();
+    let mut links = BTreeMap::<_, (isize, std::collections::VecDeque<PeerMessage>)>::new();
+    for step_index in 0..6000 {
+        for number in (20 * step_index..).take(20) {
+            let request = Request::Shard(shard, ShardRequest::CancelJob { job: meshvm_protocol::JobNumber(number) });
+            cluster.pass_input(leader, Input::Request { id: RequestId(number), request });
+        }
+        cluster.step_nodes(|_, _, message| message.lane() != Lane::Consensus);
+        cluster.write_checkpoints(&ALL_NODES);
+        for (sender, recipient, message) in std::mem::take(&mut cluster.undelivered) {
+            links.entry((sender, recipient)).or_default().1.push_back(message);
+        }
+        for (&(sender, recipient), (credit_bytes, queue)) in &mut links {
+            *credit_bytes = (*credit_bytes).min(0) + BYTES_PER_STEP;
+            while let Some(message) = queue.pop_front_if(|_| *credit_bytes > 0) {
+                *credit_bytes -= postcard::to_stdvec(&message).unwrap().len() as isize;
+                cluster.pass_input(recipient, Input::Message { sender, message });
+            }
+            if !queue.is_empty() {
+                cluster.pass_input(recipient, Input::ConsensusProgress(sender, 256 << 10));
+            }
+        }
+        let has_moved = cluster.sum_counter("elections_started") > election_count;
+        assert!(!has_moved || step_index > 2000, "an election precedes the 10 s of a lasting lag");
+        assert!(!has_moved, "B398: a leadership has moved");
+    }
+}
+
+#[test]
 fn leaders_stay_while_all_links_have_backlogs_of_small_entries() {
     let mut cluster = Cluster::initialize(3, Config::default());
     let election_count = cluster.sum_counter("elections_started");
