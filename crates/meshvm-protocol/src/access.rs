@@ -36,6 +36,7 @@ impl Request {
             Self::Shard(_, request) | Self::Forward(.., request) => request.get_required_role(),
             Self::GetClusterMap
             | Self::GetNodeStatus
+            | Self::GetReplicaStatuses
             | Self::GetInitialization
             | Self::GetRecoveryState
             | Self::Ping => AccessRole::Reader,

@@ -52,6 +52,8 @@ pub enum Request {
     Forward(NodeId, ShardId, ShardRequest),
     /// Any node rewrites its store without the free pages, and then answers `StoreCompacted`.
     CompactStore,
+    /// Any node answers with `ReplicaStatuses`. Unlike a `NodeStatus`, they are small enough for frequent probes.
+    GetReplicaStatuses,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -419,6 +421,7 @@ pub enum Response {
     BatchMissing,
     EntryLost,
     Incarnation(Incarnation),
+    ReplicaStatuses(Vec<crate::ReplicaStatus>),
 }
 
 impl Response {

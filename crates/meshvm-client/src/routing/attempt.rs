@@ -1,5 +1,6 @@
 //! One attempt of a request at one replica: on a connection to that node, or through a gateway.
 
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use meshvm_protocol::{NodeId, ReplicaRole, Request, RequestError, Response, Shar
 use tokio::time::{Instant, sleep};
 
 use super::Client;
-use super::link::PROBE_INTERVAL;
+use super::link::{PROBE_INTERVAL, PendingConnection};
 use super::topology::Topology;
 
 /// How long a request is outstanding before the other replicas are asked whether they lead.
@@ -17,6 +18,8 @@ const PROBE_DELAY: Duration = Duration::from_millis(150);
 const LONG_POLL_PROBE_DELAY: Duration = Duration::from_millis(100);
 /// How often a node with an outstanding request is probed, which exposes a connection lost in a reboot.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// A connection that has moved a part of a large frame within this time works, even if probes time out.
+const TRANSFER_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Why an attempt must be repeated.
 pub(super) enum Retry {
@@ -53,9 +56,18 @@ pub(super) struct Attempt<'a> {
     pub uses_gateway: bool,
     /// Whether unanswered probes end the attempt. A repeated one waits, in case the client's own link is slow.
     pub detects_disconnection: bool,
+    /// The connection that carries the request, which its link may have replaced since. Unset with `uses_gateway`.
+    pub connection: OnceLock<PendingConnection>,
 }
 
 impl Attempt<'_> {
+    /// Whether `connection` has moved a part of a large frame within the last `duration`.
+    pub(super) fn is_transferring(&self, duration: Duration) -> bool {
+        let transfer_time =
+            self.connection.get().and_then(|pending| pending.peek()?.as_ref().ok()?.get_last_transfer_time());
+        transfer_time.is_some_and(|time| time.elapsed() < duration)
+    }
+
     pub(super) async fn send_request(&self, request: &ShardRequest) -> Result<Response, Retry> {
         let response = if self.uses_gateway {
             let forwarded = Request::Forward(self.node, self.shard, request.clone());
@@ -108,7 +120,9 @@ impl Attempt<'_> {
                 sleep(KEEPALIVE_INTERVAL.max(delay)).await;
                 link.wait_for_silence(KEEPALIVE_INTERVAL).await;
                 // The first probe may wait behind a large request.
-                if let (None, None) = tokio::join!(link.probe_status(pacer), control_link.probe_status(pacer)) {
+                if let (None, None) = tokio::join!(link.probe_status(pacer), control_link.probe_status(pacer))
+                    && !self.is_transferring(TRANSFER_IDLE_TIMEOUT)
+                {
                     if self.detects_disconnection {
                         return;
                     }
@@ -117,11 +131,20 @@ impl Attempt<'_> {
                 }
             }
         };
+        let replacement = async {
+            link.replacements.notified().await;
+            while self.is_transferring(TRANSFER_IDLE_TIMEOUT) {
+                sleep(KEEPALIVE_INTERVAL).await;
+            }
+        };
+        let connection = self.connection.get_or_init(|| link.get_connection()).clone();
         tokio::select! {
             biased;
-            response = link.send(&request) => response.map_err(Retry::Disconnected),
+            response = link.call_on_connection(connection, &request) => {
+                response.map_err(|error| Retry::Disconnected(error.to_string()))
+            }
             leader = successor => Err(Retry::Superseded(leader)),
-            () = link.replacements.notified() => Err(Retry::Superseded(node)),
+            () = replacement => Err(Retry::Superseded(node)),
             () = disconnection => Err(Retry::Disconnected("no response".to_owned())),
         }
     }
@@ -130,7 +153,7 @@ impl Attempt<'_> {
     async fn probe_leadership(&self, node: NodeId) -> bool {
         let &Self { client, topology, shard, .. } = self;
         let status = topology.nodes[&node].control.probe_status(&client.shared.probe_pacer).await;
-        status.iter().flat_map(|status| &status.replicas).find(|replica| replica.shard == shard).is_some_and(
+        status.iter().flat_map(|replicas| replicas.iter()).find(|replica| replica.shard == shard).is_some_and(
             |replica| {
                 let known_epoch = client.shared.routes[shard.0 as usize].epoch.fetch_max(replica.epoch.0, Relaxed);
                 replica.role == ReplicaRole::Leader && replica.epoch.0 >= known_epoch

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
-use meshvm_protocol::{ClusterId, NodeStatus, Request, RequestError, Response};
+use meshvm_protocol::{ClusterId, ReplicaStatus, Request, RequestError, Response};
 use meshvm_transport::{Connection, Credentials, REVOKED_TOKEN_REFUSAL, TransportError};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -16,7 +16,7 @@ pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Concurrent requests share one connection attempt and its outcome.
-type PendingConnection = Shared<BoxFuture<'static, Result<Connection, TransportError>>>;
+pub(super) type PendingConnection = Shared<BoxFuture<'static, Result<Connection, TransportError>>>;
 
 /// Spaces the probes of all links of a client. When the client itself is slow, every node seems silent, and probing
 /// thousands of them at once would keep it slow.
@@ -40,7 +40,7 @@ pub(super) struct Link {
     replacement_lock: tokio::sync::Mutex<()>,
     pub(super) replacements: tokio::sync::Notify,
     last_response_at: Mutex<Instant>,
-    last_probe: tokio::sync::Mutex<Option<(Instant, Option<Arc<NodeStatus>>)>>,
+    last_probe: tokio::sync::Mutex<Option<(Instant, Option<Arc<[ReplicaStatus]>>)>>,
 }
 
 impl Link {
@@ -74,20 +74,22 @@ impl Link {
         self.last_response_at.lock().unwrap().elapsed()
     }
 
-    /// Whether the connection has moved a part of a large frame within the last `duration`.
-    pub(super) fn is_transferring(&self, duration: Duration) -> bool {
-        let slot = self.connection.lock().unwrap();
-        let connection = slot.as_ref().and_then(|pending| pending.peek()?.as_ref().ok());
-        connection.and_then(Connection::get_last_transfer_time).is_some_and(|time| time.elapsed() < duration)
-    }
-
     /// Waits for the response without a timeout. The error describes why the connection failed.
     pub(super) async fn send(&self, request: &Request) -> Result<Response, String> {
         self.call(request).await.map_err(|error| error.to_string())
     }
 
     pub(super) async fn call(&self, request: &Request) -> Result<Response, TransportError> {
-        let response = match self.get_connection().await {
+        self.call_on_connection(self.get_connection(), request).await
+    }
+
+    /// `connection` is a result of `get_connection`.
+    pub(super) async fn call_on_connection(
+        &self,
+        connection: PendingConnection,
+        request: &Request,
+    ) -> Result<Response, TransportError> {
+        let response = match connection.await {
             Err(TransportError::Refused(reason)) if reason == REVOKED_TOKEN_REFUSAL => {
                 Response::Error(RequestError::Forbidden(reason))
             }
@@ -110,8 +112,8 @@ impl Link {
         response.unwrap_or_else(|| Err(format!("no response within {time_limit:.1?}")))
     }
 
-    /// Returns a recent status of the node, or `None` if it does not answer.
-    pub(super) async fn probe_status(&self, pacer: &ProbePacer) -> Option<Arc<NodeStatus>> {
+    /// Returns a recent status of the node's replicas, or `None` if it does not answer.
+    pub(super) async fn probe_status(&self, pacer: &ProbePacer) -> Option<Arc<[ReplicaStatus]>> {
         let mut last_probe = self.last_probe.lock().await;
         if let Some((answered_at, status)) = &*last_probe
             && answered_at.elapsed() < PROBE_INTERVAL
@@ -119,8 +121,8 @@ impl Link {
             return status.clone();
         }
         pacer.wait_for_turn().await;
-        let status = match self.send_within(&Request::GetNodeStatus, PROBE_TIMEOUT).await {
-            Ok(Response::NodeStatus(status)) => Some(Arc::new(status)),
+        let status = match self.send_within(&Request::GetReplicaStatuses, PROBE_TIMEOUT).await {
+            Ok(Response::ReplicaStatuses(statuses)) => Some(statuses.into()),
             _ => None,
         };
         *last_probe = Some((Instant::now(), status.clone()));
@@ -132,7 +134,7 @@ impl Link {
         *self.connection.lock().unwrap() = None;
     }
 
-    fn get_connection(&self) -> PendingConnection {
+    pub(super) fn get_connection(&self) -> PendingConnection {
         let mut slot = self.connection.lock().unwrap();
         let is_usable = |connection: &Connection| {
             !connection.is_closed() && connection.has_current_token(self.credentials.as_ref())

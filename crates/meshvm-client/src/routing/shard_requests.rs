@@ -72,9 +72,10 @@ impl Client {
                 node,
                 uses_gateway,
                 detects_disconnection: !disconnected_nodes.contains(&node),
+                connection: Default::default(),
             };
             // On a slow link, a request or its response waits behind the client's other ones.
-            let is_progressing = || topology.get_link(shard, node, request).is_transferring(time_limit / 2);
+            let is_progressing = || attempt.is_transferring(time_limit / 2);
             let retry =
                 match stopwatch.run_until_stalled(time_limit, attempt.send_request(request), is_progressing).await {
                     Some(Ok(Response::Error(error))) => return Err(error.into()),

@@ -30,6 +30,9 @@ pub(crate) struct State {
     pub(crate) congestion_delay: Duration,
     /// Connections that begin while it is set send the bytes of the next response one by one, over this time.
     pub(crate) response_transfer_time: Option<Duration>,
+    /// No node answers `GetReplicaStatuses`.
+    pub(crate) drops_probes: bool,
+    pub(crate) node_status_request_count: usize,
     pub(crate) dropped_launch_count: usize,
     /// The nodes answer with this map.
     pub(crate) later_map: Option<ClusterMap>,
@@ -188,7 +191,12 @@ impl State {
             | Request::GetRecoveryState
             | Request::OverrideShard(_)
             | Request::AcceptDisks(_) => unreachable!("the client sent {request:?}"),
-            Request::GetNodeStatus => Response::NodeStatus(self.get_status(map, node)),
+            Request::GetNodeStatus => {
+                self.node_status_request_count += 1;
+                Response::NodeStatus(self.get_status(map, node))
+            }
+            Request::GetReplicaStatuses if self.drops_probes => return None,
+            Request::GetReplicaStatuses => Response::ReplicaStatuses(self.get_status(map, node).replicas),
             Request::Shard(shard, _) if self.leader != Some(node) => {
                 Response::Error(RequestError::NotLeader { shard, leader: self.leader })
             }

@@ -296,3 +296,44 @@ async fn response_that_keeps_arriving_does_not_time_out() {
     cluster.lock_state().response_transfer_time = Some(Duration::from_secs(5));
     assert_eq!(launch_program(&client, "a").await.unwrap(), 0);
 }
+
+/// Returns a cluster that supports `response_transfer_time` and answers no probe, and a client that has launched "a".
+async fn connect_without_probes(request_timeout: Duration) -> (MockCluster, Client) {
+    let cluster = MockCluster::start().await;
+    cluster.lock_state().response_transfer_time = Some(Duration::ZERO);
+    let client = connect_with_timeout(&cluster, request_timeout).await;
+    launch_program(&client, "a").await.unwrap();
+    cluster.lock_state().drops_probes = true;
+    cluster.lock_state().received_launch_count = 0;
+    (cluster, client)
+}
+
+#[tokio::test]
+async fn response_keeps_arriving_after_another_request_has_expired_on_its_connection() {
+    let (cluster, client) = connect_without_probes(Duration::from_millis(2800)).await;
+    cluster.lock_state().commit_delay = Duration::from_secs(100);
+    let later_launch = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        cluster.lock_state().commit_delay = Duration::from_secs(1);
+        cluster.lock_state().response_transfer_time = Some(Duration::from_secs(3));
+        launch_program(&client, "a").await
+    };
+    let (_, new_count) = tokio::join!(launch_program(&client, "a"), later_launch);
+    assert_eq!(new_count.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn unanswered_probes_do_not_repeat_a_request_whose_response_keeps_arriving() {
+    let (cluster, client) = connect_without_probes(Duration::from_secs(30)).await;
+    cluster.lock_state().response_transfer_time = Some(Duration::from_secs(5));
+    launch_program(&client, "a").await.unwrap();
+    assert_eq!(cluster.lock_state().received_launch_count, 1);
+}
+
+#[tokio::test]
+async fn waiting_request_fetches_no_node_status() {
+    let cluster = MockCluster::start().await;
+    cluster.lock_state().commit_delay = Duration::from_millis(1200);
+    launch_program(&cluster.connect().await, "a").await.unwrap();
+    assert_eq!(cluster.lock_state().node_status_request_count, 0);
+}

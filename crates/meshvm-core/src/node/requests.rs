@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use meshvm_protocol::{
-    HotPartition, Initialization, NodeRecoveryState, NodeStatus, ReplicaRole, Request, RequestError, Response, ShardId,
-    ShardRequest,
+    HotPartition, Initialization, NodeRecoveryState, NodeStatus, ReplicaRole, ReplicaStatus, Request, RequestError,
+    Response, ShardId, ShardRequest,
 };
 
 use super::Node;
@@ -27,6 +27,7 @@ impl Node {
             Request::Forward(node, shard, request) => return self.forward_request(id, node, shard, request),
             Request::GetClusterMap => Response::ClusterMap(self.context.map.clone()),
             Request::GetNodeStatus => Response::NodeStatus(self.get_status()),
+            Request::GetReplicaStatuses => Response::ReplicaStatuses(self.get_replica_statuses()),
             Request::GetInitialization => Response::Initialization(self.get_initialization()),
             Request::Initialize { boot_id, founding } => {
                 // A delayed request must not reach a later process, whose disk may have been emptied.
@@ -136,6 +137,10 @@ impl Node {
         })
     }
 
+    fn get_replica_statuses(&self) -> Vec<ReplicaStatus> {
+        self.replicas.values().map(|replica| replica.get_status(&self.raft_services, &self.context)).collect()
+    }
+
     pub fn get_status(&self) -> NodeStatus {
         let (context, memory) = (&self.context, &self.context.memory);
         let sum = |measure: fn(&Replica) -> u64| self.replicas.values().map(measure).sum::<u64>();
@@ -144,8 +149,7 @@ impl Node {
             context.map.get_replica_set(shard).configuration.iter_voters().filter(move |&node| is_unreachable(node))
         };
         let unreachable_peers = BTreeSet::from_iter(self.replicas.keys().copied().flat_map(iter_unreachable_voters));
-        let replicas: Vec<_> =
-            self.replicas.values().map(|replica| replica.get_status(&self.raft_services, context)).collect();
+        let replicas = self.get_replica_statuses();
         let under_replicated_shards = replicas.iter().filter(|replica| {
             replica.role == ReplicaRole::Leader && iter_unreachable_voters(replica.shard).next().is_some()
         });
