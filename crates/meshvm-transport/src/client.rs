@@ -9,6 +9,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::handshake::{connect_to_cluster, get_token_map_version};
+use crate::transfer::TransferClock;
 use crate::{Credentials, FrameReader, FrameWriter, Role, TransportError};
 
 /// Thousands of simultaneous handshakes would all time out (journal/scale.md).
@@ -22,6 +23,7 @@ pub type CallId = u64;
 pub struct Connection {
     requests: mpsc::UnboundedSender<(CallId, Request)>,
     calls: Arc<Mutex<Calls>>,
+    transfer_clock: TransferClock,
     token: Option<Arc<str>>,
     token_map_version: Option<u64>,
 }
@@ -31,7 +33,6 @@ struct Calls {
     next_id: CallId,
     waiting: FxHashMap<CallId, oneshot::Sender<Response>>,
     failure: Option<TransportError>,
-    last_transfer_at: Option<Instant>,
 }
 
 fn lock_calls(calls: &Mutex<Calls>) -> MutexGuard<'_, Calls> {
@@ -72,8 +73,9 @@ impl Connection {
         drop(permit);
         let (requests, request_receiver) = mpsc::unbounded_channel();
         let calls = Arc::<Mutex<Calls>>::default();
+        let transfer_clock = writer.transfer_clock.clone();
         tokio::spawn(run_connection(reader, writer, request_receiver, calls.clone(), flush_interval));
-        Ok(Self { requests, calls, token, token_map_version })
+        Ok(Self { requests, calls, transfer_clock, token, token_map_version })
     }
 
     /// Queues `request` immediately, so requests are sent in call order, whenever their futures are polled.
@@ -106,7 +108,7 @@ impl Connection {
 
     /// When a part of a frame was last sent or received, whose rest had to wait. Later frames queue behind it.
     pub fn get_last_transfer_time(&self) -> Option<Instant> {
-        lock_calls(&self.calls).last_transfer_at
+        self.transfer_clock.get_last_time()
     }
 
     /// Whether the connection has failed, so that every call fails.
@@ -122,9 +124,10 @@ async fn run_connection(
     calls: Arc<Mutex<Calls>>,
     flush_interval: Duration,
 ) {
+    let clock = writer.transfer_clock.clone();
     let result = tokio::select! {
-        result = send_requests(writer, requests, &calls, flush_interval) => result,
-        result = receive_responses(reader, &calls) => result,
+        result = send_requests(writer, requests, &calls, &clock, flush_interval) => result,
+        result = receive_responses(reader, &calls, &clock) => result,
     };
     let mut calls = lock_calls(&calls);
     calls.failure = Some(result.err().unwrap_or(TransportError::Closed));
@@ -135,6 +138,7 @@ async fn send_requests(
     mut writer: FrameWriter,
     mut requests: mpsc::UnboundedReceiver<(CallId, Request)>,
     calls: &Mutex<Calls>,
+    clock: &TransferClock,
     flush_interval: Duration,
 ) -> Result<(), TransportError> {
     let mut flushed_at = Instant::now();
@@ -148,27 +152,27 @@ async fn send_requests(
             sleep_until(flushed_at + flush_interval).await;
         }
         if writer.is_full() || requests.is_empty() {
-            writer.flush_with_progress(|| record_transfer(calls)).await?;
+            writer.flush_with_progress(|| clock.record_transfer()).await?;
             flushed_at = Instant::now();
         }
     }
     Ok(())
 }
 
-async fn receive_responses(mut reader: FrameReader, calls: &Mutex<Calls>) -> Result<(), TransportError> {
+async fn receive_responses(
+    mut reader: FrameReader,
+    calls: &Mutex<Calls>,
+    clock: &TransferClock,
+) -> Result<(), TransportError> {
     loop {
         while let Some(((id, response), _)) = reader.decode_buffered()? {
             complete_call(calls, id, response);
         }
         if reader.count_buffered_bytes() > 0 {
-            record_transfer(calls);
+            clock.record_transfer();
         }
         reader.fill_buffer().await?;
     }
-}
-
-fn record_transfer(calls: &Mutex<Calls>) {
-    lock_calls(calls).last_transfer_at = Some(Instant::now());
 }
 
 fn complete_call(calls: &Mutex<Calls>, id: CallId, response: Response) {

@@ -22,6 +22,7 @@ use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
+use crate::transfer::ObservedSocket;
 use crate::{Authenticator, generate_token};
 
 const AUTHORITY_FILE: &str = "ca.pem";
@@ -156,7 +157,10 @@ impl Credentials {
         self.get_secrets().acceptor.is_some()
     }
 
-    pub(crate) async fn connect(&self, socket: TcpStream) -> io::Result<client::TlsStream<BufReader<TcpStream>>> {
+    pub(crate) async fn connect(
+        &self,
+        socket: ObservedSocket,
+    ) -> io::Result<client::TlsStream<BufReader<ObservedSocket>>> {
         let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
         self.get_secrets().connector.connect(get_node_name(), socket).await
     }

@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::TransportError;
+use crate::transfer::TransferClock;
 
 /// The maximum length of a frame's body between a client and a node.
 pub const FRAME_BYTES_MAX: usize = 64 << 20;
@@ -140,11 +141,19 @@ pub struct FrameWriter {
     stream: WriteHalf,
     buffer: Vec<u8>,
     pub(crate) length_max: usize,
+    /// Shared with the `ObservedSocket` below `stream`, if there is one.
+    pub(crate) transfer_clock: TransferClock,
 }
 
 impl FrameWriter {
     pub fn new(stream: WriteHalf) -> Self {
-        Self { wire_version: meshvm_protocol::WIRE_VERSION, stream, buffer: Vec::new(), length_max: FRAME_BYTES_MAX }
+        Self {
+            wire_version: meshvm_protocol::WIRE_VERSION,
+            stream,
+            buffer: Vec::new(),
+            length_max: FRAME_BYTES_MAX,
+            transfer_clock: TransferClock::default(),
+        }
     }
 
     /// Buffers one frame and returns its length in bytes. After an error, the writer is unchanged and still usable.

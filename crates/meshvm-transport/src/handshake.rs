@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 use crate::frame::PEER_FRAME_BYTES_MAX;
 use crate::local::{connect_locally, split_local_socket};
+use crate::transfer::{ObservedSocket, TransferClock};
 use crate::versions::{ExecutionVersion, WireVersions};
 use crate::{Credentials, FRAME_BYTES_MAX, FrameReader, FrameWriter, ReadHalf, Session, TransportError, WriteHalf};
 
@@ -133,10 +134,11 @@ async fn open_connection(
     configure_socket(&socket)?;
     set_acknowledgement_timeout(&SockRef::from(&socket), acknowledgement_timeout)?;
     let handshake = async {
+        let clock = TransferClock::default();
         let halves = match credentials {
             // Boxing keeps the TLS state out of every caller's future.
             Some(credentials) => {
-                let mut stream = Box::pin(credentials.connect(socket)).await?;
+                let mut stream = Box::pin(credentials.connect(ObservedSocket { socket, clock: clock.clone() })).await?;
                 if matches!(hello, Hello::Client { .. }) {
                     stream.get_mut().1.set_buffer_limit(Some(CLIENT_TLS_BUFFER_BYTES));
                 }
@@ -144,7 +146,9 @@ async fn open_connection(
             }
             None => split_socket(socket),
         };
-        send_hello(halves, hello).await
+        let (reader, mut writer) = send_hello(halves, hello).await?;
+        writer.transfer_clock = clock;
+        Ok((reader, writer))
     };
     run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", handshake).await?
 }

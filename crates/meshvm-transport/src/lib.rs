@@ -11,6 +11,7 @@ mod handshake;
 mod local;
 mod resolver;
 mod sessions;
+mod transfer;
 mod versions;
 
 pub use client::{CallId, Connection};

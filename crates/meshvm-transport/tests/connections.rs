@@ -165,3 +165,38 @@ async fn accepted_plaintext_connection_has_a_user_timeout_only_for_a_peer() {
         assert_eq!(timeout.is_some(), role != Role::Client, "{role:?}");
     }
 }
+
+/// Sends about `byte_count` bytes over TLS to a receive buffer of 8 KiB. Returns whether that counts as a transfer.
+#[cfg(target_os = "linux")]
+async fn observe_transfer(byte_count: usize) -> bool {
+    let (directory, listener) = (create_directory(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    // The client's send buffer grows with the segment size.
+    socket2::SockRef::from(&listener).set_tcp_mss(1000).unwrap();
+    socket2::SockRef::from(&listener).set_recv_buffer_size(8 << 10).unwrap();
+    let credentials = Credentials::load_for_node(directory.path()).unwrap();
+    let identity = ServerIdentity { cluster_id: ClusterId(9), node: NodeId(1), credentials: Some(credentials.clone()) };
+    let address = listener.local_addr().unwrap().to_string();
+    let (connection, accepted) = tokio::join!(Connection::connect(&address, Some(&credentials)), async {
+        accept(listener.accept().await.unwrap().0, &identity).await.unwrap()
+    });
+    let (connection, Accepted::Frames(_, mut reader, _writer, _)) = (connection.unwrap(), accepted) else {
+        panic!("expected frames")
+    };
+    let _call = connection.call(Request::Shard(ShardId(0), ShardRequest::GetJob { name: "a".repeat(byte_count) }));
+    reader.read::<(CallId, Request)>().await.unwrap();
+    connection.get_last_transfer_time().is_some()
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn request_that_fits_the_tls_buffer_but_not_the_socket_counts_as_a_transfer() {
+    assert!(!observe_transfer(10).await);
+    assert!(observe_transfer(450_000).await);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "B399")]
+async fn request_that_waits_in_the_send_buffer_counts_as_a_transfer() {
+    assert!(observe_transfer(24_000).await, "B399: progress within the kernel's send buffer is not visible");
+}
