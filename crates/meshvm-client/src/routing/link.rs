@@ -18,6 +18,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Concurrent requests share one connection attempt and its outcome.
 pub(super) type PendingConnection = Shared<BoxFuture<'static, Result<Connection, TransportError>>>;
 
+type ProbeOutcome = Option<Arc<[ReplicaStatus]>>;
+
 /// Spaces the probes of all links of a client. When the client itself is slow, every node seems silent, and probing
 /// thousands of them at once would keep it slow.
 #[derive(Default)]
@@ -40,7 +42,7 @@ pub(super) struct Link {
     replacement_lock: tokio::sync::Mutex<()>,
     pub(super) replacements: tokio::sync::Notify,
     last_response_at: Mutex<Instant>,
-    last_probe: tokio::sync::Mutex<Option<(Instant, Option<Arc<[ReplicaStatus]>>)>>,
+    last_probe: tokio::sync::Mutex<Option<(Instant, ProbeOutcome)>>,
 }
 
 impl Link {
@@ -113,7 +115,7 @@ impl Link {
     }
 
     /// Returns a recent status of the node's replicas, or `None` if it does not answer.
-    pub(super) async fn probe_status(&self, pacer: &ProbePacer) -> Option<Arc<[ReplicaStatus]>> {
+    pub(super) async fn probe_status(&self, pacer: &ProbePacer) -> ProbeOutcome {
         let mut last_probe = self.last_probe.lock().await;
         if let Some((answered_at, status)) = &*last_probe
             && answered_at.elapsed() < PROBE_INTERVAL
