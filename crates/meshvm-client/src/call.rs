@@ -161,7 +161,7 @@ impl Client {
                 if progress.await?.iter().any(|(_, progress)| progress.is_abandoned) {
                     // The catalog may have lost the ids.
                     let ids = self.read_recorded_ids(retry).await?;
-                    if ids.is_empty() || ids.contains(program_id) {
+                    if ids.contains(program_id) || ids.is_empty() && self.may_have_lost_ids(retry).await? {
                         return Err(RequestError::JobAbandoned.into());
                     }
                 }

@@ -149,7 +149,7 @@ impl Client {
                 if is_retry && is_abandoned {
                     let ids = client.read_recorded_ids(&job).await?;
                     // A recovery may have lost the ids, and also launches that have run.
-                    may_replace_any_id |= ids.is_empty();
+                    may_replace_any_id |= ids.is_empty() && client.may_have_lost_ids(&job).await?;
                     replaced_ids.extend(ids);
                     client.refuse_new_deletion(&job).await?;
                 }

@@ -122,7 +122,8 @@ impl Client {
         let cancellation_counts = self.count_cancellations(&self.get_job(&retry.job_id).await?).await?;
         let job = self.wait_until_launched(&retry.job_id).await?;
         refuse_retry(&job)?;
-        self.refuse_version_1_retry(&job, Some(&retry.derive_job_id(retry_job_id)?)).await?;
+        let retry_job_id = retry.derive_job_id(retry_job_id)?;
+        self.refuse_version_1_retry(&job, Some(&retry_job_id)).await?;
         let retries = self.get_retries(&job).await?;
         for record in retries.iter().chain([&job]) {
             if self.is_resumable(record).await? {
@@ -132,7 +133,17 @@ impl Client {
         let failures = self.find_failures(&job, &retries, true).await?;
         self.refuse_new_cancellation(&job.name, &cancellation_counts).await?;
         let may_lack_calls = job.accepts_calls && self.read_job_snapshot(&job).await?.is_abandoned();
-        failures.confirm_retry(&job.name, retry.may_repeat_writes)?;
+        // The repeat of an abandoned retry launches nothing.
+        let is_abandoned_repeat = job.separate_retry.as_ref() == Some(&retry_job_id)
+            && self
+                .read_job_snapshot(&self.get_job(&retry_job_id).await?)
+                .await?
+                .shards
+                .iter()
+                .all(|(_, shard)| shard.is_abandoned);
+        if !is_abandoned_repeat {
+            failures.confirm_retry(&job.name, retry.may_repeat_writes)?;
+        }
         let inputs = inputs.select_programs(failures.statuses.into_keys().collect())?;
         self.check_retained_inputs(&job, &inputs).await?;
         let claim = RetryClaim {
@@ -212,6 +223,12 @@ impl Client {
         }
     }
 
+    /// For a `retry` without recorded ids. Unless the catalog has lost them, it has launched nothing.
+    pub(crate) async fn may_have_lost_ids(&self, retry: &JobRecord) -> Result<bool> {
+        let shards = self.get_progress_by_shard(retry.number).await?;
+        Ok(crate::job_control::count_launches(&shards) > 0 || self.may_lack_catalog_entries(retry).await?)
+    }
+
     /// Whether the data shards have writes of a later job that the catalog has lost. Any such job may be a retry of `job`,
     /// because the same recovery may have lost the failed programs.
     pub(crate) async fn may_have_forgotten_retry(&self, job: &JobRecord) -> Result<bool> {
@@ -283,7 +300,7 @@ impl Client {
             if record.retried_job.is_some() {
                 let ids = self.read_recorded_ids(record).await?;
                 // A recovery may have lost the ids, and also launches that have run.
-                if ids.is_empty() && is_abandoned {
+                if ids.is_empty() && is_abandoned && self.may_have_lost_ids(record).await? {
                     may_replace_any_id = true;
                 } else {
                     unseen_ids = ids.iter().filter_map(|id| unseen_ids.take(id)).collect();

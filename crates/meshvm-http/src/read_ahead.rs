@@ -71,10 +71,16 @@ impl Drop for Segment<'_> {
 struct Spool<'a> {
     quota: &'a SpoolQuota,
     segments: VecDeque<Segment<'a>>,
+    #[cfg(test)]
+    write_count: usize,
 }
 
 impl Spool<'_> {
     async fn push_frame(&mut self, frame: Bytes) -> Result<(), ApiError> {
+        #[cfg(test)]
+        {
+            self.write_count += 1;
+        }
         // A segment that is being read gets no more frames, so that it is freed.
         if self.segments.back().is_none_or(|segment| segment.read_offset > 0) {
             let directory = self.quota.directory.clone();
@@ -126,7 +132,12 @@ impl<'a> BodyForwarder<'a> {
     pub(crate) fn new(body: Body, quota: &'a SpoolQuota) -> Self {
         Self {
             frames: body.into_data_stream().fuse(),
-            spool: Spool { quota, segments: VecDeque::new() },
+            spool: Spool {
+                quota,
+                segments: VecDeque::new(),
+                #[cfg(test)]
+                write_count: 0,
+            },
             next_frame: None,
             read_at: Instant::now(),
             has_stalled: false,
@@ -192,25 +203,31 @@ impl<'a> BodyForwarder<'a> {
 
     /// Reads all that a dead client can have left in the connection.
     async fn read_ahead(&mut self, disconnect_delay: Duration) -> Result<(), ApiError> {
-        let (mut byte_count, mut wait_time) = (0, Duration::ZERO);
+        // With a write for each small frame, the next frame would always be ready, and `wait_time` would not grow.
+        const WRITE_BYTES_MIN: usize = 64 << 10;
+        let (mut byte_count, mut wait_time, mut buffer) = (0, Duration::ZERO, Vec::new());
         loop {
             self.note_poll();
             if std::mem::take(&mut self.has_stalled) {
                 (byte_count, wait_time) = (0, Duration::ZERO);
             }
             if byte_count >= READ_AHEAD_BYTES || wait_time >= READ_AHEAD_TIMEOUT || !self.spool.quota.has_room() {
-                return Ok(());
+                break;
             }
             let outcome = timeout(POLL_INTERVAL, self.frames.next()).await;
             wait_time += self.read_at.elapsed();
             let Ok(frame) = outcome else { continue };
             let Some(frame) = frame.transpose().map_err(describe_body_error)? else {
                 sleep(disconnect_delay).await;
-                return Ok(());
+                break;
             };
             byte_count += frame.len();
-            self.spool.push_frame(frame).await?;
+            buffer.extend_from_slice(&frame);
+            if buffer.len() >= WRITE_BYTES_MIN {
+                self.spool.push_frame(std::mem::take(&mut buffer).into()).await?;
+            }
         }
+        if buffer.is_empty() { Ok(()) } else { self.spool.push_frame(buffer.into()).await }
     }
 }
 
@@ -235,4 +252,20 @@ async fn check_reads_ahead_after_a_pause_of_the_process() {
         Err(_) = BodyForwarder::new(body, &quota).forward_frames(frame_sender, checks) => {}
         _ = send_check => panic!("the check was answered although the connection had ended"),
     }
+}
+
+#[tokio::test]
+async fn read_ahead_writes_small_frames_together() {
+    let directory = tempfile::tempdir().unwrap();
+    let quota = SpoolQuota::new(directory.path().to_owned());
+    let rows = Vec::from_iter((0..10_000).map(|index| Bytes::from(format!("{index:039}\n"))));
+    let body = Body::from_stream(futures_util::stream::iter(rows.clone()).map(io::Result::Ok));
+    let mut forwarder = BodyForwarder::new(body, &quota);
+    assert!(forwarder.read_ahead(Duration::ZERO).await.is_ok());
+    assert!(forwarder.spool.write_count < 10, "{} writes", forwarder.spool.write_count);
+    let mut spooled = Vec::new();
+    while let Ok(Some(frame)) = forwarder.spool.pop_frame().await {
+        spooled.extend_from_slice(&frame);
+    }
+    assert!(spooled == rows.concat());
 }

@@ -69,9 +69,11 @@ impl Client {
     pub async fn mark_lost_histories(&self, backup: &impl StoredBackup) -> Result<()> {
         let incarnation = self.get_restore_status(backup.get_id()).await?.incarnation;
         let (mut expected_counts, mut marked_jobs) = (BTreeMap::<_, usize>::new(), HashSet::new());
+        let mut job_numbers = std::collections::BTreeSet::new();
         for block in backup.read_job_blocks()? {
             for entry in block? {
                 match entry {
+                    JobEntry::Summary(job) => _ = job_numbers.insert(job.number.0),
                     JobEntry::IncompleteHistory(numbers) => _ = marked_jobs.insert(numbers),
                     JobEntry::History(HistoryBlock { job: Some(job), writes, .. })
                         if incarnation > backup.get_incarnation() =>
@@ -85,7 +87,12 @@ impl Client {
                 }
             }
         }
-        for numbers in marked_jobs {
+        // A mark can include numbers that the backup's cluster has never assigned, and this one has.
+        let limit_to_backup = |numbers: std::ops::Range<u64>| {
+            let jobs = || job_numbers.iter().filter(|number| numbers.contains(number));
+            Some(*jobs().next()?..jobs().next_back()?.saturating_add(1))
+        };
+        for numbers in Vec::from_iter(marked_jobs.into_iter().filter_map(limit_to_backup)) {
             let request = ShardRequest::Restore(backup.get_id(), RestoreRequest::MarkIncompleteHistory(numbers));
             self.broadcast_request(self.map().data_shards().collect(), request).await?;
         }

@@ -270,6 +270,51 @@ fn retry_whose_ids_the_catalog_has_lost_does_not_run_again() {
 }
 
 #[test]
+fn retry_that_recorded_no_ids_hides_no_result_while_the_catalog_is_intact() {
+    let source = Bank::start_with_payments(false);
+    source.run_command("job retry pay --parameters false");
+    let retry = source.get_job_number(&source.runtime.block_on(source.client.get_job("pay")).unwrap().retries[0].name);
+    let mut backup = MemoryBackup::read(&source, BackupId(1));
+    let prefix = [&[32][..], &retry.0.to_be_bytes()].concat();
+    backup.entries.retain(|entry| match entry {
+        JobEntry::Catalog(entry) => !entry.key.starts_with(&prefix),
+        JobEntry::Program(launch, _) => launch.job != retry,
+        _ => true,
+    });
+    let bank = Bank::start_with_shards(2);
+    backup.restore_into(&bank).unwrap();
+    bank.abandon_jobs();
+    assert_eq!(bank.run_command("job results pay").parse_json_lines().len(), 60);
+    assert_eq!(bank.run_command("call pay --id 7 --input 7").parse_json()["status"], "failed");
+    bank.run_command("job retry pay --parameters true");
+    let records = bank.run_command("export").assert_success().parse_json_lines();
+    assert_eq!(records.iter().filter(|record| record["value"]["n"] == 1).count(), 60);
+}
+
+#[test]
+fn repeat_of_an_abandoned_separate_retry_returns_its_results() {
+    let source = Bank::start_with_payments(false);
+    source.run_command(SEPARATE_RETRY).assert_success();
+    let mut backup = MemoryBackup::read(&source, BackupId(1));
+    backup.incarnation = Incarnation(1);
+    let bank = Bank::start_with_shards(2);
+    backup.restore_into(&bank).unwrap();
+    bank.test.sandbox.write_file("pay.py", std::fs::read(source.test.sandbox.get_path("pay.py")).unwrap());
+    bank.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
+    assert_eq!(bank.run_command(SEPARATE_RETRY).assert_success().parse_json_lines().len(), 60);
+}
+
+#[test]
+fn marks_of_a_backup_apply_only_to_its_jobs() {
+    let bank = Bank::start_with_shards(1);
+    bank.run_credit("credits", "0").assert_success();
+    let mut backup = MemoryBackup::read(&Bank::start_with_shards(1), BackupId(1));
+    backup.entries.push(JobEntry::IncompleteHistory(0..Incarnation(1).get_first_number()));
+    bank.runtime.block_on(bank.client.mark_lost_histories(&backup)).unwrap();
+    assert_eq!(bank.run_command("job changes credits").assert_success().parse_json_lines().len(), 1);
+}
+
+#[test]
 fn jobs_are_not_restored_onto_shards_that_have_forgotten_jobs() {
     let (source, target) = (Bank::start_with_shards(1), Bank::start_with_payments(true));
     source.run_credit("credits", "0").assert_success();
