@@ -30,6 +30,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const READ_AHEAD_BYTES: usize = 48 << 20;
 /// How long a read-ahead waits for the client in total.
 const READ_AHEAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// A client is a slow feed once the wait for its next `SLOW_FEED_BYTES` exceeds this. Its first row is due within a second.
+const SLOW_FEED_TIMEOUT: Duration = Duration::from_millis(500);
+const SLOW_FEED_BYTES: usize = 256 << 10;
 /// Lets the server see an end of the connection that follows the body.
 const DISCONNECT_DELAY: Duration = Duration::from_millis(100);
 /// The same before the first batch, where it delays imports that have not stalled.
@@ -117,6 +120,27 @@ fn describe_body_error(error: axum::Error) -> ApiError {
     ApiError::invalid(format!("cannot read the request body: {error}"))
 }
 
+/// Tells a slow feed from the backlog of a connection, which arrives at the rate of its link.
+#[derive(Default)]
+struct SlowFeedDetector {
+    byte_count: usize,
+    wait_time: Duration,
+}
+
+impl SlowFeedDetector {
+    fn record_wait(&mut self, wait_time: Duration, byte_count: usize) {
+        self.wait_time += wait_time;
+        self.byte_count += byte_count;
+        if self.byte_count >= SLOW_FEED_BYTES {
+            *self = Self::default();
+        }
+    }
+
+    fn is_slow(&self) -> bool {
+        self.wait_time >= SLOW_FEED_TIMEOUT
+    }
+}
+
 pub(crate) struct BodyForwarder<'a> {
     frames: Fuse<BodyDataStream>,
     spool: Spool<'a>,
@@ -126,6 +150,7 @@ pub(crate) struct BodyForwarder<'a> {
     read_at: Instant,
     /// Whether the import has stalled since the last read-ahead.
     has_stalled: bool,
+    slow_feed_detector: SlowFeedDetector,
 }
 
 impl<'a> BodyForwarder<'a> {
@@ -141,6 +166,7 @@ impl<'a> BodyForwarder<'a> {
             next_frame: None,
             read_at: Instant::now(),
             has_stalled: false,
+            slow_feed_detector: SlowFeedDetector::default(),
         }
     }
 
@@ -156,9 +182,11 @@ impl<'a> BodyForwarder<'a> {
                 self.take_spooled_frame().await?;
             }
             let needs_frame = self.next_frame.is_none() && !self.frames.is_done();
+            let wait_start = Instant::now();
             tokio::select! {
                 outcome = timeout(POLL_INTERVAL, self.frames.next()), if needs_frame => {
                     self.next_frame = outcome.unwrap_or_default().transpose().map_err(describe_body_error)?;
+                    self.slow_feed_detector.record_wait(wait_start.elapsed(), self.next_frame.as_ref().map_or(0, Bytes::len));
                     self.note_poll();
                 }
                 Ok(permit) = sender.reserve(), if !needs_frame && !is_end_sent => {
@@ -201,27 +229,33 @@ impl<'a> BodyForwarder<'a> {
         Ok(())
     }
 
-    /// Reads all that a dead client can have left in the connection.
+    /// Reads all that a dead client can have left in the connection. Without a stall, a slow feed has left nothing.
     async fn read_ahead(&mut self, disconnect_delay: Duration) -> Result<(), ApiError> {
         // With a write for each small frame, the next frame would always be ready, and `wait_time` would not grow.
         const WRITE_BYTES_MIN: usize = 64 << 10;
         let (mut byte_count, mut wait_time, mut buffer) = (0, Duration::ZERO, Vec::new());
+        let mut follows_stall = false;
         loop {
             self.note_poll();
             if std::mem::take(&mut self.has_stalled) {
-                (byte_count, wait_time) = (0, Duration::ZERO);
+                (byte_count, wait_time, follows_stall) = (0, Duration::ZERO, true);
+            }
+            if !follows_stall && self.slow_feed_detector.is_slow() {
+                break;
             }
             if byte_count >= READ_AHEAD_BYTES || wait_time >= READ_AHEAD_TIMEOUT || !self.spool.quota.has_room() {
                 break;
             }
             let outcome = timeout(POLL_INTERVAL, self.frames.next()).await;
             wait_time += self.read_at.elapsed();
+            self.slow_feed_detector.record_wait(self.read_at.elapsed(), 0);
             let Ok(frame) = outcome else { continue };
             let Some(frame) = frame.transpose().map_err(describe_body_error)? else {
                 sleep(disconnect_delay).await;
                 break;
             };
             byte_count += frame.len();
+            self.slow_feed_detector.record_wait(Duration::ZERO, frame.len());
             buffer.extend_from_slice(&frame);
             if buffer.len() >= WRITE_BYTES_MIN {
                 self.spool.push_frame(std::mem::take(&mut buffer).into()).await?;
@@ -268,4 +302,37 @@ async fn read_ahead_writes_small_frames_together() {
         spooled.extend_from_slice(&frame);
     }
     assert!(spooled == rows.concat());
+}
+
+/// Returns how many frames a new upload has read when it answers its first check. The body has no end, and its frames of
+/// `frame_bytes` arrive 50 ms apart.
+#[cfg(test)]
+async fn count_frames_before_first_answer(frame_bytes: usize) -> u64 {
+    let directory = tempfile::tempdir().unwrap();
+    let (quota, frame_count) = (SpoolQuota::new(directory.path().to_owned()), Arc::new(AtomicU64::new(0)));
+    let body =
+        Body::from_stream(futures_util::stream::repeat(frame_count.clone()).then(move |frame_count| async move {
+            sleep(Duration::from_millis(50)).await;
+            frame_count.fetch_add(1, Relaxed);
+            io::Result::Ok(vec![b'\n'; frame_bytes])
+        }));
+    let ((frame_sender, _frames), (check_sender, checks)) = (mpsc::channel(1), mpsc::unbounded_channel());
+    let (check, answer) = tokio::sync::oneshot::channel();
+    check_sender.send(check).unwrap();
+    tokio::select! {
+        _ = BodyForwarder::new(body, &quota).forward_frames(frame_sender, checks) => panic!("the body has failed"),
+        _ = answer => frame_count.load(Relaxed),
+    }
+}
+
+#[tokio::test]
+async fn first_read_ahead_is_short_only_for_a_slow_feed() {
+    // A pause of this process counts as a stall, and shifts the frames, so one undisturbed attempt suffices.
+    for (frame_bytes, expected) in [(40, 1..=11), (SLOW_FEED_BYTES, 13..=u64::MAX)] {
+        let mut frame_counts = Vec::new();
+        while !frame_counts.last().is_some_and(|count| expected.contains(count)) {
+            assert!(frame_counts.len() < 10, "{frame_counts:?} frames of {frame_bytes} bytes");
+            frame_counts.push(count_frames_before_first_answer(frame_bytes).await);
+        }
+    }
 }
