@@ -6,4 +6,4 @@
 - **Fix:** None exists: a node reads the same bytes and times as in an original that 0.2.0 wrote then, whose upgrade must
   need no operator. It is [B36](bug-restored-directories.md) for that release. The upgrade steps now say `cp -a`, which is
   detected. No second reader has checked this.
-- **Test:** `disks_that_are_restored_in_place_need_a_witness_or_the_operator` is the expected failure of B36.
+- **Test:** `plain_copies_without_an_origin_need_the_operator` is the expected failure.

@@ -22,7 +22,8 @@ authentic, and lies between two consecutive entries of its log (`state/receipts.
 or 64 elections void a receipt, so the admin's report stays.
 
 **Tests.** `open_result_stream_fails_if_its_shard_has_lost_a_result`, `open_job_results_fails_if_its_shard_has_lost_a_result`, `shard_stalls_if_it_has_lost_an_acknowledged_launch`,
-`shard_stalls_if_it_has_lost_a_result_that_a_writer_has_read` and `only_the_authentic_receipt_of_a_lost_launch_stalls_its_shard`.
+`shard_stalls_if_it_has_lost_a_result_that_a_writer_has_read`, `two_open_clients_repeat_no_result_after_a_rollback` and `only_the_authentic_receipt_of_a_lost_launch_stalls_its_shard`.
+The planted bugs are `forged-receipt-stalls-a-shard` and `ledger-forgets-epoch-changes`.
 
 The first reproducer timed out in 4 of 5 runs after the fix. It took one successful `cluster wait` as proof that the shard serves, and then waited for more results.
 In 3 of 3 traced runs both clients had failed by then, and their report had stalled the shard, as it should.

@@ -126,6 +126,24 @@ BUGS = {
         (Edit("node/checkpoint.rs", "&& replica.durability == Durability::Durable", ""),),
         test_name="crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica",
     ),
+    "forged-receipt-stalls-a-shard": Bug(
+        (Edit("state/receipts.rs", "== u128::from_le_bytes(receipt.code)", "> 0"),),
+        test_name="only_the_authentic_receipt_of_a_lost_launch_stalls_its_shard",
+    ),
+    "ledger-forgets-epoch-changes": Bug(
+        (Edit("state/receipts.rs", "changes.push_front((self.applied, epoch));", ""),),
+        test_name="only_the_authentic_receipt_of_a_lost_launch_stalls_its_shard",
+    ),
+    "receipts-verified-without-a-quorum": Bug(
+        (
+            Edit(
+                "node/requests.rs",
+                "if let (Response::Done, Some(leader))",
+                "if let (Response::BatchMissing, Some(leader))",
+            ),
+        ),
+        test_name="leader_without_a_quorum_verifies_no_receipt",
+    ),
     "checkpoint-omits-deferred-links": plant("node/checkpoint.rs", "shard.table.index_links();", ""),
     "votes-requested-before-fsync": Bug(
         (Edit("raft/group.rs", "RaftKind::PreVoteResponse) {", "RaftKind::PreVoteResponse | RaftKind::Vote) {"),),

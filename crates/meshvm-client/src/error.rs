@@ -61,6 +61,11 @@ pub enum ClientError {
     /// The import stored at least `record_count` rows. Only `unfenced_shards` may still apply others.
     #[error("{cause}\nImported at least {record_count} of the rows. {}", describe_fence(unfenced_shards))]
     ImportFailed { record_count: u64, unfenced_shards: Vec<u32>, cause: Box<ClientError> },
+    #[error(
+        "shard {0} has lost rows of this import, as it does when two of its disks are older copies. It stalls until \
+         `meshvm cluster recover`"
+    )]
+    RowsLost(ShardId),
     #[error("the import was interrupted")]
     ImportInterrupted,
 }

@@ -71,7 +71,9 @@ impl From<ClientError> for ApiError {
             | ClientError::JobOverlap { .. }
             | ClientError::JobTakenOver(_) => Self::new(StatusCode::CONFLICT, "conflict", message),
             ClientError::Compile { errors, .. } => errors.into(),
-            ClientError::InvalidResponse(_) | ClientError::RuntimeShutdown => Self::internal(message),
+            ClientError::InvalidResponse(_) | ClientError::RowsLost(_) | ClientError::RuntimeShutdown => {
+                Self::internal(message)
+            }
             ClientError::InvalidLine { line_number, .. } => Self::invalid(message).with_field("line", line_number),
             ClientError::ImportInterrupted => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message),
             ClientError::ImportFailed { record_count, unfenced_shards, cause } => Self::from(*cause)

@@ -29,10 +29,12 @@ pub enum RecoveryError {
     )]
     ForgottenJobs,
     #[error(
-        "node {0} has joined the cluster, but the nodes at --address have lost the map that lists it, so nothing was \
-         changed; pass the address of that node instead"
+        "node {node} has joined the cluster, but the nodes at --address have lost the map that lists it, so nothing \
+         was changed; pass the address of that node instead. If it has lost its disk too or has never started, stop \
+         it, restart the nodes {:?}, which remember it, and try again",
+        Vec::from_iter(observers.iter().map(|observer| observer.0))
     )]
-    UnknownNode(NodeId),
+    UnknownNode { node: NodeId, observers: Vec<NodeId> },
     #[error("nothing was changed, because {0}")]
     MixedFoundings(#[from] FoundingConflict),
     #[error("the recovery is unfinished, so run it again: {0}")]
@@ -86,8 +88,10 @@ impl RecoveryPlan {
         let (map, states) = fetch_states(transport, map).await;
         find_founding(&states)?;
         // Such a node may hold the only copies of the map and of some shards.
-        if let Some(node) = states.values().map(|state| state.last_observed_node).find(|&node| node > map.last_node) {
-            return Err(RecoveryError::UnknownNode(node));
+        let observations = || states.iter().filter(|(_, state)| state.last_observed_node > map.last_node);
+        if let Some((_, state)) = observations().next() {
+            let observers = observations().map(|(&observer, _)| observer).collect();
+            return Err(RecoveryError::UnknownNode { node: state.last_observed_node, observers });
         }
         let replicas = || states.values().flat_map(|state| &state.replicas);
         let latest = replicas().map(|replica| replica.incarnation).max().unwrap_or_default();

@@ -411,6 +411,8 @@ pub enum Response {
     FoundingId(FoundingId),
     BatchImported {
         applied_index: u64,
+        /// Covers this batch and all earlier ones of its import.
+        receipt: Receipt,
     },
     /// The batch had no effect, because another writer may have written one of its keys after `known_index`, when its
     /// client may have been dead. A live client repeats it.

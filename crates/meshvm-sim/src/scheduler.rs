@@ -61,6 +61,11 @@ pub(crate) enum Event {
     /// The operator looks for shards that wait for `cluster accept-disks`.
     AcceptDisks,
     CrashDuringRecovery(NodeId),
+    /// The operator follows `RecoveryError::UnknownNode`. Ignored if `node` has a machine.
+    RestartObservers {
+        node: NodeId,
+        observers: Vec<NodeId>,
+    },
     /// Begins or extends the scenario's outage.
     RenewOutage,
 }

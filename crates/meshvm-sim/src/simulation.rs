@@ -366,6 +366,10 @@ impl<'a> Simulation<'a> {
             Event::Heal => self.heal_faults(),
             Event::AcceptDisks => self.accept_disks(),
             Event::CrashDuringRecovery(node) => self.crash_node(node, RESTART_DELAY),
+            Event::RestartObservers { node, .. } if self.machines.contains_key(&node) => {}
+            Event::RestartObservers { observers, .. } => {
+                observers.into_iter().for_each(|observer| self.crash_node(observer, RESTART_DELAY))
+            }
         }
         Ok(())
     }

@@ -6,9 +6,9 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all, try_join};
 use futures_util::stream::FuturesOrdered;
-use meshvm_protocol::{BackupId, Record, RequestError, Response, RestoreRequest, ShardId, ShardRequest};
+use meshvm_protocol::{BackupId, Receipt, Record, RequestError, Response, RestoreRequest, ShardId, ShardRequest};
 use tokio::sync::watch;
 
 use super::ImportProgress;
@@ -25,6 +25,8 @@ const REFUSAL_COUNT_MAX: u32 = 8;
 struct OpenImport {
     import_id: u128,
     unacknowledged_batch_count: usize,
+    /// That of the last acknowledged batch. A shard that has lost a batch accepts no later one.
+    receipt: Receipt,
 }
 
 #[derive(Clone)]
@@ -56,8 +58,9 @@ impl ImportSession {
         let Response::ImportOpened { import_id } = client.send_request(shard, request).await? else {
             return Err(ClientError::unexpected_response("the id of an import"));
         };
-        let record_state = |unacknowledged_batch_count| {
-            self.update_imports(|imports| imports.insert(shard, OpenImport { import_id, unacknowledged_batch_count }))
+        let record_state = |unacknowledged_batch_count, receipt| {
+            let import = OpenImport { import_id, unacknowledged_batch_count, receipt };
+            self.update_imports(|imports| imports.insert(shard, import))
         };
         let (last_index, progress) = (&AtomicU64::new(0), &self.progress);
         // The index of the last outdated batch, until it is imported.
@@ -95,11 +98,11 @@ impl ImportSession {
                         outdated_index.send_replace(Some(batch_index));
                         is_retained = true;
                     }
-                    Response::BatchImported { applied_index } => {
+                    Response::BatchImported { applied_index, receipt } => {
                         last_index.store(applied_index, Relaxed);
                         outdated_index.send_if_modified(|index| index.take_if(|index| *index == batch_index).is_some());
                         drop(batch.permit);
-                        return Ok(batch.items.len() as u64);
+                        return Ok((batch.items.len() as u64, receipt));
                     }
                     _ => return Err(ClientError::unexpected_response("the outcome of an import batch")),
                 }
@@ -107,32 +110,44 @@ impl ImportSession {
         };
         // In order, because a later batch fails only for waiting on the first.
         let mut requests = FuturesOrdered::new();
-        let mut batch_index = 0;
+        let (mut batch_index, mut last_receipt) = (0, Receipt::default());
         let mut is_queue_open = true;
         loop {
             tokio::select! {
                 batch = queue.receive_batch(), if is_queue_open && requests.len() < PIPELINE_DEPTH => match batch {
                     Some(batch) => {
-                        record_state(requests.len() + 1)?;
+                        record_state(requests.len() + 1, last_receipt)?;
                         requests.push_back(send_batch(batch_index, batch));
                         batch_index += 1;
                     }
                     None => is_queue_open = false,
                 },
-                Some(record_count) = requests.next() => {
-                    self.progress.record_count.fetch_add(record_count?, Relaxed);
-                    record_state(requests.len())?;
+                Some(outcome) = requests.next() => {
+                    let (record_count, receipt) = outcome?;
+                    self.progress.record_count.fetch_add(record_count, Relaxed);
+                    last_receipt = receipt;
+                    record_state(requests.len(), last_receipt)?;
                 }
                 else => break,
             }
         }
-        // Every record is stored, unless the cluster is lost. After another failure, later imports displace this one.
-        if let Err(error @ ClientError::Refused(RequestError::CatalogReplaced)) =
-            client.send_request(shard, ShardRequest::CloseImport { import_id }).await
+        // Every record is stored, unless the cluster or a batch is lost. After another failure, later imports displace this one.
+        let close = client.send_request(shard, ShardRequest::CloseImport { import_id });
+        if let Err(error @ (ClientError::Refused(RequestError::CatalogReplaced) | ClientError::RowsLost(_))) =
+            try_join(close, self.verify_receipt(shard, last_receipt)).await
         {
             return Err(error);
         }
         self.update_imports(|imports| imports.remove(&shard))
+    }
+
+    /// Fails only if `shard` reports that it has lost the entry of `receipt`, after which it stalls.
+    async fn verify_receipt(&self, shard: ShardId, receipt: Receipt) -> Result<()> {
+        let request = ShardRequest::VerifyReceipts(vec![receipt]);
+        if receipt.index > 0 && matches!(self.client.send_request(shard, request).await, Ok(Response::EntryLost)) {
+            return Err(ClientError::RowsLost(shard));
+        }
+        Ok(())
     }
 
     fn update_imports<T>(&self, update: impl FnOnce(&mut BTreeMap<ShardId, OpenImport>) -> T) -> Result<()> {
@@ -146,10 +161,16 @@ impl ImportSession {
         let imports = self.open_imports.lock().unwrap().take().unwrap_or_default();
         let requests = imports.into_iter().map(|(shard, import)| async move {
             let request = self.client.send_request(shard, ShardRequest::CloseImport { import_id: import.import_id });
-            (shard, import, Stopwatch::start().run_with_timeout(FENCE_TIMEOUT, request).await)
+            let close = async { Stopwatch::start().run_with_timeout(FENCE_TIMEOUT, request).await };
+            let verification = self.verify_receipt(shard, import.receipt);
+            let verification = async { Stopwatch::start().run_with_timeout(FENCE_TIMEOUT, verification).await };
+            (shard, import, join(close, verification).await)
         });
         let mut unfenced_shards = Vec::new();
-        for (shard, import, response) in join_all(requests).await {
+        for (shard, import, (response, verification)) in join_all(requests).await {
+            if let Some(Err(error)) = verification {
+                cause = error;
+            }
             match (response, &mut cause) {
                 (
                     Some(Ok(Response::BlockedImportClosed { reason })),
@@ -161,7 +182,7 @@ impl ImportSession {
             }
         }
         ClientError::ImportFailed {
-            record_count: self.progress.record_count(),
+            record_count: if matches!(cause, ClientError::RowsLost(_)) { 0 } else { self.progress.record_count() },
             unfenced_shards,
             cause: Box::new(cause),
         }

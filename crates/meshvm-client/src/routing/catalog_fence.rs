@@ -29,7 +29,10 @@ impl Client {
                 None => Box::pin(self.confirm_catalog()).await?,
             };
             request = ShardRequest::Fenced(Box::new(FencedRequest { catalog, nonce: None, request }));
-        } else if let Some(founding) = &self.pinned_founding {
+        } else if let Some(founding) = &self.pinned_founding
+            // A receipt is only valid in its own founding.
+            && !matches!(request, ShardRequest::VerifyReceipts(_))
+        {
             request = ShardRequest::InFounding(self.resolve_founding(founding, shard).await?, Box::new(request));
         }
         loop {

@@ -323,7 +323,7 @@ impl State {
                         self.records.insert((record.partition.clone(), record.key.clone()), record);
                     }
                 }
-                Response::BatchImported { applied_index: 0 }
+                Response::BatchImported { applied_index: 0, receipt: Default::default() }
             }
             request => Response::Error(RequestError::Invalid(format!("the mock does not serve {request:?}"))),
         }

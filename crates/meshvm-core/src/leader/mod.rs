@@ -317,7 +317,12 @@ impl Leader {
         for pair in completions.into_iter().zip(outcomes) {
             match pair {
                 (Completion::Nothing, _) => {}
-                (Completion::Respond(request, response), _) => context.respond(request, response),
+                (Completion::Respond(request, mut response), _) => {
+                    if let Response::BatchImported { receipt, .. } = &mut response {
+                        *receipt = shard.create_receipt(&context.receipt_key, context.founding);
+                    }
+                    context.respond(request, response)
+                }
                 (Completion::Send(node, body), _) => context.send(node, *body),
                 (Completion::RespondWithProgress(request, job), _) => {
                     let progress =

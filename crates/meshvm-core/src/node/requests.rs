@@ -93,7 +93,13 @@ impl Node {
                         Response::Done
                     }
                     ShardRequest::VerifyReceipts(receipts) => {
-                        replica.verify_receipts(&receipts, &self.raft_services, &mut self.context)
+                        let response = replica.verify_receipts(&receipts, &self.raft_services, &mut self.context);
+                        // A deposed leader does not know what its successors have lost.
+                        if let (Response::Done, Some(leader)) = (&response, &mut replica.leader) {
+                            leader.respond_after_commit(id, response, &self.context);
+                            return Ok(());
+                        }
+                        response
                     }
                     ShardRequest::Recover { incarnation, step }
                         if replica.needs_audit() || replica.get_working_leader().is_some() =>

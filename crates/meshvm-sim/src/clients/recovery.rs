@@ -11,6 +11,7 @@ use meshvm_protocol::{
 };
 
 use super::Context;
+use crate::scheduler::Event;
 use crate::workload::list_partitions;
 use crate::{JobPlan, ProgramKind, Scenario, Violation};
 
@@ -92,7 +93,8 @@ impl Context {
             match result {
                 Some(Err(RecoveryError::NothingToRecover)) => break,
                 Some(Err(RecoveryError::ForgottenJobs)) => self.history.borrow_mut().has_forgotten_jobs = true,
-                Some(Err(RecoveryError::UnknownNode(node))) => {
+                Some(Err(RecoveryError::UnknownNode { node, observers })) => {
+                    self.get_scheduler().schedule_event(Duration::ZERO, Event::RestartObservers { node, observers });
                     let response = self.call_nodes(&map, vec![(node, Request::GetClusterMap)]).await.remove(&node);
                     if let Some(Ok(Response::ClusterMap(later_map))) = response {
                         map = later_map;

@@ -1,6 +1,6 @@
 //! Only an authentic receipt of a lost entry stalls a shard.
 
-use meshvm_protocol::Receipt;
+use meshvm_protocol::{Epoch, Receipt, RequestError};
 
 use super::*;
 
@@ -34,4 +34,16 @@ fn only_the_authentic_receipt_of_a_lost_launch_stalls_its_shard() {
         );
         assert_eq!(cluster.sum_counter("regressions_detected"), expected);
     }
+}
+
+/// Its successor may have issued a receipt, and lost that entry.
+#[test]
+fn leader_without_a_quorum_verifies_no_receipt() {
+    let mut cluster = Cluster::elect_first_leader();
+    let (id, receipt) = (RequestId(2), Receipt { epoch: Epoch(1000), index: 1, code: [0; 16] });
+    let request = Request::Shard(ShardId::METADATA, ShardRequest::VerifyReceipts(vec![receipt]));
+    cluster.pass_input(FIRST_LEADER, Input::Request { id, request });
+    cluster.run_until(|cluster| cluster.responses.contains_key(&id), |_, _, _| false);
+    let response = &cluster.responses[&id];
+    assert!(matches!(response, Response::Error(RequestError::NotLeader { .. })), "{response:?}");
 }

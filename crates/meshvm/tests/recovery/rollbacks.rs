@@ -1,7 +1,7 @@
 //! Two disks lose entries of which no other disk has evidence.
 
-use std::io::Read;
-use std::process::Command;
+use std::io::{Read, Write};
+use std::process::{Child, Command, Stdio};
 
 use meshvm_protocol::{AuditState, JobNumber, ShardId};
 use rustix::process::{Pid, Signal, kill_process};
@@ -10,6 +10,9 @@ use super::*;
 
 /// Keeps the identity of each file, as a block-level snapshot does.
 const RESTORE_IN_PLACE: &str = r#"cp -r "$1"/. "$2""#;
+/// Ends once the partition `gates` has the record `gate`.
+const GATE_PROGRAM: &str =
+    "from meshvm import get, hop\ndef main(gate):\n    hop('gates')\n    while not get(gate):\n        hop('gates')\n";
 
 /// Runs the shell `script` for each node, with its copy as `$1` and its data directory as `$2`.
 fn run_script(test: &TestCluster, nodes: [u32; 2], script: &str) {
@@ -122,6 +125,13 @@ fn disks_that_are_restored_in_place_need_a_witness_or_the_operator() {
     assert_restored_disks_need_the_operator(RESTORE_IN_PLACE);
 }
 
+/// B403: `cp -r` gives the log files ordinary times, and releases up to 0.2.0 wrote no `origin`.
+#[test]
+#[should_panic(expected = "the cluster serves without a finished job")]
+fn plain_copies_without_an_origin_need_the_operator() {
+    assert_restored_disks_need_the_operator(r#"rm -r "$2"; cp -r "$1" "$2"; rm "$2"/origin"#);
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum ClientEvidence {
     AdminResult,
@@ -173,15 +183,9 @@ fn job_results_fails_if_a_finished_home_has_lost_a_result() {
         let mut names = (0..).map(|index| format!("g{index}"));
         names.find(|id| map.locate_program(JobNumber(1), id) == ShardId(shard)).unwrap()
     });
-    let source = "from meshvm import get, hop\ndef main(gate):\n    hop('gates')\n    while not get(gate):\n        hop('gates')\n";
-    test.sandbox.write_file("gate.py", source);
+    test.sandbox.write_file("gate.py", GATE_PROGRAM);
     let inputs = gates.each_ref().map(|gate| serde_json::json!({"id": gate, "input": gate}).to_string());
     test.sandbox.write_file("gates.jsonl", inputs.join("\n"));
-    let open_gate = |key: &str| {
-        let record = serde_json::json!({"partition": "gates", "key": key, "value": 1});
-        test.sandbox.write_file("gate.jsonl", record.to_string());
-        test.run_client(&["import", "gate.jsonl"]).assert_success();
-    };
     let start_client =
         |arguments: &str| test.sandbox.spawn_command(test.cluster.build_client_command().args(arguments.split(' ')));
     test.cluster.get_node(NodeId(3)).kill().unwrap();
@@ -189,14 +193,75 @@ fn job_results_fails_if_a_finished_home_has_lost_a_result() {
     wait_for_exit(start_client(&format!("{run} --detach"))).assert_success();
     copy_disks(test, [1, 2]);
     let mut reader = start_client("job results job --request-timeout=600");
-    open_gate(&gates[0]);
-    reader.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    open_gate(test, &gates[0]);
+    wait_for_first_result(&mut reader);
     kill_process(Pid::from_child(&reader), Signal::STOP).unwrap();
     restore_disks(test, [1, 2], RESTORE_IN_PLACE);
     test.cluster.wait_until_healthy(TIMEOUT).unwrap();
-    open_gate(&gates[1]);
+    open_gate(test, &gates[1]);
     kill_process(Pid::from_child(&reader), Signal::CONT).unwrap();
-    wait_for_exit(reader).assert_error("has lost results or launches");
+    assert_results(reader, &gates).assert_error("has lost results or launches");
+}
+
+/// Neither client is suspended, so either may stall the shard, also before the audit of the metadata shard has ended.
+#[test]
+fn two_open_clients_repeat_no_result_after_a_rollback() {
+    let test = &start_with_options(ClusterOptions { shard_count: Some(1), ..ClusterOptions::new(3) });
+    test.sandbox.write_file("gate.py", GATE_PROGRAM);
+    let inputs = ["a", "b"].map(|gate| serde_json::json!({"id": gate, "input": gate}).to_string());
+    test.sandbox.write_file("gates.jsonl", inputs.join("\n"));
+    test.cluster.get_node(NodeId(3)).kill().unwrap();
+    let run = ["run", "gate.py", "--inputs=gates.jsonl", "--max-hops=100000000", "--job-id=job"];
+    test.run_client(&[&run[..], &["--detach"]].concat()).assert_success();
+    let mut readers = [&run[..], &["job", "results", "job"]]
+        .map(|arguments| test.spawn_client(&[arguments, &["--request-timeout=600"]].concat()));
+    copy_disks(test, [1, 2]);
+    open_gate(test, "a");
+    readers.iter_mut().for_each(wait_for_first_result);
+    restore_disks(test, [1, 2], RESTORE_IN_PLACE);
+
+    // If this import precedes the stall, the shard has as many results as the clients have read.
+    write_gate_record(test, "b");
+    let mut import = test.spawn_client(&["import", "gate.jsonl"]);
+    test.wait_for_health("the shard stalls", |health| has_problem(&health.shards[1], "other nodes prove"));
+    import.kill().unwrap();
+    import.wait().unwrap();
+    // The other client may be waiting for the stalled shard.
+    wait_until("the recovery succeeds", TIMEOUT, || {
+        Ok(test.run_client(&[&RECOVER[..], &["--forget-jobs"]].concat()).code == Some(0))
+    })
+    .unwrap();
+    let outputs = readers.map(|reader| assert_results(reader, &["a"]));
+    assert!(outputs.iter().all(|output| output.code != Some(0)), "{outputs:?}");
+    assert!(outputs.iter().any(|output| output.stderr.contains("has lost results or launches")), "{outputs:?}");
+}
+
+fn write_gate_record(test: &TestCluster, key: &str) {
+    let record = serde_json::json!({"partition": "gates", "key": key, "value": 1});
+    test.sandbox.write_file("gate.jsonl", record.to_string());
+}
+
+fn open_gate(test: &TestCluster, key: &str) {
+    write_gate_record(test, key);
+    test.run_client(&["import", "gate.jsonl"]).assert_success();
+}
+
+/// Consumes the opening brace of the output.
+fn wait_for_first_result(reader: &mut Child) {
+    reader.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+}
+
+/// Requires that `reader` exits, having written exactly `expected_ids`. If there are any, call `wait_for_first_result` first.
+fn assert_results(mut reader: Child, expected_ids: &[impl AsRef<str>]) -> Finished {
+    wait_until("the reader has exited", TIMEOUT, || Ok(reader.try_wait()?.is_some())).unwrap();
+    let mut output = wait_for_exit(reader);
+    if !expected_ids.is_empty() {
+        output.stdout.insert(0, '{');
+    }
+    let results = output.parse_json_lines();
+    let ids = results.iter().map(|result| result["id"].as_str().unwrap());
+    assert!(ids.eq(expected_ids.iter().map(AsRef::as_ref)), "{output:?}");
+    output
 }
 
 fn check_open_result_stream(evidence: ClientEvidence) {
@@ -208,8 +273,7 @@ fn check_open_result_stream(evidence: ClientEvidence) {
     let test = &start_with_options(ClusterOptions { shard_count: Some(1), credentials, ..ClusterOptions::new(3) });
     let token = (evidence == ClientEvidence::WriterResult)
         .then(|| test.run_client(&["token", "create", "nightly", "--role=writer"]).assert_success().stdout);
-    let source = "from meshvm import get, hop\ndef main(gate):\n    hop('gates')\n    while not get(gate):\n        hop('gates')\n";
-    test.sandbox.write_file("gate.py", source);
+    test.sandbox.write_file("gate.py", GATE_PROGRAM);
     test.sandbox.write_file(
         "gates.jsonl",
         ["a", "b"].map(|gate| serde_json::json!({"id": gate, "input": gate}).to_string()).join("\n"),
@@ -234,17 +298,13 @@ fn check_open_result_stream(evidence: ClientEvidence) {
         })
         .unwrap()
     };
-    let open_gate = |key: &str| {
-        test.sandbox
-            .write_file("gate.jsonl", serde_json::json!({"partition": "gates", "key": key, "value": 1}).to_string());
-        test.run_client(&["import", "gate.jsonl"]).assert_success();
-    };
     test.cluster.get_node(NodeId(3)).kill().unwrap();
     let mut reader;
-    if matches!(
+    let is_launch_lost = matches!(
         evidence,
         ClientEvidence::AdminLaunch | ClientEvidence::SharedJobLaunch | ClientEvidence::DetachedLaunch
-    ) {
+    );
+    if is_launch_lost {
         let arguments = r#"run gate.py --id=a --input="a" --max-hops=100000000 --job-id=job --detach"#;
         test.run_client(&Vec::from_iter(arguments.split(' '))).assert_success();
         copy_disks(test, [1, 2]);
@@ -290,19 +350,19 @@ fn check_open_result_stream(evidence: ClientEvidence) {
         };
         wait_for_count("job", "launched_count", 2);
         copy_disks(test, [1, 2]);
-        open_gate("a");
-        reader.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        open_gate(test, "a");
+        wait_for_first_result(&mut reader);
 
         // The reader next sees as many results as it has read, but another one.
         kill_process(Pid::from_child(&reader), Signal::STOP).unwrap();
         restore_disks(test, [1, 2], RESTORE_IN_PLACE);
         test.cluster.wait_until_healthy(TIMEOUT).unwrap();
-        open_gate("b");
+        open_gate(test, "b");
         wait_for_count("job", "finished_count", 1);
         kill_process(Pid::from_child(&reader), Signal::CONT).unwrap();
     }
-    wait_until("the reader has exited", TIMEOUT, || Ok(reader.try_wait()?.is_some())).unwrap();
-    wait_for_exit(reader).assert_error("has lost results or launches");
+    let expected_ids: &[&str] = if is_launch_lost { &[] } else { &["a"] };
+    assert_results(reader, expected_ids).assert_error("has lost results or launches");
 
     let export = test.run_client(&["export", "--request-timeout=2"]);
     assert!(
@@ -312,4 +372,42 @@ fn check_open_result_stream(evidence: ClientEvidence) {
     test.wait_for_health("the shard says why it stalls", |health| has_problem(&health.shards[1], "other nodes prove"));
     test.run_client(&["cluster", "recover", "--accept-data-loss"]).assert_success();
     run_job(test, "after").assert_success();
+}
+
+#[test]
+fn open_import_fails_if_its_shard_has_lost_its_last_row() {
+    check_open_import(false);
+}
+
+/// The shard refuses that row, because it has also lost the opening of the import.
+#[test]
+fn open_import_with_a_further_row_stalls_the_shard_that_has_lost_a_row() {
+    check_open_import(true);
+}
+
+fn check_open_import(has_further_row: bool) {
+    let test = &start_with_options(ClusterOptions { shard_count: Some(1), ..ClusterOptions::new(3) });
+    let format_row = |key| serde_json::json!({"partition": "p", "key": key, "value": 1});
+    test.cluster.get_node(NodeId(3)).kill().unwrap();
+    copy_disks(test, [1, 2]);
+    let mut command = test.cluster.build_client_command();
+    command.args(["import", "-"]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut import = command.spawn().unwrap();
+    let mut stdin = import.stdin.take().unwrap();
+    // At most two batches are in flight, so the client has the receipt of the first once the third is stored.
+    for key in 0..3 {
+        writeln!(stdin, "{}", format_row(key)).unwrap();
+        let is_stored = || Ok(test.run_client(&["get", "p", &key.to_string()]).code == Some(0));
+        wait_until("the row is stored", TIMEOUT, is_stored).unwrap();
+    }
+    restore_disks(test, [1, 2], RESTORE_IN_PLACE);
+    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+    if has_further_row {
+        writeln!(stdin, "{}", format_row(3)).unwrap();
+    }
+    drop(stdin);
+    let output = wait_for_exit(import);
+    assert!(output.stderr.contains("at least 0 of the rows"), "{output:?}");
+    output.assert_error("has lost rows of this import");
+    test.wait_for_health("the shard stalls", |health| has_problem(&health.shards[1], "other nodes prove"));
 }

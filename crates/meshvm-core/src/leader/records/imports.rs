@@ -510,7 +510,8 @@ fn propose_import(batch: ImportBatch, tail: &mut Tail, shard: &Shard, context: &
         )?;
         return Ok(());
     };
-    let mut response = Response::BatchImported { applied_index: shard.applied.index };
+    // `Leader::complete_entry` sets the receipt.
+    let mut response = Response::BatchImported { applied_index: shard.applied.index, receipt: Default::default() };
     if batch.batch_index == next_index {
         let mut applied_count = batch.records.len();
         if batch.is_merge {
