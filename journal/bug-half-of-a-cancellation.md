@@ -8,6 +8,7 @@
 
 **Fix.** It defers those too.
 
-**Test.** `shard_defers_cancellations_while_a_cut_is_starting` in `crates/meshvm/tests/export/history.rs`.
+**Test.** `shard_defers_cancellations_while_a_cut_is_starting` and `backup_has_no_result_of_a_cancellation_that_its_catalog_lacks`
+in `crates/meshvm/tests/export/history.rs`.
 
 **Cost.** A cancellation waits while a cut starts.

@@ -23,5 +23,5 @@ and `retry_needs_no_option_after_a_recovery_that_left_the_catalog_intact`.
 
 **Cost.** After a recovery of shard 0, every earlier job needs the option, also if it was never retried. So does a job that
 precedes any recovery and a later restore, also one of only the records, and a restored job after `restore --abandon`. If 0.2.0
-made the last restore, every recovery counts. A retry takes one more request per job of its chain.
+made the last restore, every recovery before the upgrade counts (B407). A retry takes one more request per job of its chain.
 The reproducer of B394 restarts shard 0 from one replica, so its retry is still refused, now with the true reason.

@@ -14,4 +14,4 @@ counts as `unknown` in all four commands, as it does if the ids are recorded.
 **Test.** `retry_whose_ids_the_catalog_has_lost_does_not_run_again` in `crates/meshvm/tests/export/restored_jobs.rs`.
 
 **Cost.** That also covers programs that the retry had not launched, so no later retry launches them. If the catalog has lost the
-whole retry (`--forget-jobs`), the job shows its earlier results.
+whole retry (`--forget-jobs`), the job [shows its earlier results](bug-failures-of-forgotten-retry.md).

@@ -51,6 +51,7 @@ Those without a row only follow a changed interface, gain cases, or are expected
 | Two tests of `copies.rs` lost their bound on the origins of a value (6b3efd3) | The reader of that commit found both weaker. They and [the bound](bug-origins-fill-state.md) are back, with 8 more bytes per origin for its key (B294). |
 | K39: a disk loss during the restart of a node that shares no shard with it | `disk_loss_during_the_restart_of_a_node_of_other_shards_needs_no_operator` passes for 24 combinations of node and delay. The seeds keep their rule per cluster. |
 | K44: a non-ASCII format character in bytes | CPython 3.11.7 raises `OverflowError` while it formats its own `ValueError`. A test now requires the `ValueError`. |
+| The reproducer of B53 is inconclusive since 79a251f | It stalls the fourth request of the first connection to the data shard's leader. That is now the control connection, which carries one request; the other ten are on the second. With index 0 it stalls a renewal before the cut opens, and passes also without the fix. With the stall on the second connection, it passes, and fails without the fix. `backup_has_no_result_of_a_cancellation_that_its_catalog_lacks` constructs the same order, checks the entries of the backup, and fails without the fix. |
 
 ### Confirmed
 

@@ -644,6 +644,14 @@ BUGS = {
     ),
     "late-restore-begins-again": plant_in_replay("leader/export/restore.rs", "run.number < status.run.number ||", ""),
     "restore-keeps-its-imports": plant_in_replay("leader/export/restore.rs", "writes.delete(key.into());", ""),
+    "retry-trusts-a-recovered-catalog": Bug(
+        (Edit("leader/jobs/catalog/mod.rs", "Incarnation::from_number(shard.applied.index)", "Incarnation(0)"),),
+        test_name="only_an_override_of_the_metadata_shard_advances_the_intact_incarnation",
+    ),
+    "retry-trusts-a-restored-catalog": Bug(
+        (Edit("leader/jobs/catalog/mod.rs", ".max(restore_incarnation)", ""),),
+        test_name="restore_counts_only_the_recoveries_before_the_upgrade",
+    ),
     "purge-reopens-the-job": plant(
         "leader/jobs/launches.rs",
         "if tail.get_job_flags().is_closed(job) {",

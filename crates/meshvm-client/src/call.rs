@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    Call, JobDefinition, JobEvent, JobNumber, JobSource, RequestError, Response, ShardId, ShardRequest, Status,
+    Call, JobDefinition, JobEvent, JobNumber, JobRecord, JobSource, RequestError, Response, ShardId, ShardRequest,
+    Status,
 };
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
@@ -147,14 +148,16 @@ impl Client {
         }
         Box::pin(async {
             let program_id = &call.launch.program_id;
-            let retries = self.get_retries(&self.get_job(&job_id).await?).await?;
+            let job = self.get_job(&job_id).await?;
+            let retries = self.get_retries(&job).await?;
             for retry in retries.iter().rev() {
                 let home = self.map().locate_program(retry.number, program_id);
                 if !self.find_launches(retry.number, vec![program_id.clone()]).await?.is_empty() {
                     // That home has the launch, so it needs no input. After a restore, it lacks the definition.
                     let definition = self.find_definition(retry.number).await?.ok_or(RequestError::JobDeleted)?;
                     let call = Box::new(Call { job: retry.number, ..*call.clone() });
-                    return self.poll_call(job_id, home, call, definition).await;
+                    let batch = self.poll_call(job_id, home, call, definition).await?;
+                    return self.refuse_outdated_failure(retry, batch).await;
                 }
                 // After a recovery, the home may have lost the launch of a program that has run.
                 let progress = self.collect_progress(vec![home], ShardRequest::GetJobProgress { job: retry.number });
@@ -170,9 +173,18 @@ impl Client {
                 // A purged retry has no launches, which must not pass for a complete answer.
                 refuse_deleted(self.get_job(&job_id).await?)?;
             }
-            Ok(batch)
+            self.refuse_outdated_failure(&job, batch).await
         })
         .await
+    }
+
+    /// `batch` has the result of one program of `job`.
+    async fn refuse_outdated_failure(&self, job: &JobRecord, batch: ResultBatch) -> Result<ResultBatch> {
+        let is_failure = !matches!(batch.programs[0].outcome.status, Status::Completed | Status::Unknown);
+        if is_failure && self.may_have_outdated_failures(job).await? {
+            return Err(RequestError::JobAbandoned.into());
+        }
+        Ok(batch)
     }
 
     async fn poll_call(

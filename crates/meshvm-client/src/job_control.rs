@@ -201,10 +201,19 @@ impl Client {
 
     pub(crate) async fn complete_deletion(&self, job: &JobRecord) -> Result<()> {
         if job.phase == JobPhase::Deleting {
+            let mut retries = Vec::new();
             for link in &job.retries {
-                self.purge_job(&self.update_job(&link.name, JobEvent::Advance(JobPhase::Deleting)).await?).await?;
+                let retry = self.update_job(&link.name, JobEvent::Advance(JobPhase::Deleting)).await?;
+                self.close_job(retry.number).await?;
+                retries.push(retry);
             }
-            self.purge_job(job).await?;
+            // The job precedes its retries. If the catalog loses those and the deletion, only its purge refuses an undo.
+            self.purge_on_shards(job.number).await?;
+            for retry in retries {
+                self.purge_on_shards(retry.number).await?;
+                self.update_job(&retry.name, JobEvent::Advance(JobPhase::Deleted)).await?;
+            }
+            self.update_job(&job.name, JobEvent::Advance(JobPhase::Deleted)).await?;
             self.purge_unlisted_jobs(job).await?;
         }
         Ok(())
@@ -226,14 +235,9 @@ impl Client {
         Ok(())
     }
 
-    async fn purge_on_shards(&self, job: JobNumber) -> Result<()> {
+    pub(crate) async fn purge_on_shards(&self, job: JobNumber) -> Result<()> {
         self.close_job(job).await?;
         self.broadcast_request(self.map().data_shards().collect(), ShardRequest::PurgeJob { job }).await.map(drop)
-    }
-
-    async fn purge_job(&self, record: &JobRecord) -> Result<()> {
-        self.purge_on_shards(record.number).await?;
-        self.update_job(&record.name, JobEvent::Advance(JobPhase::Deleted)).await.map(drop)
     }
 
     /// Makes all shards cancel the job and refuse its launches, and waits for its last result.

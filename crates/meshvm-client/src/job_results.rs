@@ -82,6 +82,17 @@ impl Client {
         if job.accepts_calls && snapshot.is_abandoned() {
             tracing::warn!("a recovery may have lost calls of job {job_id}, so it counts as interrupted");
         }
+        let (latest, latest_snapshot) =
+            retries.first().map_or((&job, &snapshot), |(retry, snapshot)| (retry, snapshot));
+        let mut statuses = latest_snapshot.shards.iter().flat_map(|(_, shard)| shard.finished_counts.keys());
+        if statuses.any(|status| !matches!(status, Status::Completed | Status::Unknown))
+            && self.may_have_outdated_failures(latest).await?
+        {
+            tracing::warn!(
+                "a recovery has lost a job that may have been a retry of job {job_id}, so programs with an unsuccessful \
+                 result may have run again"
+            );
+        }
         is_launch_complete &= snapshot.is_launch_complete;
         let retry_records = Vec::from_iter(retries.iter().rev().map(|(retry, _)| retry.clone()));
         unknown_count = self.count_abandoned_ids(&job, &retry_records, unknown_count + snapshot.unknown_count).await?;

@@ -151,6 +151,7 @@ impl Client {
             earlier_retry_count: retries.len(),
             replaced_counts: None,
             has_partial_writes: !failures.written_ids.is_empty(),
+            incarnation: job.incarnation,
         };
         Ok(RetrySelection { inputs, unknown_count: failures.unknown_count, may_lack_calls, claim })
     }
@@ -242,6 +243,12 @@ impl Client {
             forgotten_jobs.remove(&record.number);
         }
         Ok(!forgotten_jobs.is_empty())
+    }
+
+    /// Whether a retry that the catalog has lost may have replaced the unsuccessful results of `job`, which may be a retry.
+    pub(crate) async fn may_have_outdated_failures(&self, job: &JobRecord) -> Result<bool> {
+        let precedes_recovery = job.number.0 < job.incarnation.get_first_number();
+        Ok(precedes_recovery && self.may_have_forgotten_retry(job).await?)
     }
 
     /// Returns the names of the jobs that `job` retries separately, except some whose retried programs had not written.
@@ -415,6 +422,7 @@ impl Client {
             earlier_retry_count: retries.len(),
             replaced_counts: Some(replaced_counts),
             has_partial_writes: !failures.written_ids.is_empty(),
+            incarnation: job.incarnation,
         };
         let options = RunOptions { job_id, source, retry_claim: Some(claim), ..request.options.clone() };
         Ok(Some(RunPlan { definition, inputs, options }))
@@ -444,8 +452,13 @@ impl Client {
             ids.extend(failures.statuses.into_keys());
         }
         let replaced_counts = Some(replaced_counts);
-        let claim =
-            RetryClaim { job_name: job.name.clone(), earlier_retry_count: index, replaced_counts, has_partial_writes };
+        let claim = RetryClaim {
+            job_name: job.name.clone(),
+            earlier_retry_count: index,
+            replaced_counts,
+            has_partial_writes,
+            incarnation: job.incarnation,
+        };
         let options = RunOptions { job_id: Some(retries[index].name.clone()), retry_claim: Some(claim), ..options };
         Ok(RunPlan { definition, inputs: Inputs::from_retained(job).select_programs(ids)?, options })
     }

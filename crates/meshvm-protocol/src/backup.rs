@@ -140,6 +140,8 @@ pub enum RestoreRequest {
     EndCatalog,
     /// Data shard, in any phase. Stores these numbers like a `JobEntry::IncompleteHistory`, and returns `Done`.
     MarkIncompleteHistory(Range<u64>),
+    /// Data shard, after `EndCatalog`. Raises its `RestoreStatus::last_job` to this number, and returns `Done`.
+    RecordLastJob(JobNumber),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -448,6 +448,8 @@ pub struct RetryClaim {
     pub replaced_counts: Option<BTreeMap<Status, u64>>,
     /// For an independent job, whether some of the programs had written.
     pub has_partial_writes: bool,
+    /// The `JobRecord::incarnation` of that job before the programs were selected.
+    pub incarnation: Incarnation,
 }
 
 /// The conditions under which a run without a job id creates or resumes a job.

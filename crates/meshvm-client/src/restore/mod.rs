@@ -27,6 +27,9 @@ use crate::{Client, ClientError, FileOptions, ImportProgress, Result, Source};
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
+/// The jobs and retries of a backup, also deleted ones.
+type JobPhases = BTreeMap<JobNumber, JobPhase>;
+
 /// What `Client::read_backup` returned, in the same order.
 pub trait StoredBackup {
     fn get_id(&self) -> BackupId;
@@ -49,7 +52,9 @@ impl Client {
         // The incarnation says which job numbers are abandoned.
         let prepare = self.enter_incarnation(backup.get_incarnation());
         let load = async |loaded_shards: &BTreeSet<ShardId>| {
-            self.load_jobs(backup, loaded_shards).await?;
+            let jobs = self.load_jobs(backup, loaded_shards).await?;
+            self.record_last_job(backup.get_id(), &jobs, loaded_shards).await?;
+            self.purge_deleted_jobs(backup.get_id(), &jobs).await?;
             self.load_records(backup.get_id(), backup.open_records()?, loaded_shards).await
         };
         self.run_phases(backup.get_id(), run, prepare, load, self.launch_queued_programs(backup)).await
@@ -211,9 +216,34 @@ impl Client {
         self.import_source(records, &options, &progress, Some(id), loaded_shards).await.map(drop)
     }
 
+    /// A deleted job has no programs, so nothing else would show a recovery that the catalog has lost it.
+    async fn record_last_job(&self, id: BackupId, jobs: &JobPhases, loaded_shards: &BTreeSet<ShardId>) -> Result<()> {
+        let Some((&job, _)) = jobs.last_key_value() else { return Ok(()) };
+        let shards = self.map().data_shards().filter(|shard| !loaded_shards.contains(shard)).collect();
+        self.broadcast_request(shards, ShardRequest::Restore(id, RestoreRequest::RecordLastJob(job))).await.map(drop)
+    }
+
+    /// Purges those of the loaded `jobs` that a user has deleted since an earlier command had completed this restore.
+    async fn purge_deleted_jobs(&self, id: BackupId, jobs: &JobPhases) -> Result<()> {
+        if self.get_restore_status(id).await?.is_incomplete {
+            return Ok(());
+        }
+        let (mut records, mut deleted_jobs) = (self.stream_all_job_records(), BTreeSet::new());
+        while let Some(job) = records.try_next().await? {
+            if job.phase >= JobPhase::Deleting && jobs.get(&job.number).is_some_and(|&phase| phase < JobPhase::Deleted)
+            {
+                deleted_jobs.insert(job.number);
+            }
+        }
+        for job in deleted_jobs {
+            self.purge_on_shards(job).await?;
+        }
+        Ok(())
+    }
+
     /// The catalog precedes the programs. Otherwise their job numbers would prove that it has lost entries.
-    async fn load_jobs(&self, backup: &impl StoredBackup, loaded_shards: &BTreeSet<ShardId>) -> Result<()> {
-        let id = backup.get_id();
+    async fn load_jobs(&self, backup: &impl StoredBackup, loaded_shards: &BTreeSet<ShardId>) -> Result<JobPhases> {
+        let (id, mut jobs) = (backup.get_id(), JobPhases::new());
         let window = Window::new(
             self.map().members.len(),
             self.map().count_hosts(),
@@ -237,14 +267,17 @@ impl Client {
                 match entry {
                     JobEntry::Catalog(_) | JobEntry::Definition(..) if loaded_shards.contains(&ShardId::METADATA) => {}
                     JobEntry::Catalog(entry) => catalog.push(entry),
-                    JobEntry::Summary(job) if matches!(job.phase, JobPhase::Cancelled | JobPhase::Deleting) => {
-                        let request = ShardRequest::CancelJob { job: job.number };
-                        self.broadcast_request(self.map().data_shards().collect(), request).await?;
+                    JobEntry::Summary(job) => {
+                        jobs.insert(job.number, job.phase);
+                        if matches!(job.phase, JobPhase::Cancelled | JobPhase::Deleting) {
+                            let request = ShardRequest::CancelJob { job: job.number };
+                            self.broadcast_request(self.map().data_shards().collect(), request).await?;
+                        }
                     }
                     JobEntry::Definition(job, definition) => {
                         send_to_catalog(RestoreRequest::LoadDefinition(job, definition)).await?;
                     }
-                    JobEntry::Summary(_) | JobEntry::Program(_, ProgramState::Queued { .. }) => {}
+                    JobEntry::Program(_, ProgramState::Queued { .. }) => {}
                     JobEntry::ProgramIds(job, block) => {
                         let shard = self.map().locate_program(job, block.ids.first().map_or("", String::as_str));
                         let byte_count = block.ids.iter().map(|id| size_of_val(id) + id.len()).sum::<usize>();
@@ -289,7 +322,8 @@ impl Client {
             send_to_catalog(RestoreRequest::EndCatalog).await?;
         }
         history_queues.finish().await?;
-        queues.finish().await
+        queues.finish().await?;
+        Ok(jobs)
     }
 
     async fn launch_queued_programs(&self, backup: &impl StoredBackup) -> Result<()> {

@@ -89,6 +89,8 @@ pub(crate) enum Command<'a> {
         retry_counts: Vec<(JobNumber, u32)>,
     },
     SealJob(JobNumber),
+    /// Raises `Ledger::last_job` to the last job of a backup.
+    RecordLastJob(JobNumber),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

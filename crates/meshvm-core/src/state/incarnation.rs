@@ -113,9 +113,15 @@ mod tests {
         }
     }
 
+    impl Shard {
+        pub(crate) fn create_without_store(id: ShardId) -> Self {
+            Self::create_empty(id, Table::new(TableId(0), Rc::new(EmptyStore)))
+        }
+    }
+
     #[test]
     fn recovery_drops_the_locks_that_no_checkpoint_has_indexed() {
-        let mut shard = Shard::create_empty(ShardId(1), Table::new(TableId(0), Rc::new(EmptyStore)));
+        let mut shard = Shard::create_without_store(ShardId(1));
         let attempt = AttemptId { home: ShardId(2), serial: 0, number: 1 };
         shard.table.insert_footprint(attempt, 1, b"footprint"[..].into());
         shard.apply_recovery_step(Incarnation(1), RecoveryStep::DropLocks).unwrap();

@@ -1,7 +1,7 @@
 //! A crash at one exact point of an operator's override.
 
 use meshvm_core::FatalError;
-use meshvm_protocol::{Incarnation, NodeState, RecoveryHistory, ShardOverride};
+use meshvm_protocol::{Incarnation, NodeState, RecoveryHistory, RecoveryStep, ShardOverride};
 
 use super::requests::JOB;
 use super::*;
@@ -60,6 +60,26 @@ fn crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica() {
         disk.write_checkpoint(&cluster.override_shard(shard), part_count).unwrap();
         cluster.start_node(FIRST_LEADER);
         assert_eq!(cluster.get_log_incarnation(shard), expected, "part_count is {part_count:?}");
+    }
+}
+
+/// The retry of a job that precedes this incarnation needs `--repeat-writes`.
+#[test]
+fn only_an_override_of_the_metadata_shard_advances_the_intact_incarnation() {
+    for (shard, expected) in [(ShardId(1), Incarnation(0)), (ShardId::METADATA, Incarnation(1))] {
+        let mut cluster = Cluster::initialize(3, Config::default());
+        cluster.members[0].unwritten_checkpoint = Some(cluster.override_shard(shard));
+        for _ in 0..STEP_COUNT_MAX {
+            [FIRST_LEADER, CANDIDATE, VOTER].into_iter().for_each(|id| cluster.write_pending_checkpoint(id));
+            cluster.step_nodes(|_, _, _| true);
+        }
+        for shard in [1, 2, 3, 0].map(ShardId) {
+            let step = RecoveryStep::DropLocks;
+            cluster.call_shard(shard, ShardRequest::Recover { incarnation: Incarnation(1), step });
+        }
+        cluster.run_for(Duration::from_secs(2), |_, _, _| true);
+        let response = cluster.call_shard(ShardId::METADATA, ShardRequest::GetIntactIncarnation);
+        assert_eq!(response, Response::Incarnation(expected), "shard {shard} is overridden");
     }
 }
 

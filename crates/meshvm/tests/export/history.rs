@@ -4,8 +4,9 @@ use std::io::{BufRead, BufReader, Read};
 
 use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_protocol::{
-    CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, HistoryRequest, HistoryResponse, JobCursor, JobEntry,
-    RequestError, Response, ShardId, ShardRequest, UndoMode, UndoRequest,
+    CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, CutSettings, HistoryRequest,
+    HistoryResponse, JobCursor, JobEntry, JobEvent, JobPhase, ProgramState, RequestError, Response, ShardId,
+    ShardRequest, UndoMode, UndoRequest,
 };
 use serde_json::json;
 
@@ -135,6 +136,49 @@ fn shard_defers_cancellations_while_a_cut_is_starting() {
         let response = bank.defer_accesses(FIRST_SHARD, || bank.send_request_once(FIRST_SHARD, &request));
         assert!(is_busy(&response), "{response:?}");
     }
+}
+
+/// The job is cancelled after the catalog has reached the cut, and before its data shard has.
+#[test]
+fn backup_has_no_result_of_a_cancellation_that_its_catalog_lacks() {
+    let bank = Bank::start_with_shards(1);
+    bank.write_program("endless.py", "def main(_):\n while True: hop('account')");
+    bank.write_lines("inputs.jsonl", (0..10).map(|index| json!({"id": index, "input": index})));
+    bank.run_command(
+        "run endless.py --job-id endless --inputs inputs.jsonl --detach --max-hops 4000000000 --gas 1000000000000000",
+    )
+    .assert_success();
+    let (job, shards) = (bank.get_job_number("endless"), [ShardId::METADATA, FIRST_SHARD]);
+    let send_cut_request = |shard, request| bank.send_request(shard, ShardRequest::Cut(CutId(1), request)).unwrap();
+    let settings = CutSettings { clock: 100, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
+    for shard in shards {
+        send_cut_request(shard, CutRequest::Open(settings, CutScope::RecordsAndJobs));
+    }
+    send_cut_request(ShardId::METADATA, CutRequest::Start);
+    // The two requests of `job cancel`.
+    bank.runtime.block_on(bank.client.update_job("endless", JobEvent::Advance(JobPhase::Cancelled))).unwrap();
+    if !is_busy(&bank.send_request_once(FIRST_SHARD, &ShardRequest::CancelJob { job })) {
+        assert_eq!(bank.run_command("job results endless").parse_json_lines().len(), 10);
+    }
+    send_cut_request(FIRST_SHARD, CutRequest::Start);
+    bank.run_command("job cancel endless").assert_success();
+    assert_eq!(bank.run_command("job results endless --status cancelled").parse_json_lines().len(), 10);
+
+    let (mut phases, mut states) = (Vec::new(), Vec::new());
+    for shard in shards {
+        let Response::JobPage(page) = send_cut_request(shard, CutRequest::ReadJobs(JobCursor::default())) else {
+            panic!()
+        };
+        for entry in page.entries {
+            match entry {
+                JobEntry::Summary(summary) => phases.push(summary.phase),
+                JobEntry::Program(_, state) => states.push(state),
+                _ => {}
+            }
+        }
+    }
+    let result_count = states.iter().filter(|state| matches!(state, ProgramState::Finished { .. })).count();
+    assert_eq!((phases, states.len(), result_count), (vec![JobPhase::Open], 10, 0));
 }
 
 #[test]

@@ -2,11 +2,12 @@
 
 use meshvm_admin::ClusterOptions;
 use meshvm_protocol::{
-    BackupId, JobNumber, LaunchedProgram, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, RestoredResult,
-    ShardId, ShardRequest, Status,
+    BackupId, JobEntry, JobNumber, LaunchedProgram, RestorePhase, RestoreRequest, RestoreRun, RestoreScope,
+    RestoredResult, ShardId, ShardRequest, Status,
 };
 
 use crate::Bank;
+use crate::restore_repeats::MemoryBackup;
 
 fn send_restore_request(bank: &Bank, shard: ShardId, request: RestoreRequest) {
     bank.send_request(shard, ShardRequest::Restore(BackupId(1), request)).unwrap();
@@ -56,4 +57,18 @@ fn dropped_catalog_leaves_the_jobs_of_a_later_restore_undoable() {
     bank.run_command("restore --abandon").assert_success();
     bank.test.run_client(&["restore", &backup]).assert_success();
     assert_eq!(bank.run_command("job changes credits").assert_success().stdout, expected);
+}
+
+#[test]
+fn catalog_of_only_deleted_jobs_is_dropped_only_with_forget_jobs() {
+    let (source, bank) = (Bank::start_with_shards(1), Bank::start_with_shards(1));
+    source.run_credit("credits", "0").assert_success();
+    source.run_command("job delete credits").assert_success();
+    let mut backup = MemoryBackup::read(&source, BackupId(1));
+    // The restore ends among the records, and the catalog is as after a recovery that has returned it to its load.
+    backup.records.extend(b"{");
+    backup.entries.retain(|entry| !matches!(entry, JobEntry::Catalog(_)));
+    backup.restore_into(&bank).unwrap_err();
+    send_restore_request(&bank, ShardId::METADATA, RestoreRequest::BeginCatalog);
+    bank.run_command("restore --abandon").assert_error("--forget-jobs");
 }

@@ -335,12 +335,35 @@ fn repeat_skips_the_queued_programs_of_a_deleted_job() {
     assert_eq!(bank.get_cents(), Some(1));
 }
 
+#[test]
+fn repeat_leaves_no_results_or_history_of_a_deleted_job() {
+    let source = Bank::start_with_shards(1);
+    for job_id in ["kept", "deleted"] {
+        source.run_credit(job_id, "0").assert_success();
+    }
+    let backup = source.create_backup("backup");
+    let bank = Bank::start_with_outdated_shards(&source, &backup, &[ShardId::METADATA]);
+    bank.abandon_jobs();
+    bank.run_command("job delete deleted").assert_success();
+    bank.test.run_client(&["restore", &backup, "--overwrite"]).assert_success();
+    let get_job = |entry| match entry {
+        JobEntry::Program(LaunchedProgram { job, .. }, _) | JobEntry::ProgramIds(job, _) => Some(job),
+        JobEntry::History(block) => block.job,
+        _ => None,
+    };
+    let jobs = Vec::from_iter(MemoryBackup::read(&bank, BackupId(1)).entries.into_iter().filter_map(get_job));
+    assert_eq!(jobs, [source.get_job_number("kept"); 3]);
+    // The undo still sees the write of the deleted job.
+    bank.run_command("job undo kept").assert_success();
+    assert_eq!(bank.get_cents(), Some(1));
+}
+
 /// The entries of a cluster's jobs and the lines of its records. Reading fails after the entries if it `is_truncated`.
 pub(crate) struct MemoryBackup {
     id: BackupId,
     pub(crate) incarnation: Incarnation,
     pub(crate) entries: Vec<JobEntry>,
-    records: Vec<u8>,
+    pub(crate) records: Vec<u8>,
     is_truncated: bool,
 }
 

@@ -2,8 +2,9 @@
 
 use std::collections::HashSet;
 
+use futures_util::FutureExt;
 use meshvm_admin::{ClusterOptions, wait_until};
-use meshvm_client::{Result, Source, StoredBackup};
+use meshvm_client::{JobRetry, Result, Source, StoredBackup};
 use meshvm_protocol::{
     BackupId, HistoryRequest, HistoryResponse, Incarnation, JobEntry, JobEvent, JobNumber, JobPhase, LaunchedProgram,
     ProgramState, RecoveryStep, Response, ShardId, ShardRequest,
@@ -11,6 +12,7 @@ use meshvm_protocol::{
 use serde_json::json;
 
 use crate::Bank;
+use crate::restore::assert_refused;
 use crate::restore_repeats::MemoryBackup;
 use crate::support::TIMEOUT;
 
@@ -140,18 +142,25 @@ impl Bank {
     }
 
     fn run_and_forget_commands(&self, commands: &[&str]) {
+        self.lose_catalog_entries(|| {
+            commands.iter().for_each(|command| _ = self.run_command(command).assert_success())
+        });
+        self.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
+    }
+
+    /// Leaves the metadata shard with one replica, which has missed `action`.
+    fn lose_catalog_entries(&self, action: impl FnOnce()) {
         let cluster = &self.test.cluster;
         self.run_command("cluster wait --timeout=180").assert_success();
         // The replica logs the commit of the earlier entries with this one.
         self.run_command("job retention off").assert_success();
         self.run_command("cluster wait --timeout=180").assert_success();
         cluster.nodes()[0].kill().unwrap();
-        commands.iter().for_each(|command| _ = self.run_command(command).assert_success());
+        action();
         cluster.nodes()[1..3].iter().for_each(|node| node.wipe().unwrap());
         cluster.nodes()[..3].iter().for_each(|node| assert!(cluster.start_node(node.id).unwrap()));
         let is_lost = || Ok(self.run_command("cluster recover").stderr.contains("shard 0 restarts"));
         wait_until("the shards need a recovery", TIMEOUT, is_lost).unwrap();
-        self.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
     }
 }
 
@@ -446,4 +455,85 @@ fn unlinked_retry_that_is_deleted_after_the_recovery_does_not_run_again() {
     bank.run_and_forget_command(SEPARATE_RETRY);
     bank.run_command("job delete again").assert_success();
     bank.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
+}
+
+#[test]
+fn job_whose_interrupted_deletion_and_retry_are_lost_has_no_partial_undo_or_changes() {
+    let bank = Bank::start_with_payments(false);
+    bank.run_command("job delete pay").assert_success();
+    bank.write_program("half.py", "from meshvm import get_parameters\ndef main(n):\n assert n % 2 or get_parameters()\n hop(str(n))\n put('k', 1)");
+    assert_eq!(bank.run_command("run half.py --job-id half --inputs inputs.jsonl").code, Some(1));
+    bank.lose_catalog_entries(|| {
+        bank.run_command("job retry half --parameters true").assert_success();
+        bank.runtime.block_on(async {
+            let retry = bank.client.get_job("half").await.unwrap().retries.remove(0);
+            let mut deletion = Box::pin(bank.client.delete_job("half"));
+            while bank.client.get_job(&retry.name).await.unwrap().phase < JobPhase::Deleted {
+                deletion.as_mut().now_or_never().transpose().unwrap();
+            }
+        });
+    });
+    bank.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
+    for command in ["job undo half", "job changes half"] {
+        bank.run_command(command).assert_error("was deleted");
+    }
+    bank.run_command("job delete half").assert_success();
+}
+
+#[test]
+fn recovery_that_loses_only_restored_ids_of_deleted_jobs_needs_forget_jobs() {
+    let source = Bank::start_with_shards(1);
+    source.run_credit("credits", "0").assert_success();
+    source.run_command("job delete credits").assert_success();
+    let backup = source.create_backup("backup");
+    let bank = Bank::start_empty(ClusterOptions { shard_count: Some(6), ..ClusterOptions::new(6) });
+    bank.lose_catalog_entries(|| _ = bank.test.run_client(&["restore", &backup]).assert_success());
+    bank.run_command("cluster recover --accept-data-loss").assert_error("--forget-jobs");
+}
+
+#[test]
+fn call_does_not_return_a_failure_that_a_forgotten_retry_has_replaced() {
+    let bank = Bank::start_with_payments(false);
+    bank.run_and_forget_command("job retry pay --parameters true");
+    bank.run_command("call pay --id 7 --input 7").assert_error("abandoned");
+    let results = bank.run_command("job results pay");
+    assert!(results.stderr.contains("may have been a retry"), "{results:?}");
+    // No retry can have followed this one.
+    bank.run_command("job retry pay --parameters false --repeat-writes");
+    assert_eq!(bank.run_command("call pay --id 7 --input 7").parse_json()["status"], "failed");
+    let results = bank.run_command("job results pay");
+    assert!(!results.stderr.contains("may have been a retry"), "{results:?}");
+}
+
+#[test]
+#[should_panic(expected = "programs that have completed are reported as failed")]
+fn results_omit_the_failures_that_a_forgotten_retry_has_replaced() {
+    let bank = Bank::start_with_payments(false);
+    bank.run_and_forget_command("job retry pay --parameters true");
+    let records = bank.run_command("export").assert_success().parse_json_lines();
+    let mut results = bank.run_command("job results pay").parse_json_lines();
+    results.retain(|result| {
+        result["status"] == "failed" && records.iter().any(|record| record["partition"] == result["id"])
+    });
+    assert!(results.is_empty(), "{} programs that have completed are reported as failed", results.len());
+}
+
+#[test]
+fn unrelated_forgotten_job_hides_no_result() {
+    let bank = Bank::start_with_payments(false);
+    bank.run_and_forget_command("run pay.py --job-id other --inputs inputs.jsonl --parameters true");
+    assert_eq!(bank.run_command("job results pay").parse_json_lines().len(), 60);
+}
+
+#[test]
+fn retry_that_was_planned_before_the_loss_of_another_launches_nothing() {
+    let bank = Bank::start_with_payments(false);
+    let request = JobRetry { job_id: "pay".to_owned(), ..Default::default() };
+    let plan = bank.runtime.block_on(bank.client.plan_retry(&request)).unwrap().unwrap();
+    bank.run_and_forget_command("job retry pay --parameters true");
+    let run = bank.runtime.block_on(async {
+        bank.client.start_run(plan.definition, plan.inputs, plan.options).await?.finish().await.map(drop)
+    });
+    assert_refused(run, "may have lost another retry");
+    assert_eq!(bank.run_command("job status pay --json").parse_json()["retries"], json!([]));
 }

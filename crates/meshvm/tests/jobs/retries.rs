@@ -194,6 +194,7 @@ fn retry_without_recorded_ids_is_resumed_with_later_failures() {
             job_name: job.name,
             earlier_retry_count: 0,
             has_partial_writes: false,
+            incarnation: job.incarnation,
             replaced_counts: Some([(Status::Failed, 10)].into()),
         }),
     };

@@ -97,7 +97,7 @@ pub(crate) fn handle_restore_request(
     let is_metadata = shard.id == ShardId::METADATA;
     let incarnation = status.incarnation;
     let may_have_lost_loads = StoredRestore::read(&tail.read(shard))?
-        .is_some_and(|stored| stored.is_loading() && stored.incarnation != incarnation);
+        .is_some_and(|stored| stored.is_loading() && stored.incarnation.unwrap_or_default() != incarnation);
     let (mut writes, mut response) = (Memtable::default(), Response::Done);
     match request {
         RestoreRequest::GetStatus => response = Response::RestoreStatus(status),
@@ -154,7 +154,7 @@ pub(crate) fn handle_restore_request(
                 // Any marks are those of a catalog that was dropped.
                 writes.delete(keys::encode_incomplete_history());
             }
-            let stored = StoredRestore { backup, phase, run, incarnation };
+            let stored = StoredRestore { backup, phase, run, incarnation: Some(incarnation) };
             writes.put(keys::encode_restore(), stored.encode()[..].into());
         }
         _ if status.phase != Some(RestorePhase::Loading) => {
@@ -192,6 +192,10 @@ pub(crate) fn handle_restore_request(
         }
         RestoreRequest::LoadPrograms(programs) if !is_metadata => {
             return load_programs(request_id, &programs, tail, shard, context);
+        }
+        RestoreRequest::RecordLastJob(job) if !is_metadata => {
+            tail.update_ledger(&Command::RecordLastJob(job), Completion::Respond(request_id, Response::Done));
+            return Ok(());
         }
         RestoreRequest::LoadHistory(entries) if !is_metadata => {
             writes = load_history(entries, shard.id, &tail.read(shard), context)?;

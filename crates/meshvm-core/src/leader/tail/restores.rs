@@ -15,8 +15,8 @@ pub(crate) struct StoredRestore {
     pub backup: BackupId,
     pub phase: RestorePhase,
     pub run: RestoreRun,
-    /// That of the shard when it entered `phase`.
-    pub incarnation: Incarnation,
+    /// That of the shard when it entered `phase`, or at the upgrade from format version 2, which did not store it.
+    pub incarnation: Option<Incarnation>,
 }
 
 impl StoredRestore {
@@ -24,12 +24,14 @@ impl StoredRestore {
         let Some(mut stored) = reader.get_inline(&keys::encode_restore())? else { return Ok(None) };
         let (backup, phase) = decode_next(&mut stored)?;
         let run = if stored.is_empty() { RestoreRun::default() } else { decode_next(&mut stored)? };
-        let incarnation = if stored.is_empty() { Incarnation::default() } else { decode(stored)? };
+        let incarnation = if stored.is_empty() { None } else { Some(decode(stored)?) };
         Ok(Some(Self { backup, phase, run, incarnation }))
     }
 
     pub(crate) fn encode(self) -> Vec<u8> {
-        encode(&(self.backup, self.phase, self.run, self.incarnation))
+        let mut encoded = encode(&(self.backup, self.phase, self.run));
+        encoded.extend(self.incarnation.iter().flat_map(encode));
+        encoded
     }
 
     /// For the metadata shard. In format version 2, data shards end in `RestorePhase::Launching`.

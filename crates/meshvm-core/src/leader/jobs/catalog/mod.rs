@@ -35,6 +35,7 @@ pub(crate) fn decide_catalog_request(
     reader: &TableReader<'_>,
 ) -> Result<(Memtable, Response), Failure> {
     let mut catalog = Catalog { shard, reader: reader.overlay([]), writes: Memtable::default() };
+    catalog.migrate_restore()?;
     let response = match request {
         ShardRequest::CreateJob { name, definition, created_at_ms } => {
             let job = match catalog.find_matching_job(&name, &definition)? {
@@ -83,12 +84,8 @@ pub(crate) fn read_last_job(shard: &Shard, reader: &TableReader<'_>) -> Result<J
 /// See `ShardRequest::GetIntactIncarnation`. The log index names the last recovery that has restarted this shard. A backup
 /// does not say which shards its recoveries have restarted, so every recovery before a restore counts too.
 fn read_intact_incarnation(shard: &Shard, reader: &TableReader<'_>) -> Result<Incarnation, FatalError> {
-    let restore_incarnation = match StoredRestore::read(reader)? {
-        None => Incarnation::default(),
-        // Format version 2 stored neither `run` nor `incarnation`.
-        Some(stored) if stored.run.number == 0 => shard.ledger.incarnation,
-        Some(stored) => stored.incarnation,
-    };
+    let restore_incarnation = StoredRestore::read(reader)?
+        .map_or(Incarnation::default(), |stored| stored.incarnation.unwrap_or(shard.ledger.incarnation));
     Ok(Incarnation::from_number(shard.applied.index).max(restore_incarnation))
 }
 

@@ -2,7 +2,7 @@
 
 use meshvm_protocol::{JobEvent, JobRecord, RETRY_COUNT_MAX, RequestError, RetryClaim, RetryLink, RunPhase};
 
-use super::Catalog;
+use super::{Catalog, read_intact_incarnation};
 use crate::leader::failure::Failure;
 use crate::store::keys;
 
@@ -19,6 +19,13 @@ impl Catalog<'_> {
             None => return Err(Failure::Confirmed(RequestError::JobConflict(retry.name.clone()))),
         }
         let Some(claim) = claim else { return Ok(()) };
+        // `earlier_retry_count` does not show a retry that the catalog has had and lost since the selection.
+        if claim.incarnation < read_intact_incarnation(self.shard, &self.reader)? {
+            let name = &claim.job_name;
+            return refuse(format!(
+                "a recovery may have lost another retry of job {name:?} meanwhile; repeat the command"
+            ));
+        }
         let mut job = self.get_undeleted_job(claim.job_name.clone())?;
         job.apply_event(JobEvent::Heartbeat);
         job.run_phase = job.run_phase.min(RunPhase::Detached);

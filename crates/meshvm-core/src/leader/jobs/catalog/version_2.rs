@@ -1,10 +1,24 @@
-//! Jobs of format version 2.
+//! The jobs and the restore of format version 2.
 
 use meshvm_protocol::format::decode_as_version;
 use meshvm_protocol::{JobRecord, RunPhase};
 
+use super::Catalog;
 use crate::codec::decode;
 use crate::error::Result;
+use crate::leader::tail::StoredRestore;
+use crate::store::keys;
+
+impl Catalog<'_> {
+    /// Stores an upper bound of the restore's incarnation, so that later recoveries are known to follow the restore.
+    pub(super) fn migrate_restore(&mut self) -> Result<()> {
+        if let Some(stored) = StoredRestore::read(&self.reader)?.filter(|stored| stored.incarnation.is_none()) {
+            let stored = StoredRestore { incarnation: Some(self.shard.ledger.incarnation), ..stored };
+            self.writes.put(keys::encode_restore(), stored.encode()[..].into());
+        }
+        Ok(())
+    }
+}
 
 /// That version released a job although programs of an HTTP launch, a retry or another run were running. Unless its
 /// counts show that they have ended, such a job is `Detached`, so that the next run without a job id asks its homes.
@@ -20,11 +34,32 @@ pub(super) fn decode_job(value: &[u8]) -> Result<JobRecord> {
 
 #[cfg(test)]
 mod tests {
-    use meshvm_protocol::{ProgramIdentity, RetryLink};
+    use meshvm_protocol::{
+        BackupId, Incarnation, ProgramIdentity, RecoveryStep, Response, RestorePhase, RetryLink, ShardId, ShardRequest,
+    };
 
-    use super::super::{RECORD_MARKER, decode_job};
+    use super::super::{RECORD_MARKER, decide_catalog_request, decode_job};
     use super::{JobRecord, RunPhase};
     use crate::codec::encode;
+    use crate::state::Shard;
+    use crate::store::keys;
+
+    #[test]
+    fn restore_counts_only_the_recoveries_before_the_upgrade() {
+        for expected in [Incarnation(0), Incarnation(1)] {
+            let mut shard = Shard::create_without_store(ShardId::METADATA);
+            shard.table.active.put(keys::encode_restore(), encode(&(BackupId(1), RestorePhase::Complete))[..].into());
+            for incarnation in [expected, Incarnation(2)] {
+                shard.apply_recovery_step(incarnation, RecoveryStep::DropLocks).unwrap();
+                let request = ShardRequest::GetIntactIncarnation;
+                let Ok((writes, response)) = decide_catalog_request(request, &shard, &shard.table.read()) else {
+                    panic!()
+                };
+                assert_eq!(response, Response::Incarnation(expected), "the shard has {incarnation:?}");
+                shard.table.active.absorb(writes);
+            }
+        }
+    }
 
     fn is_unreleased_after_upgrade(job: JobRecord) -> bool {
         let job = JobRecord { name: "a".to_owned(), run_phase: RunPhase::Released, submission_count: 1, ..job };
