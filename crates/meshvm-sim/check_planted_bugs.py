@@ -652,6 +652,14 @@ BUGS = {
         (Edit("leader/jobs/catalog/mod.rs", ".max(restore_incarnation)", ""),),
         test_name="restore_counts_only_the_recoveries_before_the_upgrade",
     ),
+    "retry-claim-outlives-a-recovery": Bug(
+        (Edit("leader/jobs/catalog/retries.rs", "if claim.incarnation <", "if false && claim.incarnation <"),),
+        test_name="only_an_override_of_the_metadata_shard_voids_an_earlier_retry_claim",
+    ),
+    "restore-omits-its-last-job": Bug(
+        (Edit("leader/export/restore.rs", "RecordLastJob(job), Completion", "SealJob(job), Completion"),),
+        test_name="data_shard_reports_the_last_job_of_a_restored_backup",
+    ),
     "purge-reopens-the-job": plant(
         "leader/jobs/launches.rs",
         "if tail.get_job_flags().is_closed(job) {",

@@ -1,7 +1,10 @@
 //! A crash at one exact point of an operator's override.
 
 use meshvm_core::FatalError;
-use meshvm_protocol::{Incarnation, NodeState, RecoveryHistory, RecoveryStep, ShardOverride};
+use meshvm_protocol::{
+    BackupId, Incarnation, NodeState, ProgramIdentity, RecoveryHistory, RecoveryStep, RestorePhase, RestoreRequest,
+    RestoreRun, RetryClaim, ShardOverride, SubmissionKey, SubmissionOpening, SubmissionRequest,
+};
 
 use super::requests::JOB;
 use super::*;
@@ -63,24 +66,79 @@ fn crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica() {
     }
 }
 
+/// Returns a cluster that has completed its first recovery, which has overridden `shard`.
+fn recover_shard(shard: ShardId) -> Cluster {
+    let mut cluster = Cluster::initialize(3, Config::default());
+    cluster.members[0].unwritten_checkpoint = Some(cluster.override_shard(shard));
+    for _ in 0..STEP_COUNT_MAX {
+        [FIRST_LEADER, CANDIDATE, VOTER].into_iter().for_each(|id| cluster.write_pending_checkpoint(id));
+        cluster.step_nodes(|_, _, _| true);
+    }
+    for shard in [1, 2, 3, 0].map(ShardId) {
+        cluster.call_shard(shard, ShardRequest::Recover { incarnation: Incarnation(1), step: RecoveryStep::DropLocks });
+    }
+    cluster.run_for(Duration::from_secs(2), |_, _, _| true);
+    cluster
+}
+
 /// The retry of a job that precedes this incarnation needs `--repeat-writes`.
 #[test]
 fn only_an_override_of_the_metadata_shard_advances_the_intact_incarnation() {
     for (shard, expected) in [(ShardId(1), Incarnation(0)), (ShardId::METADATA, Incarnation(1))] {
-        let mut cluster = Cluster::initialize(3, Config::default());
-        cluster.members[0].unwritten_checkpoint = Some(cluster.override_shard(shard));
-        for _ in 0..STEP_COUNT_MAX {
-            [FIRST_LEADER, CANDIDATE, VOTER].into_iter().for_each(|id| cluster.write_pending_checkpoint(id));
-            cluster.step_nodes(|_, _, _| true);
-        }
-        for shard in [1, 2, 3, 0].map(ShardId) {
-            let step = RecoveryStep::DropLocks;
-            cluster.call_shard(shard, ShardRequest::Recover { incarnation: Incarnation(1), step });
-        }
-        cluster.run_for(Duration::from_secs(2), |_, _, _| true);
-        let response = cluster.call_shard(ShardId::METADATA, ShardRequest::GetIntactIncarnation);
+        let response = recover_shard(shard).call_shard(ShardId::METADATA, ShardRequest::GetIntactIncarnation);
         assert_eq!(response, Response::Incarnation(expected), "shard {shard} is overridden");
     }
+}
+
+#[test]
+fn only_an_override_of_the_metadata_shard_voids_an_earlier_retry_claim() {
+    for (shard, is_accepted) in [(ShardId(1), true), (ShardId::METADATA, false)] {
+        let mut cluster = recover_shard(shard);
+        let launch = cluster.build_launch(ShardId(1), "def main(_):\n    pass\n", &0.into());
+        let ShardRequest::Launch { definition: Some(definition), .. } = launch else { unreachable!() };
+        let request =
+            ShardRequest::CreateJob { name: "job".to_owned(), definition: definition.clone(), created_at_ms: 0 };
+        cluster.call_shard(ShardId::METADATA, request);
+        let opening = SubmissionOpening {
+            definition,
+            is_job_empty: false,
+            program: ProgramIdentity { file_name: None, code_hash: 1, hash_version: ProgramIdentity::HASH_VERSION },
+            created_at_ms: 0,
+            key: SubmissionKey(0),
+            partition_prefix: None,
+            allows_empty: true,
+            single_input_hash: None,
+            first_upload: None,
+            claim: None,
+            source: None,
+            submitter: None,
+            input_job: None,
+            retry_claim: Some(RetryClaim {
+                job_name: "job".to_owned(),
+                earlier_retry_count: 0,
+                replaced_counts: None,
+                has_partial_writes: false,
+                incarnation: Incarnation(0),
+            }),
+        };
+        let request = SubmissionRequest::Open(opening.into());
+        let response =
+            cluster.call_shard(ShardId::METADATA, ShardRequest::Submission { job_name: "retry".to_owned(), request });
+        assert_eq!(!matches!(response, Response::Error(_)), is_accepted, "{response:?}");
+    }
+}
+
+/// A recovery compares this number with the last job of the catalog.
+#[test]
+fn data_shard_reports_the_last_job_of_a_restored_backup() {
+    let mut cluster = Cluster::elect_first_leader();
+    let run = RestoreRun { number: 1, ..Default::default() };
+    for request in [RestoreRequest::Advance(run, RestorePhase::Loading), RestoreRequest::RecordLastJob(JOB)] {
+        assert_eq!(cluster.call_shard(ShardId(1), ShardRequest::Restore(BackupId(1), request)), Response::Done);
+    }
+    let request = ShardRequest::Restore(BackupId(1), RestoreRequest::GetStatus);
+    let response = cluster.call_shard(ShardId(1), request);
+    assert!(matches!(&response, Response::RestoreStatus(status) if status.last_job == Some(JOB)), "{response:?}");
 }
 
 /// The disk is that of the instant before the result left its node.
