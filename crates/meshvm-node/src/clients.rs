@@ -20,6 +20,7 @@ use crate::quota::{InboundQuota, OutboundLimits, OutboundQuota};
 const CALL_COUNT_MAX: usize = 4096;
 /// Requests up to this length are limited only by count, so that queries pass while launches and imports wait.
 const SMALL_REQUEST_BYTES_MAX: usize = 2048;
+/// A client that takes no part of a response for this long is disconnected.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long an evicted connection waits for the responses to the requests that it has passed on.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -148,7 +149,7 @@ impl ClientServer {
             drop(frame);
             self.metrics.network_bytes_sent.add(length);
             if writer.is_full() || responses.is_empty() {
-                tokio::time::timeout(WRITE_TIMEOUT, writer.flush()).await.map_err(io::Error::from)??;
+                writer.flush_until_stalled(WRITE_TIMEOUT).await?;
             }
             response_quota.release(reserved_bytes);
         }

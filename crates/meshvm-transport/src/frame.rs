@@ -8,10 +8,12 @@ use std::future::poll_fn;
 use std::mem;
 use std::pin::pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::{Instant, timeout_at};
 
 use crate::TransportError;
 use crate::transfer::TransferClock;
@@ -185,6 +187,19 @@ impl FrameWriter {
         self.flush_with_progress(|| ()).await
     }
 
+    /// Like [`Self::flush`], but fails once the stream has taken no bytes for `idle_timeout`.
+    pub async fn flush_until_stalled(&mut self, idle_timeout: Duration) -> Result<(), TransportError> {
+        let (clock, mut idle_start) = (TransferClock::default(), Instant::now());
+        let mut flush = pin!(self.flush_with_progress(|| clock.record_transfer()));
+        loop {
+            match (timeout_at(idle_start + idle_timeout, &mut flush).await, clock.get_last_time()) {
+                (Ok(outcome), _) => return outcome,
+                (Err(_), Some(write_time)) if write_time > idle_start => idle_start = write_time,
+                (Err(elapsed), _) => return Err(std::io::Error::from(elapsed).into()),
+            }
+        }
+    }
+
     /// Like [`Self::flush`], and calls `on_partial_write` after each write that leaves bytes in the buffer.
     pub(crate) async fn flush_with_progress(&mut self, on_partial_write: impl Fn()) -> Result<(), TransportError> {
         let mut rest = &self.buffer[..];
@@ -222,4 +237,27 @@ async fn only_a_write_that_leaves_bytes_reports_progress() {
         let (outcome, _) = tokio::join!(flush, peer.read_exact(&mut buffer));
         assert_eq!((outcome.is_ok(), write_count.get(), buffer), (true, expected, vec![0; length]));
     }
+}
+
+#[tokio::test]
+async fn flush_times_out_only_without_progress() {
+    const IDLE_TIMEOUT: Duration = Duration::from_millis(200);
+    let (stream, mut peer) = tokio::io::duplex(100);
+    let mut writer = FrameWriter::new(Box::new(stream));
+    writer.push_unframed(&[0; 3000]);
+    let read_slowly = async {
+        loop {
+            tokio::time::sleep(IDLE_TIMEOUT / 10).await;
+            peer.read_exact(&mut [0; 100]).await.unwrap();
+        }
+    };
+    // After a pause of this process, the read precedes the timeout.
+    tokio::select! {
+        biased;
+        _ = read_slowly => {}
+        outcome = writer.flush_until_stalled(IDLE_TIMEOUT) => outcome.unwrap(),
+    }
+    peer.read_exact(&mut [0; 100]).await.unwrap();
+    writer.push_unframed(&[0; 200]);
+    assert!(writer.flush_until_stalled(IDLE_TIMEOUT).await.is_err());
 }
