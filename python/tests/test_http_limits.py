@@ -274,6 +274,34 @@ def test_import_that_ended_before_its_node_read_it_overwrites_no_later_write(nod
         time.sleep(0.1)
 
 
+def test_disconnected_import_of_tiny_chunks_overwrites_no_later_write(node: Node) -> None:
+    """The node needs seconds to decode the chunks that precede the end of the connection."""
+    node.send_request("POST /v1/records", ROW % 0)
+    later_row = b'{"partition":"paused","key":"00001","value":"later"}\n'
+    os.kill(node.pid, signal.SIGSTOP)
+    feed = node.begin_feed(b"")
+    feed.sock.settimeout(2)
+    with suppress(TimeoutError):
+        feed.send(b"".join(b"1\r\n%c\r\n" % byte for byte in encode_rows("paused", 1000, 1000)))
+    feed.close()
+    node.peers[0].send_request("POST /v1/records", later_row)
+    os.kill(node.pid, signal.SIGCONT)
+    for _ in range(60):
+        assert node.send_request("GET /v1/records?partition=paused&prefix=00001") == later_row
+        time.sleep(0.1)
+
+
+def test_csv_of_known_length_is_typed_by_its_whole_sample(node: Node) -> None:
+    def generate_parts() -> Iterator[bytes]:
+        yield parts[0]
+        time.sleep(1.5)
+        yield parts[1]
+
+    parts = [b"partition,key,grams,price,postcode\np,a,,12,10115\n", b"p,b,5,1.5,01234\n"]
+    node.send_request("POST /v1/records?format=csv", generate_parts(), {"Content-Length": str(sum(map(len, parts)))})
+    assert node.send_request("GET /v1/record?partition=p&key=a") == b'{"grams":null,"price":12.0,"postcode":"10115"}'
+
+
 class LostWriteError(Exception):
     pass
 

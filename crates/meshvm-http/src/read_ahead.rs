@@ -16,6 +16,7 @@ use axum::body::{Body, BodyDataStream, Bytes};
 use futures_util::stream::Fuse;
 use futures_util::{FutureExt, StreamExt};
 use meshvm_client::SourceCheck;
+use meshvm_transport::ReadWaitClock;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -28,7 +29,9 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// More than the socket buffers of both ends. Linux's defaults allow 4 MiB and 32 MiB.
 const READ_AHEAD_BYTES: usize = 48 << 20;
-/// How long a read-ahead waits for the client in total.
+/// The same for a new upload. Linux enlarges a receive buffer from 128 KiB only as it is read.
+const INITIAL_BACKLOG_BYTES: usize = 5 << 20;
+/// How long a read-ahead waits for the client in total. The time to decode its frames does not count.
 const READ_AHEAD_TIMEOUT: Duration = Duration::from_secs(1);
 /// A client is a slow feed once the wait for its next `SLOW_FEED_BYTES` exceeds this. Its first row is due within a second.
 const SLOW_FEED_TIMEOUT: Duration = Duration::from_millis(500);
@@ -150,11 +153,12 @@ pub(crate) struct BodyForwarder<'a> {
     read_at: Instant,
     /// Whether the import has stalled since the last read-ahead.
     has_stalled: bool,
+    wait_clock: ReadWaitClock,
     slow_feed_detector: SlowFeedDetector,
 }
 
 impl<'a> BodyForwarder<'a> {
-    pub(crate) fn new(body: Body, quota: &'a SpoolQuota) -> Self {
+    pub(crate) fn new(body: Body, wait_clock: ReadWaitClock, quota: &'a SpoolQuota) -> Self {
         Self {
             frames: body.into_data_stream().fuse(),
             spool: Spool {
@@ -166,6 +170,7 @@ impl<'a> BodyForwarder<'a> {
             next_frame: None,
             read_at: Instant::now(),
             has_stalled: false,
+            wait_clock,
             slow_feed_detector: SlowFeedDetector::default(),
         }
     }
@@ -182,11 +187,12 @@ impl<'a> BodyForwarder<'a> {
                 self.take_spooled_frame().await?;
             }
             let needs_frame = self.next_frame.is_none() && !self.frames.is_done();
-            let wait_start = Instant::now();
+            let wait_start = self.wait_clock.get_wait_time();
             tokio::select! {
                 outcome = timeout(POLL_INTERVAL, self.frames.next()), if needs_frame => {
                     self.next_frame = outcome.unwrap_or_default().transpose().map_err(describe_body_error)?;
-                    self.slow_feed_detector.record_wait(wait_start.elapsed(), self.next_frame.as_ref().map_or(0, Bytes::len));
+                    let wait_time = self.wait_clock.get_wait_time() - wait_start;
+                    self.slow_feed_detector.record_wait(wait_time, self.next_frame.as_ref().map_or(0, Bytes::len));
                     self.note_poll();
                 }
                 Ok(permit) = sender.reserve(), if !needs_frame && !is_end_sent => {
@@ -234,21 +240,25 @@ impl<'a> BodyForwarder<'a> {
         // With a write for each small frame, the next frame would always be ready, and `wait_time` would not grow.
         const WRITE_BYTES_MIN: usize = 64 << 10;
         let (mut byte_count, mut wait_time, mut buffer) = (0, Duration::ZERO, Vec::new());
-        let mut follows_stall = false;
+        let (started_at, mut follows_stall) = (Instant::now(), false);
         loop {
             self.note_poll();
             if std::mem::take(&mut self.has_stalled) {
                 (byte_count, wait_time, follows_stall) = (0, Duration::ZERO, true);
             }
-            if !follows_stall && self.slow_feed_detector.is_slow() {
+            // A live client that sends faster than this node decodes causes no wait.
+            let has_passed_backlog = byte_count >= INITIAL_BACKLOG_BYTES && started_at.elapsed() >= READ_AHEAD_TIMEOUT;
+            if !follows_stall && (has_passed_backlog || self.slow_feed_detector.is_slow()) {
                 break;
             }
             if byte_count >= READ_AHEAD_BYTES || wait_time >= READ_AHEAD_TIMEOUT || !self.spool.quota.has_room() {
                 break;
             }
+            let wait_start = self.wait_clock.get_wait_time();
             let outcome = timeout(POLL_INTERVAL, self.frames.next()).await;
-            wait_time += self.read_at.elapsed();
-            self.slow_feed_detector.record_wait(self.read_at.elapsed(), 0);
+            let frame_wait_time = self.wait_clock.get_wait_time() - wait_start;
+            wait_time += frame_wait_time;
+            self.slow_feed_detector.record_wait(frame_wait_time, 0);
             let Ok(frame) = outcome else { continue };
             let Some(frame) = frame.transpose().map_err(describe_body_error)? else {
                 sleep(disconnect_delay).await;
@@ -283,7 +293,7 @@ async fn check_reads_ahead_after_a_pause_of_the_process() {
     };
     tokio::select! {
         biased;
-        Err(_) = BodyForwarder::new(body, &quota).forward_frames(frame_sender, checks) => {}
+        Err(_) = BodyForwarder::new(body, ReadWaitClock::default(), &quota).forward_frames(frame_sender, checks) => {}
         _ = send_check => panic!("the check was answered although the connection had ended"),
     }
 }
@@ -294,7 +304,7 @@ async fn read_ahead_writes_small_frames_together() {
     let quota = SpoolQuota::new(directory.path().to_owned());
     let rows = Vec::from_iter((0..10_000).map(|index| Bytes::from(format!("{index:039}\n"))));
     let body = Body::from_stream(futures_util::stream::iter(rows.clone()).map(io::Result::Ok));
-    let mut forwarder = BodyForwarder::new(body, &quota);
+    let mut forwarder = BodyForwarder::new(body, ReadWaitClock::default(), &quota);
     assert!(forwarder.read_ahead(Duration::ZERO).await.is_ok());
     assert!(forwarder.spool.write_count < 10, "{} writes", forwarder.spool.write_count);
     let mut spooled = Vec::new();
@@ -320,7 +330,7 @@ async fn count_frames_before_first_answer(frame_bytes: usize) -> u64 {
     let (check, answer) = tokio::sync::oneshot::channel();
     check_sender.send(check).unwrap();
     tokio::select! {
-        _ = BodyForwarder::new(body, &quota).forward_frames(frame_sender, checks) => panic!("the body has failed"),
+        _ = BodyForwarder::new(body, ReadWaitClock::default(), &quota).forward_frames(frame_sender, checks) => panic!("the body has failed"),
         _ = answer => frame_count.load(Relaxed),
     }
 }

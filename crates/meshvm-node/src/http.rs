@@ -11,7 +11,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use meshvm_transport::{HttpStream, TransportError, WriteHalf};
+use meshvm_transport::{HttpStream, ReadWaitClock, TransportError, WriteHalf};
 use tokio::io::AsyncWrite;
 use tokio::runtime::Runtime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -56,10 +56,13 @@ impl HttpServer {
     async fn serve_requests(&self, stream: HttpStream, slot: &Slot) -> Result<(), TransportError> {
         let (reader, writer) = stream.into_inner();
         let writer = StallLimiter { writer, permits: self.stall_permits.clone(), timeout: STALL_TIMEOUT, stall: None };
-        let (reader, router) = (SharedReader::new(reader), TowerToHyperService::new(self.router.clone()));
+        let wait_clock = ReadWaitClock::default();
+        let (reader, router) =
+            (SharedReader::new(reader, wait_clock.clone()), TowerToHyperService::new(self.router.clone()));
         let stream = TokioIo::new(tokio::io::join(reader.clone(), writer));
         let service = service_fn(move |request| {
-            let (request, body_end) = observe_body_end(request);
+            let (mut request, body_end) = observe_body_end(request);
+            request.extensions_mut().insert(wait_clock.clone());
             reader.clone().respond_until_disconnect(router.call(request), body_end)
         });
         // The timer enables hyper's timeout for request headers.

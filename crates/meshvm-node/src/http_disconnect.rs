@@ -14,7 +14,7 @@ use axum::http::header::CONNECTION;
 use axum::response::Response;
 use bytes::{Bytes, BytesMut};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
-use meshvm_transport::ReadHalf;
+use meshvm_transport::{ReadHalf, ReadWaitClock};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::sync::oneshot;
 
@@ -31,11 +31,17 @@ struct ReaderState {
     /// What `poll_disconnect` has read for hyper.
     pending_bytes: BytesMut,
     has_discarded_bytes: bool,
+    wait_clock: ReadWaitClock,
 }
 
 impl SharedReader {
-    pub(crate) fn new(reader: ReadHalf) -> Self {
-        Self(Arc::new(Mutex::new(ReaderState { reader, pending_bytes: BytesMut::new(), has_discarded_bytes: false })))
+    pub(crate) fn new(reader: ReadHalf, wait_clock: ReadWaitClock) -> Self {
+        Self(Arc::new(Mutex::new(ReaderState {
+            reader,
+            pending_bytes: BytesMut::new(),
+            has_discarded_bytes: false,
+            wait_clock,
+        })))
     }
 
     /// Awaits `response`, but drops it if the connection ends after `body_end`.
@@ -78,8 +84,11 @@ impl AsyncRead for SharedReader {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let mut state = self.0.lock().unwrap();
         if state.pending_bytes.is_empty() {
-            return Pin::new(&mut state.reader).poll_read(context, buffer);
+            let outcome = Pin::new(&mut state.reader).poll_read(context, buffer);
+            state.wait_clock.record_read(outcome.is_pending());
+            return outcome;
         }
+        state.wait_clock.record_read(false);
         let byte_count = state.pending_bytes.len().min(buffer.remaining());
         buffer.put_slice(&state.pending_bytes.split_to(byte_count));
         Poll::Ready(Ok(()))

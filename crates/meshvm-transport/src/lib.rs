@@ -9,6 +9,7 @@ mod error;
 mod frame;
 mod handshake;
 mod local;
+mod read_wait;
 mod resolver;
 mod sessions;
 mod transfer;
@@ -22,5 +23,6 @@ pub use handshake::{
     Accepted, HttpStream, PeerHello, Role, ServerIdentity, accept, accept_local, connect, connect_to_peer,
 };
 pub use local::listen_locally;
+pub use read_wait::ReadWaitClock;
 pub use resolver::resolve_address;
 pub use sessions::{Authenticator, REVOKED_TOKEN_REFUSAL, Session, generate_token, hash_token};

@@ -83,6 +83,7 @@ pub struct Source {
     content: Content,
     stop_signal: Option<StopSignal>,
     quota_share: Option<Arc<QuotaShare>>,
+    has_known_length: bool,
 }
 
 enum Content {
@@ -95,7 +96,7 @@ enum Content {
 
 impl Source {
     fn new(name: &str, content: Content) -> Self {
-        Self { name: name.to_owned(), content, stop_signal: None, quota_share: None }
+        Self { name: name.to_owned(), content, stop_signal: None, quota_share: None, has_known_length: false }
     }
 
     /// Opens `path`, or standard input if it is `-`.
@@ -144,6 +145,11 @@ impl Source {
         Self { quota_share: Some(QuotaShare::new(quota)), ..self }
     }
 
+    /// A stream whose sender knows its length is a complete file, so CSV is typed by a whole sample however slowly that arrives.
+    pub fn with_known_length(self, has_known_length: bool) -> Self {
+        Self { has_known_length, ..self }
+    }
+
     pub(crate) fn get_quota(&self) -> Option<&ImportQuota> {
         self.quota_share.as_ref().map(|share| &*share.quota)
     }
@@ -171,7 +177,7 @@ impl Source {
     }
 
     fn convert_content(self, options: FileOptions, layout: RowLayout) -> Result<JsonLines> {
-        let Self { name, content, stop_signal, quota_share } = self;
+        let Self { name, content, stop_signal, quota_share, has_known_length } = self;
         let convert_error = |error| convert_read_error(&name, error);
         let refuse = |message| ClientError::InvalidFile { file_name: name.clone(), message };
         let (stream, file): (Stream, _) = match content {
@@ -228,6 +234,7 @@ impl Source {
             return Ok(JsonLines::from_blocks(name, split_text(reader))
                 .with_flat_layout(layout.into_flat_layout().map_err(ClientError::InvalidArgument)?));
         }
+        reader.fills_next_block = has_known_length;
         let mut blocks = CsvBlocks::new(name.clone(), reader, layout, options.csv)?;
         let type_causes = std::mem::take(&mut blocks.type_causes);
         let mut lines = JsonLines::from_blocks(name, blocks);

@@ -74,6 +74,8 @@ pub(super) struct TextReader {
     outcome: Option<Result<()>>,
     /// Present for a feed: a stream whose lines are passed on as they arrive.
     stop_signal: Option<StopSignal>,
+    /// Exempts the next block from `FLUSH_DELAY`.
+    pub(super) fills_next_block: bool,
 }
 
 impl TextReader {
@@ -105,6 +107,7 @@ impl TextReader {
             unjoined_bytes: 0,
             outcome: None,
             stop_signal,
+            fills_next_block: false,
         }
     }
 
@@ -121,6 +124,7 @@ impl TextReader {
     pub(super) fn read_block(&mut self, byte_count: usize) -> (Vec<u8>, Option<Result<()>>) {
         // No permit is held during the wait for the stream.
         drop(self.quota_share.as_ref().and_then(|share| share.take_permit()));
+        let may_flush = !std::mem::take(&mut self.fills_next_block) && self.stop_signal.is_some();
         let mut flush_deadline: Option<Instant> = None;
         while self.pending_text.len() + self.unjoined_bytes < byte_count && self.outcome.is_none() {
             let spool_start = Instant::now();
@@ -130,7 +134,7 @@ impl TextReader {
             }
             // A slow disk must not shorten the sample of a CSV file.
             flush_deadline = flush_deadline.map(|deadline| deadline + spool_start.elapsed());
-            if self.stop_signal.is_some() && self.pending_text.len() + self.unjoined_bytes > 0 {
+            if may_flush && self.pending_text.len() + self.unjoined_bytes > 0 {
                 let deadline = *flush_deadline.get_or_insert_with(|| Instant::now() + FLUSH_DELAY);
                 if !self.receive_lines(deadline.saturating_duration_since(Instant::now())) {
                     break;
