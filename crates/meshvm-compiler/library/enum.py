@@ -83,8 +83,9 @@ class EnumType(type):
             if not isinstance(base, EnumType) and (base.__init__, base.__new__) != (object.__init__, object.__new__):
                 refuse(f"an enum cannot derive from {base.__name__}, which has a constructor; define that in the enum")
         # A builtin base precedes `Enum`, but does not decide how members are shown.
+        base = get_builtin_base(cls)
         for name in "__repr__", "__str__", "__format__":
-            if find_own_member(cls, name, MISSING) is MISSING and getattr(cls, name) is getattr(object, name):
+            if find_own_member(cls, name, MISSING) is MISSING and getattr(cls, name) is getattr(base, name):
                 store_attribute(cls, name, getattr(cls.__bases__[-1], name))
         for name, value in (
             ("_member_map_", {}),

@@ -7,7 +7,7 @@ use ruff_python_ast::{Expr, ExprAttribute, ExprCall, Stmt, StmtClassDef};
 use super::Lowerer;
 use super::annotation::AnnotationFinder;
 use super::function::get_docstring;
-use super::library::is_shared_method;
+use super::library::find_shared_method;
 use super::module::get_simple_assignment;
 use super::scope::{Scope, ScopeKind, Symbol};
 use crate::bindings::Bindings;
@@ -96,7 +96,8 @@ impl<'a> Lowerer<'a> {
     /// Returns `str` for `str.__eq__`, and likewise for each special method that does not check its receiver.
     pub(super) fn find_method_owner(&mut self, method: &'a ExprAttribute) -> Option<Constant> {
         let name = method.value.as_name_expr()?.id.as_str();
-        if self.is_in_library() || !SUBCLASSABLE_TYPES.contains(&name) || !is_shared_method(name, &method.attr) {
+        let is_type = SUBCLASSABLE_TYPES.contains(&name) || matches!(name, "bytes" | "range");
+        if self.is_in_library() || !is_type || find_shared_method(name, &method.attr).is_none() {
             return None;
         }
         let owner = Constant::Builtin(name.into());

@@ -120,6 +120,11 @@ impl<'a> Lowerer<'a> {
             Expr::Dict(dict) => self.lower_dict(dict)?,
             Expr::Subscript(subscript) => ExpressionKind::Subscript(self.lower_subscript(subscript)?),
             Expr::Attribute(attribute) => {
+                if let Some(Constant::Builtin(owner)) = self.find_method_owner(attribute)
+                    && &*owner != "object"
+                {
+                    self.link_checked_method(&owner, &attribute.attr);
+                }
                 ExpressionKind::Attribute(self.lower_boxed(&attribute.value)?, self.link_attribute(&attribute.attr))
             }
             Expr::Starred(_) => return Err(Refusal::new(expression, "a starred expression is not allowed here")),

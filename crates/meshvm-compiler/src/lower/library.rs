@@ -7,6 +7,7 @@ use indexmap::IndexMap;
 use ruff_python_ast::helpers::any_over_expr;
 use ruff_python_ast::visitor::Visitor;
 use ruff_python_ast::{Expr, Stmt, StmtFunctionDef};
+use rustc_hash::FxHashSet;
 
 use super::Lowerer;
 use super::module::get_simple_assignment;
@@ -120,11 +121,13 @@ pub(super) fn is_runtime_method(name: &str) -> bool {
     })
 }
 
-/// Whether the builtin type `owner` has the special method `name` of its own, in a function that other types share.
-pub(super) fn is_shared_method(owner: &str, name: &str) -> bool {
-    let is_registered =
-        |owner| REGISTRATIONS.iter().any(|(registered, ..)| registered.split_once('.') == Some((owner, name)));
-    name != "__new__" && (is_registered("any") || (owner != "object" && is_registered(owner)))
+/// Returns the function of `_methods.py` that is the special method `name` of the builtin type `owner`, and of others.
+pub(super) fn find_shared_method(owner: &str, name: &str) -> Option<&'static StmtFunctionDef> {
+    let find_registration =
+        |owner| REGISTRATIONS.iter().find(|(registered, ..)| registered.split_once('.') == Some((owner, name)));
+    let registration = find_registration("any").or_else(|| find_registration(owner).filter(|_| owner != "object"));
+    let (_, module, function_name) = registration.filter(|_| name != "__new__")?;
+    MODULES[find_module(module)?].1.definitions[function_name].as_function_def_stmt()
 }
 
 #[derive(Default)]
@@ -135,6 +138,8 @@ pub(super) struct Linker {
     /// The statements that create the linked classes and variables, with the keys of `symbols`.
     pub(super) initializers: BTreeMap<(usize, usize), Statement>,
     pub(super) has_class_runtime: bool,
+    /// The registered names of the methods that `link_checked_method` has copied.
+    checked_methods: FxHashSet<String>,
     /// Of the classes and functions that were lowered.
     pub(super) survey: Survey<'static>,
 }
@@ -210,6 +215,30 @@ impl Lowerer<'_> {
                 self.register_function(registered_name, module, name);
             }
         }
+    }
+
+    /// Gives the builtin type `owner` its own copy of the shared method `name`, which checks the type of its receiver.
+    /// Every lookup finds that copy, so `cls.__hash__ is str.__hash__` stays true for a subclass.
+    pub(super) fn link_checked_method(&mut self, owner: &str, name: &str) {
+        let registered_name = format!("{owner}.{name}");
+        let Some(definition) = find_shared_method(owner, name) else { return };
+        if !self.linker.checked_methods.insert(registered_name.clone()) {
+            return;
+        }
+        self.link_class_runtime();
+        let id = self.reserve_function();
+        self.enter_unit(Origin::Library("_methods"), |lowerer| lowerer.lower_definition(id, definition))
+            .expect("_methods.py is valid");
+        let receiver = self.module.functions[id.0].locals[0];
+        let [owner, name] = [Constant::Builtin(owner.into()), Constant::Str(name.into())];
+        let operands = vec![receiver.read_at(0), owner.clone().at_line(0)];
+        let is_instance = Constant::Builtin("isinstance".into()).at_line(0).call_with(operands);
+        let arguments = vec![owner.at_line(0), name.at_line(0), receiver.read_at(0)];
+        let rejection = self.call_library("_borrowed_methods", "call_borrowed_method", arguments, 0);
+        let check = Statement::run_if(is_instance.negate(), vec![Statement::evaluate(rejection)]);
+        self.module.functions[id.0].body.insert(0, check);
+        // The VM takes the first match, which must not be `any.name`.
+        self.module.fallbacks.shift_insert(0, registered_name, id);
     }
 
     fn register_function(&mut self, registered_name: &str, module: &str, name: &str) {

@@ -64,9 +64,15 @@ fn special_method_of_a_builtin_type_rejects_another_type() {
 }
 
 #[test]
-#[should_panic(expected = "the receiver was accepted")]
 fn special_method_that_is_passed_as_a_value_rejects_another_type() {
-    assert!(evaluate("return list(map(str.__len__, [[1]]))").contains("Error"), "the receiver was accepted");
+    let result = evaluate("return list(map(str.__len__, [[1]]))");
+    assert_eq!(result, "TypeError: descriptor '__len__' requires a 'str' object but received a 'list'");
+}
+
+#[test]
+#[should_panic(expected = "the receiver was accepted")]
+fn special_method_of_a_computed_type_rejects_another_type() {
+    assert!(evaluate("return type('').__len__([1])").contains("Error"), "the receiver was accepted");
 }
 
 #[test]

@@ -276,3 +276,25 @@ def test_enum_with_the_methods_of_its_builtin_base():
         __format__ = int.__format__
 
     return str(Color.RED), f"{Color.RED}", repr(Color.RED), repr(Level.LOW), str(Level.LOW), f"{Level.LOW:03}"
+
+
+def test_special_methods_as_values():
+    class Name(str):
+        def __len__(self):
+            return super().__len__() + 1
+
+    class Size(int, Enum):
+        SMALL = 1
+
+    def run(method, *arguments):
+        try:
+            return method(*arguments)
+        except TypeError:
+            return "TypeError"
+
+    methods = str.__len__, bytes.__len__, range.__len__, list.__len__, str.__repr__, int.__repr__, dict.__repr__
+    values = "ab", Name("a"), b"a", range(3), [1], True, Size.SMALL, {}
+    results = [[run(method, value) for value in values] for method in methods]
+    comparisons = [run(int.__lt__, *pair) for pair in ((1, 2), (1.0, 2), ("a", "b"))]
+    identities = Name.__repr__ is str.__repr__, list.__len__ is str.__len__, type({}).__repr__ is int.__repr__
+    return results, comparisons, identities, len(Name("a")), repr(Size.SMALL), run(lambda: str.__len__(*[[1]]))
