@@ -50,9 +50,16 @@ pub(crate) struct Variable {
     pub(crate) is_assigned_inline: bool,
     /// Whether a top-level `class` statement is its only assignment.
     pub(crate) is_class: bool,
+    /// A global whose only value is a generator function with cleanup code.
+    pub(crate) is_cleanup_generator: bool,
 }
 
 impl Variable {
+    /// Whether the names that import it can refer to it instead of a copy.
+    pub(crate) fn is_stable(&self) -> bool {
+        self.is_class || self.is_cleanup_generator
+    }
+
     pub(crate) fn needs_cell(&self) -> bool {
         self.is_captured && (self.is_nonlocal || !self.is_final)
     }

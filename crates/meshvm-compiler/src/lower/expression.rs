@@ -84,7 +84,8 @@ impl<'a> Lowerer<'a> {
     fn try_lower_expression(&mut self, expression: &'a Expr) -> Result<Expression> {
         let line = self.find_line(expression);
         if let Some(symbol) = self.resolve_path(expression)? {
-            return Ok(Self::convert_symbol(symbol, expression.range())?.at_line(line));
+            let value = Self::convert_symbol(symbol, expression.range())?.at_line(line);
+            return Ok(self.check_early_read(expression, value));
         }
         let refuse = |feature, alternative| Err(Refusal::unsupported(expression, feature, alternative));
         let kind = match expression {

@@ -9,7 +9,7 @@ use ruff_python_ast::{ExceptHandler, Expr, ExprYield, ExprYieldFrom, Stmt};
 use ruff_text_size::Ranged;
 
 use super::Lowerer;
-use super::scope::ScopeKind;
+use super::scope::{ScopeKind, Symbol};
 use crate::bindings::collect_expression_names;
 use crate::ir::{Constant, Expression, ExpressionKind, Statement, StatementKind, Target};
 use crate::source::{Refusal, Result};
@@ -155,14 +155,26 @@ impl<'a> Lowerer<'a> {
         StatementKind::Scope { locals: Vec::new(), body }
     }
 
+    /// Whether a call of `callee` that does not raise returns a new generator with cleanup code.
+    fn creates_cleanup_generator(&self, callee: &Expression) -> bool {
+        match &callee.kind {
+            ExpressionKind::Constant(constant) => self.is_cleanup_generator(&Symbol::Constant(constant.clone())),
+            ExpressionKind::Variable(variable) => self.is_cleanup_generator(&Symbol::Variable(*variable)),
+            // The result of `check_early_read`.
+            ExpressionKind::Conditional { if_true, if_false, .. } => {
+                if_false.as_constant() == Some(&Constant::None) && self.creates_cleanup_generator(if_true)
+            }
+            _ => false,
+        }
+    }
+
     /// Makes the `for` loop that `build_loop` returns close its iterable, if that is a new generator with cleanup code.
     pub(super) fn close_after_loop(
         &mut self,
         iterable: Expression,
         build_loop: impl FnOnce(Expression) -> Statement,
     ) -> StatementKind {
-        let callee = if let ExpressionKind::Call(callee, _) = &iterable.kind { callee.as_constant() } else { None };
-        if !matches!(callee, Some(Constant::Function(function)) if self.cleanup_generators.contains(function)) {
+        if !matches!(&iterable.kind, ExpressionKind::Call(callee, _) if self.creates_cleanup_generator(callee)) {
             return build_loop(iterable).kind;
         }
         let (line, generator) = (iterable.line, self.create_temporary("generator"));

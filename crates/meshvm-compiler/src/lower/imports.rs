@@ -201,6 +201,9 @@ impl<'a> Lowerer<'a> {
                                 "move it to the start of the file",
                             ));
                         }
+                        if let Symbol::Module(_) = symbol {
+                            self.declare_import_flag(name, statement);
+                        }
                         self.get_scope().symbols.insert(name, symbol);
                     }
                 }
@@ -262,6 +265,7 @@ impl<'a> Lowerer<'a> {
                 let value = Self::convert_symbol(symbol, alias.range)?.at_line(line);
                 output.push(Statement::assign(self.resolve_target(name, alias)?, value));
             }
+            output.extend(self.set_import_flag(name, line).or_else(|| self.assign_exported_variable(name, statement)));
         }
         Ok(())
     }

@@ -5,6 +5,7 @@ mod attribute;
 mod call;
 mod class;
 mod comprehension;
+mod cycles;
 mod exception;
 mod expression;
 mod function;

@@ -41,6 +41,15 @@ pub(crate) fn get_simple_assignment(statement: &Stmt) -> Option<(&str, &Expr)> {
     Some((target.as_name_expr()?.id.as_str(), value))
 }
 
+/// Returns the name that a `def`, a `class` or a simple assignment binds.
+fn get_defined_name(statement: &Stmt) -> Option<&str> {
+    match statement {
+        Stmt::FunctionDef(function) => Some(&function.name),
+        Stmt::ClassDef(class) => Some(&class.name),
+        _ => get_simple_assignment(statement).map(|(name, _)| name),
+    }
+}
+
 impl<'a> Lowerer<'a> {
     /// Lowers the whole program. The entry point runs the top level of the main file and returns `main(request)`.
     pub(super) fn lower_entry_point(&mut self, hoists_imports: bool) {
@@ -139,7 +148,7 @@ impl<'a> Lowerer<'a> {
                 }
                 (_, None) => self.lower_statement(statement, &mut body),
             }
-            self.assign_exported_variables(index, statement, &mut body);
+            body.extend(get_defined_name(statement).and_then(|name| self.assign_exported_variable(name, statement)));
         }
         body
     }
@@ -156,6 +165,10 @@ impl<'a> Lowerer<'a> {
     fn declare_top_level(&mut self, file_index: usize) {
         let statements: Vec<_> =
             self.files[file_index].statements.iter().filter(|statement| !is_script_guard(statement)).collect();
+        if self.units[file_index].is_circular {
+            let first = statements.iter().find(|statement| !self.runs_no_other_file(statement));
+            self.units[file_index].interruptible_offset = first.map(|statement| statement.start());
+        }
         let binding_counts = self.declare_globals(&statements);
         if file_index == MAIN_FILE {
             self.main_range = self.find_main().filter(|_| binding_counts["main"] == 1).map(Ranged::range);
@@ -210,7 +223,7 @@ impl<'a> Lowerer<'a> {
         for (alias, symbol) in self.resolve_import(statement) {
             let name = get_bound_name(alias);
             let is_stable = match symbol {
-                Symbol::Variable(variable) => self.get_variable(variable).is_class,
+                Symbol::Variable(variable) => self.get_variable(variable).is_stable(),
                 _ => true,
             };
             if is_stable
@@ -221,17 +234,19 @@ impl<'a> Lowerer<'a> {
                 self.define_constant(name, symbol, statement);
             }
         }
-        let (name, value) = match (statement, get_simple_assignment(statement)) {
-            (Stmt::FunctionDef(function), _) => (function.name.as_str(), None),
-            (Stmt::ClassDef(class), _) => (class.name.as_str(), None),
-            (_, assignment) => assignment.map(|(name, value)| (name, Some(value)))?,
-        };
+        let (name, value) = (get_defined_name(statement)?, get_simple_assignment(statement).map(|(_, value)| value));
         self.find_symbol(name).filter(|symbol| is_constant(name) && matches!(symbol, Symbol::Variable(_)))?;
         let symbol = match (statement, value) {
             (_, Some(value)) if self.is_type_alias(value) => Symbol::Annotation,
             _ if keeps_variables => return None,
             (Stmt::FunctionDef(function), _) => Symbol::Constant(self.declare_constant_function(function)?),
             (Stmt::ClassDef(class), _) => Symbol::Constant(self.evaluate_exception_class(class)?),
+            (_, Some(value))
+                if let Ok(Some(symbol)) = self.resolve_path(value)
+                    && self.is_cleanup_generator(&symbol) =>
+            {
+                symbol
+            }
             (_, value) => Symbol::Constant(self.evaluate_constant(value?)?),
         };
         self.define_constant(name, symbol.clone(), statement);
@@ -239,28 +254,24 @@ impl<'a> Lowerer<'a> {
     }
 
     /// Replaces the variable `name` with `symbol`. Another file of a cycle may run before `statement`, so it keeps reading
-    /// the variable, except for a generator that a `for` loop must close.
+    /// the variable.
     fn define_constant(&mut self, name: &'a str, symbol: Symbol, statement: &'a Stmt) {
-        let is_exported = match &symbol {
-            Symbol::Constant(Constant::Function(id)) => !self.cleanup_generators.contains(id),
-            symbol => matches!(symbol, Symbol::Constant(_) | Symbol::Variable(_)),
-        };
+        let is_exported = matches!(symbol, Symbol::Constant(_) | Symbol::Variable(_));
+        let is_cleanup_generator = self.is_cleanup_generator(&symbol);
         if let Some(Symbol::Variable(variable)) = self.get_scope().symbols.insert(name, symbol)
             && let Some(index) = self.get_file_index().filter(|index| is_exported && self.units[*index].is_circular)
         {
+            self.get_variable(variable).is_cleanup_generator = is_cleanup_generator;
             self.units[index].exported_variables.insert(name, (variable, statement));
         }
     }
 
-    /// Appends the assignments to the exported variables that `statement` of the file `index` defines.
-    fn assign_exported_variables(&mut self, index: usize, statement: &Stmt, body: &mut Vec<Statement>) {
-        let exports = self.units[index].exported_variables.iter();
-        let exports = exports.filter(|(_, (_, definition))| std::ptr::eq(*definition, statement));
-        for (name, variable) in exports.map(|(name, (variable, _))| (*name, *variable)).collect::<Vec<_>>() {
-            let value =
-                self.find_symbol(name).and_then(|symbol| Self::convert_symbol(symbol.clone(), statement.range()).ok());
-            body.extend(value.map(|value| Statement::assign(variable, value.at_line(self.find_line(statement)))));
-        }
+    /// Returns the assignment to the exported variable `name`, if `statement` defines that.
+    pub(super) fn assign_exported_variable(&self, name: &str, statement: &Stmt) -> Option<Statement> {
+        let export = self.units[self.get_file_index()?].exported_variables.get(name);
+        let (variable, _) = export.filter(|(_, definition)| std::ptr::eq(*definition, statement))?;
+        let value = Self::convert_symbol(self.find_symbol(name)?.clone(), statement.range()).ok()?;
+        Some(Statement::assign(*variable, value.at_line(self.find_line(statement))))
     }
 
     fn declare_constant_function(&mut self, function: &'a StmtFunctionDef) -> Option<Constant> {
@@ -292,7 +303,7 @@ impl<'a> Lowerer<'a> {
     fn initialize_shadowed_builtins(&mut self) -> Vec<Statement> {
         let symbols = self.get_scope().symbols.clone();
         let initializations = symbols.into_iter().filter_map(|(name, symbol)| match symbol {
-            Symbol::Variable(variable) if !self.get_variable(variable).is_class => self.assign_builtin(variable, name),
+            Symbol::Variable(variable) if !self.get_variable(variable).is_stable() => self.assign_builtin(variable, name),
             _ => None,
         });
         initializations.collect()

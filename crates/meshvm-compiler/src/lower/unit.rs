@@ -2,6 +2,7 @@
 
 use indexmap::IndexMap;
 use ruff_python_ast::Stmt;
+use ruff_text_size::TextSize;
 
 use super::scope::{Scope, ScopeKind, Symbol};
 use super::{FunctionContext, Lowerer};
@@ -29,6 +30,10 @@ pub(super) struct Unit<'a> {
     pub(super) is_circular: bool,
     /// If `is_circular`, the variable through which the files of cycles read each constant name, with its statement.
     pub(super) exported_variables: IndexMap<&'a str, (VariableId, &'a Stmt)>,
+    /// If `is_circular`, the start of the first top-level statement that may run another file.
+    pub(super) interruptible_offset: Option<TextSize>,
+    /// For each module that the top level binds from there on, a variable that is unassigned until then.
+    pub(super) import_flags: IndexMap<&'a str, VariableId>,
     /// The result of `get_reassignments`, once it is needed.
     pub(super) reassigned_submodules: Option<[Reassignments<'a>; 2]>,
     /// False after `from __future__ import annotations`.
@@ -53,6 +58,8 @@ impl Unit<'_> {
             is_read_early: false,
             is_circular: false,
             exported_variables: IndexMap::new(),
+            interruptible_offset: None,
+            import_flags: IndexMap::new(),
             reassigned_submodules: None,
             evaluates_annotations: true,
             statements: Vec::new(),

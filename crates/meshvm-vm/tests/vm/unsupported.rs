@@ -128,9 +128,64 @@ fn circular_import_cannot_read_a_constant_beside_a_generator_with_cleanup_code()
 }
 
 #[test]
-#[should_panic(expected = "the constant was visible")]
 fn circular_import_cannot_read_a_generator_with_cleanup_code_before_its_definition() {
     assert_unbound_in_circular_import(&format!("def RATE{CLEANUP_GENERATOR}"));
+}
+
+#[test]
+fn function_that_a_circular_import_calls_cannot_read_a_later_name() {
+    for (definition, expression) in [
+        ("from math import pi".to_owned(), "pi"),
+        ("from math import floor".to_owned(), "floor(1.5)"),
+        ("from collections import Counter".to_owned(), "Counter()"),
+        ("import math".to_owned(), "math.floor(1.5)"),
+        ("import c".to_owned(), "c.RATE"),
+        (format!("RATE = 1\ndef read_rows{CLEANUP_GENERATOR}"), "RATE"),
+        (format!("def read_rows{CLEANUP_GENERATOR}"), "list(read_rows())"),
+    ] {
+        let run = |first: &str, last: &str| {
+            let source = format!("def read(is_used):\n    return is_used and [{expression}] and 1\n{first}\n{last}");
+            let caller = "import a\nUNUSED = a.read(0)\nprint('ready')\nCOPY = a.read(1)";
+            let modules = [("a.py", source.as_str()), ("b.py", caller), ("c.py", "RATE = 1")];
+            let outcome = Runner::with_modules("import a, b\ndef main(_): return b.COPY", &modules).run("null");
+            assert_eq!(outcome.output, "ready\n", "{source}");
+            format_result(&outcome)
+        };
+        assert!(run("import b", &definition).starts_with("NameError"), "{definition}");
+        assert_eq!(run(&definition, "import b"), "1", "{definition}");
+    }
+}
+
+#[test]
+fn circular_import_reads_the_earlier_names_of_its_own_statement() {
+    let modules = [
+        ("a.py", "from package import RATE, b"),
+        ("package/__init__.py", "RATE = 1.5"),
+        ("package/b.py", "import a, c\nCOPY = a.RATE"),
+        ("c.py", "def read(): return math.floor(a.RATE)\nimport a, math, d"),
+        ("d.py", "import c\nCOPY = c.read()"),
+    ];
+    let source = "import a, d\nfrom package import b\ndef main(_): return b.COPY, d.COPY";
+    assert_eq!(format_result(&Runner::with_modules(source, &modules).run("null")), "[1.5,1]");
+}
+
+#[test]
+fn loop_closes_a_generator_from_a_cycle_of_imports() {
+    let generator = "def read_rows():\n    try:\n        yield 7\n    finally:\n        print(1)";
+    let library = format!("def load():\n    import b\n{generator}");
+    for (import, callee) in [
+        ("import a", "a.read_rows"),
+        ("from a import read_rows", "read_rows"),
+        ("from a import read_rows as filter", "filter"),
+        (&format!("import a\nalias = a.read_rows\n{generator}"), "alias"),
+        (&format!("import a\n{generator}"), "read_rows"),
+    ] {
+        let reader = format!("{import}\ndef find():\n    for row in {callee}():\n        return row");
+        let modules = [("a.py", library.as_str()), ("b.py", &reader)];
+        let source = format!("import b\ndef main(_):\n    for row in b.{callee}():\n        return row + b.find()");
+        let outcome = Runner::with_modules(&source, &modules).run("null");
+        assert_eq!((format_result(&outcome).as_str(), outcome.output.as_str()), ("14", "1\n1\n"), "{import}");
+    }
 }
 
 #[test]
