@@ -80,11 +80,16 @@ def delete_attribute(self: Any, name: str, /) -> None:
     store_attribute(self, name)
 
 
+@register("bool.__repr__")
+def format_bool(self: bool, /) -> str:
+    return repr(self)
+
+
 @register("any.__repr__")
 def format_repr(self: Any, /) -> str:
     if isinstance(self, BaseException):
         return f"{type(self).__name__}({', '.join([repr(argument) for argument in self.args])})"
-    value = unwrap(self)
+    value = int(self) if type(self) is bool else unwrap(self)
     return format_identity(self) if is_object(value) else repr(value)
 
 

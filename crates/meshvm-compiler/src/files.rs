@@ -70,6 +70,10 @@ impl SourceFile {
         Self { path, name, source, statements, syntax_errors, imported_names: IndexSet::new() }
     }
 
+    pub(crate) fn is_package(&self) -> bool {
+        self.path.as_ref().is_some_and(|path| path.ends_with("/__init__.py"))
+    }
+
     pub(crate) fn locate_refusal(&self, refusal: Refusal) -> CompileError {
         CompileError { file: self.path.clone(), ..self.source.locate_refusal(refusal) }
     }
@@ -144,7 +148,24 @@ pub(crate) fn parse_files(source: &str, read_file: &mut dyn FnMut(&str) -> Optio
         }
         index += 1;
     }
+    for name in list_shadowed_directories(&files) {
+        let path = name.replace('.', "/") + "/__init__.py";
+        files.push(SourceFile::parse(Some(path), name, "", 0, &mut checker));
+    }
     files
+}
+
+/// Returns the packages without `__init__.py` whose name their parent package binds. Each needs a top level that rebinds it.
+fn list_shadowed_directories(files: &[SourceFile]) -> Vec<String> {
+    let mut directories: BTreeSet<_> = files.iter().flat_map(|file| list_module_chain(&file.name)).collect();
+    for file in files {
+        directories.remove(file.name.as_str());
+    }
+    let bound_names = files.iter().filter(|file| file.is_package()).flat_map(|package| {
+        let names = Bindings::of_statements(&package.statements).binding_counts.into_keys();
+        names.map(|name| format!("{}.{name}", package.name))
+    });
+    bound_names.filter(|name| directories.contains(name.as_str())).collect()
 }
 
 /// The names that the top level of a package assigns after it has imported its submodule of that name. Only the first

@@ -40,6 +40,8 @@ pub(crate) struct Survey<'a> {
     defined_attributes: FxHashSet<&'a str>,
     /// The attributes that are assigned or deleted on an object other than `self`.
     pub(crate) foreign_attributes: FxHashSet<&'a str>,
+    /// The names that an import binds with `as`.
+    pub(crate) aliased_names: FxHashSet<&'a str>,
     calls_class_factory: bool,
     /// The callees of the calls whose result is dropped, or compared for equality with that of another call.
     pub(crate) unobserved_callees: FxHashSet<TextRange>,
@@ -135,6 +137,7 @@ impl<'a> Visitor<'a> for Survey<'a> {
 
     fn visit_alias(&mut self, alias: &'a Alias) {
         self.mentioned_names.insert(&alias.name);
+        self.aliased_names.extend(alias.asname.as_ref().map(|_| alias.name.as_str()));
         alias.asname.iter().for_each(|name| self.record_alias(name, &alias.name));
         self.calls_class_factory |= alias.asname.is_some() && CLASS_FACTORIES.contains(&alias.name.as_str());
     }

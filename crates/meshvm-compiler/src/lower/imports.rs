@@ -27,7 +27,7 @@ pub(super) fn list_modules() -> Vec<&'static str> {
 
 impl<'a> Lowerer<'a> {
     /// Returns the index of the file of the program's own module `name`.
-    fn find_file(&self, name: &str) -> Option<usize> {
+    pub(super) fn find_file(&self, name: &str) -> Option<usize> {
         self.files.iter().position(|file| file.path.is_some() && file.name == name)
     }
 
@@ -109,7 +109,7 @@ impl<'a> Lowerer<'a> {
     }
 
     /// The reassignments of the package `index` if all its branches are taken, and if none is.
-    fn get_reassignments(&mut self, index: usize) -> &[Reassignments<'a>; 2] {
+    pub(super) fn get_reassignments(&mut self, index: usize) -> &[Reassignments<'a>; 2] {
         let filters: [fn(&Stmt) -> bool; 2] = [
             |statement| !is_script_guard(statement),
             |statement| {
@@ -260,9 +260,10 @@ impl<'a> Lowerer<'a> {
         let line = self.find_line(statement);
         for (alias, symbol) in self.resolve_import(statement) {
             self.run_imported_modules(statement, alias, &symbol, output)?;
+            output.extend(self.check_submodule_alias(alias, &symbol, line));
             let name = get_bound_name(alias);
             if matches!(symbol, Symbol::Constant(_) | Symbol::Variable(_)) && self.find_symbol(name) != Some(&symbol) {
-                let value = Self::convert_symbol(symbol, alias.range)?.at_line(line);
+                let value = self.check_submodule_read(Self::convert_symbol(symbol, alias.range)?.at_line(line));
                 output.push(Statement::assign(self.resolve_target(name, alias)?, value));
             }
             output.extend(self.set_import_flag(name, line).or_else(|| self.assign_exported_variable(name, statement)));

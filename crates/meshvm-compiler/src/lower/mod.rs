@@ -18,8 +18,10 @@ mod module;
 mod pattern;
 mod scope;
 mod statement;
+mod submodules;
 mod unit;
 
+use indexmap::IndexMap;
 use ruff_python_ast::Identifier;
 use ruff_python_ast::visitor::Visitor;
 use ruff_text_size::{Ranged, TextRange};
@@ -56,6 +58,7 @@ pub(crate) fn lower_program(
         main_range: None,
         linker: Linker::default(),
         cleanup_generators: FxHashSet::default(),
+        submodule_variables: IndexMap::new(),
         unknown_attributes: Vec::new(),
         refusals: Vec::new(),
     };
@@ -87,6 +90,8 @@ struct Lowerer<'a> {
     linker: Linker,
     /// The generator functions that have cleanup code around a `yield`.
     cleanup_generators: FxHashSet<FunctionId>,
+    /// The variables of packages that a submodule may replace, with its dotted name.
+    submodule_variables: IndexMap<VariableId, String>,
     /// The uses of attributes that no builtin type has, with the index of their file.
     unknown_attributes: Vec<(usize, &'a Identifier)>,
     refusals: Vec<Refusal>,

@@ -113,7 +113,8 @@ impl<'a> Lowerer<'a> {
     /// Lowers the current file to a function that does nothing from its second call on. Returns the statement that
     /// initializes the flag for that, if there is one.
     fn lower_imported_file(&mut self, index: usize) -> Option<Statement> {
-        let body = self.lower_top_level(index);
+        let mut body = self.lower_top_level(index);
+        body.extend(self.bind_submodule());
         self.module.functions[index] =
             Function { name: self.qualify_name("<module>"), file: index, line: 1, ..Function::default() };
         if body.is_empty() {
@@ -170,6 +171,9 @@ impl<'a> Lowerer<'a> {
             self.units[file_index].interruptible_offset = first.map(|statement| statement.start());
         }
         let binding_counts = self.declare_globals(&statements);
+        if self.files[file_index].is_package() {
+            binding_counts.iter().for_each(|(name, count)| self.declare_submodule_variable(file_index, name, *count));
+        }
         if file_index == MAIN_FILE {
             self.main_range = self.find_main().filter(|_| binding_counts["main"] == 1).map(Ranged::range);
         }
@@ -223,19 +227,19 @@ impl<'a> Lowerer<'a> {
         for (alias, symbol) in self.resolve_import(statement) {
             let name = get_bound_name(alias);
             let is_stable = match symbol {
-                Symbol::Variable(variable) => self.get_variable(variable).is_stable(),
+                Symbol::Variable(id) => {
+                    self.get_variable(id).is_stable() && !self.submodule_variables.contains_key(&id)
+                }
                 _ => true,
             };
-            if is_stable
-                && is_constant(name)
-                && !keeps_variables
-                && matches!(self.find_symbol(name), Some(Symbol::Variable(_)))
-            {
+            if is_stable && is_constant(name) && !keeps_variables && self.is_replaceable_variable(name) {
                 self.define_constant(name, symbol, statement);
             }
         }
         let (name, value) = (get_defined_name(statement)?, get_simple_assignment(statement).map(|(_, value)| value));
-        self.find_symbol(name).filter(|symbol| is_constant(name) && matches!(symbol, Symbol::Variable(_)))?;
+        if !is_constant(name) || !self.is_replaceable_variable(name) {
+            return None;
+        }
         let symbol = match (statement, value) {
             (_, Some(value)) if self.is_type_alias(value) => Symbol::Annotation,
             _ if keeps_variables => return None,
@@ -251,6 +255,10 @@ impl<'a> Lowerer<'a> {
         };
         self.define_constant(name, symbol.clone(), statement);
         Some(symbol)
+    }
+
+    fn is_replaceable_variable(&self, name: &str) -> bool {
+        matches!(self.find_symbol(name), Some(Symbol::Variable(id)) if !self.submodule_variables.contains_key(id))
     }
 
     /// Replaces the variable `name` with `symbol`. Another file of a cycle may run before `statement`, so it keeps reading
@@ -303,7 +311,9 @@ impl<'a> Lowerer<'a> {
     fn initialize_shadowed_builtins(&mut self) -> Vec<Statement> {
         let symbols = self.get_scope().symbols.clone();
         let initializations = symbols.into_iter().filter_map(|(name, symbol)| match symbol {
-            Symbol::Variable(variable) if !self.get_variable(variable).is_stable() => self.assign_builtin(variable, name),
+            Symbol::Variable(variable) if !self.get_variable(variable).is_stable() => {
+                self.assign_builtin(variable, name)
+            }
             _ => None,
         });
         initializations.collect()

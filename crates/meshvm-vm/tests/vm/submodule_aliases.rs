@@ -1,9 +1,4 @@
-//! `import package.module as alias`, where the package has a variable with the name of the module.
-
-use std::sync::Arc;
-
-use meshvm_compiler::{Modules, compile_with_modules};
-use meshvm_vm::Module;
+//! Imports of a submodule whose package has a variable with the same name.
 
 use crate::support::{Runner, format_result};
 
@@ -14,10 +9,8 @@ const REASSIGNMENT: &str = "from .settings import settings";
 fn read_timeout(package: &str, import: &str) -> String {
     let settings = "timeout = 1\nclass Settings:\n    timeout = 30\nsettings = Settings()";
     let files = [("shop/__init__.py", package), ("shop/settings.py", settings), ("shop/api.py", ALIAS)];
-    let modules: Modules = files.iter().map(|(path, text)| (path.to_string(), text.to_string())).collect();
     let source = format!("{import}\ndef main(request):\n    return alias.timeout");
-    let module = Arc::new(Module::load(&compile_with_modules(&source, &modules).unwrap()).unwrap());
-    format_result(&Runner { module, ..Runner::new("def main(request): pass") }.run("null"))
+    format_result(&Runner::with_modules(&source, &files).run("null"))
 }
 
 #[test]
@@ -39,7 +32,39 @@ fn alias_of_a_submodule_is_the_variable_of_its_package_once_that_is_assigned() {
 }
 
 #[test]
-#[should_panic(expected = "wrong value")]
-fn alias_of_a_submodule_is_the_variable_that_its_package_assigns_conditionally() {
-    assert_eq!(read_timeout(&format!("if True:\n    {REASSIGNMENT}"), ALIAS), "30", "wrong value");
+fn alias_of_a_submodule_is_never_the_module_if_a_branch_assigns_the_variable() {
+    for (package, import) in [
+        (format!("if CONDITION:\n    {REASSIGNMENT}"), ALIAS),
+        (format!("try:\n    1 / CONDITION\n    {REASSIGNMENT}\nexcept ArithmeticError:\n    pass"), ALIAS),
+        (format!("if not CONDITION:\n    from . import api\n{REASSIGNMENT}"), "from shop.api import alias"),
+    ] {
+        let result = read_timeout(&package.replace("CONDITION", "True"), import);
+        assert!(result.starts_with("UnsupportedError: `shop.settings` is a variable here"), "{package}: {result}");
+        assert_eq!(read_timeout(&package.replace("CONDITION", "False"), import), "1", "{package}");
+    }
+}
+
+#[test]
+fn variable_of_a_package_is_not_read_after_a_submodule_has_replaced_it() {
+    for (path, module) in [("shop/rates.py", "shop.rates"), ("shop/rates/table.py", "shop.rates.table")] {
+        for package in [
+            format!("if CONDITION:\n    from {module} import CENTS\nrates = 5"),
+            format!("rates = None\nfrom {module} import CENTS\nif CONDITION:\n    rates = CENTS"),
+            format!(
+                "try:\n    1 / CONDITION\n    from {module} import CENTS as rates\nexcept Exception:\n    rates = 0"
+            ),
+        ] {
+            for read in ["return shop.rates", "from shop import rates\n    return rates"] {
+                let source = format!("import {module}\ndef main(request):\n    {read}");
+                let run = |condition| {
+                    let package = package.replace("CONDITION", condition);
+                    let modules = [("shop/__init__.py", package.as_str()), (path, "CENTS = 5")];
+                    format_result(&Runner::with_modules(&source, &modules).run("null"))
+                };
+                assert_eq!(run("True"), "5", "{package}");
+                let result = run("False");
+                assert!(result.starts_with("UnsupportedError: importing `shop.rates`"), "{package}: {result}");
+            }
+        }
+    }
 }

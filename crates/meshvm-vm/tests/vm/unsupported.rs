@@ -157,6 +157,14 @@ fn function_that_a_circular_import_calls_cannot_read_a_later_name() {
 }
 
 #[test]
+#[should_panic(expected = "the constant was visible")]
+fn submodule_cannot_read_a_constant_of_its_package_before_its_assignment() {
+    let modules = [("shop/__init__.py", "import shop.api\nRATE = 1"), ("shop/api.py", "import shop\nCOPY = shop.RATE")];
+    let outcome = Runner::with_modules("import shop\ndef main(request): pass", &modules).run("null");
+    assert!(outcome.error.is_some(), "the constant was visible");
+}
+
+#[test]
 fn circular_import_reads_the_earlier_names_of_its_own_statement() {
     let modules = [
         ("a.py", "from package import RATE, b"),

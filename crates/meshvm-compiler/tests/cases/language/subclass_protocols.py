@@ -297,4 +297,5 @@ def test_special_methods_as_values():
     results = [[run(method, value) for value in values] for method in methods]
     comparisons = [run(int.__lt__, *pair) for pair in ((1, 2), (1.0, 2), ("a", "b"))]
     identities = Name.__repr__ is str.__repr__, list.__len__ is str.__len__, type({}).__repr__ is int.__repr__
-    return results, comparisons, identities, len(Name("a")), repr(Size.SMALL), run(lambda: str.__len__(*[[1]]))
+    inherited = len(Name("a")), repr(Size.SMALL), True.__repr__(), True.__str__()
+    return results, comparisons, identities, inherited, run(lambda: str.__len__(*[[1]]))

@@ -1,0 +1,80 @@
+//! A variable of a package that has the name of a submodule, where only a run shows which of them the name refers to.
+//!
+//! CPython assigns a submodule to that variable at the end of its first import. No variable can hold a module, so it gets
+//! a marker instead. The program ends with `UnsupportedError` if it finds the other of the two than the compiler chose.
+
+use meshvm_vm::bytecode::CompareOperator;
+use ruff_python_ast::Alias;
+
+use super::Lowerer;
+use super::scope::Symbol;
+use crate::ir::{Constant, Expression, ExpressionKind, Statement, StatementKind, VariableId};
+
+/// A value that no program can name.
+fn get_marker(line: u32) -> Expression {
+    Constant::Builtin("_native.refuse".into()).at_line(line)
+}
+
+fn build_refusal(message: String, line: u32) -> Expression {
+    Constant::Builtin("_native.refuse".into())
+        .at_line(line)
+        .call_with(vec![Constant::Str(message.into()).at_line(line)])
+}
+
+impl Lowerer<'_> {
+    /// Registers the variable `name` of the current file `index`, unless it is no submodule or the order of its
+    /// `binding_count` assignments and the imports is certain.
+    pub(super) fn declare_submodule_variable(&mut self, index: usize, name: &str, binding_count: usize) {
+        let Some(&Symbol::Variable(variable)) = self.find_symbol(name) else { return };
+        let module = format!("{}.{name}", self.get_module_name());
+        let is_aliased = self.survey.aliased_names.contains(module.as_str());
+        let [possible, certain] = self.get_reassignments(index);
+        let Some((_, possible_count)) = possible.names.get(name) else { return };
+        // What an alias refers to also depends on whether its file is imported before the assignment.
+        let is_certain = certain.names.get(name).is_some_and(|(_, count)| !is_aliased || count == possible_count);
+        if (!is_certain || binding_count > 1) && self.is_own_module(&module) {
+            self.submodule_variables.insert(variable, module);
+        }
+    }
+
+    fn find_submodule_variable(&mut self, module: &str) -> Option<VariableId> {
+        let (package, name) = module.rsplit_once('.')?;
+        let index = self.find_file(package)?;
+        let [possible, _] = self.get_reassignments(index);
+        possible.names.get(name)?;
+        self.declare_file(index);
+        self.submodule_variables.iter().find(|(_, other)| *other == module).map(|(variable, _)| *variable)
+    }
+
+    /// Returns the last statement of the top level of the current file, if its package has a variable of its name.
+    pub(super) fn bind_submodule(&mut self) -> Option<Statement> {
+        Some(Statement::assign(self.find_submodule_variable(self.get_module_name())?, get_marker(0)))
+    }
+
+    /// Returns `value`, with a check if it is a variable that may stand for a submodule.
+    pub(super) fn check_submodule_read(&self, value: Expression) -> Expression {
+        let (&ExpressionKind::Variable(variable), line) = (&value.kind, value.line) else { return value };
+        let Some(module) = self.submodule_variables.get(&variable) else { return value };
+        let message = format!("importing `{module}` has replaced the variable of that name; rename one of them");
+        ExpressionKind::Conditional {
+            condition: variable.read_at(line).compare_with(CompareOperator::Is, get_marker(line)).into(),
+            if_true: build_refusal(message, line).into(),
+            if_false: value.into(),
+        }
+        .at_line(line)
+    }
+
+    /// Returns the check that follows `import package.module as alias`, if the compiler has chosen the module.
+    pub(super) fn check_submodule_alias(&mut self, alias: &Alias, symbol: &Symbol, line: u32) -> Option<Statement> {
+        let (Symbol::Module(_), Some(_)) = (symbol, &alias.asname) else { return None };
+        let variable = self.find_submodule_variable(&alias.name)?;
+        let (package, name) = alias.name.rsplit_once('.')?;
+        let message =
+            format!("`{}` is a variable here, not the module; write `from {package} import {name}`", alias.name);
+        let is_variable = variable.read_at(line).compare_with(CompareOperator::IsNot, get_marker(line));
+        let body = vec![Statement::run_if(is_variable, vec![Statement::evaluate(build_refusal(message, line))])];
+        // The variable can be unassigned during the import of the module, which CPython then binds too.
+        let exception = self.create_temporary("exception");
+        Some(StatementKind::Try { body, exception, handler: Vec::new(), otherwise: Vec::new() }.at_line(line))
+    }
+}
