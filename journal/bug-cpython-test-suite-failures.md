@@ -36,13 +36,29 @@ Tests: `unsupported.rs`. Cost: modules in a cycle of imports get no constant fol
 Tests: `unsupported.rs`, whose four expected failures now pass, and `subclass_protocols.py`. Cost: a call such as `dict.__setitem__(self, key, value)`
 takes one more frame, and each object with `__repr__` in a container one tuple.
 
+## The third remainder
+
+| Cause | Now |
+|---|---|
+| `map(str.__len__, [[1]])` completed, and `list.__repr__ is int.__repr__` was true | As in CPython: a type whose method a program names as a value gets its own copy, which checks the receiver. Every lookup finds that copy, so identities hold. |
+| `int.__repr__(True)` was `True` | As in CPython |
+| A circular import read a generator with cleanup code before its definition | An error: it reads a variable, which a `for` loop recognizes as that generator |
+| A function that a circular import called read a constant or module that its file had not bound yet, and any function read a module whose import had failed | `NameError`: the name stays a constant for the compiler, so `TYPE_CHECKING` works, but the read goes through a variable |
+
+Tests: `test_special_methods_as_values`, and in `unsupported.rs` the two former expected failures,
+`function_that_a_circular_import_calls_cannot_read_a_later_name` and `module_is_unbound_after_its_import_has_failed`. Of 1,000 generated
+cycles of three modules, 138 had a wrong result before. None has now, and the 420 that matched CPython still do.
+
+Cost: a copied method takes 12 to 14 more gas per call, so `__getattr__ = dict.__getitem__` takes 74 instead of 60. A call of a library
+function that a circular file imports after its own modules takes about 5 more.
+
 ## Still open
-- A special method that is reached without naming its type in a call without `*` or in an assignment of a class body, as in `key=str.__len__`, accepts
-  another builtin type. A function for each type would fix it, but `enum` and `total_ordering` compare these functions by identity, and a
-  wrapper at every read would make `cls.__hash__ is str.__hash__` false. Expected failure: `special_method_that_is_passed_as_a_value_rejects_another_type`.
-- A circular import can read a generator with cleanup code early, because a `for` loop closes it only if its function is constant. So can a function
-  of the module that such an import calls read an imported name: making those variables refused valid uses of `TYPE_CHECKING`.
-  Expected failure: `circular_import_cannot_read_a_generator_with_cleanup_code_before_its_definition`.
+- A special method of a computed type, as in `type(text).__len__`, accepts another builtin type. Copies for all types would charge every
+  `super().__getitem__` for the check. A method of `object` that is passed as a value uses the builtin value that its receiver wraps:
+  with a copy, `error.__class__.__hash__ is object.__hash__` would become false. Expected failure:
+  `special_method_of_a_computed_type_rejects_another_type`.
+- A submodule with `import shop` can read `shop.RATE` before its assignment. Counting that import as a cycle was
+  [B297](bug-package-counts-as-circular.md). Expected failure: `submodule_cannot_read_a_constant_of_its_package_before_its_assignment`.
 - A nonempty memo of `deepcopy` has other keys. No fix is possible: CPython's are addresses, and its manual calls the memo opaque. It is the
   program's own dict, so reading it cannot be refused either. Expected failure: `memo_of_deepcopy_has_a_key_for_each_copied_list`.
 

@@ -8,4 +8,11 @@
   the name after its top level has imported the submodule, also indirectly, as in `from .quote import quote`.
 - **Test:** `import_that_would_rebind_a_name_of_its_package_is_refused`.
 - **Cost:** The import is also refused if the program never reads the name afterwards, or if the package imports the
-  submodule only through a call. An import in a branch that is not taken counts as executed.
+  submodule only through a call.
+- **Remainder:** An import or assignment in a branch that was not taken counted as executed, so the program read the variable where
+  CPython has the module. The compiler cannot know the branch, and a refusal would break `try: from .fast import fast`. The first import of
+  the submodule now assigns a marker to such a variable, and reading the marker ends the program with `UnsupportedError`. Test:
+  `variable_of_a_package_is_not_read_after_a_submodule_has_replaced_it`. Of 1,000 generated packages, 59 had a wrong result before, and none has now.
+  Each read of such a variable takes one more comparison.
+- **Open:** `import shop.util.text as text` binds the module although `shop.util` is a variable, where CPython raises `ImportError`. No attempt
+  was made. Expected failure: `alias_cannot_pass_through_a_package_that_a_variable_has_replaced`.

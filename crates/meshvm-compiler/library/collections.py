@@ -65,7 +65,7 @@ class defaultdict(_DerivedDict):
     def __init__(self, default_factory: Any = None, /, *arguments: Any, **entries: Any) -> None:
         if default_factory is not None and not callable(default_factory):
             raise TypeError("first argument must be callable or None")
-        self.default_factory = default_factory
+        store_attribute(self, "default_factory", default_factory)
         unwrap(self).update(*arguments, **entries)
 
     def __missing__(self, key: Any) -> Any:

@@ -9,6 +9,7 @@ use indexmap::IndexSet;
 use meshvm_vm::limits::NAME_BYTES_MAX;
 use ruff_python_ast::statement_visitor::{self, StatementVisitor};
 use ruff_python_ast::{Stmt, StmtImportFrom, Suite};
+use ruff_text_size::{Ranged, TextSize};
 
 use crate::bindings::{Bindings, is_script_guard, is_type_checking_block};
 use crate::error::CompileError;
@@ -171,20 +172,44 @@ fn list_shadowed_directories(files: &[SourceFile]) -> Vec<String> {
 /// The names that the top level of a package assigns after it has imported its submodule of that name. Only the first
 /// import of a submodule rebinds the name.
 pub(crate) struct Reassignments<'a> {
-    /// The modules that the top level imports, also indirectly, in the order of its statements.
-    pub(crate) imported_names: IndexSet<String>,
-    /// For each name, the first statement that reassigns it, and the number of `imported_names` up to that statement.
-    pub(crate) names: BTreeMap<&'a str, (&'a Stmt, usize)>,
+    /// For each name, the first statement that reassigns it if all branches are taken.
+    pub(crate) possible: BTreeMap<&'a str, &'a Stmt>,
+    /// Likewise if no branch is taken.
+    pub(crate) certain: BTreeMap<&'a str, &'a Stmt>,
+    /// For each module, the start of the first statement that leads to it through any imports, also those of functions.
+    pub(crate) import_offsets: BTreeMap<String, TextSize>,
 }
 
-/// Considers only the top-level statements for which `is_executed` is true.
-pub(crate) fn list_reassigned_submodules<'a>(
-    files: &'a [SourceFile],
+impl<'a> Reassignments<'a> {
+    pub(crate) fn new(files: &'a [SourceFile], package: &'a SourceFile) -> Self {
+        let mut pending_files: BTreeMap<_, _> = files.iter().map(|file| (&file.name, file)).collect();
+        pending_files.retain(|name, _| !list_module_chain(&package.name).any(|started_name| started_name == *name));
+        let possible =
+            list_reassigned_submodules(pending_files.clone(), package, |statement| !is_script_guard(statement));
+        let certain = list_reassigned_submodules(pending_files.clone(), package, |statement| {
+            !matches!(statement, Stmt::If(_) | Stmt::Try(_) | Stmt::For(_) | Stmt::While(_) | Stmt::Match(_))
+        });
+        let mut import_offsets = BTreeMap::new();
+        for statement in &package.statements {
+            let mut collector = ImportCollector { file: package, names: IndexSet::new() };
+            collector.visit_stmt(statement);
+            while let Some(name) = collector.names.pop() {
+                if let Some(file) = pending_files.remove(&name) {
+                    collector.names.extend(file.imported_names.iter().cloned());
+                    import_offsets.insert(name, statement.start());
+                }
+            }
+        }
+        Self { possible, certain, import_offsets }
+    }
+}
+
+/// Considers only the top-level statements for which `is_executed` is true. `pending_files` have not begun to run.
+fn list_reassigned_submodules<'a>(
+    mut pending_files: BTreeMap<&String, &'a SourceFile>,
     package: &'a SourceFile,
     is_executed: fn(&Stmt) -> bool,
-) -> Reassignments<'a> {
-    let mut pending_files: BTreeMap<_, _> = files.iter().map(|file| (&file.name, file)).collect();
-    pending_files.retain(|name, _| !list_module_chain(&package.name).any(|started_name| started_name == *name));
+) -> BTreeMap<&'a str, &'a Stmt> {
     let (mut imported_names, mut names) = (IndexSet::new(), BTreeMap::new());
     for statement in package.statements.iter().filter(|statement| is_executed(statement)) {
         let bindings = Bindings::of_statements([statement]);
@@ -200,10 +225,10 @@ pub(crate) fn list_reassigned_submodules<'a>(
         }
         let is_imported = |name: &&str| imported_names.contains(&format!("{}.{name}", package.name));
         for name in bindings.binding_counts.into_keys().filter(is_imported) {
-            names.entry(name).or_insert((statement, imported_names.len()));
+            names.entry(name).or_insert(statement);
         }
     }
-    Reassignments { imported_names, names }
+    names
 }
 
 /// Returns whether each file may be part of a cycle of imports: a cycle reaches it, and it imports such a file.

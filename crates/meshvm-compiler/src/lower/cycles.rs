@@ -1,13 +1,15 @@
 //! Files in a cycle of imports, whose names can be read before their top level has bound them.
 //!
-//! A name that is resolved at compile time also gets a variable there, and reading that raises the `NameError`.
+//! A name that is resolved at compile time also gets a variable there, and reading that raises CPython's error.
 
 use ruff_python_ast::{Expr, Stmt};
 use ruff_text_size::Ranged;
 
 use super::Lowerer;
 use super::scope::{ScopeKind, Symbol};
-use crate::ir::{Constant, Expression, ExpressionKind, Statement};
+use super::submodules::build_refusal;
+use crate::ir::{Constant, Expression, ExpressionKind, Statement, StatementKind};
+use crate::source::Result;
 
 impl<'a> Lowerer<'a> {
     /// Whether `statement` is a docstring or an import from the library.
@@ -20,18 +22,17 @@ impl<'a> Lowerer<'a> {
         }
     }
 
-    /// Returns the index of the current file, if another file may call its functions before its `statement` has ended.
-    fn find_interruptible_file(&self, statement: &Stmt) -> Option<usize> {
-        let is_interruptible =
-            |index: &usize| self.units[*index].interruptible_offset.is_some_and(|offset| offset <= statement.start());
-        self.get_file_index().filter(is_interruptible)
+    /// Whether another file may call the functions of the file `index` before its `statement` has ended.
+    fn is_interruptible(&self, index: usize, statement: &Stmt) -> bool {
+        self.units[index].interruptible_offset.is_some_and(|offset| offset <= statement.start())
     }
 
-    /// Follows the first import `statement` that binds the module `name` in the current scope.
-    pub(super) fn declare_import_flag(&mut self, name: &'a str, statement: &Stmt) {
-        if self.get_scope().kind == ScopeKind::Module
-            && let Some(index) = self.find_interruptible_file(statement)
-        {
+    /// Follows the first import `statement` that binds `module` to `name` in the current scope.
+    pub(super) fn declare_import_flag(&mut self, name: &'a str, module: &str, statement: &Stmt) {
+        let Some(index) = self.get_file_index().filter(|_| self.scopes.len() == 1) else { return };
+        // A function can also run after the import has failed in a `try`, or was skipped.
+        let is_nested = self.files[index].statements.binary_search_by_key(&statement.start(), Ranged::start).is_err();
+        if self.is_interruptible(index, statement) || (is_nested && self.is_own_module(module)) {
             let flag = self.create_variable(name, None);
             self.units[index].import_flags.insert(name, flag);
         }
@@ -52,9 +53,53 @@ impl<'a> Lowerer<'a> {
         }
     }
 
+    /// Returns `value`, the read of a variable. If that is unassigned, the result runs `failure`, which must not return.
+    fn replace_name_error(&mut self, value: Expression, failure: Statement) -> Expression {
+        let (line, [result, exception]) = (value.line, ["value", "exception"].map(|name| self.create_temporary(name)));
+        let (body, handler) = (vec![Statement::assign(result, value)], vec![failure]);
+        let body = vec![StatementKind::Try { body, exception, handler, otherwise: Vec::new() }.at_line(line)];
+        ExpressionKind::Block { locals: vec![result], body, result }.at_line(line)
+    }
+
+    /// Returns `value`, which `from module import name` reads. An unassigned variable then raises `ImportError`.
+    pub(super) fn check_imported_value(&mut self, module: &str, name: &str, value: Expression) -> Expression {
+        let line = value.line;
+        if !matches!(value.kind, ExpressionKind::Variable(_)) || !self.is_own_module(module) {
+            return value;
+        }
+        let failure = if self.is_own_module(&format!("{module}.{name}")) {
+            let message =
+                format!("the variable `{module}.{name}` is unassigned, and hides the module; rename one of them");
+            Statement::evaluate(build_refusal(message, line))
+        } else {
+            let message = Constant::Str(format!("cannot import name '{name}' from '{module}'").into());
+            Statement::raise_builtin("ImportError", vec![message.at_line(line)], line)
+        };
+        self.replace_name_error(self.check_submodule_read(value), failure)
+    }
+
+    /// Returns the value of the name or module member `path`, which refers to `symbol`.
+    pub(super) fn lower_path(&mut self, path: &'a Expr, symbol: Symbol) -> Result<Expression> {
+        let line = self.find_line(path);
+        let may_be_unassigned = matches!(symbol, Symbol::Variable(_)) && !self.is_cleanup_generator(&symbol);
+        let mut value = self.check_submodule_read(Self::convert_symbol(symbol, path.range())?.at_line(line));
+        // This takes gas at every read, so other programs keep the `NameError`.
+        if may_be_unassigned
+            && self.survey.mentions_any(&["AttributeError"])
+            && let Expr::Attribute(attribute) = path
+            && let Some(Symbol::Module(module)) = self.resolve_path(&attribute.value)?
+            && self.is_own_module(&module)
+        {
+            let message = Constant::Str(format!("module '{module}' has no attribute '{}'", attribute.attr).into());
+            let failure = Statement::raise_builtin("AttributeError", vec![message.at_line(line)], line);
+            value = self.replace_name_error(value, failure);
+        }
+        Ok(self.check_early_read(path, value))
+    }
+
     /// Returns `value`, which is that of the name or module member `path`. In a function that may run before the first name
     /// of `path` is bound, it then raises `NameError`.
-    pub(super) fn check_early_read(&self, mut path: &Expr, value: Expression) -> Expression {
+    fn check_early_read(&self, mut path: &Expr, value: Expression) -> Expression {
         while let Expr::Attribute(attribute) = path {
             path = &attribute.value;
         }
@@ -70,9 +115,7 @@ impl<'a> Lowerer<'a> {
                 let (condition, if_false) = (flag.read_at(line).into(), Constant::None.at_line(line).into());
                 ExpressionKind::Conditional { condition, if_true: value.into(), if_false }.at_line(line)
             }
-            (_, Some((variable, statement))) if self.find_interruptible_file(statement).is_some() => {
-                variable.read_at(line)
-            }
+            (_, Some((variable, statement))) if self.is_interruptible(index, statement) => variable.read_at(line),
             _ => value,
         }
     }

@@ -84,8 +84,7 @@ impl<'a> Lowerer<'a> {
     fn try_lower_expression(&mut self, expression: &'a Expr) -> Result<Expression> {
         let line = self.find_line(expression);
         if let Some(symbol) = self.resolve_path(expression)? {
-            let value = Self::convert_symbol(symbol, expression.range())?.at_line(line);
-            return Ok(self.check_early_read(expression, self.check_submodule_read(value)));
+            return self.lower_path(expression, symbol);
         }
         let refuse = |feature, alternative| Err(Refusal::unsupported(expression, feature, alternative));
         let kind = match expression {

@@ -10,8 +10,8 @@ use super::library::list_public_modules;
 use super::scope::{ScopeKind, Symbol};
 use super::unit::{Origin, Phase};
 use super::{Lowerer, hints};
-use crate::bindings::{Bindings, find_first_reads, get_bound_name, is_script_guard};
-use crate::files::{Reassignments, list_module_chain, list_reassigned_submodules};
+use crate::bindings::{Bindings, find_first_reads, get_bound_name};
+use crate::files::{Reassignments, list_module_chain};
 use crate::ir::{Constant, FunctionId, Statement, StatementKind};
 use crate::source::{Refusal, Result};
 
@@ -94,31 +94,18 @@ impl<'a> Lowerer<'a> {
     /// Whether `package` certainly reassigns `name`, which is also its submodule, before the current scope imports `alias`.
     fn is_reassigned_before(&mut self, package: &str, name: &str, alias: &Alias) -> bool {
         let (Some(index), Some(reader)) = (self.find_file(package), self.get_file_index()) else { return false };
-        let (files, is_top_level) = (self.files, self.get_scope().kind == ScopeKind::Module);
-        let [possible, certain] = self.get_reassignments(index);
-        let (Some((_, imported_count)), Some((statement, _))) = (possible.names.get(name), certain.names.get(name))
-        else {
-            return false;
-        };
-        let is_early = if reader == index {
-            alias.start() < statement.end()
-        } else {
-            possible.imported_names.get_index_of(&files[reader].name).is_some_and(|position| position < *imported_count)
-        };
-        !(is_top_level && is_early)
+        let reader_name = &self.files[reader].name;
+        let Reassignments { certain, import_offsets, .. } = self.get_reassignments(index);
+        // The package may call any function that precedes the assignment.
+        let earliest_offset =
+            if reader == index { Some(alias.start()) } else { import_offsets.get(reader_name).copied() };
+        certain.get(name).is_some_and(|statement| earliest_offset.is_none_or(|offset| offset >= statement.end()))
     }
 
-    /// The reassignments of the package `index` if all its branches are taken, and if none is.
-    pub(super) fn get_reassignments(&mut self, index: usize) -> &[Reassignments<'a>; 2] {
-        let filters: [fn(&Stmt) -> bool; 2] = [
-            |statement| !is_script_guard(statement),
-            |statement| {
-                !matches!(statement, Stmt::If(_) | Stmt::Try(_) | Stmt::For(_) | Stmt::While(_) | Stmt::Match(_))
-            },
-        ];
-        let files = self.files;
-        let list_reassignments = |is_executed| list_reassigned_submodules(files, &files[index], is_executed);
-        self.units[index].reassigned_submodules.get_or_insert_with(|| filters.map(list_reassignments))
+    pub(super) fn get_reassignments(&mut self, index: usize) -> &Reassignments<'a> {
+        self.units[index]
+            .reassigned_submodules
+            .get_or_insert_with(|| Reassignments::new(self.files, &self.files[index]))
     }
 
     fn resolve_member(&mut self, module: &str, name: &Identifier) -> Result<Symbol> {
@@ -201,8 +188,8 @@ impl<'a> Lowerer<'a> {
                                 "move it to the start of the file",
                             ));
                         }
-                        if let Symbol::Module(_) = symbol {
-                            self.declare_import_flag(name, statement);
+                        if let Symbol::Module(module) = &symbol {
+                            self.declare_import_flag(name, module, statement);
                         }
                         self.get_scope().symbols.insert(name, symbol);
                     }
@@ -220,8 +207,7 @@ impl<'a> Lowerer<'a> {
             Some(symbol) if symbol == Symbol::Module(module.into()) || !self.is_own_module(module) => return Ok(()),
             Some(_) => {}
         }
-        let [possible, _] = self.get_reassignments(index);
-        if possible.names.contains_key(name) {
+        if self.get_reassignments(index).possible.contains_key(name) {
             return Ok(());
         }
         let message = format!("importing `{module}` would replace `{name}` in the package `{package}` with the module");
@@ -262,11 +248,24 @@ impl<'a> Lowerer<'a> {
             self.run_imported_modules(statement, alias, &symbol, output)?;
             output.extend(self.check_submodule_alias(alias, &symbol, line));
             let name = get_bound_name(alias);
-            if matches!(symbol, Symbol::Constant(_) | Symbol::Variable(_)) && self.find_symbol(name) != Some(&symbol) {
-                let value = self.check_submodule_read(Self::convert_symbol(symbol, alias.range)?.at_line(line));
-                output.push(Statement::assign(self.resolve_target(name, alias)?, value));
+            let is_copied =
+                matches!(symbol, Symbol::Constant(_) | Symbol::Variable(_)) && self.find_symbol(name) != Some(&symbol);
+            let target = if is_copied {
+                Some(self.resolve_target(name, alias)?)
+            } else {
+                self.find_exported_variable(name, statement)
+            };
+            if let Some(target) = target {
+                let value = Self::convert_symbol(symbol, alias.range)?.at_line(line);
+                let value = match statement {
+                    Stmt::ImportFrom(import) => {
+                        self.check_imported_value(&self.resolve_source_module(import)?, &alias.name, value)
+                    }
+                    _ => self.check_submodule_read(value),
+                };
+                output.push(Statement::assign(target, value));
             }
-            output.extend(self.set_import_flag(name, line).or_else(|| self.assign_exported_variable(name, statement)));
+            output.extend(self.set_import_flag(name, line));
         }
         Ok(())
     }

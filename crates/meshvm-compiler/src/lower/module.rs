@@ -149,7 +149,7 @@ impl<'a> Lowerer<'a> {
                 }
                 (_, None) => self.lower_statement(statement, &mut body),
             }
-            body.extend(get_defined_name(statement).and_then(|name| self.assign_exported_variable(name, statement)));
+            body.extend(self.assign_exported_variable(statement));
         }
         body
     }
@@ -274,12 +274,18 @@ impl<'a> Lowerer<'a> {
         }
     }
 
-    /// Returns the assignment to the exported variable `name`, if `statement` defines that.
-    pub(super) fn assign_exported_variable(&self, name: &str, statement: &Stmt) -> Option<Statement> {
-        let export = self.units[self.get_file_index()?].exported_variables.get(name);
-        let (variable, _) = export.filter(|(_, definition)| std::ptr::eq(*definition, statement))?;
+    /// Returns the exported variable `name`, if `statement` defines it.
+    pub(super) fn find_exported_variable(&self, name: &str, statement: &Stmt) -> Option<VariableId> {
+        let (variable, definition) = self.units[self.get_file_index()?].exported_variables.get(name)?;
+        std::ptr::eq(*definition, statement).then_some(*variable)
+    }
+
+    /// Returns the assignment to the exported variable that `statement` defines, unless that is an import.
+    fn assign_exported_variable(&self, statement: &Stmt) -> Option<Statement> {
+        let name = get_defined_name(statement)?;
+        let variable = self.find_exported_variable(name, statement)?;
         let value = Self::convert_symbol(self.find_symbol(name)?.clone(), statement.range()).ok()?;
-        Some(Statement::assign(*variable, value.at_line(self.find_line(statement))))
+        Some(Statement::assign(variable, value.at_line(self.find_line(statement))))
     }
 
     fn declare_constant_function(&mut self, function: &'a StmtFunctionDef) -> Option<Constant> {

@@ -8,6 +8,7 @@ use ruff_python_ast::Alias;
 
 use super::Lowerer;
 use super::scope::Symbol;
+use crate::files::Reassignments;
 use crate::ir::{Constant, Expression, ExpressionKind, Statement, StatementKind, VariableId};
 
 /// A value that no program can name.
@@ -15,7 +16,7 @@ fn get_marker(line: u32) -> Expression {
     Constant::Builtin("_native.refuse".into()).at_line(line)
 }
 
-fn build_refusal(message: String, line: u32) -> Expression {
+pub(super) fn build_refusal(message: String, line: u32) -> Expression {
     Constant::Builtin("_native.refuse".into())
         .at_line(line)
         .call_with(vec![Constant::Str(message.into()).at_line(line)])
@@ -28,11 +29,10 @@ impl Lowerer<'_> {
         let Some(&Symbol::Variable(variable)) = self.find_symbol(name) else { return };
         let module = format!("{}.{name}", self.get_module_name());
         let is_aliased = self.survey.aliased_names.contains(module.as_str());
-        let [possible, certain] = self.get_reassignments(index);
-        let Some((_, possible_count)) = possible.names.get(name) else { return };
-        // What an alias refers to also depends on whether its file is imported before the assignment.
-        let is_certain = certain.names.get(name).is_some_and(|(_, count)| !is_aliased || count == possible_count);
-        if (!is_certain || binding_count > 1) && self.is_own_module(&module) {
+        let Reassignments { possible, certain, .. } = self.get_reassignments(index);
+        // What an alias refers to also depends on when its import runs.
+        let is_certain = certain.contains_key(name) && binding_count == 1 && !is_aliased;
+        if possible.contains_key(name) && !is_certain && self.is_own_module(&module) {
             self.submodule_variables.insert(variable, module);
         }
     }
@@ -40,8 +40,7 @@ impl Lowerer<'_> {
     fn find_submodule_variable(&mut self, module: &str) -> Option<VariableId> {
         let (package, name) = module.rsplit_once('.')?;
         let index = self.find_file(package)?;
-        let [possible, _] = self.get_reassignments(index);
-        possible.names.get(name)?;
+        self.get_reassignments(index).possible.get(name)?;
         self.declare_file(index);
         self.submodule_variables.iter().find(|(_, other)| *other == module).map(|(variable, _)| *variable)
     }

@@ -32,10 +32,10 @@ pub(super) struct Unit<'a> {
     pub(super) exported_variables: IndexMap<&'a str, (VariableId, &'a Stmt)>,
     /// If `is_circular`, the start of the first top-level statement that may run another file.
     pub(super) interruptible_offset: Option<TextSize>,
-    /// For each module that the top level binds from there on, a variable that is unassigned until then.
+    /// For each module that a function may use before the top level has bound it, a variable that is unassigned until then.
     pub(super) import_flags: IndexMap<&'a str, VariableId>,
     /// The result of `get_reassignments`, once it is needed.
-    pub(super) reassigned_submodules: Option<[Reassignments<'a>; 2]>,
+    pub(super) reassigned_submodules: Option<Reassignments<'a>>,
     /// False after `from __future__ import annotations`.
     pub(super) evaluates_annotations: bool,
     /// The top-level statements, each with the symbol that replaces it.

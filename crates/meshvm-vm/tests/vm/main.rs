@@ -19,7 +19,19 @@ mod unreadable_state;
 mod unsupported;
 mod verifier;
 
+use std::sync::Arc;
+
+use meshvm_vm::Module;
 use support::{Runner, format_result};
+
+impl Runner {
+    /// `modules` are the paths and texts of the files that `source` can import.
+    pub(crate) fn with_modules(source: &str, modules: &[(&str, &str)]) -> Self {
+        let modules = modules.iter().map(|(path, text)| (path.to_string(), text.to_string())).collect();
+        let bytes = meshvm_compiler::compile_with_modules(source, &modules).unwrap();
+        Self { module: Arc::new(Module::load(&bytes).unwrap()), ..Self::new("def main(request): pass") }
+    }
+}
 
 /// The source of a program whose `main(request)` has the statements of `body`, which is indented like Rust code.
 fn wrap_in_main(body: &str) -> String {

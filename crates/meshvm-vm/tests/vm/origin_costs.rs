@@ -266,3 +266,16 @@ fn running_sum_of_two_small_accumulators_is_checked_against_the_records_of_both(
     let result = format_result(&Runner::new(&format!("{HEADER}{body}")).run("null"));
     assert!(result.starts_with("ConflictError"), "lost update");
 }
+
+#[test]
+#[should_panic(expected = "MemoryError")]
+fn small_copies_of_records_take_no_more_state_than_without_put() {
+    let body = "
+    rows = []
+    for batch in range(11):
+        put_many({f'{batch}/{index}': {'id': index, 'w': 1} for index in range(10_000)})
+        rows += [list(record.items()) for _, record in scan(f'{batch}/')]
+        hop('a')
+    return len(rows)";
+    assert_eq!(format_result(&Runner::new(&format!("{HEADER}{body}")).run("null")), "110000");
+}

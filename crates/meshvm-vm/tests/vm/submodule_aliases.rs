@@ -68,3 +68,41 @@ fn variable_of_a_package_is_not_read_after_a_submodule_has_replaced_it() {
         }
     }
 }
+
+#[test]
+fn alias_in_a_function_is_the_module_while_the_package_computes_its_variable() {
+    let loader = "def load():\n    import shop.settings as module\n    return module.TIMEOUT";
+    for definition in
+        [loader, "from .loader import load", "def load():\n    from . import loader\n    return loader.load()"]
+    {
+        let package = format!("from .settings import TIMEOUT\n{definition}\nsettings = load()");
+        let modules =
+            [("shop/__init__.py", package.as_str()), ("shop/settings.py", "TIMEOUT = 30"), ("shop/loader.py", loader)];
+        let run = |result| {
+            format_result(
+                &Runner::with_modules(&format!("import shop\ndef main(_): return {result}"), &modules).run("null"),
+            )
+        };
+        assert_eq!(run("shop.settings"), "30", "{definition}");
+        assert!(run("shop.load()").starts_with("UnsupportedError"), "{definition}");
+    }
+}
+
+#[test]
+fn unassigned_variable_that_hides_a_submodule_raises_no_import_error() {
+    let source = "try:\n    from shop import rates\nexcept ImportError:\n    pass\ndef main(request): pass";
+    let modules = [("shop/__init__.py", "if not __name__:\n    rates = 1"), ("shop/rates.py", "")];
+    assert!(format_result(&Runner::with_modules(source, &modules).run("null")).starts_with("UnsupportedError"));
+}
+
+#[test]
+#[should_panic(expected = "the module was bound")]
+fn alias_cannot_pass_through_a_package_that_a_variable_has_replaced() {
+    let modules = [
+        ("shop/__init__.py", "from .util import util"),
+        ("shop/util/__init__.py", "util = 1"),
+        ("shop/util/text.py", ""),
+    ];
+    let outcome = Runner::with_modules("import shop.util.text as text\ndef main(request): pass", &modules).run("null");
+    assert!(outcome.error.is_some(), "the module was bound");
+}

@@ -30,13 +30,6 @@ impl Runner {
         }
     }
 
-    /// `modules` are the paths and texts of the files that `source` can import.
-    pub(crate) fn with_modules(source: &str, modules: &[(&str, &str)]) -> Self {
-        let modules = modules.iter().map(|(path, text)| (path.to_string(), text.to_string())).collect();
-        let bytes = meshvm_compiler::compile_with_modules(source, &modules).unwrap();
-        Self { module: Arc::new(Module::load(&bytes).unwrap()), ..Self::new("def main(request): pass") }
-    }
-
     /// `request` is JSON.
     pub(crate) fn run(&mut self, request: &str) -> Outcome {
         self.machine.start(&self.module, self.budget, parse_json(request)).unwrap();

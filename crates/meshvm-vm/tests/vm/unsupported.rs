@@ -23,7 +23,10 @@ fn constructs_without_a_faithful_implementation_are_unsupported() {
         &["import datetime as d", "zone = d.timezone(d.timedelta(hours=1))", "d.time(tzinfo=zone).tzinfo is zone"],
         &["import datetime as d, operator", "operator.is_(*[d.timezone(d.timedelta(hours=1)) for _ in 'ab'])"],
         &["import datetime as d", "d.date.isoformat(d.datetime.min)"],
-        &["import datetime as d, zoneinfo", "d.datetime(2024, 1, 1, tzinfo=zoneinfo.ZoneInfo('Europe/Dublin')).dst()"],
+        &[
+            "import datetime as d, zoneinfo",
+            "d.datetime(2024, 1, 1, tzinfo=zoneinfo.ZoneInfo('Africa/El_Aaiun')).dst()",
+        ],
         &["import datetime as d", "d.timedelta(1) // 10**60"],
         &["bool.from_bytes(b'0', 'big'), getattr"],
         &["class Alias: __mro_entries__ = lambda self, bases: ()", "class Parcel(Alias()): pass"],
@@ -73,6 +76,41 @@ fn special_method_that_is_passed_as_a_value_rejects_another_type() {
 #[should_panic(expected = "the receiver was accepted")]
 fn special_method_of_a_computed_type_rejects_another_type() {
     assert!(evaluate("return type('').__len__([1])").contains("Error"), "the receiver was accepted");
+}
+
+#[test]
+fn daylight_saving_of_dublin_is_negative_in_winter() {
+    let result = evaluate(&join_statements(&[
+        "import datetime, zoneinfo",
+        "zone = zoneinfo.ZoneInfo('Europe/Dublin')",
+        "return [datetime.datetime(2024, month, 1, tzinfo=zone).dst().total_seconds() for month in (1, 7)]",
+    ]));
+    assert_eq!(result, "[-3600.0,0.0]");
+}
+
+#[test]
+fn defaultdict_stores_its_factory_without_the_setattr_of_a_subclass() {
+    let result = evaluate(&join_statements(&[
+        "from collections import defaultdict",
+        "class Report(defaultdict): __setattr__ = defaultdict.__setitem__",
+        "report = Report(int)",
+        "report.late = report['lost'] + 1",
+        "return report",
+    ]));
+    assert_eq!(result, r#"{"lost":0,"late":1}"#);
+}
+
+#[test]
+#[should_panic(expected = "the slot was visible")]
+fn vars_omits_the_slots_of_a_base_class() {
+    let result = evaluate(&join_statements(&[
+        "class Entity: __slots__ = 'is_dirty'",
+        "class Parcel(Entity): pass",
+        "parcel = Parcel()",
+        "parcel.is_dirty = True",
+        "return vars(parcel)",
+    ]));
+    assert!(result == "{}" || result.starts_with("UnsupportedError"), "the slot was visible");
 }
 
 #[test]
@@ -162,6 +200,30 @@ fn submodule_cannot_read_a_constant_of_its_package_before_its_assignment() {
     let modules = [("shop/__init__.py", "import shop.api\nRATE = 1"), ("shop/api.py", "import shop\nCOPY = shop.RATE")];
     let outcome = Runner::with_modules("import shop\ndef main(request): pass", &modules).run("null");
     assert!(outcome.error.is_some(), "the constant was visible");
+}
+
+#[test]
+fn circular_import_catches_the_error_of_an_unassigned_name() {
+    let generator = format!("def RATE{CLEANUP_GENERATOR}");
+    for definition in ["RATE = 1", "def RATE(): pass", "class RATE: pass", "from math import pi as RATE", &generator] {
+        let source = format!("import b\n{definition}");
+        let mut reads = vec![("from a import RATE", "ImportError")];
+        reads.extend((definition != generator).then_some(("RATE = a.RATE", "AttributeError")));
+        for (read, class) in reads {
+            let reader = format!("import a\ntry:\n    {read}\nexcept {class}:\n    RATE = 3");
+            let modules = [("a.py", source.as_str()), ("b.py", &reader)];
+            let outcome = Runner::with_modules("import a, b\ndef main(_): return b.RATE", &modules).run("null");
+            assert_eq!(format_result(&outcome), "3", "{definition}; {read}");
+        }
+    }
+}
+
+#[test]
+fn module_is_unbound_after_its_import_has_failed() {
+    let source = "try:\n    import a\nexcept ImportError:\n    pass\ndef main(request): return a.RATE";
+    let run = |text| format_result(&Runner::with_modules(source, &[("a.py", text)]).run("null"));
+    assert_eq!(run("RATE = 1"), "1");
+    assert_eq!(run("RATE = 1\nraise ImportError"), "NameError: name 'a' is not defined");
 }
 
 #[test]

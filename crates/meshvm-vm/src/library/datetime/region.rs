@@ -14,10 +14,11 @@ use crate::value::Value;
 
 /// The gas of finding the offset of a region at some time.
 pub(super) const LOOKUP_GAS: usize = 60;
-/// Where the IANA database has a negative `dst()`. The compiled form swaps standard and daylight saving time instead.
+const IRISH_STANDARD_OFFSET_SECONDS: i32 = 3600;
+/// Where else the IANA database has a negative `dst()`. The compiled form swaps standard and daylight saving time instead.
 const NEGATIVE_SAVING_YEARS: [(&str, RangeInclusive<i16>); 7] = [
-    ("Europe/Dublin", 1971..=9999),
-    ("Eire", 1971..=9999),
+    ("Europe/Dublin", 1971..=1971),
+    ("Eire", 1971..=1971),
     ("Africa/Casablanca", 2018..=9999),
     ("Africa/El_Aaiun", 2018..=9999),
     ("Africa/Windhoek", 1994..=2017),
@@ -119,7 +120,9 @@ impl Region {
         let current = zone.to_offset_info(instant);
         let new_error = || unsupported!("dst() is not known for {} at that time; use utcoffset()", self.0.name);
         let year = zone.to_datetime(instant).year();
-        if NEGATIVE_SAVING_YEARS.iter().any(|(name, years)| *name == self.0.name && years.contains(&year)) {
+        if matches!(self.0.name, "Europe/Dublin" | "Eire") && year > 1971 {
+            return Ok(current.offset().seconds() - IRISH_STANDARD_OFFSET_SECONDS);
+        } else if NEGATIVE_SAVING_YEARS.iter().any(|(name, years)| *name == self.0.name && years.contains(&year)) {
             return Err(new_error());
         } else if current.dst().is_std() {
             return Ok(0);
