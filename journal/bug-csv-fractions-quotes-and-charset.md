@@ -10,6 +10,7 @@
   still a header. An invalid title is read without quoting. The first cell and the key cells of a row without numbers are
   split by other delimiters than `|`. A `charset` that is not compatible with ASCII is the encoding, or refused. An output is
   refused if an import would read its name as another format.
+  [B413](bug-csv-cell-resembles-header.md) has narrowed the rules for fractions and first cells.
 - **Test:** The last three tests of `csv_ambiguity.rs`, `extension_of_a_format_that_is_not_written_is_refused` and
   `test_charset_that_utf_8_would_misread_is_the_encoding`.
 - **Cost:** The key `key;a` under the title `key` is refused in a row without numbers. Other charsets stay ignored, because

@@ -12,6 +12,7 @@ or `OrderedDict(stale)`, and the record has changed since.
 | `copy`, after a test, `len`, `print` or `repr` of the current record, or a read of its fields, also before a hop | Conflict | B179, B252, B355 |
 | Stale entries overwrite current ones; `stale` gets only some current entries, also after a `del` in that stop | Conflict | B179, B298, B351 |
 | `get(key) + stale`; stale entries that share no key with the current ones | Written | B179, B300 |
+| The current dict, updated with a sum of itself and `copy` | Written | B427 |
 | `copy`, after a use of the current items, or after it has lost its last item | Written | B177, B224, B252 |
 | `copy`, after `get` or `scan` has found the record empty or missing, in any stop | Written | B294 |
 | `copy`, if the only change is a `put` of `list(copy)` or of `{**get(key), **copy}` | Written | B293 |

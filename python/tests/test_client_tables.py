@@ -359,3 +359,17 @@ def test_schema_that_the_c_data_interface_would_alter_is_refused(import_values):
         for source in (frame, pyarrow.table(frame), pyarrow.table(frame).to_reader()):
             with pytest.raises(MeshvmError, match=message):
                 import_values(source)
+
+
+def test_numbers_of_a_series_keep_their_types_if_a_row_lacks_their_field(import_values):
+    rows = [
+        {"key": "a", "kilograms": decimal.Decimal("1.250"), "ratio": numpy.float32(0.5)},
+        {"key": "b", "kilograms": decimal.Decimal("-999.900"), "ratio": numpy.float32(-999.9)},
+        {"key": "c"},
+    ]
+    options = {"column_types": {"kilograms": "float"}, "decimal_separator": ",", "null": "-999.9"}
+    expected = [{"kilograms": 1.25, "ratio": 0.5}, {"kilograms": None, "ratio": None}, {}]
+    assert import_values(pandas.Series(rows), **options) == expected
+    mixed = pandas.DataFrame({"key": ["a", "b"], "kilograms": [decimal.Decimal("1.250"), "2,5"]})
+    with pytest.raises(MeshvmError, match='column "kilograms" has both decimals and text'):
+        import_values(mixed, **options)

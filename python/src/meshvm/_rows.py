@@ -100,7 +100,7 @@ def _prepare_pandas_frame(frame: Any) -> Any:
         index: _encode_cells(column) for index, (_, column) in enumerate(frame.items()) if _needs_json(column)
     }
     json_levels = {number: _encode_cells(level) for number, level in enumerate(levels) if _needs_json(level)}
-    frame = frame.copy(deep=False)
+    source, frame = frame, frame.copy(deep=False)
     for index, cells in json_columns.items():
         frame.isetitem(index, cells.to_numpy())
     if json_levels:
@@ -110,8 +110,12 @@ def _prepare_pandas_frame(frame: Any) -> Any:
         return table
     schema = table.schema
     level_titles = (schema.pandas_metadata or {})["index_columns"]
-    for index in [*json_columns, *(schema.get_field_index(level_titles[number]) for number in json_levels)]:
-        schema = schema.set(index, schema.field(index).with_metadata({"ARROW:extension:name": "meshvm.cell"}))
+    for index, cells in [
+        *((index, source.iloc[:, index]) for index in json_columns),
+        *((schema.get_field_index(level_titles[number]), levels[number]) for number in json_levels),
+    ]:
+        metadata = {"ARROW:extension:name": "meshvm.cell", "meshvm.cell_types": _list_cell_types(cells)}
+        schema = schema.set(index, schema.field(index).with_metadata(metadata))
     return pyarrow.Table.from_arrays(table.columns, schema=schema)
 
 
@@ -119,6 +123,13 @@ def _needs_json(cells: Any) -> bool:
     """Whether Arrow would alter a value of the Series or Index `cells`."""
     values = getattr(cells.dtype, "categories", cells)
     return values.dtype == object and _lacks_common_type(values)
+
+
+def _list_cell_types(cells: Any) -> str:
+    """Name the types among `cells` that column options treat differently, and that JSON cannot tell apart."""
+    types = {"decimal": Decimal, "float32": sys.modules["numpy"].float32, "str": str}
+    present_types = set(map(type, cells))
+    return ",".join(name for name, base in types.items() if any(issubclass(other, base) for other in present_types))
 
 
 def _encode_cells(cells: Any) -> Any:

@@ -9,13 +9,14 @@ use arrow_array::{Array, OffsetSizeTrait, RecordBatch, RecordBatchReader, new_em
 use arrow_schema::{DataType, FieldRef, Schema};
 use meshvm_protocol::RECORD_BYTES_MAX;
 
-use super::arrow_values::{ObjectEncoder, create_encoder};
+use super::arrow_values::{ObjectEncoder, create_encoder, has_cell_type};
 use super::chunks::{Block, CHUNK_BYTES, JsonLines};
+use super::csv_columns::DecimalSeparator;
 use super::pandas_index::{append_range_levels, find_redundant_level, list_shadowed_levels};
 use super::rows::RowLayout;
 use super::template::find_column;
 use crate::import::QuotaShare;
-use crate::{ClientError, Result};
+use crate::{ClientError, ColumnType, Result};
 
 pub type RecordBatches = Box<dyn RecordBatchReader + Send>;
 
@@ -82,8 +83,9 @@ pub(super) fn convert_batches(
     let mut batches = append_range_levels(batches, row_count).map_err(|error| refuse(error.to_string()))?;
     let columns: Arc<[Column]> = select_columns(&batches.schema(), &layout).map_err(&refuse)?.into();
     layout.detect_payload_column(&Vec::from_iter(columns.iter().map(|column| column.field.name().as_str())));
-    layout.decimal_titles = list_titles(&columns, DataType::is_decimal);
-    layout.float32_titles = list_titles(&columns, |data_type| *data_type == DataType::Float32);
+    layout.decimal_titles = list_titles(&columns, "decimal", DataType::is_decimal);
+    layout.float32_titles = list_titles(&columns, "float32", |data_type| *data_type == DataType::Float32);
+    check_mixed_decimals(&columns, &layout).map_err(&refuse)?;
     let shadowed_levels = list_shadowed_levels(&batches.schema());
     let has_options = layout.is_explicit || layout.converts_values();
     let (name, mut rest, mut line_number) = (file_name.clone(), Some(RecordBatch::new_empty(batches.schema())), 1);
@@ -118,12 +120,29 @@ pub(super) fn convert_batches(
 }
 
 /// Returns the titles of the `columns` whose values have a type for which `is_selected` holds.
-fn list_titles(columns: &[Column], is_selected: fn(&DataType) -> bool) -> Vec<String> {
+fn list_titles(columns: &[Column], cell_type: &str, is_selected: fn(&DataType) -> bool) -> Vec<String> {
     let has_selected_type = |column: &&Column| match column.field.data_type() {
         DataType::Dictionary(_, value_type) => is_selected(value_type),
-        data_type => is_selected(data_type),
+        data_type => is_selected(data_type) || has_cell_type(&column.field, cell_type),
     };
     columns.iter().filter(has_selected_type).map(|column| column.field.name().clone()).collect()
+}
+
+/// A decimal is written with a point, so a column cannot convert it together with text that has a decimal comma.
+fn check_mixed_decimals(columns: &[Column], layout: &RowLayout) -> Result<(), String> {
+    for Column { field, .. } in columns {
+        let is_converted = |(name, column_type): &(String, ColumnType)| {
+            *column_type != ColumnType::Str && find_column(&[field.name()], name).is_some()
+        };
+        if has_cell_type(field, "decimal")
+            && has_cell_type(field, "str")
+            && layout.decimal_separator == Some(DecimalSeparator::Comma)
+            && layout.column_types.iter().any(is_converted)
+        {
+            return Err(format!("the column {:?} has both decimals and text; convert it to one of them", field.name()));
+        }
+    }
+    Ok(())
 }
 
 /// Refuses a schema that no row could be converted from.

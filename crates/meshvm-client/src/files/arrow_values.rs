@@ -21,6 +21,11 @@ type Encoder<'a> = Box<dyn Fn(usize, &mut Vec<u8>) -> Result<(), String> + 'a>;
 const CELL_EXTENSION: &str = "meshvm.cell";
 const BYTES_TAG: &[u8] = b"b";
 
+/// Whether `field` has the type [`CELL_EXTENSION`], and a cell of `type_name`: `decimal`, `float32` or `str`.
+pub(super) fn has_cell_type(field: &Field, type_name: &str) -> bool {
+    field.metadata().get("meshvm.cell_types").is_some_and(|names| names.split(',').any(|name| name == type_name))
+}
+
 pub(super) struct ObjectEncoder<'a> {
     /// The name of each field, the text before its value, its encoder, and the array whose nulls omit it.
     members: Vec<(&'a str, Vec<u8>, Encoder<'a>, Option<&'a ArrayRef>)>,

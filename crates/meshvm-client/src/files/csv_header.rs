@@ -182,7 +182,7 @@ impl Header {
     }
 
     /// Whether another delimiter splits `row` into parts among which are the titles of all names. In a row of several
-    /// cells it must occur in the first one or in a name, and a number or a `|` shows data.
+    /// cells it must occur in a name, and a number or a `|` shows data.
     fn is_delimited_header(&self, row: Row) -> bool {
         let iter_name_indexes = || self.name_indexes.iter().flatten().copied();
         DELIMITERS.into_iter().map(char::from).any(|delimiter| {
@@ -193,7 +193,10 @@ impl Header {
                     .all(|index| split_cell(cell_index).any(|part| is_same_title(part, &self.titles[index])))
             };
             (row.len() == 1 || ![self.delimiter.into(), '|'].contains(&delimiter))
-                && [0].into_iter().chain(iter_name_indexes()).filter(is_split).any(has_titles)
+                && iter_name_indexes()
+                    .map(|index| if row.len() == 1 { 0 } else { index })
+                    .filter(is_split)
+                    .any(has_titles)
                 && (row.len() == 1 || !(0..row.len()).flat_map(split_cell).any(is_number))
         })
     }
@@ -213,16 +216,13 @@ fn is_number(cell: &str) -> bool {
 }
 
 /// Whether `number` could be in the series of a numeric `title`. Any can, except that a series of dates keeps its year,
-/// and that a fraction follows only a smaller integer.
+/// and that no fraction below 1 follows an integer.
 fn may_follow_title(number: &str, title: &str) -> bool {
     let has_year = |text: &str| {
         text.split(['.', '-'])
             .any(|part| part.len() >= 4 && ["19", "20"].iter().any(|century| part.starts_with(century)))
     };
-    if let (Ok(title), Ok(value)) = (title.parse::<u32>(), number.replace(',', ".").parse::<f64>())
-        && !is_digits(number)
-        && value < title.into()
-    {
+    if is_digits(title) && !is_digits(number) && number.replace(',', ".").parse().is_ok_and(|value: f64| value < 1.0) {
         return false;
     }
     is_number(title) && (!has_year(title) || has_year(number) || title.len() == number.len())

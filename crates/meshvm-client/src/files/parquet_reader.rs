@@ -4,6 +4,7 @@ use std::fs::File;
 use std::sync::Arc;
 
 use arrow_array::RecordBatchIterator;
+use arrow_schema::extension::Json;
 use arrow_schema::{DataType, FieldRef, Fields, Schema, TimeUnit};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
@@ -88,7 +89,15 @@ impl SchemaConverter<'_> {
     }
 
     fn convert_field(&mut self, field: &FieldRef) -> Result<FieldRef> {
-        Ok(Arc::new(field.as_ref().clone().with_data_type(self.convert_type(field.data_type())?)))
+        let mut field = field.as_ref().clone().with_data_type(self.convert_type(field.data_type())?);
+        // The reader adds the extension only for the logical type, which older writers omit.
+        if field.data_type() == &DataType::Utf8View
+            && self.metadata.file_metadata().schema_descr().column(self.leaf_index - 1).converted_type()
+                == ConvertedType::JSON
+        {
+            field = field.with_extension_type(Json::default());
+        }
+        Ok(Arc::new(field))
     }
 
     fn convert_type(&mut self, data_type: &DataType) -> Result<DataType> {

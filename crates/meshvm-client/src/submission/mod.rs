@@ -66,6 +66,11 @@ impl Client {
             retry_claim: options.retry_claim.clone(),
             input_job: options.input_job.clone(),
         };
+        if let Some(job_id) = &options.job_id
+            && let Some(job) = self.find_job(job_id).await?
+        {
+            Comparison { client: self, opening: &opening, inputs }.check_converted_ids(&job).await?;
+        }
         let mut opener = Opener { client: self, run_id, inputs, opening, uploader: None, interrupted_job: None };
         opener.prepare_ids(options.job_id.as_deref()).await?;
         let (mut job, mut submission) = expect_submission(match &options.job_id {

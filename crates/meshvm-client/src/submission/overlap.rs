@@ -76,7 +76,7 @@ impl Comparison<'_> {
         let comparisons =
             jobs.into_iter().map(|mut job| async move { (self.compare_after_release(&mut job).await, job) });
         let mut comparisons = stream::iter(comparisons.collect::<Vec<_>>()).buffered(CONCURRENT_COMPARISON_COUNT);
-        let mut candidates = Vec::new();
+        let (mut candidates, mut disjoint_jobs) = (Vec::new(), Vec::new());
         while let Some((overlap, job)) = comparisons.next().await {
             let overlap = match overlap {
                 Err(ClientError::Refused(RequestError::JobDeleted)) => continue,
@@ -84,6 +84,13 @@ impl Comparison<'_> {
             };
             if overlap.has_shared_ids {
                 candidates.push((job, overlap));
+            } else if job.owner.is_some() && job.program.is_some() {
+                disjoint_jobs.push(job);
+            }
+        }
+        if !has_selected_job && candidates.is_empty() {
+            for job in &disjoint_jobs {
+                self.check_converted_ids(job).await?;
             }
         }
         let mut probable_candidates = Vec::new();
@@ -101,6 +108,39 @@ impl Comparison<'_> {
             return Err(OverlapReason::Ambiguous.into_error(&job));
         }
         self.check_resumable(&job, overlap).await.map(|definition| Some((job, definition)))
+    }
+
+    /// Refuses a run that may repeat an interrupted one of an earlier release, which converted the same file to other ids.
+    pub(super) async fn check_converted_ids(&self, job: &JobRecord) -> Result<()> {
+        let is_file = self.inputs.partition_prefix().is_none() && self.inputs.single_input_hash().is_none();
+        if !(is_file && job.precedes_format_version_3() && job.needs_inputs()) {
+            return Ok(());
+        }
+        let has_other_ids = if job.program.is_none() {
+            // Until the first launch of format version 1 is complete, it is the origin of every program.
+            job.program_count.is_none()
+                && self.client.list_launches(job.number).await?.keys().any(|id| !self.inputs.contains(id))
+        } else {
+            let mut submissions = self.client.list_submissions(job, false).await?;
+            submissions.extend(self.client.list_submissions(job, true).await?);
+            submissions.iter().all(|submission| submission.key != self.opening.key)
+                && submissions.iter().any(|submission| {
+                    (!submission.is_closed || submission.index + 1 == job.submission_count)
+                        && submission.ids.map(|ids| ids.program_count) == self.inputs.count_programs()
+                })
+        };
+        if has_other_ids
+            && self.find_equivalent_definition(job).await?.is_some()
+            && !self.client.has_live_client(job).await?
+        {
+            return Err(ClientError::InvalidArgument(format!(
+                "job {:?} of an earlier release was interrupted, and has other program ids. That release may have read \
+                 other ids from the same file, whose rows would run twice. Omit the rows that `job results` lists, if any, \
+                 and pass --new-job or another --job-id.",
+                job.name
+            )));
+        }
+        Ok(())
     }
 
     /// Returns the definition of `job` if it is equivalent to that of the run.

@@ -227,3 +227,16 @@ async fn second_header_with_both_delimiters_is_refused() {
         assert!(import_values(&format!("key,net\n{row}\n"), &create_options(&[])).await.is_ok(), "{row}");
     }
 }
+
+#[tokio::test]
+async fn cell_with_a_delimiter_and_a_title_is_data_outside_the_key_column() {
+    for text in ["labels;key\nred, Key;a\n", "labels,key\nkey;red,a\n", "place\tkey\nBoise, KEY\ta\n"] {
+        assert!(import_values(text, &create_options(&[])).await.is_ok(), "{text:?}");
+    }
+}
+
+#[tokio::test]
+async fn second_header_with_a_smaller_fraction_is_refused() {
+    let error = import_values("key,9,10\na,1,2\nkey,7.5,8\n", &create_options(&[])).await.unwrap_err();
+    assert!(error.contains("line 3: the row is a second header"), "{error}");
+}

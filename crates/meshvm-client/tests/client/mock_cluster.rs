@@ -250,9 +250,10 @@ impl State {
             ShardRequest::Submission { job_name, request } => self.apply_submission_request(job_name, request),
             ShardRequest::GetFoundingId => Response::FoundingId(meshvm_protocol::FoundingId(1)),
             ShardRequest::GetCatalogId => Response::CatalogId(meshvm_protocol::CatalogId(1)),
-            ShardRequest::GetJob { name } => {
-                Response::Job(self.jobs.iter().find(|job| job.name == name).unwrap().clone().into())
-            }
+            ShardRequest::GetJob { name } => match self.jobs.iter().find(|job| job.name == name) {
+                Some(job) => Response::Job(job.clone().into()),
+                None => Response::Error(RequestError::JobNotFound(name)),
+            },
             ShardRequest::UpdateJob { name, event } => {
                 let job = self.jobs.iter_mut().find(|job| job.name == name).unwrap();
                 job.apply_event(event);

@@ -9,6 +9,10 @@ use meshvm_client::{
     ColumnType, CsvOptions, FileOptions, OutputEncoder, OutputFormat, Source, TableBuilder, TableKind, Template,
 };
 use parquet::arrow::ArrowWriter;
+use parquet::basic::{ConvertedType, Repetition, Type as PhysicalType};
+use parquet::data_type::ByteArrayType;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::Type;
 
 use crate::mock_cluster::{MockCluster, import_bytes};
 
@@ -335,4 +339,26 @@ async fn declared_type_reads_the_literal_of_a_json_number() {
     let (keys, amounts) = (StringArray::from(vec!["a"]), Float64Array::from(vec![1e-5]));
     let parquet = encode_parquet(vec![("key", Arc::new(keys)), ("amount", Arc::new(amounts))]);
     assert!(import_bytes(&parquet, &options).await.0.contains(r#""0.00001""#));
+}
+
+#[tokio::test]
+async fn parquet_column_with_only_the_converted_type_json_stores_values() {
+    let columns = [("key", ConvertedType::UTF8, "a"), ("parcel", ConvertedType::JSON, r#"{"grams":5}"#)];
+    let fields = columns.map(|(name, converted_type, _)| {
+        let builder = Type::primitive_type_builder(name, PhysicalType::BYTE_ARRAY);
+        Arc::new(builder.with_repetition(Repetition::REQUIRED).with_converted_type(converted_type).build().unwrap())
+    });
+    let schema = Type::group_type_builder("schema").with_fields(fields.into()).build().unwrap();
+    let mut writer = SerializedFileWriter::new(Vec::new(), Arc::new(schema), Default::default()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    for (_, _, cell) in columns {
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<ByteArrayType>().write_batch(&[cell.into()], None, None).unwrap();
+        column.close().unwrap();
+    }
+    group.close().unwrap();
+    let csv = CsvOptions { partition_template: "p".parse().ok(), ..Default::default() };
+    let outcome = import_bytes(&writer.into_inner().unwrap(), &FileOptions { csv, ..Default::default() }).await;
+    let expected = r#"{"partition":"p","key":"a","value":{"parcel":{"grams":5}}}"#;
+    assert_eq!(outcome, (format!("{expected}\n"), None));
 }

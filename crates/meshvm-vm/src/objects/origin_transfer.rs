@@ -106,7 +106,12 @@ impl Heap {
             }
         }
         let tries = origins.into_iter().filter(|origin| !is_direct(*origin)).collect();
-        let precedence = if transfer == Transfer::AddedItems { Precedence::EarlierStop } else { Precedence::Source };
+        let precedence = match transfer {
+            // A sum with the current dict has reread it, whereas a list may have received only a slice.
+            Transfer::AddedItems if self.get_item_source(target).has_tag(Kind::Dict) => Precedence::CurrentStop,
+            Transfer::AddedItems => Precedence::EarlierStop,
+            _ => Precedence::Source,
+        };
         let item_counts = [self.count_stored_items(target)?, self.count_stored_items(source)?];
         direct.extend(self.merge_indirect_origins(tries, added_tries, precedence, item_counts)?);
         self.set_origins(target, &direct)

@@ -18,6 +18,8 @@ pub(super) enum Precedence {
     Source,
     /// The target's, unless only the source's is from an earlier stop.
     EarlierStop,
+    /// The target's, unless only the source's is from this stop.
+    CurrentStop,
 }
 
 fn get_child_index(location_hash: u64, depth: u32) -> Result<usize> {
@@ -59,8 +61,12 @@ impl Heap {
         }
         let are_leaves = !target.has_tag(Kind::Tuple) && !source.has_tag(Kind::Tuple);
         if are_leaves && self.read_location_hash(target)? == self.read_location_hash(source)? {
-            let is_source_older = self.is_from_earlier_stop(source) && !self.is_from_earlier_stop(target);
-            return Ok(if precedence == Precedence::Source || is_source_older { source } else { target });
+            let prefers_source = match precedence {
+                Precedence::Source => true,
+                Precedence::EarlierStop => self.is_from_earlier_stop(source) && !self.is_from_earlier_stop(target),
+                Precedence::CurrentStop => self.is_from_earlier_stop(target) && !self.is_from_earlier_stop(source),
+            };
+            return Ok(if prefers_source { source } else { target });
         }
         let child_pairs = self.list_children(target, depth)?.into_iter().zip(self.list_children(source, depth)?);
         let (mut fields, mut origin_count) = ([Value::ZERO; CHILD_COUNT + 1], 0);

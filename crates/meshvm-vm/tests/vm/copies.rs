@@ -756,3 +756,25 @@ fn copy_of_a_merge_with_a_reduced_stale_record_conflicts() {
         &format!("{merge}; value = merged; value['weight'] = 3; put('key', value)")
     ));
 }
+
+/// Whether the current record conflicts after it is updated with the `merged` of `statement`.
+fn has_conflict_after_update(statement: &str) -> bool {
+    let statement = format!("value = get('key')\n    {statement}\n    value.update(merged)");
+    has_conflict("{'a': 1}", "{'a': 2}", &statement)
+}
+
+#[test]
+fn sum_with_the_current_record_updates_it_without_a_conflict() {
+    for sum in ["Counter(value) + Counter(stale)", "Counter(stale) + Counter(value)", "Counter(value) - Counter(stale)"]
+    {
+        assert!(!has_conflict_after_update(&format!("merged = {sum}")), "{sum}");
+    }
+    assert!(has_conflict_after_update("merged = Counter(stale) + Counter(a=1)"));
+}
+
+#[test]
+#[should_panic(expected = "false conflict")]
+fn stale_copy_that_is_refilled_item_by_item_updates_the_current_record() {
+    let statement = "merged = OrderedDict(stale)\n    for name, count in value.items(): merged[name] = count";
+    assert!(!has_conflict_after_update(statement), "false conflict");
+}

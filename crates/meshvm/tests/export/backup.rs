@@ -379,3 +379,18 @@ fn backup_of_format_version_1_is_restored() {
     test.run_client(&["restore", backup]).assert_error("the cluster has records");
     test.run_client(&["restore", backup, "--overwrite"]).assert_success();
 }
+
+#[test]
+#[should_panic(expected = "the trace names another shard")]
+fn trace_keeps_its_shards_after_a_restore_into_another_shard_count() {
+    let (source, target) = (Bank::start_with_shards(2), Bank::start_with_shards(1));
+    let input = json!(source.find_partition(ShardId(2)));
+    source.run_command(&format!("run credit.py --job-id walk --input {input} --placement move")).assert_success();
+    target.test.run_client(&["restore", &source.create_backup("backup")]).assert_success();
+    let get_last_shard = |bank: &Bank| {
+        let trace = bank.run_command("program trace walk 0 --json").assert_success().parse_json();
+        trace["stops"].as_array().unwrap().last().unwrap()["shard"].as_u64().unwrap()
+    };
+    assert_eq!(get_last_shard(&source), 2);
+    assert_eq!(get_last_shard(&target), 2, "the trace names another shard");
+}

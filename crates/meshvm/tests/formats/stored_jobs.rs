@@ -10,7 +10,7 @@ use meshvm_protocol::{Response, ShardId, ShardRequest, SubmissionRequest};
 use serde_json::json;
 
 use crate::RestoredCluster;
-use crate::support::{Finished, TestCluster};
+use crate::support::{Finished, Sandbox, TestCluster};
 
 const PROGRAM_COUNT: usize = 40;
 
@@ -86,6 +86,47 @@ fn job_of_format_version_2_refuses_another_input_before_any_launch() {
         |file_name| cluster.run_client(&["run", "count.py", "--job-id=named", "--rate=20", "--inputs", file_name]);
     run_job("converted.jsonl").assert_error("with another input");
     run_job("named.jsonl").assert_success();
+}
+
+/// Writes the inputs of `file_name` to `converted.jsonl`, with a prefix before each id.
+fn convert_ids(sandbox: &Sandbox, file_name: &str) {
+    let inputs = std::fs::read_to_string(sandbox.get_path(file_name)).unwrap();
+    let lines = inputs.lines().map(|line| {
+        let mut row: serde_json::Value = serde_json::from_str(line).unwrap();
+        row["id"] = json!(format!("converted-{}", row["id"]));
+        format!("{row}\n")
+    });
+    sandbox.write_file("converted.jsonl", lines.collect::<String>());
+}
+
+#[test]
+fn interrupted_job_of_format_version_2_refuses_its_rows_with_other_ids() {
+    let cluster = restore_archive(include_bytes!("stored_jobs_2.tar.zst"));
+    let run_client = |arguments: &str| cluster.run_client(&arguments.split_whitespace().collect::<Vec<_>>());
+    for (file_name, option) in [("named.jsonl", "--job-id named"), ("unnamed.jsonl", "")] {
+        convert_ids(&cluster.sandbox, file_name);
+        let command = format!("run count.py --inputs converted.jsonl {option}");
+        run_client(&command).assert_error("has other program ids");
+        run_client(&format!("run count.py --inputs {file_name} {option}")).assert_success();
+        run_client(&command).assert_success();
+    }
+}
+
+#[test]
+fn interrupted_job_of_format_version_1_refuses_its_rows_with_other_ids() {
+    let source = start_cluster();
+    convert_ids(&source.sandbox, "named.jsonl");
+    source.run_client("run count.py --inputs converted.jsonl --job-id named").assert_error("has other program ids");
+}
+
+#[test]
+#[should_panic(expected = "the rows ran twice")]
+fn finished_job_of_format_version_1_refuses_its_rows_with_other_ids() {
+    let source = start_cluster();
+    convert_ids(&source.sandbox, "finished.jsonl");
+    source.run_client("run count.py --inputs converted.jsonl --job-id finished");
+    let records = source.run_client("export --partitions finished/").assert_success().parse_json_lines();
+    assert!(records.iter().all(|record| record["value"]["count"] != 2), "the rows ran twice");
 }
 
 fn restore_archive(archive: &[u8]) -> TestCluster {
