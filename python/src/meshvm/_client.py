@@ -358,6 +358,9 @@ def _is_direct_call(caller: FrameType) -> bool:
     """Whether the current expression of `caller` is `x.run(...)` or `x.retry(...)`, unlike `runs.extend(map(...))`."""
     *earlier, call = (item for item in dis.get_instructions(caller.f_code) if item.offset <= caller.f_lasti)
     start, end = _get_span(call)
+    # From Python 3.13 on, the keyword names are a constant with the span of the callee.
+    if call.opname == "CALL_KW":
+        earlier.pop()
     # The operands of the callee begin with the call and end before it. The last of them is the callee itself.
     operands = [
         item

@@ -253,6 +253,11 @@ impl Memory {
         self.remaining_log_bytes == 0 || self.memtable_bytes > self.get_write_limit()
     }
 
+    /// Requests that wait for other programs must not take the memory of those that can proceed.
+    pub(crate) fn has_room_for_waiting_request(&self) -> bool {
+        self.uncommitted_requests.used() <= self.uncommitted_requests.limit / 2
+    }
+
     fn get_write_limit(&self) -> usize {
         self.memtable_limit + self.memtable_limit / 2
     }

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 
-use meshvm_protocol::{Budget, RecordQuery, Status};
+use meshvm_protocol::{Budget, HistoryRequest, JobNumber, Record, RecordQuery, Status, UndoMode, UndoRequest};
 
 use super::programs::{DATA_SHARD, HOME};
 use super::requests::build_record;
@@ -22,6 +22,31 @@ impl Cluster {
 
     pub(super) fn sum_gauge(&self, name: &str) -> u64 {
         self.members.iter().flat_map(|member| &member.node).map(|node| node.get_status().gauges[name]).sum()
+    }
+
+    fn build_import(&mut self, nonce: u64, records: Vec<Record>) -> ShardRequest {
+        let response = self.call_shard(DATA_SHARD, ShardRequest::OpenImport { nonce });
+        let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
+        ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records }
+    }
+
+    /// Lets `request` time out behind a reader of `key`. A younger reader must stay blocked until the repeat has written.
+    fn check_claim_survives_timeout(&mut self, request: ShardRequest) {
+        let result_count = self.sum_counter("results_committed");
+        self.launch_holder(10, "get('key')", "");
+        let response = self.call_shard(DATA_SHARD, request.clone());
+        assert!(format!("{response:?}").contains("has locked key"), "{response:?}");
+        self.launch_job(11, 1, "@atomic", "hop(data)\nreturn get('key')");
+        self.launch_job(12, 1, "@atomic", "hop(data)\nput('other', 1)");
+        self.run_until_result_count(result_count + 1);
+        self.run_for(Duration::from_millis(300), |_, _, _| true);
+        assert_eq!(self.sum_gauge("blocked_stops"), 1);
+        self.run_tasks();
+        self.run_until_result_count(result_count + 2);
+        let response = self.call_shard(DATA_SHARD, request);
+        assert!(!matches!(response, Response::Error(_)), "{response:?}");
+        self.run_for(Duration::from_millis(300), |_, _, _| true);
+        assert_eq!(self.sum_counter("results_committed"), result_count + 3);
     }
 
     fn begin_scan(&mut self) {
@@ -169,7 +194,79 @@ fn stop_that_waits_for_a_protected_long_stop_can_be_cancelled() {
     cluster.run_tasks();
     cluster.launch_job(2, 1, "", "hop(data)\nput('key', 2)");
     cluster.run_until(|cluster| cluster.sum_counter("writers_deferred") == 1, |_, _, _| true);
-    cluster.call_shard(DATA_SHARD, ShardRequest::CancelJob { job: meshvm_protocol::JobNumber(2) });
+    cluster.call_shard(DATA_SHARD, ShardRequest::CancelJob { job: JobNumber(2) });
     cluster.run_until_result_count(1);
     assert_eq!(cluster.read_outcome(2).status, Status::Cancelled);
+}
+
+#[test]
+fn import_keeps_its_claim_on_a_locked_key_until_its_repeat() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let data = cluster.find_partition(DATA_SHARD);
+    let mut request = cluster.build_import(0, ["key", "other"].map(|key| build_record(&data, key, 1)).into());
+    if let ShardRequest::Import { known_index, .. } = &mut request {
+        // Its client is alive, and would confirm the batch after the write of `other`.
+        *known_index = u64::MAX;
+    }
+    cluster.check_claim_survives_timeout(request);
+}
+
+#[test]
+fn undo_keeps_its_claim_until_its_repeat() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    cluster.launch_job(1, 1, "", "hop(data)\nput('key', 1)");
+    cluster.run_until_result_count(1);
+    cluster.call_shard(DATA_SHARD, ShardRequest::CloseJob { job: JobNumber(1) });
+    let request =
+        UndoRequest { jobs: vec![JobNumber(1)], mode: UndoMode::Revert, start_after: None, page_bytes: 10_000 };
+    cluster.check_claim_survives_timeout(ShardRequest::History(HistoryRequest::Undo(request)));
+}
+
+#[test]
+fn batches_that_wait_for_a_lock_leave_memory_for_other_requests() {
+    let mut cluster = Cluster::initialize(2, Config { memory_budget_bytes: 16 << 20, ..Config::default() });
+    let data = cluster.find_partition(DATA_SHARD);
+    cluster.launch_holder(1, "get('key')", "");
+    let value = crate::workload::encode_document(&"x".repeat(100_000));
+    let record = Record { value, ..build_record(&data, "key", 0) };
+    let requests = Vec::from_iter((0..16).map(|nonce| cluster.build_import(nonce, vec![record.clone()])));
+    for (index, request) in (10..).zip(requests) {
+        let input = Input::Request { id: RequestId(index), request: Request::Shard(DATA_SHARD, request) };
+        cluster.pass_input(cluster.find_leader(DATA_SHARD).unwrap(), input);
+    }
+    cluster.import_record(&data, "other", 1);
+}
+
+#[test]
+fn read_asks_about_many_holders_in_a_few_rounds() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    cluster.launch_job(500, 1, "", "hop(data)\nput('total', {'count': 0})");
+    cluster.run_until_result_count(1);
+    cluster.launch_holder(1, "put('gate', 1)", "");
+    // An atomic job starts four programs at first.
+    for job in 2..402 {
+        cluster.launch_job(job, 4, "@atomic", "hop(data)\nadd('total', 'count', 1)\nhop(home)\nhop(data)\nget('gate')");
+    }
+    cluster.run_until(|cluster| cluster.sum_gauge("blocked_stops") == 1600, |_, _, _| true);
+    cluster.begin_scan();
+    cluster.run_for(Duration::from_millis(250), |_, _, _| true);
+    assert!(matches!(cluster.responses.get(&READ), Some(Response::Records { .. })));
+}
+
+#[test]
+fn plain_stop_claims_its_key_although_the_memory_for_locks_is_full() {
+    let config = Config { memory_budget_bytes: 16 << 20, slice_gas: 1_900_000, ..Config::default() };
+    let mut cluster = Cluster::initialize(2, config);
+    cluster.launch_holder(
+        1,
+        "for _ in range(8):\n for index in range(4000): get(f'{_}/{index:0100}')\n hop(data)\nget('key')",
+        "",
+    );
+    cluster.launch_job(2, 1, "", "hop(data)\nput('key', 1)");
+    cluster.run_until(|cluster| cluster.sum_counter("lock_waits") > 0, |_, _, _| true);
+    assert!(cluster.sum_gauge("lock_bytes") > 2 << 20);
+    cluster.launch_job(3, 1, "@atomic", "hop(data)\nassert get('key') == 1");
+    cluster.run_for(Duration::from_millis(300), |_, _, _| true);
+    cluster.finish_programs(3);
+    assert_eq!(cluster.read_outcome(3).status, Status::Completed);
 }

@@ -32,6 +32,8 @@ const REPORTED_HOLDER_COUNT_MAX: usize = 16;
 /// Each blocked run of a stop adds at most this many claims, or as many as the stop has. So a stop that meets one holder
 /// on many keys claims few of them, and one that meets many holders soon has all its claims.
 const FIRST_CLAIM_COUNT_MAX: usize = 256;
+/// So many stops of a shard can wait although the memory for locks is full. Without a claim, readers could starve a stop.
+const GUARANTEED_WAITER_COUNT: usize = 16;
 
 /// Blocked states have a pool of their own, because their blockers need the inbox. It shrinks with the inbox.
 fn get_blocked_bytes_max(memory: &Memory) -> usize {
@@ -112,7 +114,8 @@ impl Participant {
         context.counters.lock_waits += 1;
 
         let memory = &context.memory;
-        if !owner.id.is_atomic() && !memory.locks.is_below_limit() && self.waiters.get_owner(owner.id).is_none() {
+        let has_room = memory.locks.is_below_limit() || self.waiters.len() < GUARANTEED_WAITER_COUNT;
+        if !owner.id.is_atomic() && !has_room && self.waiters.get_owner(owner.id).is_none() {
             // The custodian's next probe brings it back. Atomic programs are limited when they start.
             return inbox.remove_admission(token.id);
         }

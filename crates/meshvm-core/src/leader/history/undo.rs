@@ -24,6 +24,7 @@ use crate::io::{NEXT_TICK, RequestId, Timestamp};
 use crate::leader::atomic::Participant;
 use crate::leader::custody::Inbox;
 use crate::leader::failure::{Failure, check_length};
+use crate::leader::records::REPEAT_TIMEOUT;
 use crate::leader::tail::{
     Completion, Proposal, REQUEST_OVERHEAD_BYTES, StoredRestore, Tail, Writer, refuse_during_restore,
 };
@@ -32,7 +33,7 @@ use crate::state::{Command, Shard};
 use crate::store::{Memtable, TableReader, keys};
 use crate::token::{AttemptId, QueueKey};
 
-/// After this, a blocked request drops its claim and is refused with the reason, and its client tries again.
+/// After this, a blocked request is refused with the reason, and its client tries again.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
 /// After this, a request whose plan is still behind gets an empty page.
 const PLAN_TIMEOUT: Duration = Duration::from_millis(500);
@@ -68,6 +69,8 @@ struct Lock {
 #[derive(Default)]
 pub(crate) struct Undos {
     blocked: Vec<BlockedUndo>,
+    /// Requests that have timed out. They keep their claims until their repeats arrive.
+    refused: Vec<BlockedUndo>,
     planning: Vec<PendingUndo>,
     claim_count: u64,
 }
@@ -78,7 +81,12 @@ fn describe_record(key: &[u8]) -> Result<String> {
 
 impl Undos {
     pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
-        self.blocked.iter().map(|undo| undo.deadline).chain(self.planning.first().map(|_| NEXT_TICK)).min()
+        self.blocked
+            .iter()
+            .chain(&self.refused)
+            .map(|undo| undo.deadline)
+            .chain(self.planning.first().map(|_| NEXT_TICK))
+            .min()
     }
 
     pub(crate) fn into_requests(self) -> impl Iterator<Item = RequestId> {
@@ -94,6 +102,9 @@ impl Undos {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<(), Failure> {
+        for refused in self.refused.iter_mut().filter(|refused| refused.request.jobs == request.jobs) {
+            refused.deadline = context.now;
+        }
         let undo = PendingUndo { id, request, plan_deadline: context.now + PLAN_TIMEOUT };
         self.advance_request(undo, locks, tail, shard, context)
     }
@@ -143,6 +154,11 @@ impl Undos {
                 tail.report_failure(id, failure, context)?;
             }
         }
+        let now = context.now;
+        for BlockedUndo { lock, owner, .. } in self.refused.extract_if(.., |undo| undo.deadline <= now) {
+            participant.locks.remove_claim(lock.access, owner, lock.partition);
+            participant.notify_dependents(owner.id, inbox, tail, context);
+        }
         for undo in std::mem::take(&mut self.blocked) {
             let (locks, access) = (&mut participant.locks, undo.lock.access.clone());
             let is_locked = locks.find_youngest_holder(&access).is_some();
@@ -150,12 +166,15 @@ impl Undos {
                 self.blocked.push(undo);
                 continue;
             }
+            if is_locked {
+                let reason = format!("an atomic program has locked {}", describe_record(access.get_key())?);
+                context.refuse(undo.id, create_busy_error(reason));
+                self.refused.push(BlockedUndo { deadline: context.now + REPEAT_TIMEOUT, ..undo });
+                continue;
+            }
             let BlockedUndo { id, request, lock, owner, .. } = undo;
             locks.remove_claim(access, owner, lock.partition);
-            if is_locked {
-                let reason = format!("an atomic program has locked {}", describe_record(lock.access.get_key())?);
-                context.refuse(id, create_busy_error(reason));
-            } else if let Err(failure) = self.handle_request(id, request, locks, tail, shard, context) {
+            if let Err(failure) = self.handle_request(id, request, locks, tail, shard, context) {
                 tail.report_failure(id, failure, context)?;
             }
             participant.notify_dependents(owner.id, inbox, tail, context);

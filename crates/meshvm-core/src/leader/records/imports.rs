@@ -30,16 +30,19 @@ use crate::state::Shard;
 use crate::store::{Key, Memtable, SLOT_OVERHEAD_BYTES, ValueRef, keys};
 use crate::token::{AttemptId, QueueKey};
 
-/// After this, a blocked batch drops its claims and is refused with the reason, and its client tries again.
+/// After this, a blocked batch is refused with the reason, and its client tries again. Until then, it keeps only its claims
+/// on keys that it has found locked, so one long holder does not keep other programs from the whole batch.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
-/// How long the other writers of its keys wait for the repeat of an outdated batch.
-const REPEAT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the other writers of its keys wait for the repeat of a refused request.
+pub(crate) const REPEAT_TIMEOUT: Duration = Duration::from_secs(3);
 /// That doubles with each confirmation that came too late, up to this.
 const REPEAT_TIMEOUT_MAX: Duration = Duration::from_secs(24);
 /// How long the records of an outdated batch are kept for `ConfirmBatch`.
 const RETENTION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A small batch can update large records, so it is merged in parts that end after this many bytes.
 const MERGE_PART_BYTES: usize = 8 << 20;
+/// It names no key, because the client takes another reason for progress.
+const PROTECTION_REASON: &str = "a long stop or another import is using a key of the batch";
 const EMPTY_MAP: &[u8] = &[0x80];
 
 pub(crate) struct ImportBatch {
@@ -60,7 +63,7 @@ impl ImportBatch {
     }
 
     fn iter_keys(&self) -> impl Iterator<Item = Key> {
-        self.records.iter().map(|record| keys::encode_record(&record.partition, &record.key))
+        self.records.iter().map(get_key)
     }
 
     /// Whether the batch is due, and may overwrite a write that its client has not outlived.
@@ -71,7 +74,7 @@ impl ImportBatch {
     }
 }
 
-/// An outdated batch whose keys are protected until its repeat arrives.
+/// A batch whose keys are protected or claimed until its repeat arrives.
 struct RefusedBatch {
     import_id: u128,
     /// Without their values.
@@ -81,6 +84,14 @@ struct RefusedBatch {
     deferral: Option<Deferral>,
     deadline: Timestamp,
     _reservation: Reservation,
+}
+
+impl RefusedBatch {
+    fn new(import_id: u128, records: &[Record], owner: Option<Owner>, timeout: Duration, context: &Context) -> Self {
+        let records = Vec::from_iter(records.iter().map(|record| Record { value: Bytes::new(), ..record.clone() }));
+        let _reservation = context.memory.uncommitted_requests.reserve(records.iter().map(measure_record).sum());
+        Self { import_id, records, owner, deferral: None, deadline: context.now + timeout, _reservation }
+    }
 }
 
 struct RetainedBatch {
@@ -113,6 +124,8 @@ struct BlockedImport {
     owner: Owner,
     /// A holder of a conflicting lock, and the index of the record.
     blocker: (AttemptId, usize),
+    /// The keys that its previous copy has kept claimed.
+    contended_keys: BTreeSet<Key>,
     deadline: Timestamp,
     _reservation: Reservation,
 }
@@ -188,18 +201,8 @@ impl Imports {
         self.end_protection(batch.import_id, tail, context.now);
         tail.watches.imports.begin_watch(batch.get_version(applied_index), batch.iter_keys());
         tail.respond_after_commit(batch.request, Response::BatchOutdated { applied_index }, 0, context);
-        let records =
-            Vec::from_iter(batch.records.iter().map(|record| Record { value: Bytes::new(), ..record.clone() }));
-        let byte_count = records.iter().map(measure_record).sum();
-        self.refused.push(RefusedBatch {
-            import_id: batch.import_id,
-            records,
-            deferral: None,
-            owner,
-            deadline: context.now
-                + (REPEAT_TIMEOUT * 2_u32.saturating_pow(batch.refusal_count)).min(REPEAT_TIMEOUT_MAX),
-            _reservation: context.memory.uncommitted_requests.reserve(byte_count),
-        });
+        let timeout = (REPEAT_TIMEOUT * 2_u32.saturating_pow(batch.refusal_count)).min(REPEAT_TIMEOUT_MAX);
+        self.refused.push(RefusedBatch::new(batch.import_id, &batch.records, owner, timeout, context));
         if let Some(reservation) =
             context.memory.retained_batches.try_reserve(batch.records.iter().map(measure_record).sum())
         {
@@ -251,6 +254,10 @@ impl Imports {
             }
         }
         context.counters.writers_deferred += 1;
+        if !context.memory.has_room_for_waiting_request() {
+            context.refuse(batch.request, create_busy_error(PROTECTION_REASON));
+            return Ok(());
+        }
         let reservation = context.memory.uncommitted_requests.reserve(batch.records.iter().map(measure_record).sum());
         let is_caused_by_task = batch.iter_keys().any(|key| tail.watches.is_protected_by_task(&key));
         let deferral = Deferral { deadline: context.now + LOCK_TIMEOUT, is_caused_by_task };
@@ -316,6 +323,16 @@ impl Imports {
         let Some((holder, record_index)) = conflict else { return self.propose_or_defer(batch, tail, shard, context) };
 
         context.counters.imports_blocked += 1;
+        if !context.memory.has_room_for_waiting_request() {
+            context.refuse(batch.request, create_busy_error(describe_lock(&batch.records[record_index])));
+            return Ok(());
+        }
+        let claimed_records = self
+            .refused
+            .iter()
+            .filter(|refused| refused.import_id == batch.import_id && refused.owner.is_some())
+            .flat_map(|refused| &refused.records);
+        let contended_keys = claimed_records.map(get_key).collect();
         self.last_serial += 1;
         // No program has the metadata shard as its home.
         let id = AttemptId { home: ShardId::METADATA, serial: self.last_serial, number: 0 };
@@ -329,6 +346,7 @@ impl Imports {
             batch,
             owner,
             blocker: (holder.id, record_index),
+            contended_keys,
             deadline: context.now + LOCK_TIMEOUT,
             _reservation: context.memory.uncommitted_requests.reserve(bytes),
         });
@@ -374,11 +392,7 @@ impl Imports {
                     }
                 }
                 Some(_) if may_wait => self.deferred.push(deferred),
-                Some(_) => {
-                    // It names no key, because the client takes another reason for progress.
-                    let reason = "a long stop or another import is using a key of the batch";
-                    context.refuse(batch.request, create_busy_error(reason));
-                }
+                Some(_) => context.refuse(batch.request, create_busy_error(PROTECTION_REASON)),
             }
         }
         for mut import in std::mem::take(&mut self.blocked) {
@@ -397,7 +411,7 @@ impl Imports {
                 self.blocked.push(import);
                 continue;
             }
-            let BlockedImport { batch, owner, .. } = import;
+            let BlockedImport { mut batch, owner, contended_keys, .. } = import;
             if blocker.is_none()
                 && !is_draining
                 && find_protected_record(&batch, tail, shard.applied.index).is_none()
@@ -406,10 +420,20 @@ impl Imports {
                 self.refuse_outdated_batch(batch, Some(owner), tail, shard, context);
                 continue;
             }
-            remove_claims(&batch.records, owner, locks);
             if let Some((_, index)) = blocker {
                 context.refuse(batch.request, create_busy_error(describe_lock(&batch.records[index])));
+                if read_next_batch_index(batch.import_id, tail, shard)? == Some(batch.batch_index) {
+                    let contended_records = Vec::from_iter(batch.records.extract_if(.., |record| {
+                        contended_keys.contains(&get_key(record))
+                            || locks.find_youngest_holder(&get_access(record)).is_some()
+                    }));
+                    let refused =
+                        RefusedBatch::new(batch.import_id, &contended_records, Some(owner), REPEAT_TIMEOUT, context);
+                    self.refused.push(refused);
+                }
+                remove_claims(&batch.records, owner, locks);
             } else {
+                remove_claims(&batch.records, owner, locks);
                 self.propose_or_defer(batch, tail, shard, context)?;
             }
             participant.notify_dependents(owner.id, inbox, tail, context);
@@ -421,7 +445,7 @@ impl Imports {
 fn find_protected_record<'a>(batch: &'a ImportBatch, tail: &Tail, applied_index: u64) -> Option<&'a Record> {
     let start_index = tail.watches.imports.get_start_index(batch.get_version(applied_index));
     let is_protected = |record: &&Record| {
-        let key = keys::encode_record(&record.partition, &record.key);
+        let key = get_key(record);
         tail.watches.is_protected_by_task(&key) || tail.watches.imports.blocks_write(&key, start_index)
     };
     if tail.watches.has_protected_keys() { batch.records.iter().find(is_protected) } else { None }
@@ -433,8 +457,12 @@ fn remove_claims(records: &[Record], owner: Owner, locks: &mut LockTable) {
     }
 }
 
+fn get_key(record: &Record) -> Key {
+    keys::encode_record(&record.partition, &record.key)
+}
+
 fn get_access(record: &Record) -> Access {
-    Access::Write(keys::encode_record(&record.partition, &record.key))
+    Access::Write(get_key(record))
 }
 
 fn get_queue_key(record: &Record) -> QueueKey {

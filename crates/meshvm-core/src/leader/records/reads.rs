@@ -33,7 +33,7 @@ use crate::wire::{CommitQuery, CustodyMessage};
 const READ_TIMEOUT: Duration = Duration::from_secs(4);
 /// Most locks end sooner. After this, the homes are asked whether their holders have committed, and again as often.
 const COMMIT_QUERY_INTERVAL: Duration = Duration::from_millis(50);
-/// The limit on the queries of one interval.
+/// The limit on the queries of one interval. Each answer since the previous one adds two, so it grows while homes respond.
 const COMMIT_QUERY_COUNT_MAX: usize = 256;
 
 #[derive(Default)]
@@ -48,7 +48,7 @@ struct BlockedRead {
     query: RecordQuery,
     page: Page,
     /// The attempts that held a change to `page` when it was read, and may have committed before.
-    attempts: Vec<AttemptId>,
+    attempts: BTreeSet<AttemptId>,
     /// One of them has ended before its home answered.
     is_outdated: bool,
     /// Orders the read of `page` among the queries.
@@ -76,8 +76,8 @@ impl BlockedRead {
         let scan = create_scan(&self.query, self.page.records.last().filter(|_| self.page.has_more));
         let holders = list_modifiers(&self.query, &scan, locks)?;
         self.attempts = holders.iter().map(|holder| holder.id).collect();
-        self.reservation
-            .resize(size_of::<Self>() + scan.memory_bytes() + self.page.bytes + size_of_val(&self.attempts[..]));
+        let attempt_bytes = self.attempts.len() * size_of::<AttemptId>();
+        self.reservation.resize(size_of::<Self>() + scan.memory_bytes() + self.page.bytes + attempt_bytes);
         self.remove_claim(locks);
         if std::mem::take(&mut self.is_outdated)
             && let Some(&oldest) = holders.iter().min()
@@ -101,6 +101,8 @@ pub(crate) struct Reads {
     reads: Vec<BlockedRead>,
     last_serial: u64,
     next_queries: Timestamp,
+    /// The answers that have unblocked a read since the last queries.
+    answer_count: usize,
 }
 
 impl Reads {
@@ -110,9 +112,11 @@ impl Reads {
 
     /// Nobody can have seen the attempt's writes before the pages that preceded `query` were read, so they may omit them.
     pub(crate) fn unblock_reads(&mut self, query: CommitQuery, epoch: Epoch) {
+        let mut is_new = false;
         for read in self.reads.iter_mut().filter(|read| query.epoch == epoch && read.serial <= query.read_serial) {
-            read.attempts.retain(|&attempt| attempt != query.attempt);
+            is_new |= read.attempts.remove(&query.attempt);
         }
+        self.answer_count += usize::from(is_new);
     }
 
     pub(crate) fn into_requests(self) -> impl Iterator<Item = RequestId> {
@@ -138,7 +142,7 @@ impl Reads {
             request: id,
             query,
             page: Page::default(),
-            attempts: Vec::new(),
+            attempts: BTreeSet::new(),
             is_outdated: false,
             serial: self.last_serial,
             page_time: context.now,
@@ -148,9 +152,7 @@ impl Reads {
             reservation: context.memory.uncommitted_requests.reserve(0),
         };
         read.replace_page(self.last_serial, locks, &tail.read(shard), context.now)?;
-        // While a home is unreachable, pages must not take the memory of launches and imports.
-        let pool = &context.memory.uncommitted_requests;
-        if pool.used() > pool.limit / 2 {
+        if !context.memory.has_room_for_waiting_request() {
             (read.page, read.is_outdated) = (Page::default(), true);
             read.reservation.resize(size_of::<BlockedRead>());
         }
@@ -196,7 +198,8 @@ impl Reads {
         shard: &Shard,
         context: &Context,
     ) -> Result<()> {
-        while read.attempts.pop_if(|id| locks.get_holder(*id).is_none()).is_some() {
+        while read.attempts.last().is_some_and(|&id| locks.get_holder(id).is_none()) {
+            read.attempts.pop_last();
             read.is_outdated = true;
         }
         if read.attempts.is_empty() && read.is_outdated {
@@ -216,7 +219,8 @@ impl Reads {
         }
         let reads = self.reads.iter().filter(|read| now >= read.get_query_time());
         let attempts = reads.flat_map(|read| &read.attempts).filter(|&&id| locks.get_holder(id).is_some());
-        for &attempt in attempts.take(COMMIT_QUERY_COUNT_MAX).collect::<BTreeSet<_>>() {
+        let query_count = COMMIT_QUERY_COUNT_MAX + 2 * std::mem::take(&mut self.answer_count);
+        for &attempt in attempts.take(query_count).collect::<BTreeSet<_>>() {
             let query = CommitQuery { attempt, read_serial: self.last_serial, epoch: tail.epoch };
             context.send_to_leader(attempt.home, CustodyMessage::CommitQuery { query, reply_to: tail.shard });
             self.next_queries = now + COMMIT_QUERY_INTERVAL;
