@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use crate::catalog::{JOB_POLL_INTERVAL, SILENT_POLL_COUNT, refuse_deleted};
 use crate::job_control::JobSnapshot;
 use crate::result_cursor::ResultCursor;
-use crate::rollback_check::verify_all_receipts;
+use crate::rollback_check::RollbackChecks;
 use crate::{Client, FinishedProgram, Result, ResultBatch, ResultCounts, TaskStream};
 
 /// With a limited read-ahead, batches of this size add little to the memory of the pages.
@@ -214,12 +214,13 @@ impl Client {
         let page_permits = Arc::new(Semaphore::new(self.page_count_max.unwrap_or(shards.len())));
         let batch_bytes = if self.page_count_max.is_some() { SMALL_BATCH_BYTES } else { BATCH_BYTES };
         // Each task holds a receiver, so the channel closes when the last one ends.
-        let (task_tracker, mut checks) = (tokio::sync::watch::Sender::new(()), Vec::new());
+        let (task_tracker, checks) = (tokio::sync::watch::Sender::new(()), RollbackChecks::new(&client));
+        batches.rollback_checks = Some(checks.clone());
         for (shard, progress) in shards.into_iter().filter(|(_, progress)| progress.get_final_result_count() > 0) {
             let (mut cursor, sender, unread_count) =
                 (ResultCursor::new(&client, shard, job), sender.clone(), unread_count.clone());
             let (client, page_permits) = (client.clone(), page_permits.clone());
-            checks.push((shard, cursor.rollback_check.clone()));
+            checks.add_check(shard, &cursor.rollback_check);
             let task_guard = task_tracker.subscribe();
             batches.spawn(async move {
                 let _task_guard = task_guard;
@@ -253,7 +254,7 @@ impl Client {
         }
         batches.spawn(async move {
             task_tracker.closed().await;
-            verify_all_receipts(&client, &checks).await
+            checks.verify_receipts().await
         });
         batches
     }

@@ -18,7 +18,7 @@ use crate::backlog::BacklogLimit;
 use crate::batching::{Batch, BatchReceiver, LAUNCH_BATCH_LENGTH_MAX, PIPELINE_DEPTH, SendLimit};
 use crate::job_control::count_launches;
 use crate::result_cursor::ResultCursor;
-use crate::rollback_check::{RollbackCheck, verify_all_receipts};
+use crate::rollback_check::{RollbackCheck, RollbackChecks};
 use crate::{Client, ClientError, Result, ResultBatch};
 
 /// The unfinished programs per shard whose latency a run over partitions measures.
@@ -40,16 +40,9 @@ pub(crate) struct RunState {
     pub(crate) acknowledgement_times: Mutex<Option<(Instant, Instant)>>,
     pub(crate) new_count: AtomicU64,
     pub(crate) received_count: AtomicU64,
-    pub(crate) rollback_checks: Mutex<Vec<(ShardId, RollbackCheck)>>,
+    pub(crate) rollback_checks: RollbackChecks,
     pub(crate) is_submission_closed: AtomicBool,
     pub is_cancelled: AtomicBool,
-}
-
-impl RunState {
-    pub(crate) async fn verify_receipts(&self) -> Result<()> {
-        let checks = self.rollback_checks.lock().unwrap().clone();
-        verify_all_receipts(&self.client, &checks).await
-    }
 }
 
 impl Client {
@@ -91,7 +84,7 @@ pub(crate) async fn run_shard(
 ) -> Result<()> {
     let mut matcher = ResultMatcher { partition_prefix: run.partition_prefix.as_deref(), ..Default::default() };
     let mut cursor = ResultCursor::new(&run.client, shard, run.job);
-    run.rollback_checks.lock().unwrap().push((shard, cursor.rollback_check.clone()));
+    run.rollback_checks.add_check(shard, &cursor.rollback_check);
     let mut batches = pin!(unfold(queue.limit_batch_length(LAUNCH_BATCH_LENGTH_MAX), |mut queue| async {
         let batch = match &run.send_limit {
             Some(limit) => limit.receive_batch(&mut queue).await.map(|(batch, permit)| (batch, Some(permit))),

@@ -112,13 +112,40 @@ impl RollbackCheck {
     }
 }
 
-/// Fails if a shard has lost the entry of any receipt. A home that owes no more responses shows no change of its epoch.
-pub(crate) async fn verify_all_receipts(client: &Client, checks: &[(ShardId, RollbackCheck)]) -> Result<()> {
-    let verifications = checks.iter().map(|(shard, check)| {
-        let receipts = check.receipts.lock().unwrap().values().copied().filter(|receipt| receipt.index > 0).collect();
-        check.send_receipts(client, *shard, receipts)
-    });
-    futures_util::future::try_join_all(verifications).await.map(drop)
+/// The checks of all homes of one run or result stream.
+#[derive(Clone)]
+pub(crate) struct RollbackChecks {
+    client: Client,
+    checks: Arc<Mutex<Vec<(ShardId, RollbackCheck)>>>,
+}
+
+impl RollbackChecks {
+    pub(crate) fn new(client: &Client) -> Self {
+        Self { client: client.clone(), checks: Arc::default() }
+    }
+
+    pub(crate) fn add_check(&self, shard: ShardId, check: &RollbackCheck) {
+        self.checks.lock().unwrap().push((shard, check.clone()));
+    }
+
+    /// Fails if a shard has lost the entry of any receipt. A home that owes no more responses shows no change of its epoch.
+    pub(crate) async fn verify_receipts(&self) -> Result<()> {
+        let checks = self.checks.lock().unwrap().clone();
+        let verifications = checks.iter().map(|(shard, check)| {
+            let receipts =
+                check.receipts.lock().unwrap().values().copied().filter(|receipt| receipt.index > 0).collect();
+            check.send_receipts(&self.client, *shard, receipts)
+        });
+        futures_util::future::try_join_all(verifications).await.map(drop)
+    }
+
+    /// Returns the error of a loss if there is one, because a rollback can cause any `refusal`. Otherwise returns `refusal`.
+    pub(crate) async fn explain_refusal(&self, refusal: ClientError) -> ClientError {
+        match self.verify_receipts().await {
+            Err(loss @ ClientError::InvalidResponse(_)) => loss,
+            _ => refusal,
+        }
+    }
 }
 
 async fn is_job_purged(client: &Client, shard: ShardId, job: JobNumber) -> bool {

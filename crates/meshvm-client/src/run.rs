@@ -17,6 +17,7 @@ use crate::catalog::check_owner;
 use crate::latency::{LatencySample, find_percentile_ms};
 use crate::launcher::{RunState, run_shard};
 use crate::retry::RetrySelection;
+use crate::rollback_check::RollbackChecks;
 use crate::submission::RecordedSubmission;
 use crate::throttle::Throttle;
 use crate::{Client, ClientError, Inputs, MissingResults, Result, ResultBatch, ResultCounts, RetryOptions, TaskStream};
@@ -191,6 +192,7 @@ impl Client {
         let state = Arc::new(RunState {
             planned_count: if options.rate.is_some() { 0 } else { ids.program_count },
             send_limit: launch_client.uses_gateways.then(|| SendLimit::new(self.launch_window().get_bytes_max() / 2)),
+            rollback_checks: RollbackChecks::new(&launch_client),
             client: launch_client,
             job: job.number,
             run_id,
@@ -200,7 +202,6 @@ impl Client {
             acknowledgement_times: Default::default(),
             new_count: Default::default(),
             received_count: Default::default(),
-            rollback_checks: Default::default(),
             is_submission_closed: Default::default(),
             is_cancelled: Default::default(),
         });
@@ -212,6 +213,8 @@ impl Client {
             None => inputs.into_launches(self),
         };
         let (mut sender, mut batches) = TaskStream::new();
+        heartbeats.rollback_checks = Some(state.rollback_checks.clone());
+        batches.rollback_checks = Some(state.rollback_checks.clone());
         let (is_retry, missing_results) = (job.retried_job.is_some(), Arc::new(OnceLock::new()));
         if !options.is_detached && (is_retry || !job.retries.is_empty()) {
             let (own_sender, own_batches) = mpsc::channel(1);
@@ -386,12 +389,9 @@ async fn close_when_launched(
     program_count: u64,
 ) -> Result<()> {
     let _ = state.acknowledged_count.subscribe().wait_for(|&count| count == program_count).await;
-    let result = state.client.close_submission(&job, key).await;
-    // The disks that have lost the submission may have lost launches too.
-    if let Err(ClientError::Refused(RequestError::Invalid(_))) = result {
-        state.verify_receipts().await?;
-    }
-    result.map(|()| state.is_submission_closed.store(true, Relaxed))
+    state.client.close_submission(&job, key).await?;
+    state.is_submission_closed.store(true, Relaxed);
+    Ok(())
 }
 
 async fn launch_inputs(
@@ -426,5 +426,5 @@ async fn launch_inputs(
         }
     }
     queues.finish().await?;
-    state.verify_receipts().await
+    state.rollback_checks.verify_receipts().await
 }

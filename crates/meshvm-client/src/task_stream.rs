@@ -6,6 +6,7 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinSet};
 
 use crate::page_gate::PageGate;
+use crate::rollback_check::RollbackChecks;
 use crate::{ClientError, Result};
 
 /// The number of items that wait for a slow consumer before the producers stop.
@@ -16,6 +17,8 @@ pub struct TaskStream<T> {
     receiver: mpsc::Receiver<T>,
     tasks: JoinSet<Result<()>>,
     pub(crate) page_gate: Option<PageGate>,
+    /// Verified before a refusal ends the stream.
+    pub(crate) rollback_checks: Option<RollbackChecks>,
     is_item_requested: bool,
 }
 
@@ -27,7 +30,10 @@ impl<T> TaskStream<T> {
 
     pub(crate) fn with_capacity(capacity: Option<usize>) -> (mpsc::Sender<T>, Self) {
         let (sender, receiver) = mpsc::channel(capacity.unwrap_or(CAPACITY));
-        (sender, Self { receiver, tasks: JoinSet::new(), page_gate: None, is_item_requested: false })
+        (
+            sender,
+            Self { receiver, tasks: JoinSet::new(), page_gate: None, rollback_checks: None, is_item_requested: false },
+        )
     }
 
     pub(crate) fn spawn(&mut self, task: impl Future<Output = Result<()>> + Send + 'static) {
@@ -46,7 +52,17 @@ impl<T> TaskStream<T> {
                     self.is_item_requested = false;
                     return Ok(Some(item));
                 }
-                Some(outcome) = self.tasks.join_next() => unwrap_task(outcome)?,
+                Some(outcome) = self.tasks.join_next() => match unwrap_task(outcome) {
+                    Err(refusal @ (ClientError::Refused(_) | ClientError::JobTakenOver(_)))
+                        if let Some(checks) = self.rollback_checks.take() =>
+                    {
+                        // This aborts the other tasks. The verification is a task, so that it outlasts a cancellation.
+                        self.tasks = JoinSet::new();
+                        self.receiver = mpsc::channel(1).1;
+                        self.spawn(async move { Err(checks.explain_refusal(refusal).await) });
+                    }
+                    outcome => outcome?,
+                },
                 else => {
                     self.page_gate.take().iter().for_each(PageGate::cancel_request);
                     return Ok(None);

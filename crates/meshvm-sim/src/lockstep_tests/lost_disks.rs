@@ -148,3 +148,24 @@ fn recovery_keeps_a_write_whose_result_left_from_another_node() {
         assert_eq!(records.len(), 1, "the confirmed write is lost with is_commit_synced={is_commit_synced}");
     }
 }
+
+#[test]
+fn recovery_names_the_nodes_that_remember_a_lost_member() {
+    let mut cluster = Cluster::elect_first_leader();
+    let delayed_message = cluster.last_batches[&(FIRST_LEADER, CANDIDATE)].clone();
+    for id in ALL_NODES {
+        cluster.get_member(id).disk = Disk::default();
+        cluster.start_node(id);
+    }
+    cluster.run_for(Duration::from_secs(3), |_, _, _| true);
+    cluster.pass_input(CANDIDATE, Input::Message { sender: JOINER, message: delayed_message });
+    cluster.run_for(Duration::from_secs(3), |_, _, _| true);
+    let (map, deadline) = (cluster.build_map(), cluster.now + RECOVERY_TIMEOUT);
+    let transport = LockstepTransport { cluster: RefCell::new(&mut cluster), deadline };
+    let error = RecoveryPlan::create(&transport, map).now_or_never().unwrap().unwrap_err().to_string();
+    assert!(error.contains("node 4 has joined") && error.contains("restart the nodes [2]"), "{error}");
+
+    cluster.start_node(CANDIDATE);
+    recover_running_nodes(&mut cluster);
+    create_job(&mut cluster, "later");
+}

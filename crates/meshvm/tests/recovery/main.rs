@@ -10,7 +10,7 @@ mod support;
 
 use std::collections::BTreeMap;
 
-use meshvm_admin::{ClusterOptions, LocalNode, ShardHealth, bind_probe, wait_until};
+use meshvm_admin::{ClusterOptions, LocalNode, ShardHealth, wait_until};
 use meshvm_protocol::NodeId;
 
 use self::support::{Finished, TIMEOUT, TestCluster, wait_for_exit};
@@ -198,35 +198,4 @@ fn lost_job_ids_need_a_second_confirmation() {
     assert!(report.stdout.contains("The ids of jobs may be lost"), "{report:?}");
     run_job(test, "after").assert_success();
     assert_eq!(count_records(test)["after"], PROGRAM_COUNT * STOP_COUNT);
-}
-
-#[test]
-fn recovery_names_the_nodes_that_remember_a_lost_member() {
-    let test = &start_cluster(3);
-    let (host, _) = test.cluster.nodes()[0].address.rsplit_once(':').unwrap();
-    let address = bind_probe(host.parse().unwrap(), 0).unwrap().local_addr().unwrap().to_string();
-    let start = ["--log=error", "node", "start", "--data-dir=joined", "--advertise", &address];
-    let mut joined_node = test.spawn_client(&[&start[..], &["--join", &test.cluster.format_address_option()]].concat());
-    test.wait_for_health("node 4 has replicas", |health| {
-        health.is_healthy && health.nodes.get(3).is_some_and(|node| node.replica_count > 0)
-    });
-    test.cluster.nodes().iter().for_each(|node| node.wipe().unwrap());
-    start_nodes(test);
-    wait_until("the founders have heard of node 4", TIMEOUT, || {
-        Ok(test.run_client(&["cluster", "recover"]).stderr.contains("node 4 has joined"))
-    })
-    .unwrap();
-    joined_node.kill().unwrap();
-    joined_node.wait().unwrap();
-
-    let recover = || test.run_client(&[&RECOVER[..], &["--forget-jobs"]].concat());
-    let refusal = recover();
-    let (_, node_list) = refusal.stderr.split_once("restart the nodes ").unwrap_or_else(|| panic!("{refusal:?}"));
-    for id in serde_json::from_str::<Vec<u32>>(node_list.split_inclusive(']').next().unwrap()).unwrap() {
-        test.cluster.get_node(NodeId(id)).kill().unwrap();
-        test.cluster.start_node(NodeId(id)).unwrap();
-    }
-    wait_for_lost_shards(test, 6);
-    recover().assert_success();
-    run_job(test, "after").assert_success();
 }

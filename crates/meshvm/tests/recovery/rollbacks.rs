@@ -411,3 +411,31 @@ fn check_open_import(has_further_row: bool) {
     output.assert_error("has lost rows of this import");
     test.wait_for_health("the shard stalls", |health| has_problem(&health.shards[1], "other nodes prove"));
 }
+
+#[test]
+fn open_run_stalls_its_shard_after_a_rollback_to_before_its_job() {
+    check_rollback_to_before_the_job("run gate.py --inputs=gates.jsonl --max-hops=100000000 --job-id=job");
+}
+
+#[test]
+fn open_job_results_stalls_its_shard_after_a_rollback_to_before_its_job() {
+    check_rollback_to_before_the_job("job results job");
+}
+
+/// The catalog is lost with its first job, so the client gets a refusal, and no page with a receipt.
+fn check_rollback_to_before_the_job(reader_arguments: &str) {
+    let test = &start_with_options(ClusterOptions { shard_count: Some(1), ..ClusterOptions::new(3) });
+    test.sandbox.write_file("gate.py", GATE_PROGRAM);
+    let inputs = ["a", "b"].map(|gate| serde_json::json!({"id": gate, "input": gate}).to_string());
+    test.sandbox.write_file("gates.jsonl", inputs.join("\n"));
+    test.cluster.get_node(NodeId(3)).kill().unwrap();
+    copy_disks(test, [1, 2]);
+    test.run_client(&["run", "gate.py", "--inputs=gates.jsonl", "--max-hops=100000000", "--job-id=job", "--detach"])
+        .assert_success();
+    let mut reader = test.spawn_client(&Vec::from_iter(reader_arguments.split(' ').chain(["--request-timeout=600"])));
+    open_gate(test, "a");
+    wait_for_first_result(&mut reader);
+    restore_disks(test, [1, 2], RESTORE_IN_PLACE);
+    assert_results(reader, &["a"]).assert_error("has lost results or launches");
+    test.wait_for_health("the shard stalls", |health| has_problem(&health.shards[1], "other nodes prove"));
+}
