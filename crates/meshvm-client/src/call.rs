@@ -224,7 +224,7 @@ impl Client {
         let job = refuse_deleted(self.get_job(&job_id).await?)?;
         refuse_retry(&job)?;
         refuse_undone(&job)?;
-        if !job.accepts_calls {
+        if !job.accepts_calls && !job.is_abandoned() {
             self.update_job(&job_id, JobEvent::AcceptCalls).await?;
         }
         let definition = self.find_definition(job.number).await?.ok_or(RequestError::JobNotFound(job_id))?;

@@ -129,7 +129,7 @@ impl Client {
 
     pub(crate) async fn read_job_snapshot(&self, job: &JobRecord) -> Result<JobSnapshot> {
         // First, so that the counts of a complete job include all its launches.
-        let incomplete_submission = self.find_incomplete_submission(job).await?;
+        let mut incomplete_submission = self.find_incomplete_submission(job).await?;
         let shards = self.get_progress_by_shard(job.number).await?;
         self.refuse_new_deletion(job).await?;
         let launched_count = count_launches(&shards);
@@ -137,6 +137,11 @@ impl Client {
         let has_unrecorded_launches = job.submission_count == 0 && job.program_count < Some(launched_count);
         let mut unknown_count = 0;
         let is_abandoned = shards.iter().any(|(_, shard)| shard.is_abandoned);
+        let lacks_ids = incomplete_submission.as_ref().is_some_and(|submission| submission.ids.is_none());
+        if is_abandoned && lacks_ids && job.retried_job.is_some() && !self.may_have_lost_ids(job).await? {
+            // This retry has launched nothing and never will, so the earlier results stand.
+            incomplete_submission = None;
+        }
         if is_abandoned {
             // The catalog also counts the launches that a home shard may have lost.
             let planned_count =

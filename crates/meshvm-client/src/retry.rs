@@ -247,8 +247,7 @@ impl Client {
 
     /// Whether a retry that the catalog has lost may have replaced the unsuccessful results of `job`, which may be a retry.
     pub(crate) async fn may_have_outdated_failures(&self, job: &JobRecord) -> Result<bool> {
-        let precedes_recovery = job.number.0 < job.incarnation.get_first_number();
-        Ok(precedes_recovery && self.may_have_forgotten_retry(job).await?)
+        Ok(job.is_abandoned() && self.may_have_forgotten_retry(job).await?)
     }
 
     /// Returns the names of the jobs that `job` retries separately, except some whose retried programs had not written.

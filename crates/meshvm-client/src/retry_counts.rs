@@ -22,7 +22,8 @@ impl Client {
         retry_counts: &[JobCounts],
     ) -> Result<JobCounts> {
         let may_lack_results =
-            retry_counts.iter().chain([&counts]).any(|counts| counts.unknown_count > 0 || !counts.is_launch_complete);
+            retry_counts.iter().chain([&counts]).any(|counts| counts.unknown_count > 0 || !counts.is_launch_complete)
+                || retries.iter().any(|retry| retry.open_submission_count > 0);
         let mut abandoned = if may_lack_results { self.read_abandoned_results(job, retries).await? } else { None };
         for (index, retry_counts) in retry_counts.iter().enumerate() {
             counts.apply_retry(&self.read_retry_link(job, retries, index, retry_counts).await?, retry_counts);

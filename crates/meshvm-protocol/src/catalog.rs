@@ -288,6 +288,11 @@ impl JobRecord {
         owner.is_none() || owner == self.owner
     }
 
+    /// Whether the job precedes a recovery, so that its homes launch nothing more.
+    pub fn is_abandoned(&self) -> bool {
+        self.number.0 < self.incarnation.get_first_number()
+    }
+
     pub fn is_closed_by_undo(&self) -> bool {
         self.history >= HistoryState::Undoing
     }

@@ -7,7 +7,7 @@ use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{JobRetry, Result, Source, StoredBackup};
 use meshvm_protocol::{
     BackupId, HistoryRequest, HistoryResponse, Incarnation, JobEntry, JobEvent, JobNumber, JobPhase, LaunchedProgram,
-    ProgramState, RecoveryStep, Response, ShardId, ShardRequest,
+    ProgramState, RecoveryStep, Response, ShardId, ShardRequest, SubmissionKey, SubmissionOpening, SubmissionRequest,
 };
 use serde_json::json;
 
@@ -536,4 +536,83 @@ fn retry_that_was_planned_before_the_loss_of_another_launches_nothing() {
     });
     assert_refused(run, "may have lost another retry");
     assert_eq!(bank.run_command("job status pay --json").parse_json()["retries"], json!([]));
+}
+
+/// The first retry of the job `pay` has recorded no ids, and a recovery that left the catalog intact has abandoned it.
+fn start_with_retry_without_ids() -> Bank {
+    let bank = Bank::start_with_payments(false);
+    let request = JobRetry { job_id: "pay".to_owned(), ..Default::default() };
+    let plan = bank.runtime.block_on(bank.client.plan_retry(&request)).unwrap().unwrap();
+    let opening = SubmissionOpening {
+        definition: plan.definition,
+        program: bank.runtime.block_on(bank.client.get_job("pay")).unwrap().program.unwrap(),
+        created_at_ms: 0,
+        key: SubmissionKey(1),
+        partition_prefix: None,
+        single_input_hash: None,
+        is_job_empty: false,
+        first_upload: None,
+        claim: None,
+        allows_empty: false,
+        source: plan.options.source,
+        submitter: None,
+        input_job: None,
+        retry_claim: plan.options.retry_claim,
+    };
+    let (job_name, request) = (plan.options.job_id.unwrap(), SubmissionRequest::Open(opening.into()));
+    bank.send_request(ShardId::METADATA, ShardRequest::Submission { job_name, request }).unwrap();
+    bank.abandon_jobs();
+    bank
+}
+
+#[test]
+fn repeat_of_an_abandoned_retry_without_ids_hides_no_result() {
+    let bank = start_with_retry_without_ids();
+    bank.run_command("job retry pay --retry-number 1").assert_error("abandoned");
+    assert_eq!(bank.run_command("job results pay").parse_json_lines().len(), 60);
+}
+
+#[test]
+fn abandoned_retry_without_ids_does_not_keep_its_job_interrupted() {
+    let bank = start_with_retry_without_ids();
+    let assert_outcome = |expected: &str| {
+        let job = &bank.run_command("job list --json").parse_json()["jobs"][0];
+        assert_eq!((&job["outcome"], &job["status_counts"]), (&json!(expected), &json!({expected: 60})));
+    };
+    assert_outcome("failed");
+    for command in ["job retry pay --parameters true", "job results pay"] {
+        assert_eq!(bank.run_command(command).assert_success().parse_json_lines().len(), 60);
+    }
+    assert_outcome("completed");
+}
+
+fn start_with_abandoned_credit() -> Bank {
+    let bank = Bank::start_with_shards(1);
+    bank.run_credit("credits", "0").assert_success();
+    bank.abandon_jobs();
+    bank.run_command("job results credits").assert_success();
+    bank
+}
+
+#[test]
+fn call_leaves_an_abandoned_job_completed() {
+    let bank = start_with_abandoned_credit();
+    bank.run_command("call credits --id 1 --input 0").assert_error("abandoned");
+    bank.run_command("job results credits").assert_success();
+}
+
+#[test]
+#[should_panic(expected = "the refused run has made the job incomplete")]
+fn refused_run_leaves_an_abandoned_job_completed() {
+    let bank = start_with_abandoned_credit();
+    bank.run_credit("credits", "1").assert_error("abandoned");
+    assert_eq!(bank.run_command("job results credits").code, Some(0), "the refused run has made the job incomplete");
+}
+
+#[test]
+fn run_with_some_ids_of_an_abandoned_job_returns_their_results() {
+    let bank = Bank::start_with_payments(true);
+    bank.abandon_jobs();
+    let run = bank.run_command("run pay.py --job-id pay --id 7 --input 7 --parameters true");
+    assert_eq!(run.assert_success().parse_json()["status"], "completed");
 }

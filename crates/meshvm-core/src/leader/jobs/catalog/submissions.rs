@@ -31,7 +31,7 @@ impl Catalog<'_> {
             SubmissionRequest::RecordIds(key, upload) => {
                 let (mut job, mut submission) = self.get_submission(job_name, key)?;
                 job.apply_event(JobEvent::LaunchHeartbeat);
-                self.record_ids(job.number, &mut submission, &upload)?;
+                self.record_ids(&job, &mut submission, &upload)?;
                 self.save_submission(job, submission)
             }
             SubmissionRequest::Close { key, launched_count } => {
@@ -119,7 +119,7 @@ impl Catalog<'_> {
             {
                 return Err(Failure::Confirmed(RequestError::NoPartition(prefix.clone())));
             }
-            self.record_ids(job.number, &mut submission, upload)?;
+            self.record_ids(&job, &mut submission, upload)?;
         }
         self.save_submission(job, submission)
     }
@@ -140,12 +140,17 @@ impl Catalog<'_> {
         })
     }
 
-    fn record_ids(&mut self, job: JobNumber, submission: &mut Submission, upload: &IdUpload) -> Result<(), Failure> {
+    fn record_ids(&mut self, job: &JobRecord, submission: &mut Submission, upload: &IdUpload) -> Result<(), Failure> {
         check_length("a block of program ids", upload.block.0.len(), ID_BLOCK_BYTES_MAX)?;
         let block_index = upload.list.block_count.checked_sub(1);
         let block_index = block_index.ok_or_else(|| create_invalid_failure("block_count is 0".to_owned()))?;
         if submission.ids.is_none() {
-            self.writes.put(keys::encode_id_block(job, upload.list.run_id, block_index), upload.block.0[..].into());
+            // The recorded ids of an abandoned retry count as possibly run, and hide their earlier results.
+            if job.retried_job.is_some() && job.is_abandoned() {
+                return Err(Failure::Confirmed(RequestError::JobAbandoned));
+            }
+            self.writes
+                .put(keys::encode_id_block(job.number, upload.list.run_id, block_index), upload.block.0[..].into());
             submission.ids = upload.is_last.then_some(upload.list);
         }
         Ok(())
