@@ -76,7 +76,7 @@ Those without a row only follow a changed interface, gain cases, or are expected
 | The format fixtures are unpacked without their times (2c62511) | The assertions are the same, but the fixtures avoid the `accept-disks` that a copied directory of 0.2.0 now needs. |
 | Two tests of `abandoned_retries.rs` pass `--repeat-writes` (f56e00b) | They lose shard 0, which now requires it. A second reader found the same assertions. |
 | The simulator accepts an uneven first placement after a change of tokens (aed27e8) | A second reader confirmed that it exempts only the placement that was exempt before. |
-| `cleared_copy_of_the_current_dict_*` and `current_record_without_a_field_*` (e554a0a, 4318f6d) | Parts of B179 and B351 were undone, and their cases are expected failures. No second reader has checked that. |
+| `cleared_copy_of_the_current_dict_*` and `current_record_without_a_field_*` (e554a0a, 4318f6d) | Parts of B179 and B351 were undone, and their cases are expected failures. A second reader confirmed both decisions, and found 24 dropped cases that still held. Those are back. |
 | The reproducer of B34 | It is wrong: it takes one `cluster wait` as proof of service, before the clients' report stalls the shard. A second reader found `rollbacks.rs` stricter on the error, the stall and the recovery. They now also require the exact ids in the output, and `two_open_clients_repeat_no_result_after_a_rollback` has both clients open and running during the audit. |
 | K40: any violation is accepted after a rollback without evidence | Confirmed. No protocol can detect that rollback, and a repeated program carries its effects to every shard, so the exemption cannot be per shard. Later rollbacks with evidence must still be detected. The classifier shares `find_contradiction` with the audit, so it misses what that misses. After a recovery, earlier jobs are checked only for duplicates and budgets. |
 | K42: the variant with a large heap | It is in no commit of `placement.rs`. A new one, with 512 KiB of hashes and 24 seeds, has ratios of 0.98 to 1.01 against the limit of 1.5. But it takes 290 s, and fails the test's other limits: a run sends 650 MB, against 790 MB when always moving, and up to 93 more states than it has hops. The traffic is the custody chain, which logs a whole state after each 48 deltas: with one seed, 6.9 MB of links under `auto` and `move` alike, which two followers make 14 MB of `auto`'s 21 to 25 MB (`move`: 145 MB). The kept tests' padding compresses to almost nothing. The extra states did not occur in that seed. The variant is not kept. |

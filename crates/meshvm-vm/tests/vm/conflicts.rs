@@ -273,7 +273,7 @@ fn current_record_without_a_field_leaves_that_field_stale() {
             let format_write = |edit: &str| format!("part = get('key'); {edit}; {step}; {merge}; put('key', parcel)");
             for removal in ["del part['count']", "part.pop('count')", "part.popitem()"] {
                 let write = format_write(removal);
-                if !step.contains("hop") {
+                if !step.contains("hop") || merge.contains("items") {
                     assert_eq!(write_back("get('key')", CHANGE, &write), "conflict", "{write}");
                 }
                 assert_eq!(write_back("get('key')", "pass", &write), "written", "{write}");

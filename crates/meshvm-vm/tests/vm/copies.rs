@@ -615,6 +615,11 @@ fn copy_of_the_current_dict_is_a_reread_although_it_or_its_source_is_cleared() {
     for copy in
         ["dict(current)", "current.copy()", "{**current}", "current | {}", "Account(current)", "OrderedDict(current)"]
     {
+        for refill in ["value.update(stale.items())", "value.update(OrderedDict(stale))", "value = OrderedDict(stale)"]
+        {
+            let statement = format!("current = get('key'); value = {copy}; value.clear(); {refill}");
+            assert!(!has_conflict("{'weight': 1}", "{'weight': 1}", &statement), "{statement}");
+        }
         for usage in uses {
             let statement =
                 format!("taken = OrderedDict(stale); current = get('key'); value = {copy}; {usage}\n    value = taken");

@@ -24,7 +24,6 @@ use crate::io::{NEXT_TICK, RequestId, Timestamp};
 use crate::leader::atomic::Participant;
 use crate::leader::custody::Inbox;
 use crate::leader::failure::{Failure, check_length};
-use crate::leader::records::REPEAT_TIMEOUT;
 use crate::leader::tail::{
     Completion, Proposal, REQUEST_OVERHEAD_BYTES, StoredRestore, Tail, Writer, refuse_during_restore,
 };
@@ -35,6 +34,8 @@ use crate::token::{AttemptId, QueueKey};
 
 /// After this, a blocked request is refused with the reason, and its client tries again.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a refused request keeps its claim for that repeat.
+const REPEAT_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this, a request whose plan is still behind gets an empty page.
 const PLAN_TIMEOUT: Duration = Duration::from_millis(500);
 /// What a page counts for each record beyond its bytes.

@@ -33,8 +33,8 @@ use crate::token::{AttemptId, QueueKey};
 /// After this, a blocked batch is refused with the reason, and its client tries again. Until then, it keeps only its claims
 /// on keys that it has found locked, so one long holder does not keep other programs from the whole batch.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
-/// How long the other writers of its keys wait for the repeat of a refused request.
-pub(crate) const REPEAT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the other writers of its keys wait for the repeat of a refused batch.
+const REPEAT_TIMEOUT: Duration = Duration::from_secs(3);
 /// That doubles with each confirmation that came too late, up to this.
 const REPEAT_TIMEOUT_MAX: Duration = Duration::from_secs(24);
 /// How long the records of an outdated batch are kept for `ConfirmBatch`.

@@ -4,5 +4,5 @@ mod imports;
 mod partition_list;
 mod reads;
 
-pub(crate) use self::imports::{ImportBatch, Imports, REPEAT_TIMEOUT, open_import};
+pub(crate) use self::imports::{ImportBatch, Imports, open_import};
 pub(crate) use self::reads::{Reads, check_cursor, measure_record};
