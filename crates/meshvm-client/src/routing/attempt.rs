@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::select_all;
 use meshvm_protocol::{NodeId, ReplicaRole, Request, RequestError, Response, ShardId, ShardRequest};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::Client;
 use super::link::{PROBE_INTERVAL, PendingConnection};
@@ -54,6 +54,8 @@ pub(super) struct Attempt<'a> {
     pub shard: ShardId,
     pub node: NodeId,
     pub uses_gateway: bool,
+    /// The replica that forwards the request to `node`.
+    pub detour: Option<NodeId>,
     /// Whether unanswered probes end the attempt. A repeated one waits, in case the client's own link is slow.
     pub detects_disconnection: bool,
     /// The connection that carries the request, which its link may have replaced since. Unset with `uses_gateway`.
@@ -92,12 +94,11 @@ impl Attempt<'_> {
         let is_long_poll = request.is_long_poll();
         let delay =
             if is_long_poll { client.map().get_result_poll_timeout() + LONG_POLL_PROBE_DELAY } else { PROBE_DELAY };
-        let detour = *topology.nodes[&node].detour.lock().unwrap();
-        let (link, first_node, request) = match detour {
-            Some((gateway, end)) if end > Instant::now() && topology.nodes.contains_key(&gateway) => {
+        let (link, first_node, request) = match self.detour {
+            Some(gateway) => {
                 (topology.get_link(shard, gateway, &request), gateway, Request::Forward(node, shard, request))
             }
-            _ => (topology.get_link(shard, node, &request), node, Request::Shard(shard, request)),
+            None => (topology.get_link(shard, node, &request), node, Request::Shard(shard, request)),
         };
         // A node that answers other requests would also answer this one if it no longer led the shard.
         let wait_until_leader = |replica| async move {

@@ -65,12 +65,15 @@ impl Client {
                 attempt_timeout.min(self.shared.options.request_timeout.saturating_sub(stopwatch.read_elapsed()));
             let uses_gateway =
                 self.uses_gateways && shard != ShardId::METADATA && gateway_failure_count < GATEWAY_FAILURE_COUNT_MAX;
+            let detour = *topology.nodes[&node].detour.lock().unwrap();
+            let detour = detour.filter(|(gateway, end)| *end > Instant::now() && topology.nodes.contains_key(gateway));
             let attempt = Attempt {
                 client: self,
                 topology: &topology,
                 shard,
                 node,
                 uses_gateway,
+                detour: detour.map(|(gateway, _)| gateway),
                 detects_disconnection: !disconnected_nodes.contains(&node),
                 connection: Default::default(),
             };
@@ -105,9 +108,14 @@ impl Client {
                 }
                 Retry::Disconnected(_) | Retry::Unreachable => {
                     gateway_failure_count += 1;
-                    let had_detour = topology.nodes[&node].detour.lock().unwrap().take().is_some();
+                    // A detour that another request has installed meanwhile has not failed.
+                    topology.nodes[&node]
+                        .detour
+                        .lock()
+                        .unwrap()
+                        .take_if(|(gateway, _)| attempt.detour == Some(*gateway));
                     disconnected_nodes.remove(&node);
-                    disconnected_nodes.extend((!uses_gateway && !had_detour).then_some(node));
+                    disconnected_nodes.extend((!uses_gateway && attempt.detour.is_none()).then_some(node));
                     (None, None)
                 }
             };

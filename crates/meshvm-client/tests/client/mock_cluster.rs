@@ -147,13 +147,11 @@ impl MockCluster {
             };
             let mut state = self.lock_state();
             is_silent |= state.is_partitioned;
-            if is_silent {
+            if is_silent || state.node_cut_off_from_client == Some(node) {
                 state.dropped_launch_count += usize::from(
                     matches!(request, Request::Shard(_, request) if matches!(request.strip_fence(), ShardRequest::Launch { .. })),
                 );
-            } else if state.node_cut_off_from_client != Some(node)
-                && let Some((delay, response)) = state.answer_request(&self.map, node, request)
-            {
+            } else if let Some((delay, response)) = state.answer_request(&self.map, node, request) {
                 let (sender, delay) = (sender.clone(), delay + state.congestion_delay);
                 tokio::spawn(async move {
                     tokio::time::sleep(delay).await;

@@ -58,6 +58,21 @@ async fn leader_that_is_cut_off_from_the_client_is_reached_through_a_follower() 
 }
 
 #[tokio::test]
+async fn failure_of_a_direct_attempt_keeps_the_detour_of_another_request() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    launch_program(&client, "a").await.unwrap();
+    cluster.lock_state().node_cut_off_from_client = Some(NodeId(1));
+    let later_launch = async {
+        tokio::time::sleep(Duration::from_millis(2500)).await;
+        launch_program(&client, "a").await
+    };
+    tokio::try_join!(launch_program(&client, "a"), later_launch).unwrap();
+    let direct_attempt_count = cluster.lock_state().dropped_launch_count;
+    assert!(direct_attempt_count <= 2, "{direct_attempt_count} direct attempts");
+}
+
+#[tokio::test]
 async fn slow_leader_gets_the_launch_once() {
     let cluster = MockCluster::start().await;
     let client = cluster.connect().await;
