@@ -21,3 +21,8 @@ stall stores them as they arrive. `test_rows_in_transit_at_a_disconnect_overwrit
 No fix keeps the protocol. Until that end arrives, the node receives the same bytes as from a live client on a slow link, whose rows it
 must store. Only a round trip could tell them apart, and HTTP/1.1 has none within a request. A further `100 Continue` would make a
 dead client's kernel reset the connection, but it would not pass a proxy, and not every client accepts one.
+
+A second reader confirmed that argument for an import that does not stall and for proxies, with two corrections. Two kinds of stalled
+upload overwrote too, which [B416](bug-small-chunks-defeat-read-ahead.md) and [B441](bug-stalled-upload-on-slow-link.md) fix. And TLS 1.3 has a message
+that HTTP does not see, KeyUpdate, which would make a dead client's kernel reset the connection. That was not tried: it passes no proxy, and TLS libraries
+limit the number of such messages.

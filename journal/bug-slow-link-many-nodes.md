@@ -21,3 +21,12 @@ progress within the kernel's send buffer, which each connection drains at about 
 
 **Failed attempt:** `TCP_NOTSENT_LOWAT` of 4 KiB on client sockets, so that writes follow the link more closely. The import failed in the
 same way, with 224 connections instead of 296. So that buffer is not the only cause. Not tried: fewer concurrent transfers on a slow link.
+
+## B434: the same with `run`
+
+The independent test of clients and connectors saw a job of 1,400 inputs of 32 KB fail on 10 nodes at 1.5 Mbit/s. Two runs with a log of retries, in a debug
+build, completed but showed the cycle: about 200 attempts expired after 10 s, nearly all on connections that had moved a large frame within the last
+20 s, and were sent again on new ones. A few connections ended with `ETIMEDOUT`, so single flows stall for many seconds on the congested link.
+
+**Failed attempt:** `TCP_NOTSENT_LOWAT` of 16 KiB left 182 expiries and 142 connections, instead of 212 and 156 (one run each). Not tried: counting a transfer on any
+connection as progress of all requests, because a busy client's request to a hung leader would then never time out.

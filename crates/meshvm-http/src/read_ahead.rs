@@ -33,6 +33,9 @@ const READ_AHEAD_BYTES: usize = 48 << 20;
 const INITIAL_BACKLOG_BYTES: usize = 5 << 20;
 /// How long a read-ahead waits for the client in total. The time to decode its frames does not count.
 const READ_AHEAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// After a stall, the wait is extended by that time whenever it has brought this many bytes, as a backlog on a slow link does.
+const EXTENSION_BYTES_MIN: usize = 64 << 10;
+const EXTENDED_READ_AHEAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client is a slow feed once the wait for its next `SLOW_FEED_BYTES` exceeds this. Its first row is due within a second.
 const SLOW_FEED_TIMEOUT: Duration = Duration::from_millis(500);
 const SLOW_FEED_BYTES: usize = 256 << 10;
@@ -241,17 +244,23 @@ impl<'a> BodyForwarder<'a> {
         const WRITE_BYTES_MIN: usize = 64 << 10;
         let (mut byte_count, mut wait_time, mut buffer) = (0, Duration::ZERO, Vec::new());
         let (started_at, mut follows_stall) = (Instant::now(), false);
+        let (mut wait_time_max, mut extension_offset) = (READ_AHEAD_TIMEOUT, 0);
         loop {
             self.note_poll();
             if std::mem::take(&mut self.has_stalled) {
                 (byte_count, wait_time, follows_stall) = (0, Duration::ZERO, true);
+                (wait_time_max, extension_offset) = (READ_AHEAD_TIMEOUT, 0);
+            }
+            if follows_stall && wait_time >= wait_time_max && byte_count - extension_offset >= EXTENSION_BYTES_MIN {
+                wait_time_max = EXTENDED_READ_AHEAD_TIMEOUT.min(wait_time + READ_AHEAD_TIMEOUT);
+                extension_offset = byte_count;
             }
             // A live client that sends faster than this node decodes causes no wait.
             let has_passed_backlog = byte_count >= INITIAL_BACKLOG_BYTES && started_at.elapsed() >= READ_AHEAD_TIMEOUT;
             if !follows_stall && (has_passed_backlog || self.slow_feed_detector.is_slow()) {
                 break;
             }
-            if byte_count >= READ_AHEAD_BYTES || wait_time >= READ_AHEAD_TIMEOUT || !self.spool.quota.has_room() {
+            if byte_count >= READ_AHEAD_BYTES || wait_time >= wait_time_max || !self.spool.quota.has_room() {
                 break;
             }
             let wait_start = self.wait_clock.get_wait_time();
@@ -344,5 +353,21 @@ async fn first_read_ahead_is_short_only_for_a_slow_feed() {
             assert!(frame_counts.len() < 10, "{frame_counts:?} frames of {frame_bytes} bytes");
             frame_counts.push(count_frames_before_first_answer(frame_bytes).await);
         }
+    }
+}
+
+#[tokio::test]
+async fn read_ahead_after_a_stall_follows_a_backlog_on_a_slow_link() {
+    let directory = tempfile::tempdir().unwrap();
+    let quota = SpoolQuota::new(directory.path().to_owned());
+    for (frame_bytes, frame_count, expected) in [(EXTENSION_BYTES_MIN, 40, true), (40, 160, false)] {
+        let frames = futures_util::stream::iter(0..frame_count).then(move |_| async move {
+            sleep(Duration::from_millis(50)).await;
+            io::Result::Ok(vec![b'\n'; frame_bytes])
+        });
+        let mut forwarder = BodyForwarder::new(Body::from_stream(frames), ReadWaitClock::default(), &quota);
+        forwarder.has_stalled = true;
+        assert!(forwarder.read_ahead(Duration::ZERO).await.is_ok());
+        assert_eq!(forwarder.frames.is_done(), expected, "frames of {frame_bytes} bytes");
     }
 }
