@@ -13,7 +13,8 @@ use crate::{Result, parse_variant};
 /// A program with more text can take seconds and hundreds of megabytes to compile, so smaller ones do not wait for it.
 const SMALL_PROGRAM_BYTES_MAX: usize = 32 << 10;
 static SMALL_PROGRAM_COMPILERS: Semaphore = Semaphore::const_new(2);
-static LARGE_PROGRAM_COMPILERS: Semaphore = Semaphore::const_new(2);
+/// Two of the largest sources together would exceed the default memory budget of a node.
+static LARGE_PROGRAM_COMPILERS: Semaphore = Semaphore::const_new(1);
 
 #[derive(Clone, Debug, Default, PartialEq, serde::Serialize, clap::Args)]
 pub struct DefinitionArguments {

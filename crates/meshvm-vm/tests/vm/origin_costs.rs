@@ -279,3 +279,23 @@ fn small_copies_of_records_take_no_more_state_than_without_put() {
     return len(rows)";
     assert_eq!(format_result(&Runner::new(&format!("{HEADER}{body}")).run("null")), "110000");
 }
+
+#[test]
+#[should_panic(expected = "state is large")]
+fn kept_records_take_no_more_state_than_without_put() {
+    let [with_put, without_put] = ["put", "update"].map(|function| {
+        let mut runner = Runner::new(&format!(
+            "
+from meshvm import hop, scan, {function} as write
+def main(request):
+    hop('a')
+    kept = [record for _, record in scan()]
+    hop('b')
+    write('summary', {{'count': len(kept)}})"
+        ));
+        runner.partitions.insert("a".to_owned(), crate::support::new_manifest(200));
+        runner.run("null");
+        measure_heap(&runner.states[1])
+    });
+    assert!(with_put <= without_put, "state is large: {with_put} bytes instead of {without_put}");
+}

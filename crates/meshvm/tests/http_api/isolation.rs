@@ -160,7 +160,16 @@ fn stalled_parquet_downloads_block_no_other_download() {
 #[test]
 #[should_panic(expected = "compiling exceeded the memory budget")]
 fn compiling_the_largest_sources_stays_within_the_memory_budget() {
-    let node_arguments = vec!["--memory-budget=256MiB".to_owned()];
+    check_compiler_memory(1, 256);
+}
+
+#[test]
+fn compiling_several_large_sources_stays_within_the_default_memory_budget() {
+    check_compiler_memory(4, 512);
+}
+
+fn check_compiler_memory(request_count: usize, budget_mebibytes: u64) {
+    let node_arguments = vec![format!("--memory-budget={budget_mebibytes}MiB")];
     let test = &TestCluster::start(ClusterOptions { node_arguments, ..ClusterOptions::new(3) });
     let read_peak_bytes = || {
         let health = test.wait_for_health("node 1 answers", |health| !health.nodes[0].gauges.is_empty());
@@ -168,7 +177,11 @@ fn compiling_the_largest_sources_stays_within_the_memory_budget() {
     };
     let source = format!("b=1\ndef f():\n{}def main(_): pass", " with b:yield\n".repeat(32_000));
     let initial_bytes = read_peak_bytes();
-    send_request(test, 0, "POST /v1/check", &json!({"source": source}).to_string());
+    std::thread::scope(|scope| {
+        for _ in 0..request_count {
+            scope.spawn(|| send_request(test, 0, "POST /v1/check", &json!({"source": source}).to_string()));
+        }
+    });
     let added_bytes = read_peak_bytes() - initial_bytes;
-    assert!(added_bytes < 256 << 20, "compiling exceeded the memory budget: {added_bytes} bytes");
+    assert!(added_bytes < budget_mebibytes << 20, "compiling exceeded the memory budget: {added_bytes} bytes");
 }
