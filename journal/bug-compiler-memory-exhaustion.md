@@ -20,3 +20,7 @@ lower limit on constructs cannot help. Not tried: generating code statement by s
 
 A child process was measured with `meshvm check`, and not built into the node. It peaks at 371 MiB, which a container's limit counts like the node's own memory.
 With `RLIMIT_DATA` at 256 MiB it panics while it maps its stack.
+
+A process now compiles one source above 32 KiB at a time, instead of two. Four concurrent requests with the worst source add 336 to 365 MiB
+instead of 629, which fits the default budget of 512 MiB. They take 5.0 s instead of 3.0 s. Test:
+`compiling_several_large_sources_stays_within_the_default_memory_budget`. One such source still exceeds a budget of 256 MiB, so no reservation could admit it.

@@ -15,3 +15,5 @@
 - **Open:** The limit bounds the cost of B386, but does not remove it. In a debug build, its job takes 30 s of CPU and writes 852 MB,
   against 3.1 s and 57 MB with `update`; that of B360 takes 26 s and 424 MB. A check against n records needs state in proportion
   to n, so a lower limit would only trade this cost for lost updates. Expected failure: `origins_of_a_small_value_leave_the_state_small`.
+- **Failed attempt:** A profile of B386's job is flat: the largest symbol is `memmove` with 8%, and the rest is spread over the trie, the
+  rereads, the collector, packing and the log. The cheaper set of [B435](bug-kept-records-double-cpu.md) gave 44 s of CPU instead of 46 s, against 4 s with `update`.
