@@ -213,7 +213,11 @@ impl Client {
 
     async fn load_records(&self, id: BackupId, records: Source, loaded_shards: &BTreeSet<ShardId>) -> Result<()> {
         let (options, progress) = (FileOptions::default(), ImportProgress::default());
-        self.import_source(records, &options, &progress, Some(id), loaded_shards).await.map(drop)
+        match self.import_source(records, &options, &progress, Some(id), loaded_shards).await {
+            // Their advice is an import, which would not complete the restore, and could overwrite later writes.
+            Err(ClientError::ImportFailed { cause, .. } | ClientError::PartialImport { cause, .. }) => Err(*cause),
+            outcome => outcome.map(drop),
+        }
     }
 
     /// A deleted job has no programs, so nothing else would show a recovery that the catalog has lost it.

@@ -461,3 +461,13 @@ fn read_backup_id(backup: &str) -> BackupId {
     let manifest: Value = serde_json::from_slice(&std::fs::read(format!("{backup}/backup.json")).unwrap()).unwrap();
     BackupId(manifest["id"].as_u64().unwrap())
 }
+
+#[test]
+fn failed_restore_does_not_advise_an_import() {
+    let bank = Bank::start_with_shards(1);
+    let id = read_backup_id(&bank.create_backup("backup"));
+    let records = Source::from_reader("the records", &b"{\"partition\": \"p\", \"key\": \"k\", \"value\": 1}\n{"[..]);
+    let restore = bank.client.restore_records(id, RestoreRun { number: 1, scope: RestoreScope::Records }, records);
+    let message = bank.runtime.block_on(restore).unwrap_err().to_string();
+    assert!(message.contains("line 2") && !message.contains("again"), "{message}");
+}
