@@ -179,7 +179,7 @@ impl DataDirectory {
 
     /// Call before the log is opened.
     pub fn detect_copy(&self) -> io::Result<Option<CopiedDirectory>> {
-        CopiedDirectory::detect(&self.path, &self.log_path())
+        CopiedDirectory::detect(&self.path, &self.log_path(), &self.store_path())
     }
 }
 

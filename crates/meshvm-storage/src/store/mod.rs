@@ -174,6 +174,11 @@ impl Store {
         }
     }
 
+    /// Whether the store in `directory` has been large enough to save its page hashes, which takes a checkpoint.
+    pub(crate) fn has_saved_hashes(directory: &Path) -> bool {
+        directory.join(HASH_FILE).metadata().is_ok_and(|file| file.len() > 0)
+    }
+
     pub(crate) fn exists(directory: &Path) -> io::Result<bool> {
         let data_path = directory.join(DATA_FILE);
         match data_path.metadata() {

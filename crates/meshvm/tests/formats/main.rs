@@ -16,6 +16,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener};
 use std::path::{Path, PathBuf};
 use std::process::Child;
+use std::time::{Duration, SystemTime};
 
 use meshvm_admin::{ClusterOptions, Monitor, find_private_addresses, wait_until};
 use meshvm_core::DISK_FORMAT_VERSION;
@@ -76,6 +77,13 @@ impl RestoredCluster {
         // With their old modification times, the log files would count as copies, and wait for `accept-disks`.
         archive.set_preserve_mtime(false);
         archive.unpack(sandbox.scope.directory()).unwrap();
+        // So would a log and a large store whose writes have ended before the other's creation.
+        let end_time = SystemTime::now() + Duration::from_secs(1);
+        for name in (1..=NODE_COUNT).flat_map(|node| ["wal", "store"].map(|name| format!("node-{node}/{name}"))) {
+            for file in sandbox.get_path(&name).read_dir().unwrap() {
+                File::open(file.unwrap().path()).unwrap().set_modified(end_time).unwrap();
+            }
+        }
         let metadata = meshvm_storage::read_metadata(&sandbox.get_path("node-1")).unwrap().unwrap();
         let (addresses, address_lock, credentials, credentials_option) = if metadata.format_version == 1 {
             (replace_addresses(&sandbox), None, None, "")

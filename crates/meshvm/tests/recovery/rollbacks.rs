@@ -125,7 +125,7 @@ fn disks_that_are_restored_in_place_need_a_witness_or_the_operator() {
     assert_restored_disks_need_the_operator(RESTORE_IN_PLACE);
 }
 
-/// B403: `cp -r` gives the log files ordinary times, and releases up to 0.2.0 wrote no `origin`.
+/// B403: releases up to 0.2.0 wrote no `origin`, and the times of a small store do not show a `cp -r`.
 #[test]
 #[should_panic(expected = "the cluster serves without a finished job")]
 fn plain_copies_without_an_origin_need_the_operator() {
