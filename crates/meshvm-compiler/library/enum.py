@@ -80,7 +80,8 @@ class EnumType(type):
         for base in cls.__bases__:
             if isinstance(base, EnumType) and base._member_map_:
                 raise TypeError(f"<enum {cls.__name__!r}> cannot extend {base!r}")
-            if not isinstance(base, EnumType) and (base.__init__, base.__new__) != (object.__init__, object.__new__):
+            constructor = get_builtin_base(base).__init__, object.__new__
+            if not isinstance(base, EnumType) and (base.__init__, base.__new__) != constructor:
                 refuse(f"an enum cannot derive from {base.__name__}, which has a constructor; define that in the enum")
         # A builtin base precedes `Enum`, but does not decide how members are shown.
         base = get_builtin_base(cls)

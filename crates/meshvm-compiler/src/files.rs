@@ -231,7 +231,7 @@ fn list_reassigned_submodules<'a>(
     names
 }
 
-/// Returns whether each file may be part of a cycle of imports: a cycle reaches it, and it imports such a file.
+/// Returns whether each file may be part of a cycle of imports: a cycle reaches it, and it reaches a cycle.
 pub(crate) fn find_circular_files(files: &[SourceFile]) -> Vec<bool> {
     let indexes: BTreeMap<_, _> = files.iter().enumerate().map(|(index, file)| (&file.name, index)).collect();
     let list_imports = |index: usize| {
@@ -246,17 +246,27 @@ pub(crate) fn find_circular_files(files: &[SourceFile]) -> Vec<bool> {
         let names = imported_names.iter().filter(move |name| !started_names.contains(name.as_str()));
         names.filter_map(|name| indexes.get(name).copied()).filter(move |imported| *imported != index)
     };
-    let mut importer_counts = vec![0_usize; files.len()];
-    (0..files.len()).flat_map(list_imports).for_each(|index| importer_counts[index] += 1);
-    let mut pending: Vec<_> = (0..files.len()).filter(|index| importer_counts[*index] == 0).collect();
-    while let Some(importer) = pending.pop() {
-        for index in list_imports(importer) {
-            importer_counts[index] -= 1;
-            pending.extend((importer_counts[index] == 0).then_some(index));
+    let imports: Vec<Vec<_>> = (0..files.len()).map(|index| list_imports(index).collect()).collect();
+    let mut importers = vec![Vec::new(); files.len()];
+    for (importer, indexes) in imports.iter().enumerate() {
+        indexes.iter().for_each(|index| importers[*index].push(importer));
+    }
+    let [is_reached, reaches_cycle] = [imports, importers].map(|edges| find_nodes_below_cycles(&edges));
+    is_reached.into_iter().zip(reaches_cycle).map(|(is_reached, reaches_cycle)| is_reached && reaches_cycle).collect()
+}
+
+/// Returns whether a cycle reaches each node of the graph that has the successors `edges[node]`.
+fn find_nodes_below_cycles(edges: &[Vec<usize>]) -> Vec<bool> {
+    let mut predecessor_counts = vec![0_usize; edges.len()];
+    edges.iter().flatten().for_each(|node| predecessor_counts[*node] += 1);
+    let mut pending: Vec<_> = (0..edges.len()).filter(|node| predecessor_counts[*node] == 0).collect();
+    while let Some(predecessor) = pending.pop() {
+        for &node in &edges[predecessor] {
+            predecessor_counts[node] -= 1;
+            pending.extend((predecessor_counts[node] == 0).then_some(node));
         }
     }
-    let is_reached = |index: usize| importer_counts[index] > 0;
-    (0..files.len()).map(|index| is_reached(index) && list_imports(index).any(is_reached)).collect()
+    predecessor_counts.into_iter().map(|count| count > 0).collect()
 }
 
 /// Returns the modules that `source` imports, directly or indirectly. `read_file` returns the text at a relative path,

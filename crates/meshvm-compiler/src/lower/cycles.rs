@@ -8,6 +8,7 @@ use ruff_text_size::Ranged;
 use super::Lowerer;
 use super::scope::{ScopeKind, Symbol};
 use super::submodules::build_refusal;
+use super::unit::Origin;
 use crate::ir::{Constant, Expression, ExpressionKind, Statement, StatementKind};
 use crate::source::Result;
 
@@ -53,9 +54,24 @@ impl<'a> Lowerer<'a> {
         }
     }
 
-    /// Returns `value`, the read of a variable. If that is unassigned, the result runs `failure`, which must not return.
-    fn replace_name_error(&mut self, value: Expression, failure: Statement) -> Expression {
+    /// Returns `value`, the read of the variable `name` of `module`. If that is unassigned, the result raises `class`, unless
+    /// CPython may find the name elsewhere.
+    fn replace_name_error(&mut self, module: &str, name: &str, value: Expression, class: &str) -> Expression {
         let (line, [result, exception]) = (value.line, ["value", "exception"].map(|name| self.create_temporary(name)));
+        let has_fallback = self.find_file(module).is_some_and(|index| {
+            self.enter_unit(Origin::File(index), |lowerer| lowerer.find_symbol("__getattr__").is_some())
+        });
+        let failure = if has_fallback || self.is_own_module(&format!("{module}.{name}")) {
+            let message =
+                format!("`{module}.{name}` is unassigned, and hides a submodule or `__getattr__`; assign it first");
+            Statement::evaluate(build_refusal(message, line))
+        } else {
+            let message = match class {
+                "ImportError" => format!("cannot import name '{name}' from '{module}'"),
+                _ => format!("module '{module}' has no attribute '{name}'"),
+            };
+            Statement::raise_builtin(class, vec![Constant::Str(message.into()).at_line(line)], line)
+        };
         let (body, handler) = (vec![Statement::assign(result, value)], vec![failure]);
         let body = vec![StatementKind::Try { body, exception, handler, otherwise: Vec::new() }.at_line(line)];
         ExpressionKind::Block { locals: vec![result], body, result }.at_line(line)
@@ -63,19 +79,10 @@ impl<'a> Lowerer<'a> {
 
     /// Returns `value`, which `from module import name` reads. An unassigned variable then raises `ImportError`.
     pub(super) fn check_imported_value(&mut self, module: &str, name: &str, value: Expression) -> Expression {
-        let line = value.line;
         if !matches!(value.kind, ExpressionKind::Variable(_)) || !self.is_own_module(module) {
             return value;
         }
-        let failure = if self.is_own_module(&format!("{module}.{name}")) {
-            let message =
-                format!("the variable `{module}.{name}` is unassigned, and hides the module; rename one of them");
-            Statement::evaluate(build_refusal(message, line))
-        } else {
-            let message = Constant::Str(format!("cannot import name '{name}' from '{module}'").into());
-            Statement::raise_builtin("ImportError", vec![message.at_line(line)], line)
-        };
-        self.replace_name_error(self.check_submodule_read(value), failure)
+        self.replace_name_error(module, name, self.check_submodule_read(value), "ImportError")
     }
 
     /// Returns the value of the name or module member `path`, which refers to `symbol`.
@@ -90,9 +97,7 @@ impl<'a> Lowerer<'a> {
             && let Some(Symbol::Module(module)) = self.resolve_path(&attribute.value)?
             && self.is_own_module(&module)
         {
-            let message = Constant::Str(format!("module '{module}' has no attribute '{}'", attribute.attr).into());
-            let failure = Statement::raise_builtin("AttributeError", vec![message.at_line(line)], line);
-            value = self.replace_name_error(value, failure);
+            value = self.replace_name_error(&module, &attribute.attr, value, "AttributeError");
         }
         Ok(self.check_early_read(path, value))
     }

@@ -229,6 +229,11 @@ impl Lowerer<'_> {
         let id = self.reserve_function();
         self.enter_unit(Origin::Library("_methods"), |lowerer| lowerer.lower_definition(id, definition))
             .expect("_methods.py is valid");
+        if owner == "int" && name != "__repr__" {
+            self.module.fallbacks.shift_insert(0, format!("bool.{name}"), id);
+        }
+        // The VM takes the first match, which must not be `any.name`.
+        self.module.fallbacks.shift_insert(0, registered_name, id);
         let receiver = self.module.functions[id.0].locals[0];
         let [owner, name] = [Constant::Builtin(owner.into()), Constant::Str(name.into())];
         let operands = vec![receiver.read_at(0), owner.clone().at_line(0)];
@@ -237,8 +242,6 @@ impl Lowerer<'_> {
         let rejection = self.call_library("_borrowed_methods", "call_borrowed_method", arguments, 0);
         let check = Statement::run_if(is_instance.negate(), vec![Statement::evaluate(rejection)]);
         self.module.functions[id.0].body.insert(0, check);
-        // The VM takes the first match, which must not be `any.name`.
-        self.module.fallbacks.shift_insert(0, registered_name, id);
     }
 
     fn register_function(&mut self, registered_name: &str, module: &str, name: &str) {

@@ -59,6 +59,7 @@ pub(crate) fn lower_program(
         linker: Linker::default(),
         cleanup_generators: FxHashSet::default(),
         submodule_variables: IndexMap::new(),
+        aliased_variables: IndexMap::new(),
         unknown_attributes: Vec::new(),
         refusals: Vec::new(),
     };
@@ -92,6 +93,8 @@ struct Lowerer<'a> {
     cleanup_generators: FxHashSet<FunctionId>,
     /// The variables of packages that a submodule may replace, with its dotted name.
     submodule_variables: IndexMap<VariableId, String>,
+    /// Likewise for those that replace a submodule which has an alias, and are unassigned until then.
+    aliased_variables: IndexMap<VariableId, String>,
     /// The uses of attributes that no builtin type has, with the index of their file.
     unknown_attributes: Vec<(usize, &'a Identifier)>,
     refusals: Vec<Refusal>,

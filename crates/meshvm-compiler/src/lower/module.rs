@@ -132,7 +132,7 @@ impl<'a> Lowerer<'a> {
 
     fn lower_top_level(&mut self, index: usize) -> Vec<Statement> {
         self.units[index].phase = Phase::Lowered;
-        let mut body = self.initialize_shadowed_builtins();
+        let mut body = self.initialize_shadowed_builtins(index);
         for (statement, definition) in std::mem::take(&mut self.units[index].statements) {
             match (statement, definition) {
                 (Stmt::FunctionDef(function), Some(Symbol::Constant(Constant::Function(id)))) => {
@@ -187,6 +187,11 @@ impl<'a> Lowerer<'a> {
                 binding_counts.get(name) == Some(&1) && first_reads.get(name).is_none_or(|&first| first > index)
             };
             let is_import = matches!(statement, Stmt::Import(_) | Stmt::ImportFrom(_));
+            if file_index != MAIN_FILE && (is_import || get_defined_name(statement).is_some()) {
+                let names = Bindings::of_statements([statement]).binding_counts.into_keys();
+                let is_defined = |name: &&str| is_import || get_defined_name(statement) == Some(name);
+                self.units[file_index].final_names.extend(names.filter(is_defined).filter(|name| is_constant(name)));
+            }
             let keeps_variables = is_read_early || (keeps_definitions && !is_import);
             let definition = self.declare_constants(statement, is_constant, keeps_variables);
             self.units[file_index].statements.push((statement, definition));
@@ -262,12 +267,13 @@ impl<'a> Lowerer<'a> {
     }
 
     /// Replaces the variable `name` with `symbol`. Another file of a cycle may run before `statement`, so it keeps reading
-    /// the variable.
+    /// the variable. So does the check of an alias.
     fn define_constant(&mut self, name: &'a str, symbol: Symbol, statement: &'a Stmt) {
         let is_exported = matches!(symbol, Symbol::Constant(_) | Symbol::Variable(_));
         let is_cleanup_generator = self.is_cleanup_generator(&symbol);
         if let Some(Symbol::Variable(variable)) = self.get_scope().symbols.insert(name, symbol)
-            && let Some(index) = self.get_file_index().filter(|index| is_exported && self.units[*index].is_circular)
+            && let Some(index) = self.get_file_index().filter(|_| is_exported)
+            && (self.units[index].is_circular || self.aliased_variables.contains_key(&variable))
         {
             self.get_variable(variable).is_cleanup_generator = is_cleanup_generator;
             self.units[index].exported_variables.insert(name, (variable, statement));
@@ -314,8 +320,9 @@ impl<'a> Lowerer<'a> {
     }
 
     /// An unassigned global falls back to the builtin of the same name, as in `max = max(limits)`.
-    fn initialize_shadowed_builtins(&mut self) -> Vec<Statement> {
-        let symbols = self.get_scope().symbols.clone();
+    fn initialize_shadowed_builtins(&mut self, index: usize) -> Vec<Statement> {
+        let mut symbols = self.get_scope().symbols.clone();
+        symbols.retain(|name, _| !self.units[index].final_names.contains(name));
         let initializations = symbols.into_iter().filter_map(|(name, symbol)| match symbol {
             Symbol::Variable(variable) if !self.get_variable(variable).is_stable() => {
                 self.assign_builtin(variable, name)

@@ -30,10 +30,10 @@ impl Lowerer<'_> {
         let module = format!("{}.{name}", self.get_module_name());
         let is_aliased = self.survey.aliased_names.contains(module.as_str());
         let Reassignments { possible, certain, .. } = self.get_reassignments(index);
-        // What an alias refers to also depends on when its import runs.
-        let is_certain = certain.contains_key(name) && binding_count == 1 && !is_aliased;
-        if possible.contains_key(name) && !is_certain && self.is_own_module(&module) {
-            self.submodule_variables.insert(variable, module);
+        let is_certain = certain.contains_key(name) && binding_count == 1;
+        if possible.contains_key(name) && (!is_certain || is_aliased) && self.is_own_module(&module) {
+            let variables = if is_certain { &mut self.aliased_variables } else { &mut self.submodule_variables };
+            variables.insert(variable, module);
         }
     }
 
@@ -42,12 +42,14 @@ impl Lowerer<'_> {
         let index = self.find_file(package)?;
         self.get_reassignments(index).possible.get(name)?;
         self.declare_file(index);
-        self.submodule_variables.iter().find(|(_, other)| *other == module).map(|(variable, _)| *variable)
+        let mut variables = self.submodule_variables.iter().chain(&self.aliased_variables);
+        variables.find(|(_, other)| *other == module).map(|(variable, _)| *variable)
     }
 
     /// Returns the last statement of the top level of the current file, if its package has a variable of its name.
     pub(super) fn bind_submodule(&mut self) -> Option<Statement> {
-        Some(Statement::assign(self.find_submodule_variable(self.get_module_name())?, get_marker(0)))
+        let variable = self.find_submodule_variable(self.get_module_name())?;
+        self.submodule_variables.contains_key(&variable).then(|| Statement::assign(variable, get_marker(0)))
     }
 
     /// Returns `value`, with a check if it is a variable that may stand for a submodule.
@@ -70,8 +72,12 @@ impl Lowerer<'_> {
         let (package, name) = alias.name.rsplit_once('.')?;
         let message =
             format!("`{}` is a variable here, not the module; write `from {package} import {name}`", alias.name);
-        let is_variable = variable.read_at(line).compare_with(CompareOperator::IsNot, get_marker(line));
-        let body = vec![Statement::run_if(is_variable, vec![Statement::evaluate(build_refusal(message, line))])];
+        let mut body = vec![Statement::evaluate(build_refusal(message, line))];
+        // Until its first assignment, a global can hold the builtin of its name.
+        let builtin = self.link_builtin(name).and_then(|symbol| Self::convert_symbol(symbol, alias.range).ok());
+        for value in builtin.map(|builtin| builtin.at_line(line)).into_iter().chain([get_marker(line)]) {
+            body = vec![Statement::run_if(variable.read_at(line).compare_with(CompareOperator::IsNot, value), body)];
+        }
         // The variable can be unassigned during the import of the module, which CPython then binds too.
         let exception = self.create_temporary("exception");
         Some(StatementKind::Try { body, exception, handler: Vec::new(), otherwise: Vec::new() }.at_line(line))

@@ -3,6 +3,7 @@
 use indexmap::IndexMap;
 use ruff_python_ast::Stmt;
 use ruff_text_size::TextSize;
+use rustc_hash::FxHashSet;
 
 use super::scope::{Scope, ScopeKind, Symbol};
 use super::{FunctionContext, Lowerer};
@@ -34,6 +35,8 @@ pub(super) struct Unit<'a> {
     pub(super) interruptible_offset: Option<TextSize>,
     /// For each module that a function may use before the top level has bound it, a variable that is unassigned until then.
     pub(super) import_flags: IndexMap<&'a str, VariableId>,
+    /// The names with one assignment, which precedes every read of this file. They never hold the builtin of their name.
+    pub(super) final_names: FxHashSet<&'a str>,
     /// The result of `get_reassignments`, once it is needed.
     pub(super) reassigned_submodules: Option<Reassignments<'a>>,
     /// False after `from __future__ import annotations`.
@@ -60,6 +63,7 @@ impl Unit<'_> {
             exported_variables: IndexMap::new(),
             interruptible_offset: None,
             import_flags: IndexMap::new(),
+            final_names: FxHashSet::default(),
             reassigned_submodules: None,
             evaluates_annotations: true,
             statements: Vec::new(),

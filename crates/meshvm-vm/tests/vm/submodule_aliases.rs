@@ -106,3 +106,22 @@ fn alias_cannot_pass_through_a_package_that_a_variable_has_replaced() {
     let outcome = Runner::with_modules("import shop.util.text as text\ndef main(request): pass", &modules).run("null");
     assert!(outcome.error.is_some(), "the module was bound");
 }
+
+#[test]
+fn alias_is_the_module_while_that_runs_although_it_has_the_name_of_a_builtin() {
+    for package in ["from .filter import filter", "if __name__:\n    from .filter import filter"] {
+        let modules = [("shop/__init__.py", package), ("shop/filter.py", "import shop.filter as own\nfilter = 1")];
+        let outcome = Runner::with_modules("import shop\ndef main(request): return shop.filter", &modules).run("null");
+        assert_eq!(format_result(&outcome), "1", "{package}");
+    }
+}
+
+#[test]
+fn loop_closes_the_generator_of_a_package_whose_module_has_an_alias() {
+    let modules = [
+        ("shop/__init__.py", "import shop.rows as source\nfrom .rows import rows"),
+        ("shop/rows.py", "def rows():\n    try:\n        yield 7\n    finally:\n        pass"),
+    ];
+    let source = "from shop import rows\ndef main(request):\n    for row in rows():\n        return row";
+    assert_eq!(format_result(&Runner::with_modules(source, &modules).run("null")), "7");
+}

@@ -307,3 +307,71 @@ def main(request):
     return [len(list(group)) for _, group in groupby(zones)], deque(zones).count(zones[2]), zones[2] in deque(zones)";
     assert_eq!(crate::support::format_result(&crate::support::Runner::new(source).run("null")), "[[3],3,true]");
 }
+
+#[test]
+fn unassigned_member_with_the_name_of_a_builtin_is_not_that_builtin() {
+    for (read, class) in [("from a import round", "ImportError"), ("round = a.round", "AttributeError")] {
+        let reader = format!("import a\ntry:\n    {read}\nexcept {class}:\n    round = 3");
+        let modules = [("a.py", "import b\ndef round(): pass"), ("b.py", &reader)];
+        let outcome = Runner::with_modules("import a, b\ndef main(_): return b.round", &modules).run("null");
+        assert_eq!(format_result(&outcome), "3", "{read}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the builtin was imported")]
+fn member_that_a_branch_assigns_is_not_the_builtin_of_its_name() {
+    let modules = [("a.py", "if not __name__:\n    round = 3")];
+    let outcome = Runner::with_modules("from a import round\ndef main(_): pass", &modules).run("null");
+    assert!(outcome.error.is_some(), "the builtin was imported");
+}
+
+#[test]
+fn unassigned_member_that_cpython_finds_elsewhere_raises_no_catchable_error() {
+    let lazy = "def __getattr__(name):\n    global rates\n    rates = 1\n    return rates";
+    for modules in
+        [[("shop/__init__.py", "if not __name__:\n    rates = 1"), ("shop/rates.py", "")], [("shop.py", lazy); 2]]
+    {
+        for read in ["from shop import rates", "shop.rates"] {
+            let source = format!(
+                "import shop\ntry:\n    {read}\nexcept (ImportError, AttributeError):\n    pass\ndef main(_):\n    from shop import rates"
+            );
+            let error = Runner::with_modules(&source, &modules).run("null").error.unwrap();
+            assert_eq!((error.type_name.as_str(), error.traceback[0].line), ("UnsupportedError", 3), "{read}");
+        }
+    }
+}
+
+#[test]
+fn module_below_a_cycle_keeps_its_constants() {
+    let reader = "from config import LIMIT\ndef read_rows(limit=LIMIT):\n    try:\n        yield limit\n    finally:\n        pass";
+    let modules = [
+        ("a.py", "import b, reader"),
+        ("b.py", "import a"),
+        ("reader.py", reader),
+        ("config.py", "import units\nLIMIT = 7"),
+        ("units.py", ""),
+    ];
+    let source = "import a, reader\ndef main(_):\n    for row in reader.read_rows():\n        return row";
+    assert_eq!(format_result(&Runner::with_modules(source, &modules).run("null")), "7");
+}
+
+#[test]
+#[should_panic(expected = "a generator was left")]
+fn loop_closes_a_generator_whose_default_is_a_constant_of_its_cycle() {
+    let reader = "from config import LIMIT\ndef read_rows(limit=LIMIT):\n    try:\n        yield limit\n    finally:\n        pass";
+    let modules = [("reader.py", reader), ("config.py", "LIMIT = 7\ndef load():\n    import reader")];
+    let source = "import reader\ndef main(_):\n    for row in reader.read_rows():\n        return row";
+    assert_eq!(format_result(&Runner::with_modules(source, &modules).run("null")), "7");
+}
+
+#[test]
+fn method_that_is_passed_as_a_value_keeps_its_identity_in_enums_and_bool() {
+    let result = evaluate(&join_statements(&[
+        "from enum import Enum",
+        "initialize = dict.__init__",
+        "class Tariff(dict, Enum): EXPRESS = {'rate': 3}",
+        "return Tariff.EXPRESS.value, bool.__hash__ is int.__hash__, bool.__repr__ is int.__repr__",
+    ]));
+    assert_eq!(result, r#"[{"rate":3},true,false]"#);
+}
