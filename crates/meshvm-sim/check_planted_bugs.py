@@ -126,6 +126,10 @@ BUGS = {
         (Edit("node/checkpoint.rs", "&& replica.durability == Durability::Durable", ""),),
         test_name="crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica",
     ),
+    "call-trusts-a-search-of-another-history": Bug(
+        (Edit("leader/requests.rs", "history == context.get_history_id()", "history == history"),),
+        test_name="call_searches_again_after_a_rollback",
+    ),
     "forged-receipt-stalls-a-shard": Bug(
         (Edit("state/receipts.rs", "== u128::from_le_bytes(receipt.code)", "> 0"),),
         test_name="only_the_authentic_receipt_of_a_lost_launch_stalls_its_shard",

@@ -100,7 +100,7 @@ impl Client {
             // The launch is durable, so the home only compares `input_hash`.
             launch.packed_input = Bytes::new();
         }
-        let call = Box::new(Call { job: *job, launch, definition: None, searched_indexes: None });
+        let call = Box::new(Call { job: *job, launch, definition: None, searched_indexes: None, history: None });
         Ok(client.poll_latest_result(options.job_id.clone(), home, call, definition.clone()))
     }
 
@@ -200,7 +200,9 @@ impl Client {
                 Response::Results(results, _) if results.len() == 1 => {
                     return ResultBatch::unpack_from(&mut results.into_iter().map(|result| (result, None)).collect());
                 }
-                Response::CallPending { searched_indexes } => call.searched_indexes = Some(searched_indexes),
+                Response::CallPending { searched_indexes, history } => {
+                    (call.searched_indexes, call.history) = (Some(searched_indexes), history)
+                }
                 Response::JobDefinition(None) if call.definition.is_none() => {
                     call.definition = Some(definition.clone())
                 }

@@ -242,6 +242,8 @@ pub struct Call {
     pub definition: Option<JobDefinition>,
     /// From the last `CallPending`.
     pub searched_indexes: Option<Range<u64>>,
+    /// From the same response. In another history, other results may have taken `searched_indexes`.
+    pub history: HistoryId,
 }
 
 impl ShardRequest {
@@ -367,6 +369,7 @@ pub enum Response {
     /// These indexes of the shard's result list are not the call's.
     CallPending {
         searched_indexes: Range<u64>,
+        history: HistoryId,
     },
     /// `None` for an input that is not retained.
     Inputs(Vec<Option<Launch>>),

@@ -100,6 +100,11 @@ impl Context {
         self.processes.get(&node).copied().unwrap_or_default()
     }
 
+    /// A process never loses what it has applied, and a shard that loses entries is marked.
+    pub(crate) fn get_history_id(&self) -> meshvm_protocol::HistoryId {
+        self.has_seen_mark.then_some(self.boot_id)
+    }
+
     pub(crate) fn has_shard(&self, shard: ShardId) -> bool {
         !self.map.get_replicas(shard).is_empty()
     }

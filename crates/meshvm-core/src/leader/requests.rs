@@ -237,7 +237,7 @@ impl Leader {
     fn handle_call(
         &mut self,
         request: RequestId,
-        Call { job, launch, definition, searched_indexes }: Call,
+        Call { job, launch, definition, searched_indexes, history }: Call,
         services: &mut LeaderServices,
         shard: &Shard,
         context: &mut Context,
@@ -249,6 +249,7 @@ impl Leader {
         let program_id = launch.program_id.clone();
         let batch = LaunchBatch { job, definition, launches: vec![launch], run_id: None };
         let is_new = self.launcher.handle_launches(None, batch, services, &mut self.tail, shard, context)? > 0;
+        let searched_indexes = searched_indexes.filter(|_| history == context.get_history_id());
         Ok(self.calls.add_call(WaitingCall { request, job, program_id, is_new, searched_indexes }, shard, context)?)
     }
 

@@ -1,6 +1,6 @@
 //! Only an authentic receipt of a lost entry stalls a shard.
 
-use meshvm_protocol::{Epoch, Receipt, RequestError};
+use meshvm_protocol::{Call, Epoch, Receipt, RequestError};
 
 use super::*;
 
@@ -46,4 +46,21 @@ fn leader_without_a_quorum_verifies_no_receipt() {
     cluster.run_until(|cluster| cluster.responses.contains_key(&id), |_, _, _| false);
     let response = &cluster.responses[&id];
     assert!(matches!(response, Response::Error(RequestError::NotLeader { .. })), "{response:?}");
+}
+
+/// The call has searched index 0 before the rollback, when another program's result had it.
+#[test]
+fn call_searches_again_after_a_rollback() {
+    let config = Config { clock_origin: Duration::from_secs(1000), ..Config::default() };
+    let (mut cluster, shard) = (Cluster::initialize(1, config), ShardId(1));
+    let launch = cluster.build_launch(shard, "def main(value):\n    return value\n", &1.into());
+    let ShardRequest::Launch { job, definition, mut launches, .. } = launch.clone() else { unreachable!() };
+    let images = cluster.copy_disks();
+    ALL_NODES.into_iter().for_each(|id| cluster.restart_from_copy(id, &images));
+    cluster.run_for(Duration::from_secs(5), |_, _, _| true);
+    cluster.call_shard(shard, launch);
+    cluster.run_for(Duration::from_secs(1), |_, _, _| true);
+    let call = Call { job, launch: launches.remove(0), definition, searched_indexes: Some(0..1), history: None };
+    let response = cluster.call_shard(shard, ShardRequest::Call(Box::new(call)));
+    assert!(matches!(response, Response::Results(..)), "{response:?}");
 }

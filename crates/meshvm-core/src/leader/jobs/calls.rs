@@ -55,7 +55,7 @@ impl Calls {
             }
         }
         if searched_indexes.start > 0 || searched_indexes.end < result_count {
-            context.respond(request, Response::CallPending { searched_indexes });
+            context.respond(request, Response::CallPending { searched_indexes, history: context.get_history_id() });
         } else if shard.ledger.is_abandoned(job) {
             context.refuse(request, RequestError::JobAbandoned);
         } else {
@@ -76,7 +76,13 @@ impl Calls {
             }
             if context.now >= calls.deadline {
                 for request in std::mem::take(&mut calls.requests).into_values().flatten() {
-                    context.respond(request, Response::CallPending { searched_indexes: 0..calls.next_index });
+                    context.respond(
+                        request,
+                        Response::CallPending {
+                            searched_indexes: 0..calls.next_index,
+                            history: context.get_history_id(),
+                        },
+                    );
                 }
             }
         }

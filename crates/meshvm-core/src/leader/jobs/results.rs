@@ -83,8 +83,7 @@ impl Reader {
         if results.is_empty() && shard.ledger.is_abandoned(self.job) {
             context.refuse(self.request, RequestError::JobAbandoned);
         } else {
-            // A process never loses what it has applied, and a shard that loses entries is marked.
-            let history = context.has_seen_mark.then_some(context.boot_id);
+            let history = context.get_history_id();
             let receipt = shard.create_receipt(&context.receipt_key, context.founding);
             context.respond(self.request, Response::Results(results, Some(PageOrigin { history, receipt })));
         }

@@ -1,0 +1,13 @@
+# B450: An open call waited for ever after a rollback
+
+- **Found by:** the independent test of histories, as a lead.
+- **Symptom:** Two disks went back while a `call` was open. Its program then finished, and the call had not returned 15 s
+  later.
+- **Cause:** The client passes back the indexes of the results that the leader has searched for it. After the rollback, its
+  own result took one of them.
+- **Fix:** The indexes come with the history id of [B34](bug-result-stream-after-rollback.md), and a leader with another id
+  searches again. The call then returned its result on real processes. A call has no receipts, so it does not stall the
+  shard.
+- **Test:** `call_searches_again_after_a_rollback`, and the planted bug `call-trusts-a-search-of-another-history`.
+- **Cost:** In a cluster that has had overlapping restarts, a change of the leader makes each pending call search the results
+  of its job again, as a repeated call does. Two messages of wire format 3 have one more field.
