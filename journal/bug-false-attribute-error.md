@@ -1,4 +1,4 @@
-# B451: `shop.settings.TIMEOUT` raised a false `AttributeError`
+# B456: `shop.settings.TIMEOUT` raised a false `AttributeError`
 
 - **Found by:** the independent test of the fixes to modules. The fix of B419 caused it.
 - **Symptom:** A program caught the error and used its default, where CPython reads the submodule or calls the module's `__getattr__`.

@@ -1,4 +1,4 @@
-# B452: a file below a cycle of imports lost its constants
+# B454: a file below a cycle of imports lost its constants
 
 - **Found by:** the independent test of the fixes to modules. The fix of B6 caused it.
 - **Symptom:** A loop did not close `def read_rows(limit=PAGE_SIZE)`, and a re-exported `TYPE_CHECKING` was refused. Both work in 0.2.0.

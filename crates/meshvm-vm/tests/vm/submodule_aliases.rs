@@ -125,3 +125,27 @@ fn loop_closes_the_generator_of_a_package_whose_module_has_an_alias() {
     let source = "from shop import rows\ndef main(request):\n    for row in rows():\n        return row";
     assert_eq!(format_result(&Runner::with_modules(source, &modules).run("null")), "7");
 }
+
+#[test]
+#[should_panic(expected = "the class was bound")]
+fn early_import_from_a_package_is_not_the_class_that_replaces_its_submodule() {
+    let modules = [
+        ("shop/__init__.py", "import shop.api\nfrom .settings import settings"),
+        ("shop/settings.py", "timeout = 1\nclass settings:\n    timeout = 30"),
+        ("shop/api.py", "from . import settings\ndef get_timeout(): return settings.timeout"),
+    ];
+    let outcome = Runner::with_modules("import shop\ndef main(_): return shop.api.get_timeout()", &modules).run("null");
+    assert_ne!(format_result(&outcome), "30", "the class was bound");
+}
+
+#[test]
+#[should_panic(expected = "has no member")]
+fn alias_in_a_function_that_runs_after_the_assignment_is_the_variable() {
+    let modules = [
+        ("shop/__init__.py", "from .api import get_timeout\nfrom .settings import settings"),
+        ("shop/settings.py", "class settings:\n    timeout = 30"),
+        ("shop/api.py", "def get_timeout():\n    import shop.settings as settings\n    return settings.timeout"),
+    ];
+    let outcome = Runner::with_modules("import shop\ndef main(_): return shop.get_timeout()", &modules).run("null");
+    assert_eq!(format_result(&outcome), "30");
+}
