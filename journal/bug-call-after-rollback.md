@@ -8,6 +8,9 @@
 - **Fix:** The indexes come with the history id of [B34](bug-result-stream-after-rollback.md), and a leader with another id
   searches again. The call then returned its result on real processes. A call has no receipts, so it does not stall the
   shard.
+- **Remainder:** If the rollback has also lost the call's job, the open call launches its program again under the old job number. The next job
+  gets that number, is refused, and lists the call's result (1 of 1 runs). That belongs to [B36](bug-restored-directories.md): the catalog's
+  responses have no receipts either. No fix was attempted.
 - **Test:** `call_searches_again_after_a_rollback`, and the planted bug `call-trusts-a-search-of-another-history`.
 - **Cost:** In a cluster that has had overlapping restarts, a change of the leader makes each pending call search the results
   of its job again, as a repeated call does. Two messages of wire format 3 have one more field.

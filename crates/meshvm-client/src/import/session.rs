@@ -20,6 +20,8 @@ use crate::{Client, ClientError, Result};
 const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A batch that is outdated more often fails after the request timeout. A suspended client causes one refusal of any duration.
 const REFUSAL_COUNT_MAX: u32 = 8;
+/// How long batches wait before the last receipt is verified. A shard that has lost a batch answers `Busy` to later ones.
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 struct OpenImport {
@@ -128,6 +130,7 @@ impl ImportSession {
                     last_receipt = receipt;
                     record_state(requests.len(), last_receipt)?;
                 }
+                error = self.wait_for_loss(shard, last_receipt), if !requests.is_empty() => return Err(error),
                 else => break,
             }
         }
@@ -139,6 +142,15 @@ impl ImportSession {
             return Err(error);
         }
         self.update_imports(|imports| imports.remove(&shard))
+    }
+
+    async fn wait_for_loss(&self, shard: ShardId, receipt: Receipt) -> ClientError {
+        loop {
+            tokio::time::sleep(VERIFICATION_INTERVAL).await;
+            if let Err(error) = self.verify_receipt(shard, receipt).await {
+                return error;
+            }
+        }
     }
 
     /// Fails only if `shard` reports that it has lost the entry of `receipt`, after which it stalls.

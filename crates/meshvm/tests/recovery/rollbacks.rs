@@ -376,26 +376,39 @@ fn check_open_result_stream(evidence: ClientEvidence) {
 
 #[test]
 fn open_import_fails_if_its_shard_has_lost_its_last_row() {
-    check_open_import(false);
+    check_open_import(0, false);
 }
 
 /// The shard refuses that row, because it has also lost the opening of the import.
 #[test]
 fn open_import_with_a_further_row_stalls_the_shard_that_has_lost_a_row() {
-    check_open_import(true);
+    check_open_import(0, true);
 }
 
-fn check_open_import(has_further_row: bool) {
+/// The shard still has the import, and answers `Busy` to that row because its predecessors are missing.
+#[test]
+fn open_import_stalls_a_shard_that_waits_for_its_lost_rows() {
+    check_open_import(1, true);
+}
+
+/// The disks are copied with `kept_row_count` rows, and three more are lost.
+fn check_open_import(kept_row_count: u32, has_further_row: bool) {
     let test = &start_with_options(ClusterOptions { shard_count: Some(1), ..ClusterOptions::new(3) });
     let format_row = |key| serde_json::json!({"partition": "p", "key": key, "value": 1});
     test.cluster.get_node(NodeId(3)).kill().unwrap();
-    copy_disks(test, [1, 2]);
     let mut command = test.cluster.build_client_command();
-    command.args(["import", "-"]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+        .args(["import", "-", "--request-timeout=600"])
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped());
     let mut import = command.spawn().unwrap();
     let mut stdin = import.stdin.take().unwrap();
     // At most two batches are in flight, so the client has the receipt of the first once the third is stored.
-    for key in 0..3 {
+    for key in 0..kept_row_count + 3 {
+        if key == kept_row_count {
+            copy_disks(test, [1, 2]);
+        }
         writeln!(stdin, "{}", format_row(key)).unwrap();
         let is_stored = || Ok(test.run_client(&["get", "p", &key.to_string()]).code == Some(0));
         wait_until("the row is stored", TIMEOUT, is_stored).unwrap();
@@ -403,9 +416,10 @@ fn check_open_import(has_further_row: bool) {
     restore_disks(test, [1, 2], RESTORE_IN_PLACE);
     test.cluster.wait_until_healthy(TIMEOUT).unwrap();
     if has_further_row {
-        writeln!(stdin, "{}", format_row(3)).unwrap();
+        writeln!(stdin, "{}", format_row(kept_row_count + 3)).unwrap();
     }
     drop(stdin);
+    wait_until("the import has exited", TIMEOUT, || Ok(import.try_wait()?.is_some())).unwrap();
     let output = wait_for_exit(import);
     assert!(output.stderr.contains("at least 0 of the rows"), "{output:?}");
     output.assert_error("has lost rows of this import");
