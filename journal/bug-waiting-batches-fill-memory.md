@@ -7,4 +7,4 @@
 - **Fix:** Like the page of a blocked read, a blocked or deferred batch is kept only while half of the pool is free.
   Otherwise it is refused at once, and its client repeats it.
 - **Test:** `batches_that_wait_for_a_lock_leave_memory_for_other_requests`.
-- **Cost:** A batch that finds no room is sent again every 200 ms, and has no claim until it does.
+- **Cost:** A batch that finds no room is sent again. B469 limits that rate, and B470 keeps its claims.

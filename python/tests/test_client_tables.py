@@ -373,3 +373,12 @@ def test_numbers_of_a_series_keep_their_types_if_a_row_lacks_their_field(import_
     mixed = pandas.DataFrame({"key": ["a", "b"], "kilograms": [decimal.Decimal("1.250"), "2,5"]})
     with pytest.raises(MeshvmError, match='column "kilograms" has both decimals and text'):
         import_values(mixed, **options)
+
+
+def test_decimal_does_not_change_the_text_cells_of_its_column(import_values):
+    frame = pandas.DataFrame({"key": ["a", "b"], "x": [decimal.Decimal("1.5"), "1,250"]})
+    with pytest.raises(MeshvmError, match="decimal.separator"):
+        import_values(frame, column_types={"x": "float"})
+    with pytest.raises(MeshvmError, match="has both decimals and text"):
+        import_values(frame, null="0")
+    assert import_values(frame.replace("1,250", ""), null=".") == [{"x": "1.5"}, {"x": ""}]

@@ -204,6 +204,10 @@ impl Inputs {
         )
     }
 
+    pub(crate) fn is_table(&self) -> bool {
+        matches!(&self.storage, Storage::File { file, .. } if file.is_table)
+    }
+
     /// Describes the cells that decided the inferred types of other cells.
     pub(crate) fn get_type_causes(&self) -> Arc<[String]> {
         match &self.storage {

@@ -72,6 +72,9 @@ pub struct JobRecord {
     /// Advances with each cancellation, also of a job that is already cancelled.
     #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
     pub cancellation_count: u64,
+    /// The submissions with a lower `Submission::index` are those of format version 2.
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub earlier_submission_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -115,29 +115,33 @@ pub(super) fn convert_batches(
             })
         }))
     });
-    Ok(JsonLines::from_blocks(file_name, blocks)
-        .with_flat_layout((!layout.has_payload_column || has_options).then_some(layout)))
+    let mut lines = JsonLines::from_blocks(file_name, blocks);
+    lines.is_table = true;
+    Ok(lines.with_flat_layout((!layout.has_payload_column || has_options).then_some(layout)))
 }
 
 /// Returns the titles of the `columns` whose values have a type for which `is_selected` holds.
 fn list_titles(columns: &[Column], cell_type: &str, is_selected: fn(&DataType) -> bool) -> Vec<String> {
     let has_selected_type = |column: &&Column| match column.field.data_type() {
         DataType::Dictionary(_, value_type) => is_selected(value_type),
-        data_type => is_selected(data_type) || has_cell_type(&column.field, cell_type),
+        data_type => is_selected(data_type) || has_cell_type(&column.field, cell_type) && !is_mixed(&column.field),
     };
     columns.iter().filter(has_selected_type).map(|column| column.field.name().clone()).collect()
 }
 
-/// A decimal is written with a point, so a column cannot convert it together with text that has a decimal comma.
+/// Decimals are passed as strings, so they cannot be told from the text in the same column.
+fn is_mixed(field: &FieldRef) -> bool {
+    has_cell_type(field, "decimal") && has_cell_type(field, "str")
+}
+
+/// Refuses the options that treat a decimal and text differently.
 fn check_mixed_decimals(columns: &[Column], layout: &RowLayout) -> Result<(), String> {
-    for Column { field, .. } in columns {
+    for Column { field, .. } in columns.iter().filter(|column| is_mixed(&column.field)) {
         let is_converted = |(name, column_type): &(String, ColumnType)| {
             *column_type != ColumnType::Str && find_column(&[field.name()], name).is_some()
         };
-        if has_cell_type(field, "decimal")
-            && has_cell_type(field, "str")
-            && layout.decimal_separator == Some(DecimalSeparator::Comma)
-            && layout.column_types.iter().any(is_converted)
+        if layout.decimal_separator == Some(DecimalSeparator::Comma) && layout.column_types.iter().any(is_converted)
+            || layout.null_markers.iter().any(|marker| marker.parse().is_ok_and(f64::is_finite))
         {
             return Err(format!("the column {:?} has both decimals and text; convert it to one of them", field.name()));
         }

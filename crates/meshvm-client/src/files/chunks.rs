@@ -39,6 +39,8 @@ pub(crate) struct JsonLinesFile {
     pub(crate) name: String,
     /// The cells that decided the types of CSV columns whose other cells alone would have another type.
     pub(crate) type_causes: Vec<String>,
+    /// Whether the lines are converted from CSV or Arrow.
+    pub(crate) is_table: bool,
     flat_layout: Option<Arc<RowLayout>>,
     file: Arc<File>,
     length: u64,
@@ -46,7 +48,7 @@ pub(crate) struct JsonLinesFile {
 
 impl JsonLinesFile {
     pub(super) fn new(name: String, file: File, length: u64) -> Self {
-        Self { name, type_causes: Vec::new(), flat_layout: None, file: Arc::new(file), length }
+        Self { name, type_causes: Vec::new(), is_table: false, flat_layout: None, file: Arc::new(file), length }
     }
 
     pub(crate) fn to_lines(&self) -> JsonLines {
@@ -54,6 +56,7 @@ impl JsonLinesFile {
             name: self.name.clone(),
             flat_layout: self.flat_layout.clone(),
             type_causes: Vec::new(),
+            is_table: false,
             quota_share: None,
             cursor: Cursor::File { file: self.clone(), offset: 0 },
         }
@@ -87,6 +90,7 @@ impl JsonLinesFile {
 pub(crate) struct JsonLines {
     name: String,
     pub(super) type_causes: Vec<String>,
+    pub(super) is_table: bool,
     /// Present if the fields of each line are columns.
     flat_layout: Option<Arc<RowLayout>>,
     pub(super) quota_share: Option<Arc<QuotaShare>>,
@@ -141,6 +145,7 @@ impl JsonLines {
         Self {
             name,
             type_causes: Vec::new(),
+            is_table: false,
             flat_layout: None,
             quota_share: None,
             cursor: Cursor::Blocks(Box::new(blocks.fuse())),
@@ -153,7 +158,7 @@ impl JsonLines {
 
     /// Copies a stream into an unnamed temporary file.
     pub(crate) async fn into_file(self) -> Result<JsonLinesFile> {
-        let Self { name, type_causes, flat_layout, cursor, .. } = self;
+        let Self { name, type_causes, is_table, flat_layout, cursor, .. } = self;
         let blocks = match cursor {
             Cursor::File { file, .. } => return Ok(JsonLinesFile { flat_layout, ..file }),
             Cursor::Blocks(blocks) => blocks,
@@ -167,7 +172,7 @@ impl JsonLines {
                 file.write_all(&buffer).map_err(convert_error)?;
                 length += buffer.len() as u64;
             }
-            Ok(JsonLinesFile { type_causes, flat_layout, ..JsonLinesFile::new(name, file, length) })
+            Ok(JsonLinesFile { type_causes, is_table, flat_layout, ..JsonLinesFile::new(name, file, length) })
         };
         run_blocking(|| run_on_parser_stack(spool)).await
     }

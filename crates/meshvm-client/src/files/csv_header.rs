@@ -182,21 +182,20 @@ impl Header {
     }
 
     /// Whether another delimiter splits `row` into parts among which are the titles of all names. In a row of several
-    /// cells it must occur in a name, and a number or a `|` shows data.
+    /// cells it must occur in a name, or yield two titles from the first cell, and a number or a `|` shows data.
     fn is_delimited_header(&self, row: Row) -> bool {
         let iter_name_indexes = || self.name_indexes.iter().flatten().copied();
         DELIMITERS.into_iter().map(char::from).any(|delimiter| {
             let split_cell = |index| row.get_cell(index).split(delimiter).map(|part| part.trim().trim_matches('"'));
+            let is_title = |part: &&str| self.titles.iter().any(|title| is_same_title(part, title));
             let is_split = |index: &usize| row.get_cell(*index).contains(delimiter);
             let has_titles = |cell_index| {
                 iter_name_indexes()
                     .all(|index| split_cell(cell_index).any(|part| is_same_title(part, &self.titles[index])))
             };
             (row.len() == 1 || ![self.delimiter.into(), '|'].contains(&delimiter))
-                && iter_name_indexes()
-                    .map(|index| if row.len() == 1 { 0 } else { index })
-                    .filter(is_split)
-                    .any(has_titles)
+                && (iter_name_indexes().filter(is_split).any(has_titles)
+                    || is_split(&0) && has_titles(0) && (row.len() == 1 || split_cell(0).filter(is_title).count() > 1))
                 && (row.len() == 1 || !(0..row.len()).flat_map(split_cell).any(is_number))
         })
     }
@@ -216,13 +215,16 @@ fn is_number(cell: &str) -> bool {
 }
 
 /// Whether `number` could be in the series of a numeric `title`. Any can, except that a series of dates keeps its year,
-/// and that no fraction below 1 follows an integer.
+/// and that no fraction follows a year, or any integer if it is below 1.
 fn may_follow_title(number: &str, title: &str) -> bool {
     let has_year = |text: &str| {
         text.split(['.', '-'])
             .any(|part| part.len() >= 4 && ["19", "20"].iter().any(|century| part.starts_with(century)))
     };
-    if is_digits(title) && !is_digits(number) && number.replace(',', ".").parse().is_ok_and(|value: f64| value < 1.0) {
+    if is_digits(title)
+        && !is_digits(number)
+        && number.replace(',', ".").parse().is_ok_and(|value: f64| value < 1.0 || has_year(title) && !has_year(number))
+    {
         return false;
     }
     is_number(title) && (!has_year(title) || has_year(number) || title.len() == number.len())

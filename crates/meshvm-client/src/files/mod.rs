@@ -238,7 +238,7 @@ impl Source {
         let mut blocks = CsvBlocks::new(name.clone(), reader, layout, options.csv)?;
         let type_causes = std::mem::take(&mut blocks.type_causes);
         let mut lines = JsonLines::from_blocks(name, blocks);
-        lines.type_causes = type_causes;
+        (lines.type_causes, lines.is_table) = (type_causes, true);
         Ok(lines)
     }
 }

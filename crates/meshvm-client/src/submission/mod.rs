@@ -66,7 +66,7 @@ impl Client {
             retry_claim: options.retry_claim.clone(),
             input_job: options.input_job.clone(),
         };
-        if let Some(job_id) = &options.job_id
+        if let Some(job_id) = options.job_id.as_ref().filter(|_| inputs.is_table())
             && let Some(job) = self.find_job(job_id).await?
         {
             Comparison { client: self, opening: &opening, inputs }.check_converted_ids(&job).await?;

@@ -110,29 +110,25 @@ impl Comparison<'_> {
         self.check_resumable(&job, overlap).await.map(|definition| Some((job, definition)))
     }
 
-    /// Refuses a run that may repeat an interrupted one of an earlier release, which converted the same file to other ids.
+    /// Refuses a run that may repeat an interrupted one of an earlier release, which converted the same table to other ids.
     pub(super) async fn check_converted_ids(&self, job: &JobRecord) -> Result<()> {
-        let is_file = self.inputs.partition_prefix().is_none() && self.inputs.single_input_hash().is_none();
-        if !(is_file && job.precedes_format_version_3() && job.needs_inputs()) {
+        if !(self.inputs.is_table() && job.precedes_format_version_3() && job.needs_inputs()) {
             return Ok(());
         }
-        let has_other_ids = if job.program.is_none() {
-            // Until the first launch of format version 1 is complete, it is the origin of every program.
-            job.program_count.is_none()
-                && self.client.list_launches(job.number).await?.keys().any(|id| !self.inputs.contains(id))
+        let has_other_ids = if job.program.is_none() && job.program_count.is_none() {
+            let launches = self.client.list_launches(job.number).await?;
+            !launches.is_empty() && !launches.keys().any(|id| self.inputs.contains(id))
         } else {
             let mut submissions = self.client.list_submissions(job, false).await?;
             submissions.extend(self.client.list_submissions(job, true).await?);
             submissions.iter().all(|submission| submission.key != self.opening.key)
                 && submissions.iter().any(|submission| {
-                    (!submission.is_closed || submission.index + 1 == job.submission_count)
+                    submission.index < job.earlier_submission_count
+                        && (!submission.is_closed || job.owner.is_some())
                         && submission.ids.map(|ids| ids.program_count) == self.inputs.count_programs()
                 })
         };
-        if has_other_ids
-            && self.find_equivalent_definition(job).await?.is_some()
-            && !self.client.has_live_client(job).await?
-        {
+        if has_other_ids && self.find_equivalent_definition(job).await?.is_some() {
             return Err(ClientError::InvalidArgument(format!(
                 "job {:?} of an earlier release was interrupted, and has other program ids. That release may have read \
                  other ids from the same file, whose rows would run twice. Omit the rows that `job results` lists, if any, \

@@ -240,3 +240,14 @@ async fn second_header_with_a_smaller_fraction_is_refused() {
     let error = import_values("key,9,10\na,1,2\nkey,7.5,8\n", &create_options(&[])).await.unwrap_err();
     assert!(error.contains("line 3: the row is a second header"), "{error}");
 }
+
+#[tokio::test]
+async fn second_header_with_both_delimiters_is_refused_if_the_key_is_not_first() {
+    let error = import_values("name,key\nx,a\nname;key;price, net\ny;b;2,5\n", &create_options(&[])).await.unwrap_err();
+    assert!(error.contains("line 3: the row is a second header with another delimiter"), "{error}");
+}
+
+#[tokio::test]
+async fn fraction_below_years_is_data() {
+    assert!(import_values("key,2019,2020\nkey,12.5,13.5\n", &create_options(&[])).await.is_ok());
+}

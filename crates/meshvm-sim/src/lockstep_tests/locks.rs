@@ -2,7 +2,9 @@
 
 use std::num::NonZeroU32;
 
-use meshvm_protocol::{Budget, HistoryRequest, JobNumber, Record, RecordQuery, Status, UndoMode, UndoRequest};
+use meshvm_protocol::{
+    Budget, HistoryRequest, JobNumber, Record, RecordQuery, RequestError, Status, UndoMode, UndoRequest,
+};
 
 use super::programs::{DATA_SHARD, HOME};
 use super::requests::build_record;
@@ -233,8 +235,35 @@ fn batches_that_wait_for_a_lock_leave_memory_for_other_requests() {
     for (index, request) in (10..).zip(requests) {
         let input = Input::Request { id: RequestId(index), request: Request::Shard(DATA_SHARD, request) };
         cluster.pass_input(cluster.find_leader(DATA_SHARD).unwrap(), input);
+        cluster.step_nodes(|_, _, _| true);
     }
     cluster.import_record(&data, "other", 1);
+    let Some(Response::Error(RequestError::Busy { retry_after_ms, .. })) = cluster.responses.get(&RequestId(25)) else {
+        panic!("the last batch was kept")
+    };
+    assert!(*retry_after_ms >= 95, "a large batch is repeated after {retry_after_ms} ms");
+
+    // A batch without room still claims its locked key.
+    cluster.launch_holder(2, "get('rate')", "");
+    let request = cluster.build_import(16, vec![build_record(&data, "rate", 1)]);
+    assert!(matches!(cluster.call_shard(DATA_SHARD, request), Response::Error(_)));
+    cluster.launch_job(3, 1, "@atomic", "hop(data)\nget('rate')");
+    cluster.run_for(Duration::from_millis(300), |_, _, _| true);
+    assert_eq!(cluster.sum_gauge("blocked_stops"), 1);
+}
+
+#[test]
+fn import_keeps_all_its_claims_once_a_younger_reader_has_overtaken_it() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let data = cluster.find_partition(DATA_SHARD);
+    let request = cluster.build_import(0, ["1", "2", "3"].map(|key| build_record(&data, key, 1)).into());
+    for job in 1..=2 {
+        cluster.launch_holder(job, &format!("get('{job}')"), "");
+        assert!(matches!(cluster.call_shard(DATA_SHARD, request.clone()), Response::Error(_)));
+    }
+    cluster.launch_job(3, 1, "@atomic", "hop(data)\nget('3')");
+    cluster.run_for(Duration::from_millis(300), |_, _, _| true);
+    assert_eq!(cluster.sum_gauge("blocked_stops"), 1);
 }
 
 #[test]
@@ -259,14 +288,16 @@ fn plain_stop_claims_its_key_although_the_memory_for_locks_is_full() {
     let mut cluster = Cluster::initialize(2, config);
     cluster.launch_holder(
         1,
-        "for _ in range(8):\n for index in range(4000): get(f'{_}/{index:0100}')\n hop(data)\nget('key')",
+        "for _ in range(8):\n for index in range(4000): get(f'{_}/{index:0100}')\n hop(data)\nget('large')",
         "",
     );
+    cluster.launch_job(4, 20, "", "hop(data)\nput('large', 1)");
+    cluster.launch_holder(5, "get('key')", "");
     cluster.launch_job(2, 1, "", "hop(data)\nput('key', 1)");
-    cluster.run_until(|cluster| cluster.sum_counter("lock_waits") > 0, |_, _, _| true);
+    cluster.run_for(Duration::from_millis(300), |_, _, _| true);
     assert!(cluster.sum_gauge("lock_bytes") > 2 << 20);
     cluster.launch_job(3, 1, "@atomic", "hop(data)\nassert get('key') == 1");
     cluster.run_for(Duration::from_millis(300), |_, _, _| true);
-    cluster.finish_programs(3);
+    cluster.finish_programs(24);
     assert_eq!(cluster.read_outcome(3).status, Status::Completed);
 }

@@ -4,13 +4,13 @@
 
 use std::path::Path;
 
-use meshvm_admin::ClusterOptions;
+use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::Client;
 use meshvm_protocol::{Response, ShardId, ShardRequest, SubmissionRequest};
 use serde_json::json;
 
 use crate::RestoredCluster;
-use crate::support::{Finished, Sandbox, TestCluster};
+use crate::support::{Finished, Sandbox, TIMEOUT, TestCluster};
 
 const PROGRAM_COUNT: usize = 40;
 
@@ -88,15 +88,38 @@ fn job_of_format_version_2_refuses_another_input_before_any_launch() {
     run_job("named.jsonl").assert_success();
 }
 
-/// Writes the inputs of `file_name` to `converted.jsonl`, with a prefix before each id.
-fn convert_ids(sandbox: &Sandbox, file_name: &str) {
+/// Writes the inputs of `file_name` to `converted.csv`, with `id_prefix` before each id. Their programs fail.
+fn convert_ids(sandbox: &Sandbox, file_name: &str, id_prefix: &str) {
     let inputs = std::fs::read_to_string(sandbox.get_path(file_name)).unwrap();
     let lines = inputs.lines().map(|line| {
-        let mut row: serde_json::Value = serde_json::from_str(line).unwrap();
-        row["id"] = json!(format!("converted-{}", row["id"]));
-        format!("{row}\n")
+        let row: serde_json::Value = serde_json::from_str(line).unwrap();
+        let [id, partition] = [&row["id"], &row["input"]["partition"]].map(|value| value.to_string().replace('"', ""));
+        format!("{id_prefix}{id},{partition}\n")
     });
-    sandbox.write_file("converted.jsonl", lines.collect::<String>());
+    sandbox.write_file("converted.csv", format!("id,partition\n{}", lines.collect::<String>()));
+}
+
+#[test]
+fn job_of_format_version_2_accepts_further_batches_of_equal_size() {
+    let cluster = restore_archive(include_bytes!("stored_jobs_2.tar.zst"));
+    let run_job = |file_name| cluster.run_client(&["run", "count.py", "--job-id=named", "--inputs", file_name]);
+    let inputs = std::fs::read_to_string(cluster.sandbox.get_path("named.jsonl")).unwrap();
+    cluster.sandbox.write_file("other.jsonl", inputs.replace(r#""id": ""#, r#""id": "other-"#));
+    run_job("other.jsonl").assert_success();
+    run_job("named.jsonl").assert_success();
+    // A launch of this release that is interrupted.
+    convert_ids(&cluster.sandbox, "named.jsonl", "first-");
+    let mut launcher =
+        cluster.spawn_client(&["run", "count.py", "--job-id=named", "--rate=1", "--inputs=converted.csv"]);
+    let has_result = || {
+        let list = cluster.run_client(&["job", "list", "--prefix=named", "--json"]).assert_success();
+        Ok(list.parse_json()["jobs"][0]["finished_count"].as_u64() > Some(2 * PROGRAM_COUNT as u64))
+    };
+    wait_until("the launch has begun", TIMEOUT, has_result).unwrap();
+    launcher.kill().unwrap();
+    launcher.wait().unwrap();
+    convert_ids(&cluster.sandbox, "named.jsonl", "second-");
+    assert_eq!(run_job("converted.csv").parse_json_lines().len(), PROGRAM_COUNT);
 }
 
 #[test]
@@ -104,27 +127,32 @@ fn interrupted_job_of_format_version_2_refuses_its_rows_with_other_ids() {
     let cluster = restore_archive(include_bytes!("stored_jobs_2.tar.zst"));
     let run_client = |arguments: &str| cluster.run_client(&arguments.split_whitespace().collect::<Vec<_>>());
     for (file_name, option) in [("named.jsonl", "--job-id named"), ("unnamed.jsonl", "")] {
-        convert_ids(&cluster.sandbox, file_name);
-        let command = format!("run count.py --inputs converted.jsonl {option}");
+        convert_ids(&cluster.sandbox, file_name, "converted-");
+        let command = format!("run count.py --inputs converted.csv {option}");
         run_client(&command).assert_error("has other program ids");
         run_client(&format!("run count.py --inputs {file_name} {option}")).assert_success();
-        run_client(&command).assert_success();
+        assert_eq!(run_client(&command).parse_json_lines().len(), PROGRAM_COUNT);
     }
 }
 
 #[test]
 fn interrupted_job_of_format_version_1_refuses_its_rows_with_other_ids() {
     let source = start_cluster();
-    convert_ids(&source.sandbox, "named.jsonl");
-    source.run_client("run count.py --inputs converted.jsonl --job-id named").assert_error("has other program ids");
+    convert_ids(&source.sandbox, "named.jsonl", "converted-");
+    source.run_client("run count.py --inputs converted.csv --job-id named").assert_error("has other program ids");
+    // One of two launchers has only some of the launched ids.
+    convert_ids(&source.sandbox, "named.jsonl", "");
+    let text = std::fs::read_to_string(source.sandbox.get_path("converted.csv")).unwrap();
+    source.sandbox.write_file("half.csv", Vec::from_iter(text.lines().step_by(2)).join("\n"));
+    source.run_client("run count.py --inputs half.csv --job-id named").assert_error("with another input");
 }
 
 #[test]
 #[should_panic(expected = "the rows ran twice")]
 fn finished_job_of_format_version_1_refuses_its_rows_with_other_ids() {
     let source = start_cluster();
-    convert_ids(&source.sandbox, "finished.jsonl");
-    source.run_client("run count.py --inputs converted.jsonl --job-id finished");
+    convert_ids(&source.sandbox, "finished.jsonl", "converted-");
+    source.run_client("run count.py --inputs converted.csv --job-id finished");
     let records = source.run_client("export --partitions finished/").assert_success().parse_json_lines();
     assert!(records.iter().all(|record| record["value"]["count"] != 2), "the rows ran twice");
 }

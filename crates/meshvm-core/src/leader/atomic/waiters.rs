@@ -32,7 +32,7 @@ const REPORTED_HOLDER_COUNT_MAX: usize = 16;
 /// Each blocked run of a stop adds at most this many claims, or as many as the stop has. So a stop that meets one holder
 /// on many keys claims few of them, and one that meets many holders soon has all its claims.
 const FIRST_CLAIM_COUNT_MAX: usize = 256;
-/// So many stops of a shard can wait although the memory for locks is full. Without a claim, readers could starve a stop.
+/// So many stops can wait for each holder although the memory for locks is full. Without a claim, readers could starve a stop.
 const GUARANTEED_WAITER_COUNT: usize = 16;
 
 /// Blocked states have a pool of their own, because their blockers need the inbox. It shrinks with the inbox.
@@ -114,7 +114,11 @@ impl Participant {
         context.counters.lock_waits += 1;
 
         let memory = &context.memory;
-        let has_room = memory.locks.is_below_limit() || self.waiters.len() < GUARANTEED_WAITER_COUNT;
+        let has_room = memory.locks.is_below_limit() || {
+            let blocker = conflicts.iter().find_map(|access| self.locks.find_other_holder(access, owner));
+            let dependents = blocker.and_then(|blocker| self.waiters.dependents.get(&blocker.id));
+            dependents.map_or(0, Vec::len) < GUARANTEED_WAITER_COUNT
+        };
         if !owner.id.is_atomic() && !has_room && self.waiters.get_owner(owner.id).is_none() {
             // The custodian's next probe brings it back. Atomic programs are limited when they start.
             return inbox.remove_admission(token.id);

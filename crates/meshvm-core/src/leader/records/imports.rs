@@ -31,7 +31,8 @@ use crate::store::{Key, Memtable, SLOT_OVERHEAD_BYTES, ValueRef, keys};
 use crate::token::{AttemptId, QueueKey};
 
 /// After this, a blocked batch is refused with the reason, and its client tries again. Until then, it keeps only its claims
-/// on keys that it has found locked, so one long holder does not keep other programs from the whole batch.
+/// on keys that it has found locked, so one long holder does not keep other programs from the whole batch. Once one of
+/// those has overtaken it, it keeps all.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long the other writers of its keys wait for the repeat of a refused batch.
 const REPEAT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -60,6 +61,12 @@ pub(crate) struct ImportBatch {
 impl ImportBatch {
     fn get_version(&self, applied_index: u64) -> BatchVersion {
         BatchVersion { import_id: self.import_id, batch_index: self.batch_index, applied_index }
+    }
+
+    /// Refuses a batch that would find no room again soon. Its client sends all its bytes with each repeat.
+    fn create_paced_error(&self, reason: String) -> RequestError {
+        let byte_count: usize = self.records.iter().map(measure_record).sum();
+        RequestError::Busy { reason, retry_after_ms: (byte_count >> 10).clamp(20, 1000) as u32 }
     }
 
     fn iter_keys(&self) -> impl Iterator<Item = Key> {
@@ -126,6 +133,8 @@ struct BlockedImport {
     blocker: (AttemptId, usize),
     /// The keys that its previous copy has kept claimed.
     contended_keys: BTreeSet<Key>,
+    /// Without memory for its records, it times out at once.
+    may_wait: bool,
     deadline: Timestamp,
     _reservation: Reservation,
 }
@@ -255,7 +264,7 @@ impl Imports {
         }
         context.counters.writers_deferred += 1;
         if !context.memory.has_room_for_waiting_request() {
-            context.refuse(batch.request, create_busy_error(PROTECTION_REASON));
+            context.refuse(batch.request, batch.create_paced_error(PROTECTION_REASON.to_owned()));
             return Ok(());
         }
         let reservation = context.memory.uncommitted_requests.reserve(batch.records.iter().map(measure_record).sum());
@@ -297,7 +306,10 @@ impl Imports {
             let row_index = read_merged_count(batch.import_id, tail, shard)?;
             let reason =
                 format!("import batch {} arrived before batch {next_index}, row {row_index}", batch.batch_index);
-            return Err(Failure::Immediate(create_busy_error(reason)));
+            let waits_for_lock = self.blocked.iter().any(|import| import.batch.import_id == batch.import_id)
+                || self.refused.iter().any(|refused| refused.import_id == batch.import_id && refused.owner.is_some());
+            let error = if waits_for_lock { batch.create_paced_error(reason) } else { create_busy_error(reason) };
+            return Err(Failure::Immediate(error));
         }
         let byte_count = batch.records.iter().map(|record| SLOT_OVERHEAD_BYTES + measure_record(record)).sum();
         if !context.memory.checkpoint_lag.try_record_import(batch.import_id, byte_count) {
@@ -323,10 +335,7 @@ impl Imports {
         let Some((holder, record_index)) = conflict else { return self.propose_or_defer(batch, tail, shard, context) };
 
         context.counters.imports_blocked += 1;
-        if !context.memory.has_room_for_waiting_request() {
-            context.refuse(batch.request, create_busy_error(describe_lock(&batch.records[record_index])));
-            return Ok(());
-        }
+        let may_wait = context.memory.has_room_for_waiting_request();
         let claimed_records = self
             .refused
             .iter()
@@ -347,7 +356,8 @@ impl Imports {
             owner,
             blocker: (holder.id, record_index),
             contended_keys,
-            deadline: context.now + LOCK_TIMEOUT,
+            may_wait,
+            deadline: if may_wait { context.now + LOCK_TIMEOUT } else { context.now },
             _reservation: context.memory.uncommitted_requests.reserve(bytes),
         });
         Ok(())
@@ -411,7 +421,7 @@ impl Imports {
                 self.blocked.push(import);
                 continue;
             }
-            let BlockedImport { mut batch, owner, contended_keys, .. } = import;
+            let BlockedImport { mut batch, owner, contended_keys, may_wait, .. } = import;
             if blocker.is_none()
                 && !is_draining
                 && find_protected_record(&batch, tail, shard.applied.index).is_none()
@@ -421,12 +431,21 @@ impl Imports {
                 continue;
             }
             if let Some((_, index)) = blocker {
-                context.refuse(batch.request, create_busy_error(describe_lock(&batch.records[index])));
+                let reason = describe_lock(&batch.records[index]);
+                context.refuse(
+                    batch.request,
+                    if may_wait { create_busy_error(reason) } else { batch.create_paced_error(reason) },
+                );
                 if read_next_batch_index(batch.import_id, tail, shard)? == Some(batch.batch_index) {
-                    let contended_records = Vec::from_iter(batch.records.extract_if(.., |record| {
-                        contended_keys.contains(&get_key(record))
-                            || locks.find_youngest_holder(&get_access(record)).is_some()
-                    }));
+                    let is_locked = |record: &Record| locks.find_youngest_holder(&get_access(record)).is_some();
+                    let was_contended = |record: &Record| contended_keys.contains(&get_key(record));
+                    let is_overtaken = !contended_keys.is_empty()
+                        && batch.records.iter().any(|record| is_locked(record) && !was_contended(record));
+                    let contended_records = Vec::from_iter(
+                        batch
+                            .records
+                            .extract_if(.., |record| is_overtaken || was_contended(record) || is_locked(record)),
+                    );
                     let refused =
                         RefusedBatch::new(batch.import_id, &contended_records, Some(owner), REPEAT_TIMEOUT, context);
                     self.refused.push(refused);
