@@ -31,12 +31,24 @@ pub struct JobResults {
     /// Describes the batches returned so far.
     pub counts: ResultCounts,
     batches: TaskStream<ResultBatch>,
+    /// Logged at the first unsuccessful result.
+    failure_warning: Option<String>,
+}
+
+fn is_failure(status: &Status) -> bool {
+    !matches!(status, Status::Completed | Status::Unknown)
 }
 
 impl JobResults {
     /// Waits for more results; `None` after the last. Cancel-safe.
     pub async fn next_batch(&mut self) -> Result<Option<ResultBatch>> {
-        Ok(self.batches.next().await?.inspect(|batch| self.counts.add_batch(batch)))
+        let Some(batch) = self.batches.next().await? else { return Ok(None) };
+        self.counts.add_batch(&batch);
+        let has_failure = || batch.programs.iter().any(|program| is_failure(&program.outcome.status));
+        if let Some(warning) = self.failure_warning.take_if(|_| has_failure()) {
+            tracing::warn!("{warning}");
+        }
+        Ok(Some(batch))
     }
 }
 
@@ -82,17 +94,16 @@ impl Client {
         if job.accepts_calls && snapshot.is_abandoned() {
             tracing::warn!("a recovery may have lost calls of job {job_id}, so it counts as interrupted");
         }
-        let (latest, latest_snapshot) =
-            retries.first().map_or((&job, &snapshot), |(retry, snapshot)| (retry, snapshot));
-        let mut statuses = latest_snapshot.shards.iter().flat_map(|(_, shard)| shard.finished_counts.keys());
-        if statuses.any(|status| !matches!(status, Status::Completed | Status::Unknown))
-            && self.may_have_outdated_failures(latest).await?
-        {
-            tracing::warn!(
+        let latest = retries.first().map_or(&job, |(retry, _)| retry);
+        let has_failure = (retries.iter().map(|(_, snapshot)| snapshot).chain([&snapshot]))
+            .flat_map(|snapshot| &snapshot.shards)
+            .any(|(_, shard)| shard.finished_counts.keys().any(is_failure));
+        let failure_warning = (has_failure && self.may_have_outdated_failures(latest).await?).then(|| {
+            format!(
                 "a recovery has lost a job that may have been a retry of job {job_id}, so programs with an unsuccessful \
                  result may have run again"
-            );
-        }
+            )
+        });
         is_launch_complete &= snapshot.is_launch_complete;
         let retry_records = Vec::from_iter(retries.iter().rev().map(|(retry, _)| retry.clone()));
         unknown_count = self.count_abandoned_ids(&job, &retry_records, unknown_count + snapshot.unknown_count).await?;
@@ -103,7 +114,8 @@ impl Client {
         } else {
             self.stream_latest_results(retries.into_iter().chain([(job, snapshot)]).collect())
         };
-        Ok(JobResults { is_launch_complete, program_count, unknown_count, counts: ResultCounts::default(), batches })
+        let counts = ResultCounts::default();
+        Ok(JobResults { is_launch_complete, program_count, unknown_count, counts, batches, failure_warning })
     }
 
     /// Does not wait for running programs, nor for the launches of a live client.
@@ -150,8 +162,7 @@ impl Client {
                     let batch = batch.select_programs(|FinishedProgram { program_id: id, outcome, .. }| {
                         let is_latest =
                             if is_retry { replaced_ids.insert(id.clone()) } else { !replaced_ids.contains(id) };
-                        is_latest
-                            && (!may_replace_any_id || matches!(outcome.status, Status::Completed | Status::Unknown))
+                        is_latest && !(may_replace_any_id && is_failure(&outcome.status))
                     });
                     if !batch.programs.is_empty() {
                         slot.send(batch);

@@ -65,11 +65,17 @@ impl Client {
         if is_dry_run {
             return Ok(self.spawn_undo(job_id, jobs, UndoMode::DryRun));
         }
+        let checked_incarnation = job.incarnation;
         // The check above can take long, and closing the job would cancel the programs launched meanwhile.
         let job = self.get_job(job_id).await?;
         self.refuse_unfinished(&job, &self.list_recorded_jobs(&job).await?).await?;
         // After this, the list of retries is final.
-        let job = self.update_job(job_id, JobEvent::AdvanceHistory(HistoryState::Undoing)).await?;
+        let job = self.update_job(job_id, JobEvent::BeginUndo(checked_incarnation)).await?;
+        if !job.is_closed_by_undo() {
+            return Err(ClientError::InvalidArgument(format!(
+                "a recovery may have lost a retry of job {job_id:?} meanwhile; repeat the command"
+            )));
+        }
         jobs = self.list_recorded_jobs(&job).await?;
         for &job in &jobs {
             self.close_job(job).await?;

@@ -106,6 +106,7 @@ impl JobEvent {
             | Self::Finished(_)
             | Self::AcceptCalls
             | Self::AdvanceHistory(_)
+            | Self::BeginUndo(_)
             | Self::CacheCounts { .. }
             | Self::Advance(JobPhase::Open | JobPhase::Cancelled) => AccessRole::Writer,
             Self::Advance(JobPhase::Deleting | JobPhase::Deleted) | Self::Expire { .. } => AccessRole::Admin,

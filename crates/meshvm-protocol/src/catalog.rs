@@ -245,6 +245,8 @@ pub enum JobEvent {
     },
     /// Raises `history`, unless it is `Missing`.
     AdvanceHistory(HistoryState),
+    /// Raises `history` to `Undoing`, unless a recovery has followed this `JobRecord::incarnation`.
+    BeginUndo(Incarnation),
 }
 
 /// A job's number, and a count that rises with each submission and retry, and with the first call.
@@ -279,6 +281,8 @@ impl JobRecord {
             JobEvent::AdvanceRun { .. } | JobEvent::RevokeDelivery { .. } | JobEvent::Finished(_) => {}
             JobEvent::AdvanceHistory(_) if self.history == HistoryState::Missing => {}
             JobEvent::AdvanceHistory(state) => self.history = self.history.max(state),
+            JobEvent::BeginUndo(incarnation) if incarnation < self.incarnation => {}
+            JobEvent::BeginUndo(_) => self.apply_event(JobEvent::AdvanceHistory(HistoryState::Undoing)),
             JobEvent::Advance(phase) => {
                 self.cancellation_count += u64::from(phase == JobPhase::Cancelled);
                 self.phase = self.phase.max(phase)

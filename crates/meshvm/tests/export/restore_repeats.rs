@@ -471,3 +471,18 @@ fn failed_restore_does_not_advise_an_import() {
     let message = bank.runtime.block_on(restore).unwrap_err().to_string();
     assert!(message.contains("line 2") && !message.contains("again"), "{message}");
 }
+
+#[test]
+#[should_panic(expected = "the repeat omits results")]
+fn repeat_loads_the_results_of_a_shard_that_has_lost_the_whole_restore() {
+    let (source, bank) = (Bank::start_with_shards(1), Bank::start_six_nodes());
+    source.write_program("echo.py", "def main(n):\n return n");
+    source.write_lines("inputs.jsonl", (0..60).map(|index| json!({"id": index, "input": index})));
+    source.run_command("run echo.py --job-id echo --inputs inputs.jsonl").assert_success();
+    let backup = source.create_backup("backup");
+    bank.test.run_client(&["restore", &backup]).assert_success();
+    bank.run_command("cluster wait --timeout=180").assert_success();
+    bank.lose_nodes(3);
+    bank.test.run_client(&["restore", &backup, "--overwrite"]).assert_success();
+    assert_eq!(bank.run_command("job results echo").parse_json_lines().len(), 60, "the repeat omits results");
+}

@@ -538,6 +538,46 @@ fn retry_that_was_planned_before_the_loss_of_another_launches_nothing() {
     assert_eq!(bank.run_command("job status pay --json").parse_json()["retries"], json!([]));
 }
 
+#[test]
+fn undo_that_began_before_the_loss_of_a_retry_is_refused() {
+    let bank = Bank::start_with_payments(false);
+    let is_closed = async || bank.client.get_job("pay").await.unwrap().is_closed_by_undo();
+    let mut undos = Vec::new();
+    bank.lose_catalog_entries(|| {
+        bank.run_command("job retry pay --parameters true").assert_success();
+        // Each undo gets one poll less than the previous one, so they are suspended at different requests.
+        bank.runtime.block_on(async {
+            loop {
+                undos.push(Box::pin(bank.client.start_undo("pay", false)));
+                for undo in &mut undos {
+                    assert!(undo.as_mut().now_or_never().is_none());
+                    if is_closed().await {
+                        return;
+                    }
+                }
+            }
+        });
+    });
+    bank.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
+    bank.runtime.block_on(async {
+        for undo in undos {
+            assert!(undo.await.is_err(), "an undo omits the forgotten retry");
+        }
+    });
+    bank.run_command("job undo pay").assert_error("may have been a retry");
+}
+
+#[test]
+fn results_warn_of_a_forgotten_retry_that_follows_a_successful_one() {
+    let (bank, retry) = (Bank::start_with_payments(false), "job retry pay --parameters true");
+    bank.run_command(retry).assert_success();
+    bank.write_lines("others.jsonl", (60..120).map(|index| json!({"id": index, "input": index})));
+    assert_eq!(bank.run_command("run pay.py --job-id pay --inputs others.jsonl --parameters false").code, Some(1));
+    bank.run_and_forget_command(retry);
+    let results = bank.run_command("job results pay");
+    assert_eq!(results.stderr.matches("may have been a retry").count(), 1, "{}", results.stderr);
+}
+
 /// The first retry of the job `pay` has recorded no ids, and a recovery that left the catalog intact has abandoned it.
 fn start_with_retry_without_ids() -> Bank {
     let bank = Bank::start_with_payments(false);

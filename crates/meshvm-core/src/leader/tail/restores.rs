@@ -66,9 +66,10 @@ impl StoredRestore {
             | ShardRequest::GetIntactIncarnation
             | ShardRequest::GetJobSource { .. }
             | ShardRequest::GetJobDefinition { .. } => true,
-            ShardRequest::UpdateJob { event, .. } => {
-                !matches!(event, JobEvent::AcceptCalls | JobEvent::AdvanceHistory(_) | JobEvent::Expire { .. })
-            }
+            ShardRequest::UpdateJob { event, .. } => !matches!(
+                event,
+                JobEvent::AcceptCalls | JobEvent::AdvanceHistory(_) | JobEvent::BeginUndo(_) | JobEvent::Expire { .. }
+            ),
             ShardRequest::Submission { request, .. } => !matches!(request, SubmissionRequest::Open(_)),
             _ => false,
         };
