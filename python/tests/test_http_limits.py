@@ -325,6 +325,28 @@ def test_rows_in_transit_at_a_disconnect_overwrite_no_later_write(node: Node) ->
         raise LostWriteError
 
 
+@pytest.mark.xfail(strict=True, raises=LostWriteError, reason="B463: a backlog on a slow link looks like a slow feed")
+def test_import_to_a_paused_node_on_a_slow_link_overwrites_no_later_write(node: Node) -> None:
+    node.send_request("POST /v1/records", ROW % 0)
+    os.kill(node.pid, signal.SIGSTOP)
+    feed = node.begin_feed(b"")
+    feed.sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+    feed.sock.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 100_000)
+    feed.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # The kernel does not pace the first segments.
+    for _ in range(20):
+        send_chunk(feed, ROW % 0)
+        time.sleep(0.05)
+    send_chunk(feed, encode_rows("slow", 1000, 1000))
+    feed.close()
+    node.peers[0].send_request("POST /v1/records", b'{"partition":"slow","key":"00001","value":"later"}')
+    os.kill(node.pid, signal.SIGCONT)
+    for _ in range(150):
+        if node.send_request("GET /v1/record?partition=slow&key=00001") != b'"later"':
+            raise LostWriteError
+        time.sleep(0.1)
+
+
 @pytest.mark.parametrize("suffix", [b"\r\n", b"x" * 1_000_000], ids=["line_break", "megabyte"])
 def test_disconnect_after_trailing_bytes_overwrites_no_later_write(node: Node, suffix: bytes) -> None:
     begin_blocked_imports(node, [])

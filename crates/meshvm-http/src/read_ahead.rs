@@ -33,7 +33,9 @@ const READ_AHEAD_BYTES: usize = 48 << 20;
 const INITIAL_BACKLOG_BYTES: usize = 5 << 20;
 /// How long a read-ahead waits for the client in total. The time to decode its frames does not count.
 const READ_AHEAD_TIMEOUT: Duration = Duration::from_secs(1);
-/// After a stall, the wait is extended by that time whenever it has brought this many bytes, as a backlog on a slow link does.
+/// Only this many stalls restart one read-ahead, so that it ends under any series of pauses.
+const RESTART_COUNT_MAX: usize = 4;
+/// After the first stall, the wait is extended by that time whenever it has brought this many bytes, as a backlog on a slow link does.
 const EXTENSION_BYTES_MIN: usize = 64 << 10;
 const EXTENDED_READ_AHEAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client is a slow feed once the wait for its next `SLOW_FEED_BYTES` exceeds this. Its first row is due within a second.
@@ -226,10 +228,10 @@ impl<'a> BodyForwarder<'a> {
         self.read_at = Instant::now();
     }
 
-    /// Also reads the connection, whose frames are smaller, so the spool shrinks.
+    /// Also reads the connection, whose frames are smaller, so the spool shrinks. An empty spool is not refilled.
     async fn take_spooled_frame(&mut self) -> Result<(), ApiError> {
         self.next_frame = self.spool.pop_frame().await?;
-        if self.next_frame.is_some() {
+        if !self.spool.segments.is_empty() {
             if let Some(Some(frame)) = self.frames.next().now_or_never() {
                 self.spool.push_frame(frame.map_err(describe_body_error)?).await?;
             }
@@ -243,21 +245,22 @@ impl<'a> BodyForwarder<'a> {
         // With a write for each small frame, the next frame would always be ready, and `wait_time` would not grow.
         const WRITE_BYTES_MIN: usize = 64 << 10;
         let (mut byte_count, mut wait_time, mut buffer) = (0, Duration::ZERO, Vec::new());
-        let (started_at, mut follows_stall) = (Instant::now(), false);
+        let (mut started_at, mut stall_count) = (Instant::now(), 0);
         let (mut wait_time_max, mut extension_offset) = (READ_AHEAD_TIMEOUT, 0);
         loop {
             self.note_poll();
-            if std::mem::take(&mut self.has_stalled) {
-                (byte_count, wait_time, follows_stall) = (0, Duration::ZERO, true);
+            if std::mem::take(&mut self.has_stalled) && stall_count < RESTART_COUNT_MAX {
+                stall_count += 1;
+                (byte_count, wait_time, started_at) = (0, Duration::ZERO, Instant::now());
                 (wait_time_max, extension_offset) = (READ_AHEAD_TIMEOUT, 0);
             }
-            if follows_stall && wait_time >= wait_time_max && byte_count - extension_offset >= EXTENSION_BYTES_MIN {
+            if stall_count == 1 && wait_time >= wait_time_max && byte_count - extension_offset >= EXTENSION_BYTES_MIN {
                 wait_time_max = EXTENDED_READ_AHEAD_TIMEOUT.min(wait_time + READ_AHEAD_TIMEOUT);
                 extension_offset = byte_count;
             }
             // A live client that sends faster than this node decodes causes no wait.
             let has_passed_backlog = byte_count >= INITIAL_BACKLOG_BYTES && started_at.elapsed() >= READ_AHEAD_TIMEOUT;
-            if !follows_stall && (has_passed_backlog || self.slow_feed_detector.is_slow()) {
+            if (stall_count != 1 && has_passed_backlog) || (stall_count == 0 && self.slow_feed_detector.is_slow()) {
                 break;
             }
             if byte_count >= READ_AHEAD_BYTES || wait_time >= wait_time_max || !self.spool.quota.has_room() {
@@ -370,4 +373,32 @@ async fn read_ahead_after_a_stall_follows_a_backlog_on_a_slow_link() {
         assert!(forwarder.read_ahead(Duration::ZERO).await.is_ok());
         assert_eq!(forwarder.frames.is_done(), expected, "frames of {frame_bytes} bytes");
     }
+}
+
+#[tokio::test]
+async fn read_ahead_ends_despite_repeated_pauses() {
+    const PAUSE_COUNT_MAX: u64 = 10;
+    let directory = tempfile::tempdir().unwrap();
+    let (quota, pause_count) = (SpoolQuota::new(directory.path().to_owned()), Arc::new(AtomicU64::new(0)));
+    let frames = futures_util::stream::repeat(pause_count.clone()).map(|pause_count| {
+        assert!(pause_count.fetch_add(1, Relaxed) < PAUSE_COUNT_MAX, "each pause restarts the read-ahead");
+        std::thread::sleep(STALL_TIMEOUT);
+        io::Result::Ok(vec![b'\n'; EXTENSION_BYTES_MIN])
+    });
+    let mut forwarder = BodyForwarder::new(Body::from_stream(frames), ReadWaitClock::default(), &quota);
+    assert!(forwarder.read_ahead(Duration::ZERO).await.is_ok());
+    assert!(pause_count.load(Relaxed) > 2, "a second pause must restart the read-ahead");
+}
+
+#[tokio::test]
+async fn spool_empties_although_a_frame_is_always_ready() {
+    let directory = tempfile::tempdir().unwrap();
+    let quota = SpoolQuota::new(directory.path().to_owned());
+    let body = Body::from_stream(futures_util::stream::repeat("row\n").map(io::Result::Ok));
+    let mut forwarder = BodyForwarder::new(body, ReadWaitClock::default(), &quota);
+    assert!(forwarder.spool.push_frame(vec![b'\n'; 3 * SPOOL_FRAME_BYTES as usize].into()).await.is_ok());
+    for _ in 0..4 {
+        assert!(forwarder.take_spooled_frame().await.is_ok());
+    }
+    assert_eq!(forwarder.spool.segments.len(), 0);
 }
