@@ -3,5 +3,7 @@
 - **Found by:** the independent test of upgrades and restores.
 - **Symptom:** After a restore from 6 shards into 2, `program trace` paired each stop's epoch and node with another shard.
 - **Cause:** A trace stores no shard for a stop. The client computes it from the partition and the current map.
-- **Fix:** Not attempted. Each result would have to store its cluster's shard count, which no released backup has per result.
+- **Failed attempt:** The backup stored each stop's shard in the trace, as a stop on a cache does. That passed the expected
+  failure. But it doubles the size of a trace, which then loses its middle: a restore into the same shard count kept 76 of 151
+  stops, and it keeps all without the change. A fix needs the source's shard count with each result, which no released backup has.
 - **Test:** `trace_keeps_its_shards_after_a_restore_into_another_shard_count` is expected to fail.
