@@ -73,7 +73,8 @@ impl Responder {
 impl ClientServer {
     pub(crate) fn new(memory_budget_bytes: usize, inbox: Inbox, metrics: Arc<Metrics>) -> Self {
         let request_quota = InboundQuota::new(memory_budget_bytes / 16);
-        let response_limits = OutboundLimits::new(memory_budget_bytes / 16, memory_budget_bytes / 8);
+        let response_limits =
+            OutboundLimits::new(memory_budget_bytes / 16, memory_budget_bytes / 8, memory_budget_bytes / 8);
         Self { request_quota, response_limits, inbox, metrics }
     }
 

@@ -32,12 +32,15 @@ impl InboundQuota {
 pub(crate) struct OutboundLimits {
     queue_bytes_max: usize,
     total_bytes_max: usize,
+    /// Added to `total_bytes_max` for a queue that holds less than `GUARANTEED_BYTES`. A slow queue gets one large item
+    /// of it at a time, so the rest stays available to other queues.
+    headroom_bytes: usize,
     total_bytes: AtomicUsize,
 }
 
 impl OutboundLimits {
-    pub(crate) fn new(queue_bytes_max: usize, total_bytes_max: usize) -> Arc<Self> {
-        Arc::new(Self { queue_bytes_max, total_bytes_max, total_bytes: AtomicUsize::new(0) })
+    pub(crate) fn new(queue_bytes_max: usize, total_bytes_max: usize, headroom_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { queue_bytes_max, total_bytes_max, headroom_bytes, total_bytes: AtomicUsize::new(0) })
     }
 }
 
@@ -55,8 +58,10 @@ impl OutboundQuota {
     /// The last item admitted may cross a limit, so an item of any size passes an empty queue.
     pub(crate) fn try_reserve(&self, bytes: usize) -> bool {
         let (limits, queued_bytes) = (&*self.limits, self.queued_bytes.load(Relaxed));
+        let headroom_bytes = if queued_bytes < GUARANTEED_BYTES { limits.headroom_bytes } else { 0 };
         let is_admitted = queued_bytes + bytes <= GUARANTEED_BYTES
-            || queued_bytes < limits.queue_bytes_max && limits.total_bytes.load(Relaxed) < limits.total_bytes_max;
+            || queued_bytes < limits.queue_bytes_max
+                && limits.total_bytes.load(Relaxed) < limits.total_bytes_max + headroom_bytes;
         if is_admitted {
             self.queued_bytes.fetch_add(bytes, Relaxed);
             limits.total_bytes.fetch_add(bytes, Relaxed);
@@ -82,7 +87,7 @@ mod tests {
 
     #[test]
     fn stalled_queues_block_neither_small_items_nor_successors() {
-        let limits = OutboundLimits::new(1 << 20, 3 << 20);
+        let limits = OutboundLimits::new(1 << 20, 3 << 20, 0);
         let [first, second, third] = [(); 3].map(|()| OutboundQuota::new(limits.clone()));
         assert!(first.try_reserve(2 << 20));
         assert!(!first.try_reserve(1));
@@ -93,5 +98,29 @@ mod tests {
         assert!(third.try_reserve(1 << 20));
         second.release(1 << 20);
         assert!(second.try_reserve(1 << 20));
+    }
+
+    /// Returns `queue_count` queues that have each reserved items of 1 MiB until one was refused.
+    fn fill_queues(limits: &Arc<OutboundLimits>, queue_count: usize) -> Vec<Arc<OutboundQuota>> {
+        let queues: Vec<_> = (0..queue_count).map(|_| OutboundQuota::new(limits.clone())).collect();
+        for queue in &queues {
+            while queue.try_reserve(1 << 20) {}
+        }
+        queues
+    }
+
+    #[test]
+    fn headroom_admits_one_large_item_per_queue_and_is_bounded() {
+        let queues = fill_queues(&OutboundLimits::new(2 << 20, 4 << 20, 3 << 20), 6);
+        let item_counts: Vec<_> = queues.iter().map(|queue| queue.queued_bytes.load(Relaxed) >> 20).collect();
+        assert_eq!(item_counts, [2, 2, 1, 1, 1, 0]);
+    }
+
+    #[test]
+    #[should_panic(expected = "B472")]
+    fn any_number_of_slow_queues_blocks_no_large_item_of_another() {
+        let limits = OutboundLimits::new(32 << 20, 64 << 20, 64 << 20);
+        let _slow_queues = fill_queues(&limits, 66);
+        assert!(OutboundQuota::new(limits).try_reserve(1 << 20), "B472: 66 slow queues hold all of headroom_bytes");
     }
 }

@@ -300,6 +300,30 @@ async fn a_client_that_does_not_read_gets_busy_and_delays_no_other() {
 }
 
 #[tokio::test]
+async fn clients_that_fill_the_response_quota_block_no_page_of_another() {
+    let mut cluster = Cluster::start(false).await;
+    cluster.wait_until_caught_up().await;
+    let leader = cluster.import_record().await;
+    let request = Request::Shard(SHARD, ShardRequest::ReadRecords(RecordQuery::default()));
+    let mut stalled_connections = Vec::new();
+    for _ in 0..4 {
+        let (reader, mut writer) = connect(cluster.get_address(leader), Role::Client, None).await.unwrap();
+        for id in 0..200 as CallId {
+            writer.push(&(id, &request)).unwrap();
+        }
+        writer.flush().await.unwrap();
+        stalled_connections.push((reader, writer));
+        for _ in 0..10 {
+            // Other errors, such as those of an election, are independent of the quota.
+            if let Response::Error(error) = cluster.call_node(leader, request.clone()).await.unwrap() {
+                assert!(!error.to_string().contains("unread responses"), "{error}");
+            }
+        }
+    }
+    cluster.assert_records_are_stored().await;
+}
+
+#[tokio::test]
 async fn a_batch_of_launches_whose_log_entry_might_exceed_a_frame_is_refused() {
     let cluster = Cluster::start(false).await;
     let definition = JobDefinition {

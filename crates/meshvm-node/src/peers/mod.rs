@@ -101,7 +101,7 @@ impl PeerLinks {
             blocked_peers: options.blocked_peers_file.clone().map(BlockedPeers::watch_file),
             inbound_quotas: [(); LANE_COUNT].map(|()| InboundQuota::new(INBOUND_BYTES_MAX)),
             // Most queued payloads share their memory with a ghost or a log entry that the core has counted already.
-            outbound_limits: [(); LANE_COUNT].map(|()| OutboundLimits::new(budget_bytes / 16, budget_bytes / 4)),
+            outbound_limits: [(); LANE_COUNT].map(|()| OutboundLimits::new(budget_bytes / 16, budget_bytes / 4, 0)),
             keepalive_schedule: Arc::new(KeepaliveSchedule::new(options.config.heartbeat_interval)),
             inbox,
             metrics,
