@@ -5,6 +5,7 @@
 - **Cause:** Each export requests a page of every shard, so a few slow connections held the whole total (1/8 of the memory budget), and took
   each freed part again. Other queues were guaranteed 128 KiB, less than a page.
 - **Fix:** A further 1/8 of the budget admits only responses to queues that hold less than 128 KiB, so a slow connection gets one page of it at a time.
+  Beside those exports, or 6 with records of 3 MB, the slowest of 23 scans takes 0.2 s (one run each).
 - **Tests:** `clients_that_fill_the_response_quota_block_no_page_of_another`, which fails without the fix, and
   `headroom_admits_one_large_item_per_queue_and_is_bounded`.
 - **Cost:** Unread responses can take 1/4 of the budget instead of 1/8. The queues to peers are unchanged.
