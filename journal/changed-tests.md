@@ -63,6 +63,9 @@ Those without a row only follow a changed interface, gain cases, or are expected
 | B164's expected failure | It put back an old marker, which a power cut can no longer leave. `nothing_commits_before_the_sync_marker_is_durable` fails without the marker's sync. |
 | `many_small_values_*` checks no size | The old limit of 20 bytes per record was below the documented 46. The new test has the symptom, a state at its limit. |
 | `log.rs`: damage to synced records is reported | The old tests required B164. Every offset is still damaged, and an unsynced end must still be cut. A log that ends before its replay position is now corrupt. |
+| The simulator's lasting outage also waits until every voter has its replica | Seed 52570 crashed node 3 for good while a wiped voter of the same shard had no replica yet. That is a second failure, after which a stall is right. The old condition saw only replicas that exist. The seed now has its outage after the rebuild, and passes. |
+| The simulated operator restarts the nodes that a refused recovery names (B410) | No assertion has changed. |
+| The format fixtures get later modification times (B403) | The assertions are the same. Only unit tests show that an original does not count as a copy. |
 | B138's panic test | It asserted the lost write. Its workload is the same. |
 | `interrupt_restore` (f2b8faa) and `defer_accesses` | The wait asks the metadata shard for the same error. The deferral no longer expires during the test. |
 | B142's test, against the script that found it | The script compares the time at which a stop ended, which no promise names. The test allows no stale stop after the hop's arrival. It has no paused process. |

@@ -402,3 +402,22 @@ async fn spool_empties_although_a_frame_is_always_ready() {
     }
     assert_eq!(forwarder.spool.segments.len(), 0);
 }
+
+/// B475.
+#[tokio::test]
+#[should_panic(expected = "the read-ahead ended before the backlog")]
+async fn read_ahead_after_a_second_stall_follows_a_backlog_on_a_slow_link() {
+    let directory = tempfile::tempdir().unwrap();
+    let quota = SpoolQuota::new(directory.path().to_owned());
+    let frames = futures_util::stream::iter(0..60).then(|index| async move {
+        if index == 1 {
+            std::thread::sleep(STALL_TIMEOUT);
+        }
+        sleep(Duration::from_millis(50)).await;
+        io::Result::Ok(vec![b'\n'; EXTENSION_BYTES_MIN])
+    });
+    let mut forwarder = BodyForwarder::new(Body::from_stream(frames), ReadWaitClock::default(), &quota);
+    forwarder.has_stalled = true;
+    assert!(forwarder.read_ahead(Duration::ZERO).await.is_ok());
+    assert!(forwarder.frames.is_done(), "the read-ahead ended before the backlog");
+}

@@ -235,6 +235,18 @@ impl Simulation<'_> {
         })
     }
 
+    /// Whether each voter has its replica. One that has lost its disk creates that only once its map lists the shard.
+    fn has_every_replica(&self) -> bool {
+        let mut configurations = Vec::from_iter(self.machines.values().flat_map(Machine::list_configurations));
+        configurations.sort_by_key(|(shard, configuration)| (*shard, std::cmp::Reverse(configuration.version)));
+        configurations.dedup_by_key(|(shard, _)| *shard);
+        self.machines.iter().all(|(&node, machine)| {
+            let replicas = machine.get_status().map(|status| status.replicas).unwrap_or_default();
+            let has_replica = |shard| replicas.iter().any(|replica| replica.shard == shard);
+            configurations.iter().all(|(shard, configuration)| !configuration.has_voter(node) || has_replica(*shard))
+        })
+    }
+
     /// Call before `node` starts.
     pub(crate) fn observe_restart(&mut self, node: NodeId) {
         // Until the new machine has taken over, the loss of the old one's disk is still to come.
@@ -264,7 +276,8 @@ impl Simulation<'_> {
     pub(crate) fn renew_outage(&mut self) {
         let Some((node, kind)) = self.scenario.outage.filter(|_| self.phase != Phase::Finished) else { return };
         if self.phase == Phase::Outage
-            || self.machines.iter().all(|(&node, machine)| machine.is_running() && self.has_recovered(node))
+            || (self.machines.iter().all(|(&node, machine)| machine.is_running() && self.has_recovered(node))
+                && self.has_every_replica())
         {
             (self.phase, self.has_had_outage) = (Phase::Outage, true);
             self.inject_fault(node, kind, 2 * OUTAGE_RENEWAL_INTERVAL);

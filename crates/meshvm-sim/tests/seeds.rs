@@ -142,3 +142,9 @@ fn slow_checkpoints_do_not_cause_snapshots_for_ever() {
         run_seed(seed, Mode::WithinPromise);
     }
 }
+
+/// A wiped node is a voter of a shard that its map omits, when the outage of another node is due.
+#[test]
+fn outage_waits_for_a_voter_that_has_no_replica_yet() {
+    assert!(run_seed(52570, Mode::WithinPromise).counters.contains_key("outage Crash"));
+}

@@ -22,12 +22,17 @@ impl CopiedDirectory {
     pub(crate) fn detect(directory: &Path, log_directory: &Path, store_directory: &Path) -> io::Result<Option<Self>> {
         let path = directory.join(ORIGIN_FILE);
         let origin = path.try_exists()?.then(|| path.metadata().add_context("inspect", &path)).transpose()?;
-        let origin_time = origin.as_ref().and_then(|origin| origin.modified().ok());
+        let list_log_files =
+            || log_directory.read_dir().into_iter().flatten().flatten().filter_map(|file| file.metadata().ok());
+        // Without an origin, a write to any log file shows that the directory has served since a copy.
+        let origin_time = match &origin {
+            Some(origin) => origin.modified().ok(),
+            None => list_log_files().filter_map(|file| file.modified().ok()).max(),
+        };
         // `rsync` replaces only the files that differ. Those are then newer than their last modification.
         let is_restored =
             |file: Metadata| file.created().is_ok_and(|time| Some(time) > file.modified().ok().max(origin_time));
-        let mut log_files = log_directory.read_dir().into_iter().flatten().flatten();
-        let is_copy = log_files.any(|file| file.metadata().is_ok_and(is_restored))
+        let is_copy = list_log_files().any(is_restored)
             || (origin.is_none() && has_sequential_writes(log_directory, store_directory));
         if !is_copy {
             let Some(origin) = origin else { return write_origin(directory).map(|()| None) };
@@ -113,6 +118,8 @@ mod tests {
             ": >old/store/page-hashes; cp -r old/store old/wal new",
             // The copy has served since.
             "cp -r old/store old/wal new; sleep 0.05; touch new/store/page-hashes new/wal/1",
+            // So has one that `cp -a` has moved with a sealed segment.
+            "sleep 0.05; cp -a old/store old/wal new; sleep 0.05; touch new/store/page-hashes new/wal/2",
             // The clock went back before the last checkpoint.
             "cp -r old/store old/wal new; touch -d @1000 new/store/page-hashes",
         ] {

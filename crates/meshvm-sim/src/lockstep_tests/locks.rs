@@ -301,3 +301,21 @@ fn plain_stop_claims_its_key_although_the_memory_for_locks_is_full() {
     cluster.finish_programs(24);
     assert_eq!(cluster.read_outcome(3).status, Status::Completed);
 }
+
+#[test]
+#[should_panic(expected = "the reader of an unlocked key waits")]
+fn import_releases_its_unlocked_keys_once_only_its_first_holder_remains() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let data = cluster.find_partition(DATA_SHARD);
+    let request = cluster.build_import(0, ["1", "2", "3"].map(|key| build_record(&data, key, 1)).into());
+    cluster.launch_holder(1, "get('1')", LONG_STOP);
+    cluster.call_shard(DATA_SHARD, request.clone());
+    cluster.launch_holder(2, "get('2')", "");
+    cluster.call_shard(DATA_SHARD, request.clone());
+    cluster.run_tasks();
+    cluster.run_until_result_count(1);
+    assert!(matches!(cluster.call_shard(DATA_SHARD, request), Response::Error(_)));
+    cluster.launch_job(3, 1, "@atomic", "hop(data)\nget('3')");
+    cluster.run_for(Duration::from_millis(300), |_, _, _| true);
+    assert_eq!(cluster.sum_gauge("blocked_stops"), 0, "the reader of an unlocked key waits");
+}
