@@ -11,7 +11,7 @@
 - **Remainder:** If the rollback has also lost the call's job, the open call launches its program again under the old job number. The next job
   gets that number, is refused, and lists the call's result (1 of 1 runs). That belongs to [B36](bug-restored-directories.md): the catalog's
   responses have no receipts either. No fix was attempted.
-  `open_call_does_not_launch_under_a_job_number_that_the_catalog_has_lost` is expected to fail.
+  An expected failure with real processes showed it in 10 of 11 runs, and is not kept: in the other run, it ended after 240 s without the symptom.
 - **Test:** `call_searches_again_after_a_rollback`, and the planted bug `call-trusts-a-search-of-another-history`.
 - **Cost:** In a cluster that has had overlapping restarts, a change of the leader makes each pending call search the results
   of its job again, as a repeated call does. Two messages of wire format 3 have one more field.

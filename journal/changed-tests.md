@@ -18,6 +18,7 @@ except for the two rows that name them.
 | Change | Reason |
 |---|---|
 | `directory_that_is_put_back_proves_the_loss`: the wait (9ea6a53) | The old wait also matched a rejoining replica, before any entry was lost. The commit only adds assertions. |
+| The simulator's lasting outage also waits until every voter has its replica | Seed 52570 crashed node 3 for good while a wiped voter of the same shard had no replica yet. That is a second failure, after which a stall is right. The old condition saw only replicas that exist. The seed now has its outage after the rebuild, and passes. No second reader has confirmed that. |
 | K40: a learner's unapplied entries (995ee32) | A leader sends an entry before its own sync, so a power cut leaves the same disks, and must need no operator. Applied entries, and the search for evidence, still count. |
 | K42: clients ask the known leader (c0d6426) | Only in scenarios without faults. With the old clients, one run takes 1.65 s against 1.6 s; they ask followers on purpose and then sleep, which says nothing about placement. |
 | K44: a key function that changes the list being sorted | Python leaves the effect undefined. The manual lists the difference. |
@@ -63,7 +64,6 @@ Those without a row only follow a changed interface, gain cases, or are expected
 | B164's expected failure | It put back an old marker, which a power cut can no longer leave. `nothing_commits_before_the_sync_marker_is_durable` fails without the marker's sync. |
 | `many_small_values_*` checks no size | The old limit of 20 bytes per record was below the documented 46. The new test has the symptom, a state at its limit. |
 | `log.rs`: damage to synced records is reported | The old tests required B164. Every offset is still damaged, and an unsynced end must still be cut. A log that ends before its replay position is now corrupt. |
-| The simulator's lasting outage also waits until every voter has its replica | Seed 52570 crashed node 3 for good while a wiped voter of the same shard had no replica yet. That is a second failure, after which a stall is right. The old condition saw only replicas that exist. The seed now has its outage after the rebuild, and passes. |
 | The simulated operator restarts the nodes that a refused recovery names (B410) | No assertion has changed. |
 | The format fixtures get later modification times (B403) | The assertions are the same. Only unit tests show that an original does not count as a copy. |
 | B138's panic test | It asserted the lost write. Its workload is the same. |

@@ -453,26 +453,3 @@ fn check_rollback_to_before_the_job(reader_arguments: &str) {
     assert_results(reader, &["a"]).assert_error("has lost results or launches");
     test.wait_for_health("the shard stalls", |health| has_problem(&health.shards[1], "other nodes prove"));
 }
-
-/// The remainder of B450: the catalog's responses have no receipts.
-#[test]
-#[should_panic(expected = "a later job has the call's program")]
-fn open_call_does_not_launch_under_a_job_number_that_the_catalog_has_lost() {
-    let test = &start_cluster(3);
-    test.sandbox.write_file("gate.py", GATE_PROGRAM);
-    run_job(test, "before").assert_success();
-    test.cluster.get_node(NodeId(3)).kill().unwrap();
-    copy_disks(test, [1, 2]);
-    let call = test.spawn_client(&["call", "service", "gate.py", "--id=pending", "--input=\"open\""]);
-    wait_until("the call is launched", TIMEOUT, || {
-        Ok(test.run_client(&["program", "trace", "service", "pending"]).code == Some(0))
-    })
-    .unwrap();
-    restore_disks(test, [1, 2], RESTORE_IN_PLACE);
-    test.sandbox.write_file("gate.jsonl", r#"{"partition": "gates", "key": "open", "value": true}"#);
-    test.run_client(&["import", "gate.jsonl"]).assert_success();
-    crate::support::wait_for_exit(call);
-    run_job(test, "after");
-    let results = test.run_client(&["job", "results", "after"]).stdout;
-    assert!(!results.contains("pending"), "a later job has the call's program");
-}
