@@ -1,7 +1,8 @@
 //! Limits the programs that a run has launched at one home and that have no result yet.
 //!
 //! A launch that waits at its home until a checkpoint is written to the store, read back and deleted again, on three
-//! replicas. So a run whose results arrive quickly launches only as far ahead as stays in memory (journal/large-jobs.md).
+//! replicas. So a run whose results arrive quickly launches only as far ahead as stays in memory
+//! (journal/decisions/large-jobs.md).
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! The bound on the bytes that a client has sent and that are not yet acknowledged.
 //!
 //! More of them only queue at the disks, in front of the commits of stops and the votes of a failover. So the runs of a
-//! client share one window, and it shrinks while nodes report slow syncs (journal/launch-window.md).
+//! client share one window, and it shrinks while nodes report slow syncs (journal/decisions/launch-window.md).
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};

@@ -34,7 +34,8 @@ pub struct Config {
     pub worker_count: usize,
     /// The limit on the records that a worker gets at once.
     pub page_bytes_max: usize,
-    /// Off by default; fault tests set it to make the VM panic after each stop on that partition (journal/workers.md).
+    /// Off by default; fault tests set it to make the VM panic after each stop on that partition
+    /// (journal/decisions/workers.md).
     #[doc(hidden)]
     pub vm_panic_partition: Option<String>,
     /// The number of queued launches per shard beyond which launches are refused.
@@ -50,15 +51,15 @@ pub struct Config {
     pub clock_origin: Duration,
     /// The silence after which a node's replicas are rebuilt on other nodes.
     pub rebuild_timeout: Duration,
-    /// The share of a core that a hot partition should take on each of its delegates (journal/delegates.md).
+    /// The share of a core that a hot partition should take on each of its delegates (journal/decisions/delegates.md).
     pub delegate_core_share: f64,
     /// Whether every hot partition gets grants within one host too. By default only a small one on a bottleneck does, with
     /// `has_own_core`, because grants made a large one 1.6 times slower, and a host with too few cores up to 2.4 times. Turn it
-    /// on if cores are idle beside a hot leader without delegates (journal/delegates.md).
+    /// on if cores are idle beside a hot leader without delegates (journal/decisions/delegates.md).
     pub delegates_writes_within_host: bool,
     /// Whether the host has at least one core for each of its nodes. The driver sets it.
     pub has_own_core: bool,
-    /// In a cluster of more nodes than this, hops always go through relays (journal/routing.md).
+    /// In a cluster of more nodes than this, hops always go through relays (journal/decisions/routing.md).
     pub relay_threshold: usize,
     /// Whether some peers are on other hosts. A packet then costs far more than a message, so a busy node uses relays
     /// in a smaller cluster too, and works in longer rounds.

@@ -1,8 +1,8 @@
 //! Decides which thread runs the socket tasks.
 //!
-//! Waking another thread costs more than handling a small message (journal/transport.md). So the core's thread runs
-//! the tasks itself while it has time to spare, and an I/O thread takes them over while it is busy. All sockets and
-//! timers belong to one single-threaded runtime, which either of the two threads drives.
+//! Waking another thread costs more than handling a small message (journal/decisions/transport.md). So the core's
+//! thread runs the tasks itself while it has time to spare, and an I/O thread takes them over while it is busy. All
+//! sockets and timers belong to one single-threaded runtime, which either of the two threads drives.
 
 use std::io;
 use std::thread;

@@ -1,6 +1,7 @@
 //! Measures the process's anonymous memory for the core, and makes the allocator return its free pages.
 //!
-//! The allocator keeps freed pages for a second, and for as long as the node is idle (journal/memory-budget.md).
+//! The allocator keeps freed pages for a second, and for as long as the node is idle
+//! (journal/decisions/memory-budget.md).
 
 use std::time::{Duration, Instant};
 

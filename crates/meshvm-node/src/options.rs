@@ -26,13 +26,14 @@ pub struct NodeOptions {
     /// share of the host's cores.
     pub has_io_thread: Option<bool>,
     /// Off by default, so that without credentials, processes of the same user connect through a Unix socket, at half
-    /// the CPU time per message (journal/transport.md). Turn it on to apply firewall rules or delays to local traffic.
+    /// the CPU time per message (journal/decisions/transport.md). Turn it on to apply firewall rules or delays to local
+    /// traffic.
     pub is_tcp_only: bool,
     /// Makes the allocator return its free pages to the system. Set it only if the node has the process to itself:
     /// the node then also holds the process's anonymous memory within its budget.
     pub release_free_memory: Option<fn()>,
-    /// Off by default; fault tests turn it on to cut links without privileges (journal/transport.md). Messages to the
-    /// node ids in this file, separated by white space, are dropped. The file is read every 50 ms.
+    /// Off by default; fault tests turn it on to cut links without privileges (journal/decisions/transport.md).
+    /// Messages to the node ids in this file, separated by white space, are dropped. The file is read every 50 ms.
     #[doc(hidden)]
     pub blocked_peers_file: Option<PathBuf>,
 }

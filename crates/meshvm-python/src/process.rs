@@ -12,7 +12,7 @@ use tokio::runtime::{Builder, Runtime};
 
 /// How often a waiting thread runs Python's signal handlers and passes on warnings.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// Parsing has its own threads, so more workers only lengthen the start (journal/client-launch-path.md).
+/// Parsing has its own threads, so more workers only lengthen the start (journal/decisions/client-launch-path.md).
 const WORKER_COUNT_MAX: usize = 8;
 
 /// Not a mutex, which a fork could copy while another thread holds it.

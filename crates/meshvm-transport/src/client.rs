@@ -12,7 +12,7 @@ use crate::handshake::{connect_to_cluster, get_token_map_version};
 use crate::transfer::TransferClock;
 use crate::{Credentials, FrameReader, FrameWriter, Role, TransportError};
 
-/// Thousands of simultaneous handshakes would all time out (journal/scale.md).
+/// Thousands of simultaneous handshakes would all time out (journal/decisions/scale.md).
 static HANDSHAKE_PERMITS: Semaphore = Semaphore::const_new(128);
 
 /// Matches a response to its request on one connection.

@@ -335,7 +335,7 @@ async fn discard_input(mut read_half: ReadHalf) {
 
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    // Loopback has no link to congest, and a default of BBR would pace it with timers (journal/transport.md).
+    // Loopback has no link to congest, and a default of BBR would pace it with timers (journal/decisions/transport.md).
     #[cfg(target_os = "linux")]
     if socket.peer_addr()?.ip().is_loopback() {
         let _ = SockRef::from(socket).set_tcp_congestion(b"reno");

@@ -1,5 +1,5 @@
 //! Unix domain sockets that replace plaintext loopback TCP between processes of one user, at half the CPU time per
-//! message (journal/transport.md).
+//! message (journal/decisions/transport.md).
 //!
 //! The socket has an abstract name, derived from the TCP address. Such a name has no permissions, so both sides check
 //! the other's user id. An initiator that cannot use the socket, for any reason, uses TCP.

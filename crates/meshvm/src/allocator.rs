@@ -1,7 +1,7 @@
 //! The process's allocator: mimalloc, behind a small cache of freed blocks per thread.
 //!
 //! mimalloc reuses a freed block only after the other free blocks of its page, so most of its allocations miss the CPU
-//! cache. This cache returns the block that was freed last (journal/cpu-per-stop.md).
+//! cache. This cache returns the block that was freed last (journal/decisions/cpu-per-stop.md).
 
 #![allow(unsafe_code)]
 

@@ -1,5 +1,5 @@
 //! The few nodes through which a client sends an operation on many shards, because it writes faster to few connections
-//! than to many (journal/gateways.md).
+//! than to many (journal/decisions/gateways.md).
 //!
 //! The members are divided into groups of consecutive ids, which are neighbours in the nodes' grid. Each group has one
 //! gateway at a time. Any gateway reaches any node, and its own group at the lowest cost.

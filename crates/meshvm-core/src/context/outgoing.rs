@@ -105,7 +105,8 @@ impl Context {
 
     pub(crate) fn send_to_group(&mut self, node: NodeId, shard: ShardId, message: GroupMessage) {
         // A leader's heartbeats stay behind its entries, so that it is replaced if those do not arrive. So do votes,
-        // because on congested links each winner would soon be replaced (journal/bug-concurrent-large-entries.md).
+        // because on congested links each winner would soon be replaced
+        // (journal/bugs/B312-concurrent-large-entries.md).
         let may_bypass = match &message {
             GroupMessage::Raft(message, _) => message.kind == RaftKind::AppendResponse,
             GroupMessage::Heartbeat { committed, .. } => committed.is_none(),

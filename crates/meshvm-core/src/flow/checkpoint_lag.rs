@@ -2,7 +2,7 @@
 //!
 //! A node lags while its memtables are due for a checkpoint and the previous one is still being written. If they grow by
 //! another half, all its writes wait. So meanwhile each job and each import has a small quota, on that node and on
-//! the peers whose entries it replicates (journal/large-jobs.md).
+//! the peers whose entries it replicates (journal/decisions/large-jobs.md).
 //!
 //! When a lag ends, all that has waited would be proposed at once, and fill the memtables before the next lag is announced. So for
 //! a while each job has a quota per sync of the log.

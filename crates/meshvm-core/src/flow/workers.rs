@@ -1,12 +1,12 @@
-//! Shares a node's workers among the jobs that have long stops (journal/workers.md).
+//! Shares a node's workers among the jobs that have long stops (journal/decisions/workers.md).
 //!
 //! One worker serves the jobs in turn and is not preempted, so every stop ends. The others serve the job that has had
 //! the least time, and preempt a job that has had much more, so a small job waits for no endless loop.
 //! A job that keeps being preempted swaps roles with that one worker, whose job then keeps its next turn twice as long.
 //! To swap back, that job must wait for twice the duration of the run that it lost, so the shorter stop ends first.
 //!
-//! Within a job, the stops take turns: its latest run expires if another stop waits (journal/bug-overlapping-run-starves.md).
-//! That does not end a turn that the job has taken from another.
+//! Within a job, the stops take turns: its latest run expires if another stop waits
+//! (journal/bugs/B305-overlapping-run-starves.md). That does not end a turn that the job has taken from another.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -1,7 +1,7 @@
 //! The leader's view of the locks that are held, including its uncommitted tail, and of those that are waited for.
 //!
 //! Most locks never meet another stop. So the only footprint of a partition stays encoded, and enters the index when
-//! something else comes to that partition (`journal/atomic.md`).
+//! something else comes to that partition (`journal/decisions/atomic.md`).
 
 use std::collections::hash_map::Entry;
 use std::ops::Bound;

@@ -1,4 +1,5 @@
-//! An idle node sends fewer heartbeats, because waking their receivers is most of its cost (journal/idle-cost.md).
+//! An idle node sends fewer heartbeats, because waking their receivers is most of its cost
+//! (journal/decisions/idle-cost.md).
 //!
 //! It announces that in each message, and its peers extend their timeouts by the heartbeats that it may skip.
 

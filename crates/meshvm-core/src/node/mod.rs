@@ -193,7 +193,7 @@ impl Node {
     }
 
     /// How long the driver should collect inputs and effects before it passes them on. The delay is a fraction of the
-    /// CPU time that the transfers in flight need anyway, so an idle node has none (journal/batching.md).
+    /// CPU time that the transfers in flight need anyway, so an idle node has none (journal/decisions/batching.md).
     pub fn get_batching_delay(&self) -> Duration {
         if self.is_latency_critical() {
             return Duration::ZERO;

@@ -1,4 +1,5 @@
-//! Detects that the large packets of this node are lost, which heartbeats do not show (journal/bug-mtu-black-hole.md).
+//! Detects that the large packets of this node are lost, which heartbeats do not show
+//! (journal/bugs/B112-mtu-black-hole.md).
 //!
 //! The live peers take turns at returning a padded message, so the fault of one peer or link does not count against this node.
 //! Each message also tells whether its sender is behind, because it takes a connection on which no entries wait.

@@ -11,7 +11,7 @@ use crate::io::Timestamp;
 pub(crate) const LOAD_INTERVAL: Duration = Duration::from_millis(50);
 /// The weight of the earlier intervals.
 const DECAY: f64 = 0.75;
-/// A bottleneck leads more than this many times the stops of a typical node (journal/delegates.md).
+/// A bottleneck leads more than this many times the stops of a typical node (journal/decisions/delegates.md).
 const BOTTLENECK_RATIO: f64 = 4.0;
 
 pub(crate) struct ShardLoad {

@@ -1,5 +1,5 @@
-//! Where a stop runs: at the leader of its partition, on a copy at a delegate (journal/delegates.md), or on a cache at
-//! another shard (journal/read-caches.md).
+//! Where a stop runs: at the leader of its partition, on a copy at a delegate (journal/decisions/delegates.md), or on a
+//! cache at another shard (journal/decisions/read-caches.md).
 //!
 //! | Module | Job |
 //! |---|---|

@@ -1,4 +1,5 @@
-//! The cost model, and the decisions that follow from it (journal/placement.md, remote-input.md and delegates.md).
+//! The cost model, and the decisions that follow from it (journal/decisions/placement.md, remote-input.md and
+//! delegates.md).
 //!
 //! Every cost is in bytes that a state could carry over one hop instead. A delegation that fails becomes a move, a move
 //! is final, and an input that is carried stays so. Estimates therefore never send a state back and forth.

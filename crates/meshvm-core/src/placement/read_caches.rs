@@ -1,4 +1,4 @@
-//! A node's caches of read-mostly partitions, and the requests that refresh them (journal/read-caches.md).
+//! A node's caches of read-mostly partitions, and the requests that refresh them (journal/decisions/read-caches.md).
 //!
 //! A cache has only committed contents, and never goes back to an earlier version. So once a request that left after a hop
 //! is answered, the cache has every write that precedes the hop. Sequences order the hops and requests of this process.

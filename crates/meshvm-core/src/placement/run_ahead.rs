@@ -1,5 +1,5 @@
 //! Runs a program at its home, ahead of its real stops, to find the parts of its input that those will read
-//! (journal/run-ahead.md).
+//! (journal/decisions/run-ahead.md).
 //!
 //! These runs use copies of the partitions that may be outdated, and their writes and results are discarded. Only parts of
 //! the input leave them, and the input is immutable. So a run that is lost, late or wrong costs only time.

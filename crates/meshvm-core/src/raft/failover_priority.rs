@@ -1,6 +1,6 @@
 //! The period in which a node that helps to replace a lost leader puts that before its other work.
 //!
-//! It then does not batch and, if it is busy, runs only the stops of its new shards (journal/failover.md).
+//! It then does not batch and, if it is busy, runs only the stops of its new shards (journal/decisions/failover.md).
 
 use std::time::Duration;
 

@@ -17,7 +17,8 @@ const DELAY_DECAY_TIME: Duration = Duration::from_secs(3);
 const DELAY_TIMEOUT_FACTOR: u32 = 3;
 /// Delays up to this are normal under load, and the base timeout covers them.
 const TOLERATED_DELAY: Duration = Duration::from_millis(50);
-/// A peer that is late this many times within `REPETITION_WINDOW` is overloaded, not paused (journal/scale.md).
+/// A peer that is late this many times within `REPETITION_WINDOW` is overloaded, not paused
+/// (journal/decisions/scale.md).
 const REPETITION_COUNT: usize = 3;
 const REPETITION_WINDOW: Duration = Duration::from_secs(10);
 

@@ -8,7 +8,7 @@
 //! Old disks have lost their marks too, so they can raise a generation that was confirmed before, and a delayed message
 //! or a disk that is put back can still have that confirmation. Therefore an unconfirmed replica takes a confirmation
 //! only from its leader, and an unconfirmed leader, vote or rejoin answer revokes the confirmation of its recipient
-//! (journal/unconfirmed-shards.md).
+//! (journal/decisions/unconfirmed-shards.md).
 
 use meshvm_protocol::Epoch;
 

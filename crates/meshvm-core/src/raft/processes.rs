@@ -3,7 +3,7 @@
 //! A rejoin is safe only if the node's previous process has ended, and nothing can show that: a replaced machine may
 //! return. So a peer logs a process before it answers its rejoin query, and ignores all earlier ones from then on. The
 //! table spreads with rejoin answers, which restores it after a disk loss, and with every configuration,
-//! because a learner does not wait for all members (journal/bug-replaced-machine-returns.md).
+//! because a learner does not wait for all members (journal/bugs/B025-replaced-machine-returns.md).
 
 use std::collections::BTreeSet;
 

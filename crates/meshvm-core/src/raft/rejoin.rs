@@ -350,7 +350,7 @@ impl Group {
     }
 
     /// The audit fences the delayed offers of earlier epochs. Old disks cannot tell which epochs they have lost, so the Unix
-    /// time of this start bounds them (journal/bug-result-of-a-lost-launch.md).
+    /// time of this start bounds them (journal/bugs/B033-result-of-a-lost-launch.md).
     fn skip_lost_epochs(&mut self, context: &Context) {
         let first_epoch = Incarnation::from_number(self.epoch().0).get_first_number();
         self.observe_epoch(Epoch(first_epoch + context.config.clock_origin.as_secs()));

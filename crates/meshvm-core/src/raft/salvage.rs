@@ -1,4 +1,5 @@
-//! Records which entries `meshvm cluster recover` may apply if only this disk is left (journal/bug-recovery-drops-stops.md).
+//! Records which entries `meshvm cluster recover` may apply if only this disk is left
+//! (journal/bugs/B038-recovery-drops-stops.md).
 //!
 //! An entry logs the commit index of its own time, so the last commits would be unknown after a crash. The whole log will not do:
 //! the other two disks may have replaced its end with other runs of the same stops.

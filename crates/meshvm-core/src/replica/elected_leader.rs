@@ -1,7 +1,7 @@
 //! A replica that has won an election, and waits for the first entry of its epoch to commit before it serves.
 //!
 //! It overlaps that wait with the work that needs no committed state: it sorts its deferred writes, and makes the
-//! custodians send their tokens (journal/timeouts.md).
+//! custodians send their tokens (journal/decisions/timeouts.md).
 
 use std::collections::BTreeSet;
 
@@ -24,7 +24,8 @@ pub(crate) struct ElectedLeader {
 }
 
 impl ElectedLeader {
-    /// Tells all nodes, each of which would otherwise wait for a timeout at the previous leader (journal/routing.md).
+    /// Tells all nodes, each of which would otherwise wait for a timeout at the previous leader
+    /// (journal/decisions/routing.md).
     pub(crate) fn announce(shard: &Shard, epoch: Epoch, context: &mut Context) -> Self {
         tracing::debug!(shard = %shard.id, %epoch, "elected");
         let (shard, leader) = (shard.id, context.node);

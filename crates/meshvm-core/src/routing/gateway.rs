@@ -1,4 +1,4 @@
-//! Passes clients' requests to other nodes, and their responses back (journal/gateways.md).
+//! Passes clients' requests to other nodes, and their responses back (journal/decisions/gateways.md).
 //!
 //! A gateway has no authority and keeps no request, so it repeats nothing. It answers `Unreachable` once the other node
 //! has neither responded nor reported that it still has the request, and the client tries again.

@@ -1,4 +1,4 @@
-//! The members of a cluster as a grid, in the order of their ids (journal/routing.md).
+//! The members of a cluster as a grid, in the order of their ids (journal/decisions/routing.md).
 //!
 //! A node's neighbours differ from it in one coordinate. Each leg of a message corrects one coordinate. Every node
 //! decides only the next leg, so nodes with different versions of the cluster map need not agree on the grid.

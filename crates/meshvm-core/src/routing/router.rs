@@ -1,4 +1,5 @@
-//! Chooses the next node for each message of the transfer lane, and when the message leaves (journal/routing.md).
+//! Chooses the next node for each message of the transfer lane, and when the message leaves
+//! (journal/decisions/routing.md).
 //!
 //! Programs hop between all pairs of nodes, and messages share packets only on few connections. So they can take the
 //! `grid`. A relay has no authority and promises nothing: the custody protocol repeats what it loses.

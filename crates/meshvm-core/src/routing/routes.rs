@@ -13,7 +13,7 @@ use crate::io::Timestamp;
 
 /// The least silence of a presumed leader after which the shard's replicas are asked for the leader.
 const SILENCE_TIMEOUT_MIN: Duration = Duration::from_millis(150);
-/// All nodes retry at a slow node, so in a large cluster each must retry less often (journal/scale.md).
+/// All nodes retry at a slow node, so in a large cluster each must retry less often (journal/decisions/scale.md).
 const SILENCE_TIMEOUT_PER_NODE: Duration = Duration::from_micros(1250);
 const LARGE_CLUSTER_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// For the same reason, the interval between the queries of a watch grows up to this.

@@ -1,4 +1,4 @@
-//! The cycle in which busy nodes use the dimensions of the grid, one per phase (journal/routing.md).
+//! The cycle in which busy nodes use the dimensions of the grid, one per phase (journal/decisions/routing.md).
 //!
 //! All nodes are in the same phase, so a message that arrives in one phase leaves in the next, and crosses the grid in
 //! one cycle, while each link carries one packet per cycle. Nodes that disagree on the phase only delay messages.

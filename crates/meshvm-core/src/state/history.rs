@@ -142,7 +142,7 @@ pub(crate) fn encode_restored_write(write: &RecordWrite, job: Option<JobNumber>,
 
 /// Returns the stored form of `commands`, whose programs belong to `jobs`.
 ///
-/// zstd would save a third of the bytes, for 3% more CPU time in the main job (journal/history-and-undo.md).
+/// zstd would save a third of the bytes, for 3% more CPU time in the main job (journal/decisions/history-and-undo.md).
 pub(crate) fn encode_block(jobs: &[JobNumber], commands: &[u8]) -> Vec<u8> {
     let packed = if commands.len() < COMPRESSED_BYTES_MIN { pack_raw(commands) } else { pack_quickly(commands) };
     let mut block = Vec::with_capacity(size_of_val(jobs) + packed.len());

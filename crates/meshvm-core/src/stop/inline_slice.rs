@@ -1,6 +1,7 @@
 //! The gas that a job's stop may use on the core's thread before it is discarded and starts again on a worker.
 //!
-//! Other jobs wait for every discarded slice, so the slice shrinks toward the job's short stops (journal/workers.md).
+//! Other jobs wait for every discarded slice, so the slice shrinks toward the job's short stops
+//! (journal/decisions/workers.md).
 
 use std::cell::Cell;
 

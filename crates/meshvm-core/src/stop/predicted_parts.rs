@@ -1,4 +1,4 @@
-//! The parts of inputs that homes have sent ahead of the stops that will read them (journal/run-ahead.md).
+//! The parts of inputs that homes have sent ahead of the stops that will read them (journal/decisions/run-ahead.md).
 
 use std::cell::Cell;
 use std::mem;

@@ -1,4 +1,5 @@
-//! The driver's loop. A busy node works in rounds, so that messages share packets and syncs (journal/batching.md).
+//! The driver's loop. A busy node works in rounds, so that messages share packets and syncs
+//! (journal/decisions/batching.md).
 
 use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};

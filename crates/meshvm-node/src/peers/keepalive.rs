@@ -1,4 +1,4 @@
-//! The thread that tells peers that this process runs while its heartbeats are late (journal/keepalives.md).
+//! The thread that tells peers that this process runs while its heartbeats are late (journal/decisions/keepalives.md).
 //!
 //! The core's thread is late if it has a long round, waits for the disk or shares its CPU. This thread has connections
 //! of its own and uses almost no CPU time, so only a pause of the process or a network fault silences it too.

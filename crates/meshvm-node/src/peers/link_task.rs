@@ -24,7 +24,7 @@ const RECONNECT_DELAY_MAX: Duration = Duration::from_millis(200);
 /// How long data may stay unacknowledged before the connection is replaced, to end TCP's retransmission backoff.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// On the transfer lane, both grow by their own value per this many nodes, up to `BACKOFF_FACTOR_MAX`. Otherwise the
-/// handshakes of all its peers keep an overloaded node from recovering (journal/scale.md).
+/// handshakes of all its peers keep an overloaded node from recovering (journal/decisions/scale.md).
 const NODES_PER_BACKOFF_FACTOR: usize = 32;
 const BACKOFF_FACTOR_MAX: usize = 10;
 /// A connection is closed after it has been unused for one to two of these intervals.

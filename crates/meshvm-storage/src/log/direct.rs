@@ -1,5 +1,5 @@
 //! Writes long runs of records past the page cache, which saves allocating and clearing its pages
-//! (journal/log-writes.md).
+//! (journal/decisions/log-writes.md).
 
 use std::fs::File;
 use std::io::{self, IoSlice, Write};

@@ -1,4 +1,5 @@
-//! Prepares the blocks ahead of the log's end, so that a sync has little metadata to write (journal/log-writes.md).
+//! Prepares the blocks ahead of the log's end, so that a sync has little metadata to write
+//! (journal/decisions/log-writes.md).
 
 use std::os::unix::fs::FileExt;
 

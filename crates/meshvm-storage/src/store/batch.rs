@@ -7,7 +7,7 @@ use super::{Store, StoreTransaction};
 use crate::page_loader::QUEUE_DEPTH;
 
 /// LMDB sorts all pages that a transaction has spilled whenever it spills 128 more, which takes quadratic time. Up to
-/// this many changed leaves, that is a small part of the work (journal/large-stores.md).
+/// this many changed leaves, that is a small part of the work (journal/decisions/large-stores.md).
 const TRANSACTION_LEAF_COUNT_MAX: usize = 16_384;
 const QUEUED_BYTES_MAX: usize = 1 << 20;
 

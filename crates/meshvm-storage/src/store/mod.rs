@@ -1,4 +1,4 @@
-//! The key-value store: LMDB, with the integrity checks that LMDB lacks (journal/storage.md).
+//! The key-value store: LMDB, with the integrity checks that LMDB lacks (journal/decisions/storage.md).
 //!
 //! A damaged page can make LMDB return wrong bytes, skip keys, or crash. `entry` detects the first two on every
 //! read. After a crash, `fault_handler` restarts the process, and `data_file` finds the page. `page_hashes` detects a

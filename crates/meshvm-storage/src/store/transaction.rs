@@ -23,7 +23,7 @@ const KEY_BYTES_MAX: usize = 1900;
 /// LMDB keeps at most 1,024 dirty entries on the heap, so values up to this length take at most 48 MiB there.
 const SMALL_VALUE_BYTES_MAX: usize = 48 << 10;
 /// The bytes beyond that length that a transaction may put before its dirty pages are moved to the file. That needs a
-/// run of free pages, so doing it for small values too makes the file grow (journal/memory-budget.md).
+/// run of free pages, so doing it for small values too makes the file grow (journal/decisions/memory-budget.md).
 const DIRTY_BYTES_MAX: usize = 8 << 20;
 /// LMDB reserves two dirty-list entries per page of a new value, so a value of this many needs all 1,024 of them.
 const SPILL_PAGE_COUNT: usize = 512;

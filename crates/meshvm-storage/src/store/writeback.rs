@@ -1,7 +1,7 @@
 //! Sends a transaction's pages to the device in small parts, as LMDB spills them.
 //!
 //! Otherwise the commit queues hundreds of megabytes at once, and every sync of the log, votes included, waits behind
-//! them (journal/timeouts.md). This makes nothing durable.
+//! them (journal/decisions/timeouts.md). This makes nothing durable.
 
 use std::fs::File;
 use std::io;

@@ -1,7 +1,7 @@
 //! The words of a heap as they travel: a sequence of segments, each of which has the changes of one stop.
 //!
 //! A hop appends a segment, so it encodes only what its stop has changed, and consecutive images share all earlier
-//! bytes. Once much of those is overwritten, one new segment replaces them (journal/vm-packed-images.md).
+//! bytes. Once much of those is overwritten, one new segment replaces them (journal/decisions/vm-packed-images.md).
 
 mod segment;
 mod table;

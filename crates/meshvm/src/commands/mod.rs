@@ -78,7 +78,7 @@ impl Command {
 
 /// Runs `future` on a multi-threaded runtime that ends with it.
 pub(crate) fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    // Parsing has its own threads, so more workers only lengthen the start (journal/client-launch-path.md).
+    // Parsing has its own threads, so more workers only lengthen the start (journal/decisions/client-launch-path.md).
     let worker_count = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(worker_count).enable_all().build()?;
     let output = runtime.block_on(future);

@@ -1,5 +1,5 @@
 //! Runs stops that write nothing on the node's cache of another shard's partition, and commits them in this shard's log
-//! (journal/read-caches.md).
+//! (journal/decisions/read-caches.md).
 //!
 //! Such a hop is an ordinary transfer, whose destination is this shard. Its stop may use the cache once a request that left
 //! after its arrival is answered. If it cannot, this shard commits a transfer to the shard of the partition instead.

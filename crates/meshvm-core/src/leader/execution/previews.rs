@@ -1,5 +1,5 @@
 //! Requests the part of an input that a stop will read while the stop before it is still committing
-//! (journal/input-previews.md).
+//! (journal/decisions/input-previews.md).
 //!
 //! The previous shard sends the state at once, and the token alone after the commit. A trial run on the state finds the part.
 //! The run has no effect, the input is immutable, and the token names the hashes of both. So a preview that is lost, late or

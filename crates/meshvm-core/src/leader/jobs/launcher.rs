@@ -25,9 +25,11 @@ use crate::token::ProgramKey;
 const RUNNABLE_COUNT_MAX: usize = 32;
 /// A job may run this many programs per home even when the node is full, so a large job cannot starve a small one.
 const GUARANTEED_PROGRAM_COUNT: u64 = 16;
-/// For one job. More programs, however small, only lengthen the queues that all jobs share (journal/workers.md).
+/// For one job. More programs, however small, only lengthen the queues that all jobs share
+/// (journal/decisions/workers.md).
 const RUNNING_PROGRAMS_PER_NODE_MAX: u64 = 4096;
-/// A job with more launches per node keeps those queues full for seconds, so it has a lower limit (journal/large-jobs.md).
+/// A job with more launches per node keeps those queues full for seconds, so it has a lower limit
+/// (journal/decisions/large-jobs.md).
 const LARGE_JOB_LAUNCHES_PER_NODE: u64 = 32_768;
 const LARGE_JOB_RUNNING_PROGRAMS_PER_NODE_MAX: u64 = 1024;
 /// If the next input is not resident, this many are loaded.
@@ -36,7 +38,7 @@ const ATTEMPTS_PER_STEP: usize = 16;
 /// The number of programs of an atomic job that a home runs at first.
 const INITIAL_WINDOW: u64 = 4;
 /// A window grows by one for each attempt that met no lock, and shrinks by this for each other one. So it settles
-/// where a third of the attempts wait, beyond which two-phase locking thrashes (see `journal/atomic.md`).
+/// where a third of the attempts wait, beyond which two-phase locking thrashes (see `journal/decisions/atomic.md`).
 const WINDOW_DECREMENT: u64 = 2;
 /// The growth until the first attempt waits, so that a short job without conflicts is not spent on opening its window.
 const INITIAL_WINDOW_INCREMENT: u64 = 3;

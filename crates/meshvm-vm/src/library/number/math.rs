@@ -1,7 +1,7 @@
 //! The `math` module.
 //!
 //! No function calls the platform's C library, whose last digit differs between machines. Each uses the portable
-//! implementation that agrees most often with CPython on glibc (journal/library-math.md).
+//! implementation that agrees most often with CPython on glibc (journal/decisions/library-math.md).
 
 use std::f64::consts;
 use std::ops::ControlFlow;

@@ -1,32 +1,0 @@
-# B12: a run that was killed near its last commit ran again (fixed for Python), and B140
-
-Found by the project itself (K3, K29). A caller that got SIGKILL before `launch` had returned applied 20,000 writes twice
-when it was repeated.
-
-**Cause.** The release preceded the return.
-
-**Fix.** A thread makes the release. The last statement of the returning function wakes it, and it needs the
-GIL, which CPython gives up only at a call or a loop, so not before the user's code runs. The interpreter and a child of
-`multiprocessing` wait for it at exit, the next run of the process waits for it, and that of another process waits up to 1.5
-s. A call in an interpreter that is already exiting releases before it returns.
-
-The command runs nothing after its exit, so for SIGKILL or a power cut the [argument](client-failover.md#recognizing-an-interrupted-job)
-stands: a command that is killed after its release leaves the same state as one that exits. B140 is its counterpart. A client
-that got no answer to its release reports success, and one that died just before sending it does not; the cluster sees
-`Delivered` in both cases. Resuming would give two successes for one execution, and a new job would run a failed command
-twice, so the repeat is refused. This assumes that a command must end in bounded time when its release is unanswered. Both remain
-open: for SIGKILL, some window must give a duplicate or a refusal, because no protocol makes the release atomic with the
-caller's receipt of the exit status.
-
-**Second reading.** An independent reader agreed for SIGKILL and power cuts, but not that nothing could be fixed. Catchable
-signals triggered both bugs too ([B197](bug-signal-at-final-commits.md), fixed). Also, a child process could release the job
-after the command's exit, which would shorten B12's window from one commit to one system call. That was rejected without
-being built: a container or a systemd unit kills the child with the command, so every later run would be refused.
-
-**Test.** `test_call_that_ends_by_a_signal_is_not_executed_again`,
-`test_process_that_exits_after_its_call_starts_a_new_job_each_time`. The expected failures are
-`run_that_dies_between_its_release_and_its_exit_is_not_executed_again` and
-`run_that_dies_between_its_final_commits_is_resumed`.
-
-**Cost.** A Python process that is killed, or calls `os._exit`, between the return and the release makes the next identical
-call fail with a refusal.

@@ -1,0 +1,86 @@
+# Second reading of tests that were changed after they failed
+
+The reader wrote none of these tests or changes. K36, K37 and K41 belong to the fixes of B38, B131 and B98, and were not read,
+except for the two rows that name them.
+
+## Restored or tightened
+
+| Change | Outcome |
+|---|---|
+| K38: seconds with a checkpoint do not count toward the simulator's 90 s (1579724, f621f8c) | The old limit was wrong for a budget of 6 KB, but the exemption covered every scenario. It now covers only budgets below 16 MiB, which no node accepts. Three quarters of the seeds have such a budget. 500 seeds pass. |
+| K42: 30 seeds instead of 3 (716fc45) | The first 3 seeds are checked by themselves again, beside the 30. Their ratios are 0.99 to 1.08, against the limit of 1.5. |
+| The large-job test's limit of 0.5 s (see also K37) | No commit has the limit of 0.2 s. The test now has it, and passes. |
+| `directory_that_is_put_back_proves_the_loss`: a second job (ec08cd6, K36) | The old test was right. [The fix of B38](../bugs/B038-recovery-drops-stops.md) has restored its workload. |
+| K5: the model excludes losses during `cluster init` | The old search was right. [The fix of B136](../bugs/B136-founding-over-a-lost-commit.md) searches them again, with up to two faults and one epoch. The loss of all three disks stays excluded, rightly: the nodes then have the files and arguments of new ones. |
+
+## Confirmed: the old test was wrong, and the new one is as strict
+
+| Change | Reason |
+|---|---|
+| `directory_that_is_put_back_proves_the_loss`: the wait (9ea6a53) | The old wait also matched a rejoining replica, before any entry was lost. The commit only adds assertions. |
+| The simulator's lasting outage also waits until every voter has its replica | Seed 52570 crashed node 3 for good while a wiped voter of the same shard had no replica yet. That is a second failure, after which a stall is right. The old condition saw only replicas that exist. The seed now has its outage after the rebuild, and passes. No second reader has confirmed that. |
+| K40: a learner's unapplied entries (995ee32) | A leader sends an entry before its own sync, so a power cut leaves the same disks, and must need no operator. Applied entries, and the search for evidence, still count. |
+| K42: clients ask the known leader (c0d6426) | Only in scenarios without faults. With the old clients, one run takes 1.65 s against 1.6 s; they ask followers on purpose and then sleep, which says nothing about placement. |
+| K44: a key function that changes the list being sorted | Python leaves the effect undefined. The manual lists the difference. |
+| K45: up to 1,000 seeds (15835b7) | Every seed that ran still runs with every check. Only the coverage of a conflict may come from a later one. |
+| K45: the lock holder visits every node (d540eac, 7c530ce) | The test checks the HTTP schema, and had assumed that priorities follow real time. Its assertions are the same. |
+| K45: one home in the idle checkpoint test (6eb3394) | It subtracts the counts of separate runs, which must begin identically. Its limits are the same. |
+| K45: half the pages in the memory monitor test (ad46f15) | The kernel's count is approximate. The required size rose from 32 to 64 MiB, and the release counts are the same. |
+| K45: timing assumptions (3b74c24, 9811219) | Waits on state replace races, and no assertion is weaker. The rebuild test now requires a snapshot for every rebuilt replica. |
+| K45: the first cluster map is not compared (3c3b971) | The simulator itself gives that map to every node. Every later version is compared. |
+| `defer_accesses` and its three callers (6338ae5) | One cut expired after 16 s. Each cut now opens before its predecessor closes, and the assertions are the same. |
+| Raw import requests with `known_index` (6b96c63) | `BatchImported` replaces `Done`. `BatchOutdated` is neither that response nor an error, so it cannot pass for an expected refusal. |
+| `repeated_detached_run_fails_if_programs_are_abandoned` (1b767a0) | Both runs now share a job, which is the harder case, and the message is checked. B278 has changed the exit status. |
+
+5bcc47c has had a test and a planted bug since dcd5260: `crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica`.
+
+## Changes since 0.2.0
+
+Another reader, who wrote none of them, read every existing test that changed from d5d442c to 24246d3, and the earlier ones named here.
+Those without a row only follow a changed interface, gain cases, or are expected failures that now pass.
+
+### Restored or tightened
+
+| Change | Outcome |
+|---|---|
+| Two cases of B179 were replaced in `copies.rs` | The old test was right: both are lost updates again. They are expected failures, as are three more triggers that [the fix of B252](../bugs/B252-refilled-dict-false-conflict.md) leaves unchecked. |
+| `small_value_is_checked_against_records_beyond_its_origin_limit`: one more record | The old case had begun to pass. It is now a plain test. |
+| A sum of `Counter`s may take 40 bytes per record, not 0 | The old limit required the lost update of its third record. The sum is now also in the test of a bounded state. |
+| `long_stops_and_short_writers_*`: two of eight seeds (2e963bd) | Both versions depend on the seeds. `short_writer_outdates_a_long_stop_once_and_waits_for_its_repeat` constructs the event, and fails if the writer is not deferred. |
+| `initialization_does_not_reuse_the_id_*` compared only the ids | The old test was wrong to refuse a request that names no founding, as a new client's does. A request for the lost founding must now be refused. |
+| `source_keeps_the_log_*`: 22 KB, not 80 KB (fca464c) | Keeping the log without a limit was B203. The new test waits longer, and fails if the keepalives are ignored. The old workload runs again, and must end with one more snapshot per shard. |
+| Two tests of `copies.rs` lost their bound on the origins of a value (6b3efd3) | The reader of that commit found both weaker. They and [the bound](../bugs/B181-origins-fill-state.md) are back, with 8 more bytes per origin for its key (B294). |
+| K39: a disk loss during the restart of a node that shares no shard with it | `disk_loss_during_the_restart_of_a_node_of_other_shards_needs_no_operator` passes for 24 combinations of node and delay. The seeds keep their rule per cluster. |
+| K44: a non-ASCII format character in bytes | CPython 3.11.7 raises `OverflowError` while it formats its own `ValueError`. A test now requires the `ValueError`. |
+| The reproducer of B53 is inconclusive since 79a251f | It stalls the fourth request of the first connection to the data shard's leader. That is now the control connection, which carries one request; the other ten are on the second. With index 0 it stalls a renewal before the cut opens, and passes also without the fix. With the stall on the second connection, it passes, and fails without the fix. `backup_has_no_result_of_a_cancellation_that_its_catalog_lacks` constructs the same order, checks the entries of the backup, and fails without the fix. |
+
+### Confirmed
+
+| Change | Reason |
+|---|---|
+| `placement.rs`: contention of 2,000 ms, not 1,600 | It must outlast the programs, and the fix of B38 adds a sync of up to 2 ms to each of 200 hops. Some runs take 1.82 s. The ratios and the 6 MiB are the same, with a quarter more contention. |
+| `directory_of_the_replaced_cluster_*` requires an exit, not a rebuild | A node that emptied itself could destroy the last copy of the other cluster. The old assertion stays, and later writes are now checked. |
+| `import_and_scan_fail_if_*` | It has lost a `job list` that helped the commands, and also runs without the metadata shard. |
+| B164's expected failure | It put back an old marker, which a power cut can no longer leave. `nothing_commits_before_the_sync_marker_is_durable` fails without the marker's sync. |
+| `many_small_values_*` checks no size | The old limit of 20 bytes per record was below the documented 46. The new test has the symptom, a state at its limit. |
+| `log.rs`: damage to synced records is reported | The old tests required B164. Every offset is still damaged, and an unsynced end must still be cut. A log that ends before its replay position is now corrupt. |
+| The simulated operator restarts the nodes that a refused recovery names (B410) | No assertion has changed. |
+| The format fixtures get later modification times (B403) | The assertions are the same. Only unit tests show that an original does not count as a copy. |
+| B138's panic test | It asserted the lost write. Its workload is the same. |
+| `interrupt_restore` (f2b8faa) and `defer_accesses` | The wait asks the metadata shard for the same error. The deferral no longer expires during the test. |
+| B142's test, against the script that found it | The script compares the time at which a stop ended, which no promise names. The test allows no stale stop after the hop's arrival. It has no paused process. |
+| `repeated_detached_run_fails_if_programs_are_abandoned`: one job, not two | That is the harder case, and the error's text is now checked. |
+
+## Less strict, and not restored
+
+| Change | What is unchecked |
+|---|---|
+| `check_open_result_stream` pauses its client during the restore (2f554ad) | A second reader found it narrower: no client runs during the audit. |
+| The format fixtures are unpacked without their times (2c62511) | The assertions are the same, but the fixtures avoid the `accept-disks` that a copied directory of 0.2.0 now needs. |
+| Two tests of `abandoned_retries.rs` pass `--repeat-writes` (f56e00b) | They lose shard 0, which now requires it. A second reader found the same assertions. |
+| The simulator accepts an uneven first placement after a change of tokens (aed27e8) | A second reader confirmed that it exempts only the placement that was exempt before. |
+| `cleared_copy_of_the_current_dict_*` and `current_record_without_a_field_*` (e554a0a, 4318f6d) | Parts of B179 and B351 were undone, and their cases are expected failures. A second reader confirmed both decisions, and found 24 dropped cases that still held. Those are back. |
+| The reproducer of B34 | It is wrong: it takes one `cluster wait` as proof of service, before the clients' report stalls the shard. A second reader found `rollbacks.rs` stricter on the error, the stall and the recovery. They now also require the exact ids in the output, and `two_open_clients_repeat_no_result_after_a_rollback` has both clients open and running during the audit. |
+| K40: any violation is accepted after a rollback without evidence | Confirmed. No protocol can detect that rollback, and a repeated program carries its effects to every shard, so the exemption cannot be per shard. Later rollbacks with evidence must still be detected. The classifier shares `find_contradiction` with the audit, so it misses what that misses. After a recovery, earlier jobs are checked only for duplicates and budgets. |
+| K42: the variant with a large heap | It is in no commit of `placement.rs`. A new one, with 512 KiB of hashes and 24 seeds, has ratios of 0.98 to 1.01 against the limit of 1.5. But it takes 290 s, and fails the test's other limits: a run sends 650 MB, against 790 MB when always moving, and up to 93 more states than it has hops. The traffic is the custody chain, which logs a whole state after each 48 deltas: with one seed, 6.9 MB of links under `auto` and `move` alike, which two followers make 14 MB of `auto`'s 21 to 25 MB (`move`: 145 MB). The kept tests' padding compresses to almost nothing. The extra states did not occur in that seed. The variant is not kept. |
+| K43: at most 2,000 programs in the isolation benchmark (9c542de) | Confirmed. It is a benchmark, and an open loop above capacity cannot end. At the limit, its latencies omit the delay of the launch. Why the measured job starved was not investigated. |
