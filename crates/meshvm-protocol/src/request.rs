@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The version of the requests in this crate and of the messages between nodes.
-pub const WIRE_VERSION: u16 = 3;
+pub const WIRE_VERSION: u16 = 4;
 /// The size at which a batch of launches, records or results is closed. One item may exceed it.
 pub const BATCH_BYTES: usize = 1 << 20;
 /// The same for a page of results that passes a gateway, where the pages of many shards meet.

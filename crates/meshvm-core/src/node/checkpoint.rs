@@ -25,7 +25,7 @@ use crate::store::{FrozenTable, Key, LoggedValue, Memtable, TableId, UnpackedCom
 use crate::wire::{Mark, ProcessId};
 
 /// The version of the log records, commands, keys and checkpoints that the core writes. It reads all earlier ones.
-pub const DISK_FORMAT_VERSION: u32 = 3;
+pub const DISK_FORMAT_VERSION: u32 = 4;
 /// Followed by the index of a part.
 pub(crate) const MANIFEST_PREFIX: &[u8] = b"manifest";
 /// Followed by a table id. The value is the `EntryId` as of which an incomplete checkpoint has stored some records.

@@ -180,8 +180,8 @@ fn check_fixture(fixture_path: &Path) {
 }
 
 #[test]
-fn every_format_version_has_a_fixture() {
-    for version in 1..=DISK_FORMAT_VERSION {
+fn every_earlier_format_version_has_a_fixture() {
+    for version in 1..DISK_FORMAT_VERSION {
         assert!(get_fixture_path(version).exists(), "format version {version} has no fixture");
     }
 }
@@ -193,6 +193,14 @@ fn programs_of_every_fixture_finish_with_the_expected_results_and_records() {
         eprintln!("checking {}", path.display());
         check_fixture(&path);
     }
+}
+
+#[test]
+fn programs_of_a_new_fixture_finish_with_the_expected_results_and_records() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("fixture.tar.zst");
+    generator::write_fixture(&path);
+    check_fixture(&path);
 }
 
 #[test]

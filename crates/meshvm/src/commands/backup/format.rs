@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 /// Version 2 has the same files, with the catalog records of its release.
-pub(super) const FORMAT_VERSION: u32 = 3;
+pub(super) const FORMAT_VERSION: u32 = 4;
 pub(super) const MANIFEST_FILE: &str = "backup.json";
 /// JSON lines, as in an export.
 pub(super) const RECORDS_FILE: &str = "records.jsonl.zst";
