@@ -1,0 +1,26 @@
+"""Planted bugs in cuts, backups and restores."""
+
+from . import Bug, Edit, plant, plant_in_replay
+
+BUGS = {
+    "cut-no-before-images": plant(
+        "leader/tail/before_images.rs", "if reader.get(&image_key)?.is_none() {", "if false {"
+    ),
+    "cut-transfers-carry-no-clock": plant("leader/custody/stop_record.rs", "outbound.clock =", "_ ="),
+    "cut-omits-late-decisions": plant("leader/tail/cuts.rs", "|&clock| clock <= decision_clock", "|_| true"),
+    "cut-omits-late-adds": plant("leader/tail/cuts.rs", "writes.absorb(patches);", ""),
+    "cut-read-before-decisions-arrive": plant("leader/export/cut_requests.rs", "transfer.clock < clock", "false"),
+    "cut-opened-in-the-past": plant("leader/export/cut_requests.rs", "if settings.clock > tail.get_cuts().clock", ""),
+    "cut-lost-in-failover": plant("leader/tail/mod.rs", "Cuts::load(shard, now)?", "Cuts::default()"),
+    "backup-has-later-results": plant("leader/tail/mod.rs", "self.log_program_images(program, shard, context)?;", ""),
+    "backup-has-later-launches": plant("leader/tail/mod.rs", "self.log_launch_images(&proposal.writes, context);", ""),
+    "backup-permits-purges": plant("leader/jobs/purge.rs", "tail.get_cuts().includes_jobs()", "false"),
+    "cut-never-times-out": plant("leader/tail/cuts.rs", "now - cut.renewed_at >= cut.settings.timeout", "false"),
+    "backup-has-history-after-its-cut": plant("leader/history/pages.rs", "write.clock >= clock", "write.clock > clock"),
+    "late-restore-begins-again": plant_in_replay("leader/export/restore.rs", "run.number < status.run.number ||", ""),
+    "restore-keeps-its-imports": plant_in_replay("leader/export/restore.rs", "writes.delete(key.into());", ""),
+    "restore-omits-its-last-job": Bug(
+        (Edit("leader/export/restore.rs", "RecordLastJob(job), Completion", "SealJob(job), Completion"),),
+        test_name="data_shard_reports_the_last_job_of_a_restored_backup",
+    ),
+}
