@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
-use meshvm_protocol::{ClusterMap, DiskAcceptance, Initialization, NodeId, Request, Response, select_founding};
+use meshvm_protocol::{
+    ClusterMap, ClusterResponse, DiskAcceptance, Initialization, NodeId, Request, Response, select_founding,
+};
 
 use crate::{Monitor, QUERY_TIMEOUT};
 
@@ -41,7 +43,9 @@ impl Initializer {
         let mut errors = Vec::new();
         for (node, response) in monitor.call_nodes(map, requests.collect::<Vec<_>>(), QUERY_TIMEOUT) {
             match response {
-                Ok(Response::Initialization(answer)) => drop(self.answers.insert(node, answer)),
+                Ok(Response::Cluster(ClusterResponse::Initialization(answer))) => {
+                    self.answers.insert(node, answer);
+                }
                 Ok(response) => bail!("node {node} sent {response:?} instead of its initialization state"),
                 Err(error) => errors.push(format!("node {node}: {error:#}")),
             }
@@ -70,7 +74,7 @@ impl Initializer {
         let requests = map.members.keys().map(|&node| (node, Request::GetRecoveryState));
         let (mut is_unconfirmed, mut acceptances) = (false, Vec::new());
         for (node, response) in monitor.call_nodes(map, requests.collect::<Vec<_>>(), QUERY_TIMEOUT) {
-            let Ok(Response::RecoveryState(state)) = response else { continue };
+            let Ok(Response::Cluster(ClusterResponse::RecoveryState(state))) = response else { continue };
             is_unconfirmed |= state.replicas.iter().any(|replica| replica.audit.is_some());
             let acceptance = DiskAcceptance::select_shards(&state, false, None);
             acceptances.extend(acceptance.map(|acceptance| (node, Request::AcceptDisks(acceptance))));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::future::{join_all, select_ok};
-use meshvm_protocol::{ClusterId, ClusterMap, NodeId, NodeStatus, Request, Response};
+use meshvm_protocol::{ClusterId, ClusterMap, ClusterResponse, NodeId, NodeStatus, Request, Response};
 use meshvm_transport::{Connection, Credentials};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
@@ -37,7 +37,7 @@ impl Monitor {
     pub fn get_cluster_map(&self) -> Result<ClusterMap> {
         let query_map = |address| async move {
             match self.call_node(address, None, Request::GetClusterMap, QUERY_TIMEOUT).await? {
-                Response::ClusterMap(map) => Ok(map),
+                Response::Cluster(ClusterResponse::ClusterMap(map)) => Ok(map),
                 response => bail!("{address} sent {response:?} instead of its cluster map"),
             }
         };
@@ -114,7 +114,7 @@ impl Monitor {
             .iter()
             .filter_map(|(node, status)| Some((*status.as_ref().ok()?.gauges.get("map_version")?, node)));
         if let Some((_, node)) = versions.filter(|(version, _)| *version > map.version).max()
-            && let Ok(Response::ClusterMap(map)) = self.runtime.block_on(self.call_node(
+            && let Ok(Response::Cluster(ClusterResponse::ClusterMap(map))) = self.runtime.block_on(self.call_node(
                 &map.members[node].address,
                 Some(map.cluster_id),
                 Request::GetClusterMap,
@@ -160,7 +160,7 @@ impl Monitor {
 
 fn extract_status(response: Response) -> Result<NodeStatus> {
     match response {
-        Response::NodeStatus(status) => Ok(status),
+        Response::Cluster(ClusterResponse::NodeStatus(status)) => Ok(status),
         response => bail!("the node sent {response:?} instead of its status"),
     }
 }

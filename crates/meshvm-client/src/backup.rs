@@ -5,7 +5,8 @@ use std::sync::OnceLock;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
-    CutRequest, CutScope, HistoryPosition, Incarnation, JobCursor, JobEntry, JobNumber, JobRecord, Response, ShardId,
+    CutRequest, CutScope, HistoryPosition, Incarnation, JobCursor, JobEntry, JobNumber, JobRecord, OperationResponse,
+    Response, ShardId,
 };
 use tokio::sync::{Mutex, mpsc};
 
@@ -77,7 +78,9 @@ impl JobReader<'_> {
     async fn send_shard_jobs(&self, shard: ShardId, history_end: Option<HistoryPosition>) -> Result<()> {
         let mut next_cursor = Some(JobCursor { history_end, ..JobCursor::default() });
         while let Some(cursor) = next_cursor {
-            let Response::JobPage(mut page) = self.cut.send_request(shard, CutRequest::ReadJobs(cursor)).await? else {
+            let Response::Operations(OperationResponse::JobPage(mut page)) =
+                self.cut.send_request(shard, CutRequest::ReadJobs(cursor)).await?
+            else {
                 return Err(ClientError::unexpected_response("a page of jobs"));
             };
             if *self.incarnation.get_or_init(|| page.incarnation) != page.incarnation {

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    Call, JobDefinition, JobEvent, JobNumber, JobRecord, JobSource, RequestError, Response, ShardId, ShardRequest,
-    Status,
+    Call, JobDefinition, JobEvent, JobNumber, JobRecord, JobRequest, JobResponse, JobSource, RequestError, Response,
+    ShardId, ShardRequest, Status,
 };
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
@@ -160,7 +160,8 @@ impl Client {
                     return self.refuse_outdated_failure(retry, batch).await;
                 }
                 // After a recovery, the home may have lost the launch of a program that has run.
-                let progress = self.collect_progress(vec![home], ShardRequest::GetJobProgress { job: retry.number });
+                let progress = self
+                    .collect_progress(vec![home], ShardRequest::Jobs(JobRequest::GetJobProgress { job: retry.number }));
                 if progress.await?.iter().any(|(_, progress)| progress.is_abandoned) {
                     // The catalog may have lost the ids.
                     let ids = self.read_recorded_ids(retry).await?;
@@ -195,15 +196,15 @@ impl Client {
         definition: JobDefinition,
     ) -> Result<ResultBatch> {
         loop {
-            let response = self.send_request(home, ShardRequest::Call(call.clone())).await;
+            let response = self.send_request(home, ShardRequest::Jobs(JobRequest::Call(call.clone()))).await;
             match self.explain_closed_job(&job_id, response).await? {
-                Response::Results(results, _) if results.len() == 1 => {
+                Response::Jobs(JobResponse::Results(results, _)) if results.len() == 1 => {
                     return ResultBatch::unpack_from(&mut results.into_iter().map(|result| (result, None)).collect());
                 }
-                Response::CallPending { searched_indexes, history } => {
+                Response::Jobs(JobResponse::CallPending { searched_indexes, history }) => {
                     (call.searched_indexes, call.history) = (Some(searched_indexes), history)
                 }
-                Response::JobDefinition(None) if call.definition.is_none() => {
+                Response::Jobs(JobResponse::JobDefinition(None)) if call.definition.is_none() => {
                     call.definition = Some(definition.clone())
                 }
                 _ => return Err(ClientError::unexpected_response("the result of a call")),

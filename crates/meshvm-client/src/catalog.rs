@@ -6,7 +6,8 @@ use std::time::{Duration, SystemTime};
 use futures_util::future::try_join_all;
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use meshvm_protocol::{
-    JobDefinition, JobEvent, JobNumber, JobPhase, JobRecord, JobSource, RequestError, Response, ShardId, ShardRequest,
+    CatalogRequest, CatalogResponse, JobDefinition, JobEvent, JobNumber, JobPhase, JobRecord, JobSource, RequestError,
+    Response, ShardId, ShardRequest,
 };
 use rand::Rng;
 use tokio::time::sleep;
@@ -24,7 +25,7 @@ impl Client {
     /// Creates the job `job_id`, or returns it if it exists with the same definition.
     pub async fn create_job(&self, job_id: &str, definition: JobDefinition) -> Result<JobRecord> {
         let (name, created_at_ms) = (job_id.to_owned(), get_unix_time_ms());
-        self.request_job(ShardRequest::CreateJob { name, definition, created_at_ms }).await
+        self.request_job(ShardRequest::Catalog(CatalogRequest::CreateJob { name, definition, created_at_ms })).await
     }
 
     pub(crate) async fn find_job(&self, job_id: &str) -> Result<Option<JobRecord>> {
@@ -35,11 +36,11 @@ impl Client {
     }
 
     pub async fn get_job(&self, job_id: &str) -> Result<JobRecord> {
-        self.request_job(ShardRequest::GetJob { name: job_id.to_owned() }).await
+        self.request_job(ShardRequest::Catalog(CatalogRequest::GetJob { name: job_id.to_owned() })).await
     }
 
     pub async fn update_job(&self, job_id: &str, event: JobEvent) -> Result<JobRecord> {
-        self.request_job(ShardRequest::UpdateJob { name: job_id.to_owned(), event }).await
+        self.request_job(ShardRequest::Catalog(CatalogRequest::UpdateJob { name: job_id.to_owned(), event })).await
     }
 
     /// Returns the files and parameters with which the job was created.
@@ -49,8 +50,8 @@ impl Client {
     }
 
     pub(crate) async fn find_source(&self, job: JobNumber) -> Result<Option<JobSource>> {
-        match self.send_request(ShardId::METADATA, ShardRequest::GetJobSource { job }).await? {
-            Response::JobSource(source) => Ok(source),
+        match self.send_request(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetJobSource { job })).await? {
+            Response::Catalog(CatalogResponse::JobSource(source)) => Ok(source),
             _ => Err(ClientError::unexpected_response("the source of a job")),
         }
     }
@@ -81,8 +82,13 @@ impl Client {
     /// Yields the jobs and retries that are not deleted, newest first.
     pub(crate) fn stream_job_records(&self, before: Option<JobNumber>) -> BoxStream<'_, Result<JobRecord>> {
         let pages = stream::try_unfold(before, move |before| async move {
-            match self.send_request(ShardId::METADATA, ShardRequest::ListJobs { before }).await? {
-                Response::Jobs(page) => Ok(page.last().map(|job| job.number).map(|last| (page, Some(last)))),
+            match self
+                .send_request(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::ListJobs { before }))
+                .await?
+            {
+                Response::Catalog(CatalogResponse::Jobs(page)) => {
+                    Ok(page.last().map(|job| job.number).map(|last| (page, Some(last))))
+                }
                 _ => Err(ClientError::unexpected_response("a list of jobs")),
             }
         });
@@ -92,8 +98,13 @@ impl Client {
     /// Yields all jobs and retries, also deleted ones.
     pub(crate) fn stream_all_job_records(&self) -> BoxStream<'_, Result<JobRecord>> {
         let pages = stream::try_unfold(String::new(), move |start_after| async move {
-            match self.send_request(ShardId::METADATA, ShardRequest::ScanJobs { start_after }).await? {
-                Response::Jobs(page) => Ok(page.last().map(|job| job.name.clone()).map(|last| (page, last))),
+            match self
+                .send_request(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::ScanJobs { start_after }))
+                .await?
+            {
+                Response::Catalog(CatalogResponse::Jobs(page)) => {
+                    Ok(page.last().map(|job| job.name.clone()).map(|last| (page, last)))
+                }
                 _ => Err(ClientError::unexpected_response("a list of jobs")),
             }
         });
@@ -136,7 +147,7 @@ impl Client {
 
     async fn request_job(&self, request: ShardRequest) -> Result<JobRecord> {
         match self.send_request(ShardId::METADATA, request).await? {
-            Response::Job(job) => Ok(*job),
+            Response::Catalog(CatalogResponse::Job(job)) => Ok(*job),
             _ => Err(ClientError::unexpected_response("a job")),
         }
     }

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
-    Author, HistoryRequest, HistoryResponse, HistoryState, JobNumber, JobRecord, ProgramIdBlock, REPLACED_BYTES_MAX,
-    RecordWrite, Response, ShardId, ShardRequest, WriteEffect,
+    Author, HistoryRequest, HistoryResponse, HistoryState, JobNumber, JobRecord, JobRequest, JobResponse,
+    ProgramIdBlock, REPLACED_BYTES_MAX, RecordWrite, Response, ShardId, ShardRequest, WriteEffect,
 };
 use tokio::sync::mpsc;
 
@@ -112,17 +112,18 @@ impl Client {
     }
 
     pub(crate) async fn request_history(&self, shard: ShardId, request: HistoryRequest) -> Result<HistoryResponse> {
-        match self.send_request(shard, ShardRequest::History(request)).await? {
-            Response::History(response) => Ok(response),
+        match self.send_request(shard, ShardRequest::Jobs(JobRequest::History(request))).await? {
+            Response::Jobs(JobResponse::History(response)) => Ok(response),
             _ => Err(ClientError::unexpected_response("the history of a job")),
         }
     }
 
     /// Returns the jobs other than `job` whose writes are in the history of any shard.
     pub(crate) async fn list_other_writing_jobs(&self, job: JobNumber) -> Result<BTreeSet<JobNumber>> {
-        let (request, mut jobs) = (ShardRequest::History(HistoryRequest::ListOtherJobs { job }), BTreeSet::new());
+        let (request, mut jobs) =
+            (ShardRequest::Jobs(JobRequest::History(HistoryRequest::ListOtherJobs { job })), BTreeSet::new());
         for (_, response) in self.broadcast_request(self.map().data_shards().collect(), request).await? {
-            let Response::History(HistoryResponse::Jobs(numbers)) = response else {
+            let Response::Jobs(JobResponse::History(HistoryResponse::Jobs(numbers))) = response else {
                 return Err(ClientError::unexpected_response("a list of job numbers"));
             };
             jobs.extend(numbers);
@@ -160,8 +161,10 @@ impl Client {
         loop {
             let Some(mut slot) = self.reserve_page(output).await else { return Ok(omitted_count) };
             let request = HistoryRequest::ReadWrites { jobs: jobs.to_vec(), cursor, is_finished };
-            let response = slot.read_page(|| self.send_request(shard, ShardRequest::History(request.clone()))).await?;
-            let Response::History(HistoryResponse::Writes { blocks, next_cursor }) = response else {
+            let response = slot
+                .read_page(|| self.send_request(shard, ShardRequest::Jobs(JobRequest::History(request.clone()))))
+                .await?;
+            let Response::Jobs(JobResponse::History(HistoryResponse::Writes { blocks, next_cursor })) = response else {
                 return Err(ClientError::unexpected_response("the writes of a job"));
             };
             let mut lines = Vec::new();

@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{TryStreamExt, stream};
-use meshvm_protocol::{CutId, CutOpener, CutRequest, CutScope, CutStatus, Response, ShardId, ShardRequest};
+use meshvm_protocol::{
+    CutId, CutOpener, CutRequest, CutScope, CutStatus, OperationRequest, OperationResponse, Response, ShardId,
+    ShardRequest,
+};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -97,10 +100,13 @@ impl Cut {
         request: CutRequest,
     ) -> Result<Vec<(ShardId, CutStatus)>> {
         let extract_status = |(shard, response)| match response {
-            Response::CutStatus(status) => Ok((shard, status)),
+            Response::Operations(OperationResponse::CutStatus(status)) => Ok((shard, status)),
             _ => Err(ClientError::unexpected_response("the status of a cut")),
         };
-        let responses = self.client.broadcast_request(shards, ShardRequest::Cut(self.id, request)).await?;
+        let responses = self
+            .client
+            .broadcast_request(shards, ShardRequest::Operations(OperationRequest::Cut(self.id, request)))
+            .await?;
         responses.into_iter().map(extract_status).collect()
     }
 
@@ -137,7 +143,8 @@ impl Cut {
 
     pub(crate) async fn send_request(&self, shard: ShardId, request: CutRequest) -> Result<Response> {
         self.activity.lock().unwrap().pending_count += 1;
-        let response = self.client.send_request(shard, ShardRequest::Cut(self.id, request)).await;
+        let response =
+            self.client.send_request(shard, ShardRequest::Operations(OperationRequest::Cut(self.id, request))).await;
         let mut activity = self.activity.lock().unwrap();
         *activity = Activity { pending_count: activity.pending_count - 1, last_response_time: Instant::now() };
         response
@@ -155,7 +162,10 @@ impl Cut {
             sleep(self.client.options().cut_timeout / RENEWAL_COUNT).await;
             if self.open_shards.lock().unwrap().contains(&shard) {
                 let request = if self.is_stalled() { CutRequest::RenewStalled } else { CutRequest::Renew };
-                let _ = self.client.send_request(shard, ShardRequest::Cut(self.id, request)).await;
+                let _ = self
+                    .client
+                    .send_request(shard, ShardRequest::Operations(OperationRequest::Cut(self.id, request)))
+                    .await;
             }
         }
     }
@@ -172,7 +182,7 @@ impl Cut {
             let Some(mut slot) = self.client.reserve_page(output).await else { return Ok(()) };
             let request = CutRequest::Read { partition_prefix: partition_prefix.to_owned(), start_after, limit: None };
             let response = slot.read_page(|| self.send_request(shard, request.clone())).await?;
-            let Response::CutPage { records, next } = response else {
+            let Response::Operations(OperationResponse::CutPage { records, next }) = response else {
                 return Err(ClientError::unexpected_response("a page of a cut"));
             };
             if next.is_none() {
@@ -192,7 +202,7 @@ impl Cut {
 impl Drop for Cut {
     fn drop(&mut self) {
         let (client, shards) = (self.client.clone(), self.list_open_shards());
-        let request = ShardRequest::Cut(self.id, CutRequest::Close);
+        let request = ShardRequest::Operations(OperationRequest::Cut(self.id, CutRequest::Close));
         if let Ok(runtime) = tokio::runtime::Handle::try_current() {
             runtime.spawn(async move { client.broadcast_request(shards, request).await });
         }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use futures_util::TryStreamExt;
 use meshvm_protocol::{
-    HistoryState, JobCounts, JobEvent, JobNumber, JobPhase, JobProgress, JobRecord, LOCK_WAIT_COUNT_MAX, LockWait,
-    RequestError, Response, ShardId, ShardRequest, Status, Submission, TraceRequest, TraceResponse,
+    HistoryState, JobCounts, JobEvent, JobNumber, JobPhase, JobProgress, JobRecord, JobRequest, JobResponse,
+    LOCK_WAIT_COUNT_MAX, LockWait, RequestError, Response, ShardId, ShardRequest, Status, Submission, TraceRequest,
+    TraceResponse,
 };
 use serde::Serialize;
 use tokio::time::sleep;
@@ -118,10 +119,11 @@ impl Client {
     async fn find_last_result_time_ms(&self, job: JobNumber, shards: &[(ShardId, JobProgress)]) -> Result<Option<u64>> {
         let homes =
             shards.iter().filter(|(_, progress)| progress.finished_count() > 0).map(|(shard, _)| *shard).collect();
-        let responses =
-            self.broadcast_request(homes, ShardRequest::Trace(job, TraceRequest::GetLastResultTime)).await?;
+        let responses = self
+            .broadcast_request(homes, ShardRequest::Jobs(JobRequest::Trace(job, TraceRequest::GetLastResultTime)))
+            .await?;
         let times = responses.into_iter().filter_map(|(_, response)| match response {
-            Response::Trace(TraceResponse::Time(time_us)) => Some(time_us / 1000),
+            Response::Jobs(JobResponse::Trace(TraceResponse::Time(time_us))) => Some(time_us / 1000),
             _ => None,
         });
         Ok(times.max())
@@ -190,7 +192,9 @@ impl Client {
     }
 
     pub(crate) async fn cancel_on_shards(&self, job: JobNumber) -> Result<()> {
-        self.collect_progress(self.map().data_shards().collect(), ShardRequest::CancelJob { job }).await.map(drop)
+        self.collect_progress(self.map().data_shards().collect(), ShardRequest::Jobs(JobRequest::CancelJob { job }))
+            .await
+            .map(drop)
     }
 
     /// Cancels the job, waits for its programs to end, and removes its launches, results and retries. If it is
@@ -242,12 +246,14 @@ impl Client {
 
     pub(crate) async fn purge_on_shards(&self, job: JobNumber) -> Result<()> {
         self.close_job(job).await?;
-        self.broadcast_request(self.map().data_shards().collect(), ShardRequest::PurgeJob { job }).await.map(drop)
+        self.broadcast_request(self.map().data_shards().collect(), ShardRequest::Jobs(JobRequest::PurgeJob { job }))
+            .await
+            .map(drop)
     }
 
     /// Makes all shards cancel the job and refuse its launches, and waits for its last result.
     pub(crate) async fn close_job(&self, job: JobNumber) -> Result<()> {
-        self.wait_for_last_result(ShardRequest::CloseJob { job }).await
+        self.wait_for_last_result(ShardRequest::Jobs(JobRequest::CloseJob { job })).await
     }
 
     /// Repeats `request`, which ends the launches of a job, until each of its programs has a result.
@@ -265,7 +271,11 @@ impl Client {
     }
 
     pub(crate) async fn get_progress_by_shard(&self, job: JobNumber) -> Result<Vec<(ShardId, JobProgress)>> {
-        self.collect_progress(self.map().data_shards().collect(), ShardRequest::GetJobProgress { job }).await
+        self.collect_progress(
+            self.map().data_shards().collect(),
+            ShardRequest::Jobs(JobRequest::GetJobProgress { job }),
+        )
+        .await
     }
 
     pub(crate) async fn collect_progress(
@@ -274,7 +284,7 @@ impl Client {
         request: ShardRequest,
     ) -> Result<Vec<(ShardId, JobProgress)>> {
         let extract_progress = |(shard, response)| match response {
-            Response::JobProgress(progress) => Ok((shard, progress)),
+            Response::Jobs(JobResponse::JobProgress(progress)) => Ok((shard, progress)),
             _ => Err(ClientError::unexpected_response("the progress of a job")),
         };
         self.broadcast_request(shards, request).await?.into_iter().map(extract_progress).collect()

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::io::Write;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshvm_protocol::{JobNumber, JobRecord, LAUNCH_PAGE_LENGTH, Launch, Response, ShardId, ShardRequest, Status};
+use meshvm_protocol::{
+    JobNumber, JobRecord, JobRequest, JobResponse, LAUNCH_PAGE_LENGTH, Launch, Response, ShardId, ShardRequest, Status,
+};
 use tokio::sync::mpsc;
 
 use crate::catalog::refuse_deleted;
@@ -63,8 +65,11 @@ impl Client {
         let (mut ids, mut missing_ids) = (&ids[..], Vec::new());
         while !ids.is_empty() {
             let program_ids = ids[..ids.len().min(LAUNCH_PAGE_LENGTH)].to_vec();
-            let page = match self.send_request(shard, ShardRequest::ReadRetainedInputs { job, program_ids }).await? {
-                Response::Inputs(page) if (1..=ids.len()).contains(&page.len()) => page,
+            let page = match self
+                .send_request(shard, ShardRequest::Jobs(JobRequest::ReadRetainedInputs { job, program_ids }))
+                .await?
+            {
+                Response::Jobs(JobResponse::Inputs(page)) if (1..=ids.len()).contains(&page.len()) => page,
                 _ => return Err(ClientError::unexpected_response("retained inputs")),
             };
             missing_ids.extend(ids.iter().zip(&page).filter(|(_, input)| input.is_none()).map(|(id, _)| id.clone()));

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use futures_util::stream::{FuturesUnordered, unfold};
 use meshvm_protocol::{
-    BATCH_BYTES, JobDefinition, JobNumber, Launch, ProgramResult, Receipt, Response, ShardId, ShardRequest,
+    BATCH_BYTES, JobDefinition, JobNumber, JobRequest, JobResponse, Launch, ProgramResult, Receipt, Response, ShardId,
+    ShardRequest,
 };
 use rustc_hash::FxHashMap;
 use tokio::sync::{SemaphorePermit, mpsc, watch};
@@ -57,7 +58,13 @@ impl Client {
     ) -> Result<u64> {
         self.send_launch_request(
             shard,
-            ShardRequest::Launch { job, definition: Some(definition), launches, run_id, planned_count: 0 },
+            ShardRequest::Jobs(JobRequest::Launch {
+                job,
+                definition: Some(definition),
+                launches,
+                run_id,
+                planned_count: 0,
+            }),
         )
         .await
         .map(|(new_count, _)| new_count)
@@ -66,7 +73,7 @@ impl Client {
     async fn send_launch_request(&self, shard: ShardId, request: ShardRequest) -> Result<(u64, Receipt)> {
         let byte_count = request.estimate_batch_bytes();
         match self.send_request(shard, request).await? {
-            Response::Launched { new_count, sync_time, receipt } => {
+            Response::Jobs(JobResponse::Launched { new_count, sync_time, receipt }) => {
                 self.launch_window().record_acknowledgement(byte_count, sync_time);
                 Ok((new_count, receipt))
             }
@@ -103,7 +110,7 @@ pub(crate) async fn run_shard(
         if !is_launching {
             matcher.discard_unmatched();
             if output.is_some() && run.partition_prefix.is_some() && matcher.end_index.is_none() {
-                let request = ShardRequest::GetJobProgress { job: run.job };
+                let request = ShardRequest::Jobs(JobRequest::GetJobProgress { job: run.job });
                 matcher.end_index = Some(count_launches(&run.client.collect_progress(vec![shard], request).await?));
             }
         }
@@ -164,13 +171,13 @@ async fn send_launches(
 ) -> Result<(Vec<String>, Instant, u64)> {
     let program_ids: Vec<_> = batch.items.iter().map(|launch| launch.program_id.clone()).collect();
     let sent_at = Instant::now();
-    let request = ShardRequest::Launch {
+    let request = ShardRequest::Jobs(JobRequest::Launch {
         job: run.job,
         definition: needs_definition.then(|| run.definition.clone()),
         launches: batch.items,
         run_id: Some(run.run_id),
         planned_count: run.planned_count,
-    };
+    });
     let (new_count, receipt) = run.client.send_launch_request(shard, request).await?;
     drop(batch.permit);
     rollback_check.verify_receipt(&run.client, shard, receipt).await?;

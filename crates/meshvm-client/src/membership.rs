@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterMap, MembershipChange, NodeId, Request, Response, ShardId, ShardRequest};
+use meshvm_protocol::{
+    ClusterMap, ClusterRequest, ClusterResponse, MembershipChange, NodeId, Request, Response, ShardId, ShardRequest,
+};
 
 use crate::{Client, ClientError, Result};
 
@@ -25,7 +27,9 @@ impl Client {
             failure = wait_for_failure => failure,
         };
         match response? {
-            Response::StoreCompacted { old_file_bytes, new_file_bytes } => Ok((old_file_bytes, new_file_bytes)),
+            Response::Cluster(ClusterResponse::StoreCompacted { old_file_bytes, new_file_bytes }) => {
+                Ok((old_file_bytes, new_file_bytes))
+            }
             Response::Error(error) => Err(error.to_string()),
             _ => Err(ClientError::unexpected_response("the sizes of the store").to_string()),
         }
@@ -35,8 +39,10 @@ impl Client {
     pub async fn change_membership(&self, change: MembershipChange) -> Result<ClusterMap> {
         let mut map_version = self.map().version;
         loop {
-            let request = ShardRequest::ChangeMembership(change.clone(), map_version);
-            let Response::ClusterMap(map) = self.send_request(ShardId::METADATA, request).await? else {
+            let request = ShardRequest::Cluster(ClusterRequest::ChangeMembership(change.clone(), map_version));
+            let Response::Cluster(ClusterResponse::ClusterMap(map)) =
+                self.send_request(ShardId::METADATA, request).await?
+            else {
                 return Err(ClientError::unexpected_response("a cluster map"));
             };
             if change.is_applied_to(&map) {

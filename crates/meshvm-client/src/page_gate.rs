@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use meshvm_protocol::{HistoryResponse, Response};
+use meshvm_protocol::{HistoryResponse, JobResponse, Response};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
 
 use crate::{Client, Result};
@@ -119,7 +119,7 @@ impl<T> PageSlot<'_, T> {
 
 fn is_small_page(response: &Response) -> bool {
     match response {
-        Response::History(HistoryResponse::Undo(page)) => page.conflicts.is_empty(),
+        Response::Jobs(JobResponse::History(HistoryResponse::Undo(page))) => page.conflicts.is_empty(),
         _ => response.estimate_page_bytes() <= UNCHARGED_PAGE_BYTES_MAX,
     }
 }

@@ -5,7 +5,9 @@ use std::collections::HashMap;
 use std::sync::Mutex;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshvm_protocol::{JobRecord, Response, ShardId, ShardRequest, TraceRequest, TraceResponse};
+use meshvm_protocol::{
+    JobRecord, JobRequest, JobResponse, Response, ShardId, ShardRequest, TraceRequest, TraceResponse,
+};
 use serde::Serialize;
 
 use crate::catalog::{get_unix_time_ms, refuse_deleted};
@@ -171,8 +173,10 @@ impl Client {
     ) -> Result<()> {
         let mut first_index = 0;
         while first_index < count {
-            let request = ShardRequest::Trace(job.number, TraceRequest::ReadTraces { first_index });
-            let Response::Trace(TraceResponse::Traces(page)) = self.send_request(home, request).await? else {
+            let request = ShardRequest::Jobs(JobRequest::Trace(job.number, TraceRequest::ReadTraces { first_index }));
+            let Response::Jobs(JobResponse::Trace(TraceResponse::Traces(page))) =
+                self.send_request(home, request).await?
+            else {
                 return Err(ClientError::unexpected_response("traces"));
             };
             if page.is_empty() {
@@ -191,10 +195,11 @@ impl Client {
     /// Returns the oldest running program of each of `homes`, then the second oldest of each, and so on.
     async fn list_oldest_running(&self, job: &JobRecord, homes: Vec<ShardId>) -> Result<Vec<String>> {
         let mut ranked_ids = Vec::new();
-        for (_, response) in
-            self.broadcast_request(homes, ShardRequest::Trace(job.number, TraceRequest::ListRunning)).await?
+        for (_, response) in self
+            .broadcast_request(homes, ShardRequest::Jobs(JobRequest::Trace(job.number, TraceRequest::ListRunning)))
+            .await?
         {
-            let Response::Trace(TraceResponse::Running(ids)) = response else {
+            let Response::Jobs(JobResponse::Trace(TraceResponse::Running(ids))) = response else {
                 return Err(ClientError::unexpected_response("running programs"));
             };
             ranked_ids.extend(ids.into_iter().enumerate());

@@ -1,7 +1,10 @@
 //! Reading the current records.
 
 use futures_util::future::join_all;
-use meshvm_protocol::{CutId, CutRequest, Record, RecordCursor, RecordQuery, Response, ShardId, ShardRequest};
+use meshvm_protocol::{
+    CutId, CutRequest, OperationRequest, Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse, Response,
+    ShardId, ShardRequest,
+};
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::json::{write_document, write_member};
@@ -32,7 +35,9 @@ pub(crate) async fn format_records(records: Vec<Record>) -> Result<Vec<u8>> {
 
 fn unpack_records(response: Response) -> Result<(Vec<Record>, bool)> {
     match response {
-        Response::Records { records, has_more } if !(has_more && records.is_empty()) => Ok((records, has_more)),
+        Response::Records(RecordResponse::Records { records, has_more }) if !(has_more && records.is_empty()) => {
+            Ok((records, has_more))
+        }
         _ => Err(ClientError::unexpected_response("records")),
     }
 }
@@ -69,7 +74,7 @@ impl Client {
 
     /// Returns one page of records, and whether more follow.
     pub async fn read_records(&self, shard: ShardId, query: RecordQuery) -> Result<(Vec<Record>, bool)> {
-        unpack_records(self.send_request(shard, ShardRequest::ReadRecords(query)).await?)
+        unpack_records(self.send_request(shard, ShardRequest::Records(RecordRequest::ReadRecords(query))).await?)
     }
 
     /// A producer must call `reserve_page` before it reads the page.
@@ -88,7 +93,12 @@ impl Client {
             let outcomes = join_all(shards.into_iter().map(async |shard| {
                 // Has no effect. An unavailable shard waits here, where it holds neither a permit nor an item.
                 if has_other_shards {
-                    client.send_request(shard, ShardRequest::Cut(CutId(0), CutRequest::Renew)).await?;
+                    client
+                        .send_request(
+                            shard,
+                            ShardRequest::Operations(OperationRequest::Cut(CutId(0), CutRequest::Renew)),
+                        )
+                        .await?;
                 }
                 let _permit = permits.acquire().await;
                 client.send_shard_records(shard, query.clone(), &sender).await
@@ -109,7 +119,8 @@ impl Client {
     ) -> Result<()> {
         while query.limit != Some(0) {
             let Some(mut slot) = self.reserve_page(output).await else { break };
-            let send_request = || self.send_request(shard, ShardRequest::ReadRecords(query.clone()));
+            let send_request =
+                || self.send_request(shard, ShardRequest::Records(RecordRequest::ReadRecords(query.clone())));
             let (records, has_more) = unpack_records(slot.read_page(send_request).await?)?;
             let Some(last) = records.last() else { break };
             query.start_after = Some(RecordCursor { partition: last.partition.clone(), key: last.key.clone() });

@@ -5,7 +5,8 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use meshvm_protocol::{
-    FORWARDED_PAGE_BYTES, JobNumber, LAUNCH_PAGE_LENGTH, ProgramResult, Response, ShardId, ShardRequest,
+    FORWARDED_PAGE_BYTES, JobNumber, JobRequest, JobResponse, LAUNCH_PAGE_LENGTH, ProgramResult, Response, ShardId,
+    ShardRequest,
 };
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -74,8 +75,8 @@ impl ResultCursor {
         end_index: u64,
         byte_count: usize,
     ) -> Result<u64> {
-        let request = ShardRequest::ReadResults { job: self.job, first_index: self.next_index };
-        let Response::Results(mut page, origin) =
+        let request = ShardRequest::Jobs(JobRequest::ReadResults { job: self.job, first_index: self.next_index });
+        let Response::Jobs(JobResponse::Results(mut page, origin)) =
             slot.read_page(|| self.client.send_request(self.shard, request.clone())).await?
         else {
             return Err(ClientError::unexpected_response("results"));
@@ -97,8 +98,12 @@ impl ResultCursor {
     pub(crate) async fn find_end_index(&self, launched_count: u64) -> Result<u64> {
         let (mut serials, mut first_serial) = (None, 0);
         loop {
-            let request = ShardRequest::FindResultEnd { job: self.job, launched_count, pending_serials: serials };
-            let Response::ResultEnd { end_index, pending_serials } =
+            let request = ShardRequest::Jobs(JobRequest::FindResultEnd {
+                job: self.job,
+                launched_count,
+                pending_serials: serials,
+            });
+            let Response::Jobs(JobResponse::ResultEnd { end_index, pending_serials }) =
                 self.client.send_request(self.shard, request).await?
             else {
                 return Err(ClientError::unexpected_response("the end index of results"));

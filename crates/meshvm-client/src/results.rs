@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use meshvm_protocol::{
-    BATCH_BYTES, JobNumber, Outcome, PageOrigin, ProgramError, ProgramResult, Response, ShardId, ShardRequest, Status,
+    BATCH_BYTES, JobNumber, JobRequest, JobResponse, Outcome, PageOrigin, ProgramError, ProgramResult, Response,
+    ShardId, ShardRequest, Status,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -160,8 +161,8 @@ impl Client {
         job: JobNumber,
         first_index: u64,
     ) -> Result<(Vec<ProgramResult>, Option<PageOrigin>)> {
-        match self.send_request(shard, ShardRequest::ReadResults { job, first_index }).await? {
-            Response::Results(results, origin) => Ok((results, origin)),
+        match self.send_request(shard, ShardRequest::Jobs(JobRequest::ReadResults { job, first_index })).await? {
+            Response::Jobs(JobResponse::Results(results, origin)) => Ok((results, origin)),
             _ => Err(ClientError::unexpected_response("results")),
         }
     }

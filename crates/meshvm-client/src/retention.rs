@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::{Span, SpanRelativeTo};
 use meshvm_protocol::{
-    HistoryState, JobCounts, JobEvent, JobNumber, JobPhase, JobRecord, ReplicaRole, RequestError, Response,
-    RetentionSetting, RunPhase, ShardId, ShardRequest,
+    CatalogRequest, CatalogResponse, HistoryState, JobCounts, JobEvent, JobNumber, JobPhase, JobRecord, JobRequest,
+    ReplicaRole, RequestError, Response, RetentionSetting, RunPhase, ShardId, ShardRequest,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -83,14 +83,19 @@ impl JobListing {
 
 impl Client {
     pub async fn get_retention(&self) -> Result<Retention> {
-        Ok(self.request_retention(ShardRequest::GetRetention).await?.into())
+        Ok(self.request_retention(ShardRequest::Catalog(CatalogRequest::GetRetention)).await?.into())
     }
 
     /// Fails if another client sets another retention meanwhile. Trying again could revert a later change.
     pub async fn set_retention(&self, retention: Retention) -> Result<Retention> {
         let duration = retention.retention_seconds.map(|seconds| Duration::from_secs(seconds.get()));
-        let version = self.request_retention(ShardRequest::GetRetention).await?.version + 1;
-        let stored = self.request_retention(ShardRequest::SetRetention(RetentionSetting { duration, version })).await?;
+        let version = self.request_retention(ShardRequest::Catalog(CatalogRequest::GetRetention)).await?.version + 1;
+        let stored = self
+            .request_retention(ShardRequest::Catalog(CatalogRequest::SetRetention(RetentionSetting {
+                duration,
+                version,
+            })))
+            .await?;
         if stored.duration != duration {
             let current = stored.duration.map_or("off".to_owned(), |duration| format!("{duration:?}"));
             return Err(ClientError::InvalidArgument(format!(
@@ -102,7 +107,7 @@ impl Client {
 
     async fn request_retention(&self, request: ShardRequest) -> Result<RetentionSetting> {
         match self.send_request(ShardId::METADATA, request).await? {
-            Response::Retention(setting) => Ok(setting),
+            Response::Catalog(CatalogResponse::Retention(setting)) => Ok(setting),
             _ => Err(ClientError::unexpected_response("the retention setting")),
         }
     }
@@ -203,7 +208,7 @@ impl Client {
         if job.phase == JobPhase::Deleting {
             for record in self.get_retries(job).await?.iter().chain([job]) {
                 if record.accepts_calls || record.open_submission_count > 0 {
-                    self.wait_for_last_result(ShardRequest::SealJob { job: record.number }).await?;
+                    self.wait_for_last_result(ShardRequest::Jobs(JobRequest::SealJob { job: record.number })).await?;
                 }
             }
         }
@@ -250,7 +255,8 @@ impl Sweeper {
             return Ok(());
         }
         let client = &Client::connect(&[node_address.to_owned()], options.clone()).await?;
-        let RetentionSetting { duration, version } = client.request_retention(ShardRequest::GetRetention).await?;
+        let RetentionSetting { duration, version } =
+            client.request_retention(ShardRequest::Catalog(CatalogRequest::GetRetention)).await?;
         let Some(retention) = duration else { return Ok(()) };
         if self.last_sweep_at.is_none_or(|time| time.elapsed() >= retention / SWEEPS_PER_RETENTION) {
             let mut jobs = client.list_expired_jobs(&JobFilter { older_than: duration, ..Default::default() }).await?;

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use futures_util::TryStreamExt;
 use meshvm_protocol::{
-    JobCounts, JobDefinition, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX, RequestError, Response, RetryClaim,
-    RetryLink, RunPhase, ShardId, ShardRequest, Status,
+    CatalogRequest, CatalogResponse, JobCounts, JobDefinition, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX,
+    RequestError, Response, RetryClaim, RetryLink, RunPhase, ShardId, ShardRequest, Status,
 };
 
 use crate::catalog::{generate_job_id, refuse_deleted, refuse_retry};
@@ -218,8 +218,10 @@ impl Client {
     /// Whether a recovery may have lost entries of the catalog since `job` began. Only the catalog links a job to its
     /// retries, so nothing then proves that a failed program has not run again.
     async fn may_lack_catalog_entries(&self, job: &JobRecord) -> Result<bool> {
-        match self.send_request(ShardId::METADATA, ShardRequest::GetIntactIncarnation).await? {
-            Response::Incarnation(incarnation) => Ok(job.number.0 < incarnation.get_first_number()),
+        match self.send_request(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetIntactIncarnation)).await? {
+            Response::Catalog(CatalogResponse::Incarnation(incarnation)) => {
+                Ok(job.number.0 < incarnation.get_first_number())
+            }
             _ => Err(ClientError::unexpected_response("an incarnation")),
         }
     }

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use meshvm_protocol::{
-    Epoch, HistoryId, JobNumber, PageOrigin, ProgramResult, Receipt, RequestError, Response, ShardId, ShardRequest,
+    ClusterRequest, Epoch, HistoryId, JobNumber, JobRequest, PageOrigin, ProgramResult, Receipt, RequestError,
+    Response, ShardId, ShardRequest,
 };
 use twox_hash::XxHash3_64;
 
@@ -45,7 +46,11 @@ impl RollbackCheck {
 
     async fn send_receipts(&self, client: &Client, shard: ShardId, receipts: Vec<Receipt>) -> Result<()> {
         if !receipts.is_empty() {
-            if client.send_request(shard, ShardRequest::VerifyReceipts(receipts.clone())).await? != Response::Done {
+            if client
+                .send_request(shard, ShardRequest::Cluster(ClusterRequest::VerifyReceipts(receipts.clone())))
+                .await?
+                != Response::Done
+            {
                 return Err(create_rollback_error(shard));
             }
             self.receipts.lock().unwrap().retain(|_, receipt| !receipts.contains(receipt));
@@ -76,8 +81,10 @@ impl RollbackCheck {
             && (checks_results || (page.is_empty() && checked.launches != history))
         {
             // Unlike a page, the counts are confirmed by a quorum.
-            let (_, progress) =
-                client.collect_progress(vec![shard], ShardRequest::GetJobProgress { job }).await?.remove(0);
+            let (_, progress) = client
+                .collect_progress(vec![shard], ShardRequest::Jobs(JobRequest::GetJobProgress { job }))
+                .await?
+                .remove(0);
             let has_results = progress.finished_count() >= self.result_count
                 && (!checks_results || self.read_hash(client, shard, job).await? == self.result_hash);
             let has_loss = !has_results || (progress.launched_count < self.launch_count && !progress.is_abandoned);
@@ -86,7 +93,9 @@ impl RollbackCheck {
             }
             if !has_results {
                 // An admin needs no receipt, which a rotation of the cluster's token voids. The loss is this command's error in any case.
-                let _ = client.send_request(shard, ShardRequest::ReportLostResults { job, boot_id }).await;
+                let _ = client
+                    .send_request(shard, ShardRequest::Cluster(ClusterRequest::ReportLostResults { job, boot_id }))
+                    .await;
             }
             if has_loss {
                 return Err(if progress.is_abandoned {
@@ -149,7 +158,8 @@ impl RollbackChecks {
 }
 
 async fn is_job_purged(client: &Client, shard: ShardId, job: JobNumber) -> bool {
-    let response = client.send_request(shard, ShardRequest::ReadResults { job, first_index: 0 }).await;
+    let response =
+        client.send_request(shard, ShardRequest::Jobs(JobRequest::ReadResults { job, first_index: 0 })).await;
     matches!(response, Err(ClientError::Refused(RequestError::JobDeleted)))
 }
 

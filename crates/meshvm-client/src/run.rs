@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use meshvm_protocol::{
-    JobDefinition, JobEvent, JobRecord, JobSource, Launch, RequestError, RetryClaim, RunPhase, ShardRequest,
-    SubmissionKey,
+    JobDefinition, JobEvent, JobRecord, JobRequest, JobSource, Launch, RequestError, RetryClaim, RunPhase,
+    ShardRequest, SubmissionKey,
 };
 use serde::Serialize;
 use tokio::sync::mpsc;
@@ -157,7 +157,9 @@ impl Client {
     async fn is_job_abandoned(&self, job: &JobRecord) -> Result<bool> {
         // Launches need only their homes, so an unavailable shard must not fail the run of a job that is intact.
         let requests = self.map().data_shards().take(ABANDONMENT_QUERY_COUNT).map(|shard| {
-            Box::pin(self.collect_progress(vec![shard], ShardRequest::GetJobProgress { job: job.number }))
+            Box::pin(
+                self.collect_progress(vec![shard], ShardRequest::Jobs(JobRequest::GetJobProgress { job: job.number })),
+            )
         });
         Ok(futures_util::future::select_ok(requests).await?.0.iter().any(|(_, progress)| progress.is_abandoned))
     }

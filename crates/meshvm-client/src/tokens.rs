@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use meshvm_protocol::{
-    AccessRole, CLUSTER_TOKEN_NAME, NamedToken, NodeId, Request, RequestError, Response, ShardId, ShardRequest,
-    TokenRequest, TokenTable,
+    AccessRole, CLUSTER_TOKEN_NAME, ClusterRequest, ClusterResponse, NamedToken, NodeId, Request, RequestError,
+    Response, ShardId, ShardRequest, TokenRequest, TokenTable,
 };
 use meshvm_transport::{generate_token, hash_token};
 use serde::Serialize;
@@ -76,8 +76,8 @@ impl Client {
     }
 
     async fn send_token_request(&self, request: TokenRequest) -> Result<TokenTable> {
-        match self.send_request(ShardId::METADATA, ShardRequest::Tokens(request)).await? {
-            Response::Tokens(table) => Ok(table),
+        match self.send_request(ShardId::METADATA, ShardRequest::Cluster(ClusterRequest::Tokens(request))).await? {
+            Response::Cluster(ClusterResponse::Tokens(table)) => Ok(table),
             _ => Err(ClientError::unexpected_response("the tokens")),
         }
     }
@@ -106,7 +106,9 @@ impl Client {
     async fn wait_for_map(&self, node: NodeId, map_version: u64) -> bool {
         loop {
             match self.call_member(node, &Request::GetNodeStatus, CONFIRMATION_TIMEOUT).await {
-                Ok(Response::NodeStatus(status)) if status.gauges.get("map_version") < Some(&map_version) => {
+                Ok(Response::Cluster(ClusterResponse::NodeStatus(status)))
+                    if status.gauges.get("map_version") < Some(&map_version) =>
+                {
                     tokio::time::sleep(CONFIRMATION_POLL_INTERVAL).await;
                 }
                 response => return response.is_ok(),

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use meshvm_protocol::{
-    ClusterMap, Epoch, JobRecord, NodeId, ProgramError, ProgramResult, Response, ShardId, ShardRequest, Status,
-    StopExit, StopWait, TraceRequest, TraceResponse, TransferLocation, read_trace,
+    ClusterMap, Epoch, JobRecord, JobRequest, JobResponse, NodeId, ProgramError, ProgramResult, Response, ShardId,
+    ShardRequest, Status, StopExit, StopWait, TraceRequest, TraceResponse, TransferLocation, read_trace,
 };
 use serde::Serialize;
 
@@ -162,13 +162,13 @@ impl Search<'_> {
     }
 
     async fn send_request(&self, shard: ShardId, request: TraceRequest) -> Result<TraceResponse> {
-        let response = self.client.send_request(shard, ShardRequest::Trace(self.job.number, request));
+        let response = self.client.send_request(shard, ShardRequest::Jobs(JobRequest::Trace(self.job.number, request)));
         let Some(response) = Stopwatch::start().run_with_timeout(SHARD_TIMEOUT, response).await else {
             let causes = "see `meshvm cluster status`".to_owned();
             return Err(ClientError::ShardUnavailable { shard, timeout: SHARD_TIMEOUT, causes });
         };
         match response? {
-            Response::Trace(response) => Ok(response),
+            Response::Jobs(JobResponse::Trace(response)) => Ok(response),
             _ => Err(ClientError::unexpected_response("a part of a trace")),
         }
     }

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures_util::{TryStreamExt, stream};
 use meshvm_protocol::{
-    BATCH_BYTES, HistoryRequest, HistoryResponse, HistoryState, JobEvent, JobNumber, JobRecord, Response, ShardId,
-    ShardRequest, UndoMode, UndoRequest,
+    BATCH_BYTES, HistoryRequest, HistoryResponse, HistoryState, JobEvent, JobNumber, JobRecord, JobRequest,
+    JobResponse, Response, ShardId, ShardRequest, UndoMode, UndoRequest,
 };
 use serde::Serialize;
 use tokio::sync::mpsc;
@@ -136,9 +136,9 @@ impl UndoTask {
             let mut slot = self.client.reserve_page(output).await.ok_or(ClientError::RuntimeShutdown)?;
             let request =
                 UndoRequest { jobs: self.jobs.clone(), mode: self.mode, start_after, page_bytes: BATCH_BYTES };
-            let request = ShardRequest::History(HistoryRequest::Undo(request));
+            let request = ShardRequest::Jobs(JobRequest::History(HistoryRequest::Undo(request)));
             let response = slot.read_page(|| self.client.send_request(shard, request.clone())).await?;
-            let Response::History(HistoryResponse::Undo(page)) = response else {
+            let Response::Jobs(JobResponse::History(HistoryResponse::Undo(page))) = response else {
                 return Err(ClientError::unexpected_response("a page of an undo"));
             };
             self.reverted_count.fetch_add(page.reverted_count, Ordering::Relaxed);

@@ -1,8 +1,8 @@
 //! Applies a client's token to each of its requests and responses. A node without credentials has no sessions.
 
 use meshvm_protocol::{
-    AccessRole, CLUSTER_TOKEN_NAME, Request, RequestError, Response, ShardRequest, SubmissionRequest, TokenRequest,
-    TokenTable,
+    AccessRole, CLUSTER_TOKEN_NAME, CatalogRequest, ClusterRequest, ClusterResponse, Request, RequestError, Response,
+    ShardRequest, SubmissionRequest, TokenRequest, TokenTable,
 };
 use meshvm_transport::Session;
 
@@ -19,13 +19,16 @@ pub(crate) fn authorize_request(request: &mut Request, session: Option<&Session>
         return Err(RequestError::Busy { reason, retry_after_ms: OUTDATED_TOKENS_RETRY_DELAY_MS });
     }
     match (request.strip_fence_mut(), session) {
-        (ShardRequest::Submission { request: SubmissionRequest::Open(opening), .. }, Some(session)) => {
+        (
+            ShardRequest::Catalog(CatalogRequest::Submission { request: SubmissionRequest::Open(opening), .. }),
+            Some(session),
+        ) => {
             // The HTTP API has the cluster's token, and names its own caller.
             let caller = opening.submitter.take().filter(|_| session.name == CLUSTER_TOKEN_NAME);
             opening.submitter = Some(caller.unwrap_or_else(|| session.name.clone()));
             Ok(())
         }
-        (ShardRequest::Tokens(TokenRequest::Create(_)), None) => Err(RequestError::Invalid(
+        (ShardRequest::Cluster(ClusterRequest::Tokens(TokenRequest::Create(_))), None) => Err(RequestError::Invalid(
             "this cluster checks no tokens, because its nodes were started without --credentials".to_owned(),
         )),
         _ => Ok(()),
@@ -33,7 +36,7 @@ pub(crate) fn authorize_request(request: &mut Request, session: Option<&Session>
 }
 
 pub(crate) fn redact_response(response: &mut Response, session: Option<&Session>) {
-    if let Response::ClusterMap(map) = response
+    if let Response::Cluster(ClusterResponse::ClusterMap(map)) = response
         && session.is_some_and(|session| session.role < AccessRole::Admin)
     {
         map.tokens = TokenTable::default();

@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use meshvm_core::{Checkpoint, FatalError, StoreWrite};
-use meshvm_protocol::{RequestError, Response};
+use meshvm_protocol::{ClusterResponse, RequestError, Response};
 use meshvm_storage::{CompactionProgress, Store, StoreSize, StoreWriter};
 
 use crate::clients::Responder;
@@ -205,7 +205,7 @@ impl Worker {
                 self.metrics.store_compactions.add(1);
                 self.metrics.record_store_size(size);
                 self.inbox.push(Event::StoreReplaced(self.writer.store().take_snapshot()?));
-                Response::StoreCompacted { old_file_bytes, new_file_bytes: size.file_bytes }
+                Response::Cluster(ClusterResponse::StoreCompacted { old_file_bytes, new_file_bytes: size.file_bytes })
             }
             CompactionProgress::Failed(error) => {
                 tracing::warn!("cannot compact the store: {error}");

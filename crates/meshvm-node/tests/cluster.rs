@@ -10,8 +10,9 @@ use axum::routing::any;
 use meshvm_admin::find_private_addresses;
 use meshvm_node::{NodeError, NodeHandle, NodeOptions};
 use meshvm_protocol::{
-    ClusterId, ClusterMap, FoundingId, JobDefinition, JobNumber, Launch, Member, NodeId, NodeStatus, Record,
-    RecordQuery, ReplicaRole, Request, RequestError, Response, ShardId, ShardRequest,
+    ClusterId, ClusterMap, ClusterResponse, FoundingId, JobDefinition, JobNumber, JobRequest, Launch, Member, NodeId,
+    NodeStatus, Record, RecordQuery, RecordRequest, RecordResponse, ReplicaRole, Request, RequestError, Response,
+    ShardId, ShardRequest,
 };
 use meshvm_transport::{CallId, Connection, Credentials, PeerHello, Role, connect, create_credentials};
 use rand::distr::{Alphanumeric, SampleString};
@@ -59,7 +60,7 @@ impl Cluster {
         NODES.into_iter().for_each(|node| cluster.start_node(node));
         for node in NODES {
             let response = retry(async || cluster.call_node(node, Request::GetInitialization).await).await;
-            let Response::Initialization(state) = response else { panic!("{response:?}") };
+            let Response::Cluster(ClusterResponse::Initialization(state)) = response else { panic!("{response:?}") };
             cluster
                 .call_node(node, Request::Initialize { boot_id: state.boot_id, founding: FoundingId(1) })
                 .await
@@ -114,7 +115,7 @@ impl Cluster {
 
     async fn wait_for_status(&self, node: NodeId, predicate: impl Fn(&NodeStatus) -> bool) -> NodeStatus {
         retry(async || match self.call_node(node, Request::GetNodeStatus).await? {
-            Response::NodeStatus(status) if predicate(&status) => Ok(status),
+            Response::Cluster(ClusterResponse::NodeStatus(status)) if predicate(&status) => Ok(status),
             response => Err(format!("{response:?}")),
         })
         .await
@@ -135,20 +136,25 @@ impl Cluster {
         meshvm_document::write_str(&text, &mut value);
         let record = Record { partition: "manifest".into(), key: format!("{index:03}"), value: value.into() };
         self.records.push(record.clone());
-        let (_, response) = self.call_leader(ShardRequest::OpenImport { nonce: 0 }).await;
-        let Response::ImportOpened { import_id } = response else { panic!("{response:?}") };
-        self.call_leader(ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records: vec![record] })
-            .await
-            .0
+        let (_, response) = self.call_leader(ShardRequest::Records(RecordRequest::OpenImport { nonce: 0 })).await;
+        let Response::Records(RecordResponse::ImportOpened { import_id }) = response else { panic!("{response:?}") };
+        self.call_leader(ShardRequest::Records(RecordRequest::Import {
+            import_id,
+            batch_index: 0,
+            known_index: 0,
+            records: vec![record],
+        }))
+        .await
+        .0
     }
 
     async fn assert_records_are_stored(&self) {
         for expected in &self.records {
             let (partition, key_prefix) = (Some(expected.partition.clone()), expected.key.clone());
             let query = RecordQuery { partition, key_prefix, ..RecordQuery::default() };
-            let (_, response) = self.call_leader(ShardRequest::ReadRecords(query)).await;
+            let (_, response) = self.call_leader(ShardRequest::Records(RecordRequest::ReadRecords(query))).await;
             assert!(
-                matches!(response, Response::Records { records, .. } if records == [expected.clone()]),
+                matches!(response, Response::Records(RecordResponse::Records { records, .. }) if records == [expected.clone()]),
                 "{}",
                 expected.key
             );
@@ -226,7 +232,8 @@ async fn gateways_reach_a_peer_that_accepts_no_connection() {
         NodeOptions { listen_address: find_private_addresses(1).unwrap().pop(), ..cluster.build_options(peer) };
     cluster.nodes[peer.0 as usize - 1] = Some(NodeHandle::start(options));
     for gateway in NODES.into_iter().filter(|&node| node != peer) {
-        let request = Request::Forward(peer, SHARD, ShardRequest::GetJobProgress { job: JobNumber(1) });
+        let request =
+            Request::Forward(peer, SHARD, ShardRequest::Jobs(JobRequest::GetJobProgress { job: JobNumber(1) }));
         retry(async || match cluster.call_node(gateway, request.clone()).await? {
             Response::Error(error @ RequestError::Unreachable(_)) => Err(error.to_string()),
             _ => Ok(()),
@@ -287,14 +294,19 @@ async fn a_client_that_does_not_read_gets_busy_and_delays_no_other() {
     let leader = cluster.import_record().await;
     let (mut reader, mut writer) = connect(cluster.get_address(leader), Role::Client, None).await.unwrap();
     for id in 0..CALL_COUNT {
-        writer.push(&(id, Request::Shard(SHARD, ShardRequest::ReadRecords(RecordQuery::default())))).unwrap();
+        writer
+            .push(&(
+                id,
+                Request::Shard(SHARD, ShardRequest::Records(RecordRequest::ReadRecords(RecordQuery::default()))),
+            ))
+            .unwrap();
     }
     writer.flush().await.unwrap();
     cluster.assert_records_are_stored().await;
     let mut page_count = 0;
     for _ in 0..CALL_COUNT {
         let (_, response): (CallId, _) = reader.read().await.unwrap();
-        page_count += u64::from(matches!(response, Response::Records { .. }));
+        page_count += u64::from(matches!(response, Response::Records(RecordResponse::Records { .. })));
     }
     assert!(page_count < CALL_COUNT, "the node queued {page_count} pages of 300 KB");
 }
@@ -304,7 +316,7 @@ async fn clients_that_fill_the_response_quota_block_no_page_of_another() {
     let mut cluster = Cluster::start(false).await;
     cluster.wait_until_caught_up().await;
     let leader = cluster.import_record().await;
-    let request = Request::Shard(SHARD, ShardRequest::ReadRecords(RecordQuery::default()));
+    let request = Request::Shard(SHARD, ShardRequest::Records(RecordRequest::ReadRecords(RecordQuery::default())));
     let mut stalled_connections = Vec::new();
     for _ in 0..4 {
         let (reader, mut writer) = connect(cluster.get_address(leader), Role::Client, None).await.unwrap();
@@ -335,16 +347,17 @@ async fn a_batch_of_launches_whose_log_entry_might_exceed_a_frame_is_refused() {
     let launches = vec![Launch::new("a".into(), &[]); 600_000];
     let request = Request::Shard(
         SHARD,
-        ShardRequest::Launch {
+        ShardRequest::Jobs(JobRequest::Launch {
             job: JobNumber(1),
             definition: Some(definition),
             launches,
             run_id: None,
             planned_count: 0,
-        },
+        }),
     );
     let message = retry(async || {
-        let (leader, _) = cluster.call_leader(ShardRequest::GetJobProgress { job: JobNumber(1) }).await;
+        let (leader, _) =
+            cluster.call_leader(ShardRequest::Jobs(JobRequest::GetJobProgress { job: JobNumber(1) })).await;
         match cluster.call_node(leader, request.clone()).await? {
             Response::Error(RequestError::Invalid(message)) => Ok(message),
             response => Err(format!("{response:?}")),

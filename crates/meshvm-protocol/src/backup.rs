@@ -129,7 +129,7 @@ pub enum RestoreRequest {
     LoadDefinition(JobNumber, JobDefinition),
     /// Stores the programs that the shard does not have yet, and returns `Done`. They never run.
     LoadPrograms(Vec<(LaunchedProgram, Option<RestoredResult>)>),
-    /// Like `ShardRequest::OpenImport`. The end of `RestorePhase::Loading` closes the import.
+    /// Like `RecordRequest::OpenImport`. The end of `RestorePhase::Loading` closes the import.
     OpenImport { nonce: u64 },
     /// Stores `JobEntry::ProgramIds`, `JobEntry::History` and `JobEntry::IncompleteHistory` entries, and returns `Done`.
     LoadHistory(Vec<JobEntry>),

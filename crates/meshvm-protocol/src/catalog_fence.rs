@@ -38,30 +38,6 @@ pub(crate) fn deserialize_unnested<'de, D: Deserializer<'de>, T: Deserialize<'de
 }
 
 impl ShardRequest {
-    /// Whether the request may depend on what its client has read from the catalog.
-    pub fn needs_catalog_fence(&self) -> bool {
-        !matches!(
-            self,
-            Self::GetCatalogId
-                | Self::Fenced(_)
-                | Self::GetFoundingId
-                | Self::InFounding(..)
-                | Self::GetRetention
-                | Self::OpenImport { .. }
-                | Self::Import { .. }
-                | Self::Merge { .. }
-                | Self::ConfirmBatch { .. }
-                | Self::CloseImport { .. }
-                | Self::ReadRecords(_)
-                | Self::Cut(..)
-                | Self::ChangeMembership(..)
-                | Self::Tokens(_)
-                | Self::Recover { .. }
-                | Self::ReportLostResults { .. }
-                | Self::VerifyReceipts(_)
-        )
-    }
-
     /// Returns the request without its `Fenced` or `InFounding`.
     pub fn strip_fence(&self) -> &Self {
         match self {
@@ -84,7 +60,7 @@ impl ShardRequest {
 fn nested_fenced_request_is_malformed() {
     let add_fence =
         |request| ShardRequest::Fenced(Box::new(FencedRequest { catalog: CatalogId(1), nonce: None, request }));
-    let fenced = add_fence(ShardRequest::GetRetention);
+    let fenced = add_fence(ShardRequest::Catalog(crate::CatalogRequest::GetRetention));
     for (request, is_valid) in [(add_fence(fenced.clone()), false), (fenced, true)] {
         let encoded = postcard::to_stdvec(&request).unwrap();
         assert_eq!(postcard::from_bytes(&encoded).ok(), is_valid.then_some(request));

@@ -21,7 +21,7 @@ mod receipt;
 mod recovery;
 mod recovery_procedure;
 mod replica_set;
-mod request;
+mod requests;
 mod status;
 mod tokens;
 mod trace;
@@ -66,9 +66,11 @@ pub use recovery::{
 };
 pub use recovery_procedure::{RecoveryError, RecoveryPlan, RecoveryTransport, Survivor};
 pub use replica_set::{Configuration, Joiner, ReplicaSet};
-pub use request::{
-    BATCH_BYTES, Call, FORWARDED_PAGE_BYTES, HistoryId, MembershipChange, OPEN_IMPORT_COUNT_MAX, PageOrigin, Record,
-    RecordCursor, RecordQuery, Request, RequestError, Response, ShardRequest, WIRE_VERSION,
+pub use requests::{
+    BATCH_BYTES, Call, CatalogRequest, CatalogResponse, ClusterRequest, ClusterResponse, FORWARDED_PAGE_BYTES,
+    HistoryId, JobRequest, JobResponse, MembershipChange, OPEN_IMPORT_COUNT_MAX, OperationRequest, OperationResponse,
+    PageOrigin, Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse, Request, RequestError, Response,
+    ShardRequest, WIRE_VERSION,
 };
 pub use status::{HOT_PARTITION_COUNT_MAX, HotPartition, Initialization, NodeStatus, ReplicaRole, ReplicaStatus};
 pub use tokens::{CLUSTER_TOKEN_NAME, NamedToken, TokenHash, TokenRequest, TokenTable};

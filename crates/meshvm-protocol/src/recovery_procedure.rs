@@ -9,9 +9,9 @@ use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 
 use crate::{
-    AuditState, ClusterMap, FoundingConflict, FoundingId, Incarnation, JobNumber, NodeId, NodeRecoveryState,
-    RecoveryHistory, RecoveryProgress, RecoveryStep, ReplicaRecoveryState, Request, RequestError, Response, ShardId,
-    ShardOverride, ShardRequest, select_founding,
+    AuditState, ClusterMap, ClusterRequest, ClusterResponse, FoundingConflict, FoundingId, Incarnation, JobNumber,
+    NodeId, NodeRecoveryState, RecoveryHistory, RecoveryProgress, RecoveryStep, ReplicaRecoveryState, Request,
+    RequestError, Response, ShardId, ShardOverride, ShardRequest, select_founding,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -196,10 +196,10 @@ impl RecoveryPlan {
     ) -> Result<JobNumber, RecoveryError> {
         let mut last_job = JobNumber::default();
         loop {
-            let request = ShardRequest::Recover { incarnation: self.incarnation, step };
+            let request = ShardRequest::Cluster(ClusterRequest::Recover { incarnation: self.incarnation, step });
             let responses = transport.call_shards(std::mem::take(&mut shards), request).await;
             for (shard, response) in responses.map_err(RecoveryError::Interrupted)? {
-                let Response::RecoveryProgress(progress) = response else {
+                let Response::Cluster(ClusterResponse::RecoveryProgress(progress)) = response else {
                     return Err(RecoveryError::Interrupted(format!("shard {shard} sent {response:?}")));
                 };
                 last_job = last_job.max(progress.last_job);
@@ -229,7 +229,7 @@ pub(crate) async fn fetch_states(
         let requests = map.members.keys().map(|&node| (node, Request::GetRecoveryState)).collect();
         let mut states = BTreeMap::new();
         for (node, response) in transport.call_nodes(&map, requests).await {
-            if let Ok(Response::RecoveryState(state)) = response {
+            if let Ok(Response::Cluster(ClusterResponse::RecoveryState(state))) = response {
                 states.insert(node, state);
             }
         }
@@ -238,7 +238,7 @@ pub(crate) async fn fetch_states(
             return (map, states);
         };
         let response = transport.call_nodes(&map, vec![(node, Request::GetClusterMap)]).await.remove(&node);
-        if let Some(Ok(Response::ClusterMap(later_map))) = response {
+        if let Some(Ok(Response::Cluster(ClusterResponse::ClusterMap(later_map)))) = response {
             map = later_map;
         }
     }

@@ -47,7 +47,7 @@ pub struct Scenario {
     pub has_late_requests: bool,
     /// Clients send half of their requests through a random node.
     pub uses_gateways: bool,
-    /// What clients state in `ShardRequest::Launch`.
+    /// What clients state in `JobRequest::Launch`.
     pub planned_count: u64,
     pub jobs: Vec<JobPlan>,
     /// The records of the jobs that run transactions. They are in other partitions.

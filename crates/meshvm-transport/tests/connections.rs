@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{ClusterId, NodeId, Request, Response, ShardId, ShardRequest};
+use meshvm_protocol::{CatalogRequest, ClusterId, JobResponse, NodeId, Request, Response, ShardId, ShardRequest};
 use meshvm_transport::{
     Accepted, CallId, Connection, Credentials, FRAME_BYTES_MAX, FrameReader, PeerHello, Role, ServerIdentity,
     TransportError, accept, connect, create_credentials,
@@ -36,11 +36,11 @@ async fn serve_connection(socket: TcpStream, identity: &ServerIdentity) -> Resul
             writer
                 .send(&(
                     id,
-                    Response::Launched {
+                    Response::Jobs(JobResponse::Launched {
                         new_count: shard.0.into(),
                         sync_time: Duration::ZERO,
                         receipt: Default::default(),
-                    },
+                    }),
                 ))
                 .await?;
         }
@@ -68,15 +68,28 @@ async fn responses_reach_their_calls_with_and_without_tls() {
         let address = start_server(is_secured.then(|| Credentials::load_for_node(directory.path()).unwrap())).await;
         let credentials = is_secured.then(|| Credentials::load_for_client(directory.path()).unwrap());
         let connection = Connection::connect(&address, credentials.as_ref()).await.unwrap();
-        let call = |shard| connection.call(Request::Shard(ShardId(shard), ShardRequest::GetJob { name: "a".into() }));
+        let call = |shard| {
+            connection.call(Request::Shard(
+                ShardId(shard),
+                ShardRequest::Catalog(CatalogRequest::GetJob { name: "a".into() }),
+            ))
+        };
         let (first, second) = (call(1), call(2));
         assert_eq!(
             second.await.unwrap(),
-            Response::Launched { new_count: 2, sync_time: Duration::ZERO, receipt: Default::default() }
+            Response::Jobs(JobResponse::Launched {
+                new_count: 2,
+                sync_time: Duration::ZERO,
+                receipt: Default::default()
+            })
         );
         assert_eq!(
             first.await.unwrap(),
-            Response::Launched { new_count: 1, sync_time: Duration::ZERO, receipt: Default::default() }
+            Response::Jobs(JobResponse::Launched {
+                new_count: 1,
+                sync_time: Duration::ZERO,
+                receipt: Default::default()
+            })
         );
         assert!(call(3).await.is_err());
         assert!(connection.is_closed());
@@ -182,7 +195,10 @@ async fn observe_transfer(byte_count: usize) -> bool {
     let (connection, Accepted::Frames(_, mut reader, _writer, _)) = (connection.unwrap(), accepted) else {
         panic!("expected frames")
     };
-    let _call = connection.call(Request::Shard(ShardId(0), ShardRequest::GetJob { name: "a".repeat(byte_count) }));
+    let _call = connection.call(Request::Shard(
+        ShardId(0),
+        ShardRequest::Catalog(CatalogRequest::GetJob { name: "a".repeat(byte_count) }),
+    ));
     reader.read::<(CallId, Request)>().await.unwrap();
     connection.get_last_transfer_time().is_some()
 }

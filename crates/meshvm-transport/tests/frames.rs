@@ -3,7 +3,7 @@
 use std::io::Cursor;
 
 use bytes::Bytes;
-use meshvm_protocol::{Record, Request, Response, ShardId, ShardRequest};
+use meshvm_protocol::{Record, RecordRequest, Request, Response, ShardId, ShardRequest};
 use meshvm_transport::{FRAME_BYTES_MAX, FrameReader, FrameWriter, TransportError};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -20,7 +20,12 @@ fn generate_request(random: &mut StdRng, length_max: usize) -> Request {
     let records = vec![Record { partition: "manifest/7".into(), key: "parcel/1".into(), value }];
     Request::Shard(
         ShardId(1),
-        ShardRequest::Import { import_id: random.random(), batch_index: 0, known_index: 0, records },
+        ShardRequest::Records(RecordRequest::Import {
+            import_id: random.random(),
+            batch_index: 0,
+            known_index: 0,
+            records,
+        }),
     )
 }
 

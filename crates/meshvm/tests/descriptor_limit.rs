@@ -8,7 +8,7 @@ use std::net::TcpStream;
 use std::process::{Child, Command};
 
 use meshvm_admin::{Monitor, find_private_addresses, wait_until};
-use meshvm_protocol::{Request, Response};
+use meshvm_protocol::{ClusterResponse, Request, Response};
 use meshvm_transport::Connection;
 
 use self::support::{Sandbox, TIMEOUT, build_command, get_executable, wait_for_exit};
@@ -62,7 +62,9 @@ fn idle_connections_leave_descriptors_for_files_and_peers() {
     assert!(open_count <= DESCRIPTOR_LIMIT * 3 / 4, "{open_count} descriptors");
     // The node opens a file to measure its memory.
     let response = runtime.block_on(connections[CLIENT_COUNT - 1].call(Request::GetNodeStatus)).unwrap();
-    assert!(matches!(response, Response::NodeStatus(status) if status.gauges.contains_key("rss_bytes")));
+    assert!(
+        matches!(response, Response::Cluster(ClusterResponse::NodeStatus(status)) if status.gauges.contains_key("rss_bytes"))
+    );
     nodes.push(start_node(&sandbox, &addresses, 3));
     sandbox.run_meshvm(&format!("cluster wait --timeout=180 --address={}", addresses[0])).assert_success();
 }

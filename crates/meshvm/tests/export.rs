@@ -25,8 +25,8 @@ use std::time::Duration;
 use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{Client, ClientError, ClientOptions};
 use meshvm_protocol::{
-    CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, CutSettings, OPEN_IMPORT_COUNT_MAX, Record, RequestError,
-    Response, ShardId, ShardRequest,
+    CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, CutSettings, OPEN_IMPORT_COUNT_MAX, OperationRequest,
+    OperationResponse, Record, RecordRequest, RecordResponse, RequestError, Response, ShardId, ShardRequest,
 };
 use serde_json::{Value, json};
 use support::{TIMEOUT, TestCluster, wait_for_exit};
@@ -79,8 +79,8 @@ impl Bank {
     }
 
     fn open_import(&self, shard: ShardId) -> u128 {
-        match self.send_request(shard, ShardRequest::OpenImport { nonce: 0 }) {
-            Ok(Response::ImportOpened { import_id }) => import_id,
+        match self.send_request(shard, ShardRequest::Records(RecordRequest::OpenImport { nonce: 0 })) {
+            Ok(Response::Records(RecordResponse::ImportOpened { import_id })) => import_id,
             response => panic!("{response:?}"),
         }
     }
@@ -95,11 +95,12 @@ impl Bank {
 
     fn run_rounds_on(&self, shards: Vec<ShardId>, mut opener: CutOpener) -> CutId {
         loop {
-            let get_status =
-                |shard| match self.send_request(shard, ShardRequest::Cut(opener.id, opener.request.clone())) {
-                    Ok(Response::CutStatus(status)) => status,
-                    response => panic!("{response:?}"),
-                };
+            let get_status = |shard| match self
+                .send_request(shard, ShardRequest::Operations(OperationRequest::Cut(opener.id, opener.request.clone())))
+            {
+                Ok(Response::Operations(OperationResponse::CutStatus(status))) => status,
+                response => panic!("{response:?}"),
+            };
             let statuses: Vec<_> = shards.iter().copied().map(get_status).collect();
             if opener.finish_round(&statuses) {
                 return opener.id;
@@ -112,11 +113,15 @@ impl Bank {
         for shard in self.client.map().data_shards() {
             let mut cursor = Some(None);
             while let Some(start_after) = cursor {
-                let request = ShardRequest::Cut(
+                let request = ShardRequest::Operations(OperationRequest::Cut(
                     id,
                     CutRequest::Read { partition_prefix: String::new(), start_after, limit: Some(10) },
-                );
-                let Response::CutPage { records, next } = self.send_request(shard, request)? else { panic!() };
+                ));
+                let Response::Operations(OperationResponse::CutPage { records, next }) =
+                    self.send_request(shard, request)?
+                else {
+                    panic!()
+                };
                 all_records.extend(records);
                 cursor = next.map(Some);
             }
@@ -162,7 +167,7 @@ fn cut_is_unchanged_by_writes_and_by_restarts_of_all_nodes() {
     assert_eq!(current.len(), ACCOUNT_COUNT - 1 + 50 + 1);
     bank.assert_cut(id, &expected);
     for shard in bank.client.map().data_shards() {
-        bank.send_request(shard, ShardRequest::Cut(id, CutRequest::Close)).unwrap();
+        bank.send_request(shard, ShardRequest::Operations(OperationRequest::Cut(id, CutRequest::Close))).unwrap();
     }
     bank.wait_until_cuts_are_deleted();
 }
@@ -250,10 +255,15 @@ fn write_that_follows_one_after_the_cut_is_not_in_the_cut() {
     let mut opener = CutOpener::new(CutId(1), CutScope::Records, CUT_TIMEOUT_MAX);
     let settings = CutSettings { clock: 1, start_timeout: Duration::from_secs(1), timeout: CUT_TIMEOUT_MAX };
     for shard in bank.client.map().data_shards() {
-        bank.send_request(shard, ShardRequest::Cut(opener.id, CutRequest::Open(settings, CutScope::Records))).unwrap();
+        bank.send_request(
+            shard,
+            ShardRequest::Operations(OperationRequest::Cut(opener.id, CutRequest::Open(settings, CutScope::Records))),
+        )
+        .unwrap();
     }
     // Only the first shard passes the cut, and no transfer tells the second.
-    bank.send_request(locate("p"), ShardRequest::Cut(opener.id, CutRequest::Start)).unwrap();
+    bank.send_request(locate("p"), ShardRequest::Operations(OperationRequest::Cut(opener.id, CutRequest::Start)))
+        .unwrap();
     for partition in ["p", &other_partition] {
         bank.import_records([json!({"partition": partition, "key": "k", "value": 0})].into_iter());
     }
@@ -267,11 +277,14 @@ fn shard_drops_closed_and_displaced_imports_and_refuses_their_batches() {
     let shard = bank.client.map().locate_partition("p");
     let send_batch = |import_id| {
         let records = vec![Record { partition: "p".into(), key: "k".into(), value: meshvm_document::NIL.into() }];
-        bank.send_request(shard, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records })
+        bank.send_request(
+            shard,
+            ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index: 0, records }),
+        )
     };
     let closed_id = bank.open_import(shard);
     send_batch(closed_id).unwrap();
-    bank.send_request(shard, ShardRequest::CloseImport { import_id: closed_id }).unwrap();
+    bank.send_request(shard, ShardRequest::Records(RecordRequest::CloseImport { import_id: closed_id })).unwrap();
     let displaced_id = bank.open_import(shard);
     send_batch(displaced_id).unwrap();
     bank.import_records([json!({"partition": "p", "key": "k", "value": "corrected"})].into_iter());
@@ -295,7 +308,12 @@ fn node_refuses_an_import_batch_with_a_malformed_value() {
         let records = [("good", meshvm_document::NIL), ("malformed", value)].into_iter();
         let records =
             records.map(|(key, value)| Record { partition: "p".into(), key: key.into(), value: value.into() });
-        let request = ShardRequest::Import { import_id: 1, batch_index: 0, known_index: 0, records: records.collect() };
+        let request = ShardRequest::Records(RecordRequest::Import {
+            import_id: 1,
+            batch_index: 0,
+            known_index: 0,
+            records: records.collect(),
+        });
         let message = bank.send_request(shard, request).unwrap_err().to_string();
         assert!(message.starts_with(r#"the value of key "malformed" of partition "p" is malformed: "#), "{message}");
     }
@@ -368,13 +386,14 @@ fn cut_at_the_limit_replaces_only_the_oldest_stalled_one() {
     // The ids descend, so that their order is not that of the ages.
     let mut ids = Vec::from_iter((1..=16).rev().map(open_cut));
     for index in [10, 3, 7] {
-        bank.send_request(shard, ShardRequest::Cut(ids[index], CutRequest::RenewStalled)).unwrap();
+        bank.send_request(shard, ShardRequest::Operations(OperationRequest::Cut(ids[index], CutRequest::RenewStalled)))
+            .unwrap();
     }
     ids.push(open_cut(17));
     let is_closed = |&index: &usize| {
         let request = CutRequest::Read { partition_prefix: String::new(), start_after: None, limit: Some(1) };
-        match bank.send_request(shard, ShardRequest::Cut(ids[index], request)) {
-            Ok(Response::CutPage { .. }) => false,
+        match bank.send_request(shard, ShardRequest::Operations(OperationRequest::Cut(ids[index], request))) {
+            Ok(Response::Operations(OperationResponse::CutPage { .. })) => false,
             Err(ClientError::Refused(RequestError::CutClosed(_))) => true,
             response => panic!("{response:?}"),
         }

@@ -3,7 +3,7 @@
 mod support;
 
 use meshvm_admin::{ClusterOptions, LocalCluster, wait_until};
-use meshvm_protocol::{FoundingId, NodeId, Request, Response};
+use meshvm_protocol::{ClusterResponse, FoundingId, NodeId, Request, Response};
 
 use self::support::{TIMEOUT, TestCluster, wait_for_exit};
 
@@ -27,7 +27,7 @@ fn wait_for_empty_shards(cluster: &LocalCluster, shard_count: usize) {
 fn request_initialization(cluster: &LocalCluster, node: NodeId, request: Request) -> meshvm_protocol::Initialization {
     let mut responses = cluster.monitor().call_nodes(cluster.map(), [(node, request)], TIMEOUT);
     match responses.remove(&node).unwrap().unwrap() {
-        Response::Initialization(state) => state,
+        Response::Cluster(ClusterResponse::Initialization(state)) => state,
         response => panic!("{response:?}"),
     }
 }

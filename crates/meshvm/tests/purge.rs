@@ -4,7 +4,9 @@ mod support;
 
 use meshvm_admin::ClusterOptions;
 use meshvm_client::{Client, ClientOptions};
-use meshvm_protocol::{JobNumber, Response, ShardId, ShardRequest, TraceRequest, TraceResponse};
+use meshvm_protocol::{
+    JobNumber, JobRequest, JobResponse, Response, ShardId, ShardRequest, TraceRequest, TraceResponse,
+};
 use serde_json::json;
 
 use self::support::TestCluster;
@@ -17,8 +19,9 @@ async fn count_sampled_results(client: &Client, job: JobNumber) -> usize {
     let mut result_count = 0;
     for index in (0..PROGRAM_COUNT).step_by(100) {
         let request = TraceRequest::FindResult { program_id: index.to_string(), first_index: 0 };
-        let response = client.send_request(SHARD, ShardRequest::Trace(job, request)).await.unwrap();
-        result_count += usize::from(matches!(response, Response::Trace(TraceResponse::Finished { .. })));
+        let response = client.send_request(SHARD, ShardRequest::Jobs(JobRequest::Trace(job, request))).await.unwrap();
+        result_count +=
+            usize::from(matches!(response, Response::Jobs(JobResponse::Trace(TraceResponse::Finished { .. }))));
     }
     result_count
 }

@@ -8,7 +8,10 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use futures_util::future::{join, join_all, try_join};
 use futures_util::stream::FuturesOrdered;
-use meshvm_protocol::{BackupId, Receipt, Record, RequestError, Response, RestoreRequest, ShardId, ShardRequest};
+use meshvm_protocol::{
+    BackupId, ClusterRequest, ClusterResponse, OperationRequest, Receipt, Record, RecordRequest, RecordResponse,
+    RequestError, Response, RestoreRequest, ShardId, ShardRequest,
+};
 use tokio::sync::watch;
 
 use super::ImportProgress;
@@ -54,10 +57,13 @@ impl ImportSession {
         let (client, mut queue) = (&self.client, queue.limit_batch_length(IMPORT_BATCH_LENGTH_MAX));
         let nonce = rand::random();
         let request = match self.restored_backup {
-            Some(backup) => ShardRequest::Restore(backup, RestoreRequest::OpenImport { nonce }),
-            None => ShardRequest::OpenImport { nonce },
+            Some(backup) => {
+                ShardRequest::Operations(OperationRequest::Restore(backup, RestoreRequest::OpenImport { nonce }))
+            }
+            None => ShardRequest::Records(RecordRequest::OpenImport { nonce }),
         };
-        let Response::ImportOpened { import_id } = client.send_request(shard, request).await? else {
+        let Response::Records(RecordResponse::ImportOpened { import_id }) = client.send_request(shard, request).await?
+        else {
             return Err(ClientError::unexpected_response("the id of an import"));
         };
         let record_state = |unacknowledged_batch_count, receipt| {
@@ -78,29 +84,35 @@ impl ImportSession {
                 // The batch claims that its source has outlived `known_index`.
                 progress.check_source().await?;
                 let request = match is_merge {
-                    _ if is_retained => ShardRequest::ConfirmBatch { import_id, batch_index, known_index },
-                    true => ShardRequest::Merge { import_id, batch_index, known_index, records },
-                    false => ShardRequest::Import { import_id, batch_index, known_index, records },
+                    _ if is_retained => {
+                        ShardRequest::Records(RecordRequest::ConfirmBatch { import_id, batch_index, known_index })
+                    }
+                    true => {
+                        ShardRequest::Records(RecordRequest::Merge { import_id, batch_index, known_index, records })
+                    }
+                    false => {
+                        ShardRequest::Records(RecordRequest::Import { import_id, batch_index, known_index, records })
+                    }
                 };
                 let response = tokio::select! {
                     response = client.send_request(shard, request) => response?,
                     _ = receiver.wait_for(follows_outdated_batch) => continue,
                 };
                 match response {
-                    Response::BatchMissing if is_retained => is_retained = false,
-                    Response::BatchOutdated { .. }
+                    Response::Records(RecordResponse::BatchMissing) if is_retained => is_retained = false,
+                    Response::Records(RecordResponse::BatchOutdated { .. })
                         if refusal_count >= REFUSAL_COUNT_MAX && started_at.elapsed() >= timeout =>
                     {
                         let causes = "others have written its keys before each confirmation of a batch".to_owned();
                         return Err(ClientError::ShardUnavailable { shard, timeout, causes });
                     }
-                    Response::BatchOutdated { applied_index } => {
+                    Response::Records(RecordResponse::BatchOutdated { applied_index }) => {
                         refusal_count += 1;
                         last_index.store(applied_index, Relaxed);
                         outdated_index.send_replace(Some(batch_index));
                         is_retained = true;
                     }
-                    Response::BatchImported { applied_index, receipt } => {
+                    Response::Records(RecordResponse::BatchImported { applied_index, receipt }) => {
                         last_index.store(applied_index, Relaxed);
                         outdated_index.send_if_modified(|index| index.take_if(|index| *index == batch_index).is_some());
                         drop(batch.permit);
@@ -135,7 +147,7 @@ impl ImportSession {
             }
         }
         // Every record is stored, unless the cluster or a batch is lost. After another failure, later imports displace this one.
-        let close = client.send_request(shard, ShardRequest::CloseImport { import_id });
+        let close = client.send_request(shard, ShardRequest::Records(RecordRequest::CloseImport { import_id }));
         if let Err(error @ (ClientError::Refused(RequestError::CatalogReplaced) | ClientError::RowsLost(_))) =
             try_join(close, self.verify_receipt(shard, last_receipt)).await
         {
@@ -155,8 +167,13 @@ impl ImportSession {
 
     /// Fails only if `shard` reports that it has lost the entry of `receipt`, after which it stalls.
     async fn verify_receipt(&self, shard: ShardId, receipt: Receipt) -> Result<()> {
-        let request = ShardRequest::VerifyReceipts(vec![receipt]);
-        if receipt.index > 0 && matches!(self.client.send_request(shard, request).await, Ok(Response::EntryLost)) {
+        let request = ShardRequest::Cluster(ClusterRequest::VerifyReceipts(vec![receipt]));
+        if receipt.index > 0
+            && matches!(
+                self.client.send_request(shard, request).await,
+                Ok(Response::Cluster(ClusterResponse::EntryLost))
+            )
+        {
             return Err(ClientError::RowsLost(shard));
         }
         Ok(())
@@ -172,7 +189,9 @@ impl ImportSession {
     pub(super) async fn fence_batches(&self, mut cause: ClientError) -> ClientError {
         let imports = self.open_imports.lock().unwrap().take().unwrap_or_default();
         let requests = imports.into_iter().map(|(shard, import)| async move {
-            let request = self.client.send_request(shard, ShardRequest::CloseImport { import_id: import.import_id });
+            let request = self
+                .client
+                .send_request(shard, ShardRequest::Records(RecordRequest::CloseImport { import_id: import.import_id }));
             let close = async { Stopwatch::start().run_with_timeout(FENCE_TIMEOUT, request).await };
             let verification = self.verify_receipt(shard, import.receipt);
             let verification = async { Stopwatch::start().run_with_timeout(FENCE_TIMEOUT, verification).await };
@@ -185,7 +204,7 @@ impl ImportSession {
             }
             match (response, &mut cause) {
                 (
-                    Some(Ok(Response::BlockedImportClosed { reason })),
+                    Some(Ok(Response::Records(RecordResponse::BlockedImportClosed { reason }))),
                     ClientError::ShardUnavailable { shard: failed_shard, causes, .. },
                 ) if shard == *failed_shard => *causes = reason,
                 (Some(Ok(_)), _) => {}

@@ -1,7 +1,8 @@
 //! Ends an incomplete restore without its backup, by restoring `BackupId::EMPTY` on top of it.
 
 use meshvm_protocol::{
-    BackupId, Incarnation, RecoveryStep, Response, RestoreRun, RestoreScope, RestoreStatus, ShardId, ShardRequest,
+    BackupId, ClusterRequest, ClusterResponse, Incarnation, RecoveryStep, Response, RestoreRun, RestoreScope,
+    RestoreStatus, ShardId, ShardRequest,
 };
 use tokio::time::sleep;
 
@@ -55,12 +56,13 @@ impl Client {
     }
 
     async fn abandon_jobs(&self, incarnation: Incarnation) -> Result<()> {
-        let request = ShardRequest::Recover { incarnation, step: RecoveryStep::AbandonPrograms };
+        let request =
+            ShardRequest::Cluster(ClusterRequest::Recover { incarnation, step: RecoveryStep::AbandonPrograms });
         // First, as in `enter_incarnation`.
         self.send_request(ShardId::METADATA, request.clone()).await?;
         loop {
             let responses = self.broadcast_request(self.map().data_shards().collect(), request.clone()).await?;
-            let has_delivered_decisions = |response: &Response| matches!(response, Response::RecoveryProgress(progress) if progress.outbox_length == 0);
+            let has_delivered_decisions = |response: &Response| matches!(response, Response::Cluster(ClusterResponse::RecoveryProgress(progress)) if progress.outbox_length == 0);
             if responses.iter().all(|(_, response)| has_delivered_decisions(response)) {
                 return self.enter_incarnation(incarnation).await;
             }

@@ -6,8 +6,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
-    HistoryBlock, HistoryRequest, HistoryResponse, JobEntry, JobNumber, JobPhase, LaunchSelection, ProgramState,
-    RequestError, Response, RestoreRequest, ShardId, ShardRequest,
+    CatalogResponse, HistoryBlock, HistoryRequest, HistoryResponse, JobEntry, JobNumber, JobPhase, JobRequest,
+    JobResponse, LaunchSelection, OperationRequest, ProgramState, RequestError, Response, RestoreRequest, ShardId,
+    ShardRequest,
 };
 use twox_hash::XxHash3_64;
 
@@ -43,8 +44,13 @@ impl Client {
                 }
             }
             if !catalog.is_empty() {
-                let request = ShardRequest::Restore(backup.get_id(), RestoreRequest::CompareCatalog(catalog));
-                let Response::Jobs(mut later_jobs) = self.send_request(ShardId::METADATA, request).await? else {
+                let request = ShardRequest::Operations(OperationRequest::Restore(
+                    backup.get_id(),
+                    RestoreRequest::CompareCatalog(catalog),
+                ));
+                let Response::Catalog(CatalogResponse::Jobs(mut later_jobs)) =
+                    self.send_request(ShardId::METADATA, request).await?
+                else {
                     return Err(ClientError::unexpected_response("a list of jobs"));
                 };
                 if let Some(job) = later_jobs.pop() {
@@ -93,7 +99,10 @@ impl Client {
             Some(*jobs().next()?..jobs().next_back()?.saturating_add(1))
         };
         for numbers in Vec::from_iter(marked_jobs.into_iter().filter_map(limit_to_backup)) {
-            let request = ShardRequest::Restore(backup.get_id(), RestoreRequest::MarkIncompleteHistory(numbers));
+            let request = ShardRequest::Operations(OperationRequest::Restore(
+                backup.get_id(),
+                RestoreRequest::MarkIncompleteHistory(numbers),
+            ));
             self.broadcast_request(self.map().data_shards().collect(), request).await?;
         }
         stream::iter(expected_counts)
@@ -101,7 +110,11 @@ impl Client {
             .try_for_each_concurrent(EXPORT_CONCURRENCY, async |((job, shard), expected_count)| {
                 if self.count_writes(job, shard).await? < expected_count {
                     let request = RestoreRequest::MarkIncompleteHistory(job.0..job.0.saturating_add(1));
-                    self.send_request(shard, ShardRequest::Restore(backup.get_id(), request)).await?;
+                    self.send_request(
+                        shard,
+                        ShardRequest::Operations(OperationRequest::Restore(backup.get_id(), request)),
+                    )
+                    .await?;
                 }
                 Ok(())
             })
@@ -131,15 +144,17 @@ impl Client {
     }
 
     async fn has_programs(&self, job: JobNumber, home: ShardId, mut hashes: HashSet<u64>) -> Result<bool> {
-        let (_, progress) = self.collect_progress(vec![home], ShardRequest::GetJobProgress { job }).await?.remove(0);
+        let (_, progress) =
+            self.collect_progress(vec![home], ShardRequest::Jobs(JobRequest::GetJobProgress { job })).await?.remove(0);
         // What a recovery has lost never runs again.
         if progress.is_abandoned {
             return Ok(true);
         }
         let mut start_after = None;
         loop {
-            let request = ShardRequest::ReadLaunches { job, selection: LaunchSelection::Page { start_after } };
-            let Response::Launches(mut launches) = self.send_request(home, request).await? else {
+            let request =
+                ShardRequest::Jobs(JobRequest::ReadLaunches { job, selection: LaunchSelection::Page { start_after } });
+            let Response::Jobs(JobResponse::Launches(mut launches)) = self.send_request(home, request).await? else {
                 return Err(ClientError::unexpected_response("launches"));
             };
             for (program_id, input_hash) in &launches {

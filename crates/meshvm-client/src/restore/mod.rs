@@ -12,9 +12,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{TryStreamExt, stream};
 use meshvm_protocol::{
-    BackupId, ClusterMap, HistoryBlock, Incarnation, JobEntry, JobNumber, JobPhase, JobRecord, Launch, LaunchedProgram,
-    Outcome, ProgramError, ProgramResult, ProgramState, RecoveryStep, RequestError, Response, RestorePhase,
-    RestoreRequest, RestoreRun, RestoreStatus, RestoredResult, ShardId, ShardRequest, Status, Usage,
+    BackupId, ClusterMap, ClusterRequest, HistoryBlock, Incarnation, JobEntry, JobNumber, JobPhase, JobRecord,
+    JobRequest, Launch, LaunchedProgram, OperationRequest, OperationResponse, Outcome, ProgramError, ProgramResult,
+    ProgramState, RecoveryStep, RequestError, Response, RestorePhase, RestoreRequest, RestoreRun, RestoreStatus,
+    RestoredResult, ShardId, ShardRequest, Status, Usage,
 };
 use tokio::time::sleep;
 
@@ -40,8 +41,14 @@ pub trait StoredBackup {
 
 impl Client {
     pub async fn get_restore_status(&self, backup: BackupId) -> Result<RestoreStatus> {
-        match self.send_request(ShardId::METADATA, ShardRequest::Restore(backup, RestoreRequest::GetStatus)).await? {
-            Response::RestoreStatus(status) => Ok(status),
+        match self
+            .send_request(
+                ShardId::METADATA,
+                ShardRequest::Operations(OperationRequest::Restore(backup, RestoreRequest::GetStatus)),
+            )
+            .await?
+        {
+            Response::Operations(OperationResponse::RestoreStatus(status)) => Ok(status),
             _ => Err(ClientError::unexpected_response("the status of a restore")),
         }
     }
@@ -61,16 +68,16 @@ impl Client {
     }
 
     async fn enter_incarnation(&self, incarnation: Incarnation) -> Result<()> {
-        let request = ShardRequest::Recover { incarnation, step: RecoveryStep::DropLocks };
+        let request = ShardRequest::Cluster(ClusterRequest::Recover { incarnation, step: RecoveryStep::DropLocks });
         // After a restart, a shard that is behind answers only this request, and a repeat begins at the metadata shard.
         self.send_request(ShardId::METADATA, request.clone()).await?;
         self.broadcast_request(self.map().data_shards().collect(), request).await.map(drop)
     }
 
     async fn list_restore_statuses(&self, id: BackupId) -> Result<Vec<(ShardId, RestoreStatus)>> {
-        let request = ShardRequest::Restore(id, RestoreRequest::GetStatus);
+        let request = ShardRequest::Operations(OperationRequest::Restore(id, RestoreRequest::GetStatus));
         let extract_status = |(shard, response)| match response {
-            Response::RestoreStatus(status) => Ok((shard, status)),
+            Response::Operations(OperationResponse::RestoreStatus(status)) => Ok((shard, status)),
             _ => Err(ClientError::unexpected_response("the status of a restore")),
         };
         self.broadcast_request(self.map().all_shards().collect(), request)
@@ -129,8 +136,10 @@ impl Client {
 
     async fn wait_for_result_count(&self, home: ShardId, job: JobNumber, result_count: u64) -> Result<()> {
         loop {
-            let (_, progress) =
-                self.collect_progress(vec![home], ShardRequest::GetJobProgress { job }).await?.remove(0);
+            let (_, progress) = self
+                .collect_progress(vec![home], ShardRequest::Jobs(JobRequest::GetJobProgress { job }))
+                .await?
+                .remove(0);
             if progress.finished_count() >= result_count.min(progress.get_final_result_count()) {
                 return Ok(());
             }
@@ -184,7 +193,8 @@ impl Client {
         load: impl AsyncFnOnce(&BTreeSet<ShardId>) -> Result<()>,
         launch: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        let create_request = |phase| ShardRequest::Restore(id, RestoreRequest::Advance(run, phase));
+        let create_request =
+            |phase| ShardRequest::Operations(OperationRequest::Restore(id, RestoreRequest::Advance(run, phase)));
         let advance_catalog = |phase| self.send_request(ShardId::METADATA, create_request(phase));
         let advance_data_shards =
             |phase| self.broadcast_request(self.map().data_shards().collect(), create_request(phase));
@@ -224,7 +234,12 @@ impl Client {
     async fn record_last_job(&self, id: BackupId, jobs: &JobPhases, loaded_shards: &BTreeSet<ShardId>) -> Result<()> {
         let Some((&job, _)) = jobs.last_key_value() else { return Ok(()) };
         let shards = self.map().data_shards().filter(|shard| !loaded_shards.contains(shard)).collect();
-        self.broadcast_request(shards, ShardRequest::Restore(id, RestoreRequest::RecordLastJob(job))).await.map(drop)
+        self.broadcast_request(
+            shards,
+            ShardRequest::Operations(OperationRequest::Restore(id, RestoreRequest::RecordLastJob(job))),
+        )
+        .await
+        .map(drop)
     }
 
     /// Purges those of the loaded `jobs` that a user has deleted since an earlier command had completed this restore.
@@ -259,7 +274,9 @@ impl Client {
         let mut history_queues = ShardQueues::new(&window, |shard, queue| {
             load_shard(self.clone(), id, shard, queue, RestoreRequest::LoadHistory)
         });
-        let send_to_catalog = |request| self.send_request(ShardId::METADATA, ShardRequest::Restore(id, request));
+        let send_to_catalog = |request| {
+            self.send_request(ShardId::METADATA, ShardRequest::Operations(OperationRequest::Restore(id, request)))
+        };
         let (mut incomplete_jobs, mut is_loading_catalog) =
             (HashSet::new(), !loaded_shards.contains(&ShardId::METADATA));
         if is_loading_catalog {
@@ -274,7 +291,7 @@ impl Client {
                     JobEntry::Summary(job) => {
                         jobs.insert(job.number, job.phase);
                         if matches!(job.phase, JobPhase::Cancelled | JobPhase::Deleting) {
-                            let request = ShardRequest::CancelJob { job: job.number };
+                            let request = ShardRequest::Jobs(JobRequest::CancelJob { job: job.number });
                             self.broadcast_request(self.map().data_shards().collect(), request).await?;
                         }
                     }
@@ -406,7 +423,9 @@ async fn load_shard<T>(
     create_request: fn(Vec<T>) -> RestoreRequest,
 ) -> Result<()> {
     while let Some(batch) = queue.receive_batch().await {
-        client.send_request(shard, ShardRequest::Restore(id, create_request(batch.items))).await?;
+        client
+            .send_request(shard, ShardRequest::Operations(OperationRequest::Restore(id, create_request(batch.items))))
+            .await?;
         drop(batch.permit);
     }
     Ok(())

@@ -2,7 +2,9 @@
 
 use std::sync::{Arc, OnceLock};
 
-use meshvm_protocol::{CatalogId, FencedRequest, FoundingId, RequestError, Response, ShardId, ShardRequest};
+use meshvm_protocol::{
+    CatalogId, ClusterRequest, FencedRequest, FoundingId, RequestError, Response, ShardId, ShardRequest,
+};
 
 use super::Client;
 use crate::call::CallTargets;
@@ -31,7 +33,7 @@ impl Client {
             request = ShardRequest::Fenced(Box::new(FencedRequest { catalog, nonce: None, request }));
         } else if let Some(founding) = &self.pinned_founding
             // A receipt is only valid in its own founding.
-            && !matches!(request, ShardRequest::VerifyReceipts(_))
+            && !matches!(request, ShardRequest::Cluster(ClusterRequest::VerifyReceipts(_)))
         {
             request = ShardRequest::InFounding(self.resolve_founding(founding, shard).await?, Box::new(request));
         }

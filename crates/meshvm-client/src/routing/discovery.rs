@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use meshvm_protocol::{ClusterMap, Request, Response};
+use meshvm_protocol::{ClusterMap, ClusterResponse, Request, Response};
 use meshvm_transport::TransportError;
 use tokio::time::sleep;
 
@@ -120,7 +120,7 @@ async fn query_map<'a>(
     let link = Link::new(address, None, &options.credentials);
     let (cause, is_cut_off) =
         match Stopwatch::start().run_with_timeout(timeout, link.call(&Request::GetClusterMap)).await {
-            Some(Ok(Response::ClusterMap(map))) => return (address, Ok(map)),
+            Some(Ok(Response::Cluster(ClusterResponse::ClusterMap(map)))) => return (address, Ok(map)),
             Some(Ok(Response::Error(error))) => (error.to_string(), false),
             Some(Ok(_)) => ("the response is not a cluster map".to_owned(), false),
             Some(Err(TransportError::Io(error))) => (

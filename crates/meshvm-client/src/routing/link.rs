@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
-use meshvm_protocol::{ClusterId, ReplicaStatus, Request, RequestError, Response};
+use meshvm_protocol::{ClusterId, ClusterResponse, ReplicaStatus, Request, RequestError, Response};
 use meshvm_transport::{Connection, Credentials, REVOKED_TOKEN_REFUSAL, TransportError};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -124,7 +124,7 @@ impl Link {
         }
         pacer.wait_for_turn().await;
         let status = match self.send_within(&Request::GetReplicaStatuses, PROBE_TIMEOUT).await {
-            Ok(Response::ReplicaStatuses(statuses)) => Some(statuses.into()),
+            Ok(Response::Cluster(ClusterResponse::ReplicaStatuses(statuses))) => Some(statuses.into()),
             _ => None,
         };
         *last_probe = Some((Instant::now(), status.clone()));

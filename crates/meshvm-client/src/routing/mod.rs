@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterMap, FoundingId, NodeId, NodeStatus, Request, Response};
+use meshvm_protocol::{ClusterMap, ClusterResponse, FoundingId, NodeId, NodeStatus, Request, Response};
 use meshvm_transport::Credentials;
 use tokio::time::Instant;
 
@@ -94,7 +94,7 @@ struct Shared {
 pub async fn query_node_status(address: &str, options: &ClientOptions) -> Result<NodeStatus> {
     let link = Link::new(address, None, &options.credentials);
     match link.send_within(&Request::GetNodeStatus, options.connect_timeout).await {
-        Ok(Response::NodeStatus(status)) => Ok(status),
+        Ok(Response::Cluster(ClusterResponse::NodeStatus(status))) => Ok(status),
         Ok(Response::Error(error)) => Err(error.into()),
         Ok(_) => Err(ClientError::unexpected_response("a node status")),
         Err(cause) => Err(ClientError::Unreachable { causes: format!("{address}: {cause}") }),
@@ -157,7 +157,7 @@ impl Client {
     /// Asks the member `node` for its status, once. The error says why it did not answer within `time_limit`.
     pub async fn query_member_status(&self, node: NodeId, time_limit: Duration) -> Result<NodeStatus, String> {
         match self.call_member(node, &Request::GetNodeStatus, time_limit).await? {
-            Response::NodeStatus(status) => Ok(status),
+            Response::Cluster(ClusterResponse::NodeStatus(status)) => Ok(status),
             _ => Err(ClientError::unexpected_response("a node status").to_string()),
         }
     }

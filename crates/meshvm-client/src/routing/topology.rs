@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterId, ClusterMap, CutRequest, NodeId, Request, Response, ShardId, ShardRequest};
+use meshvm_protocol::{
+    ClusterId, ClusterMap, ClusterResponse, CutRequest, NodeId, OperationRequest, Request, Response, ShardId,
+    ShardRequest,
+};
 use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
@@ -54,8 +57,10 @@ impl Topology {
 
     pub(super) fn get_link(&self, shard: ShardId, node: NodeId, request: &ShardRequest) -> &Link {
         let links = &self.nodes[&node];
-        let is_renewal =
-            matches!(request.strip_fence(), ShardRequest::Cut(_, CutRequest::Renew | CutRequest::RenewStalled));
+        let is_renewal = matches!(
+            request.strip_fence(),
+            ShardRequest::Operations(OperationRequest::Cut(_, CutRequest::Renew | CutRequest::RenewStalled))
+        );
         if shard == ShardId::METADATA || is_renewal { &links.control } else { &links.data }
     }
 
@@ -101,7 +106,7 @@ impl Client {
             let client = self.clone();
             tokio::spawn(async move {
                 let response = links.control.send_within(&Request::GetClusterMap, client.options().connect_timeout);
-                if let Ok(Response::ClusterMap(map)) = response.await {
+                if let Ok(Response::Cluster(ClusterResponse::ClusterMap(map))) = response.await {
                     client.adopt_map(map);
                 }
             });
@@ -116,7 +121,11 @@ async fn renewal_of_a_cut_does_not_share_the_connection_of_its_pages() {
     let topology = Topology::new(map, &BTreeMap::new(), &ClientOptions::default());
     let read = CutRequest::Read { partition_prefix: String::new(), start_after: None, limit: None };
     let [page_link, renewal_link] = [read, CutRequest::Renew].map(|request| {
-        topology.get_link(ShardId(1), NodeId(1), &ShardRequest::Cut(meshvm_protocol::CutId(1), request))
+        topology.get_link(
+            ShardId(1),
+            NodeId(1),
+            &ShardRequest::Operations(OperationRequest::Cut(meshvm_protocol::CutId(1), request)),
+        )
     });
     assert!(!std::ptr::eq(page_link, renewal_link));
 }

@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use meshvm_protocol::{BATCH_BYTES, IdBlock, IdList, IdUpload, JobRecord, Launch, Response, SubmissionRequest};
+use meshvm_protocol::{
+    BATCH_BYTES, CatalogResponse, IdBlock, IdList, IdUpload, JobRecord, Launch, Response, SubmissionRequest,
+};
 
 use crate::partitions::{PartitionLister, create_partition_launches};
 use crate::{Client, ClientError, Result, TaskStream};
@@ -44,7 +46,7 @@ impl IdUploader {
 impl Client {
     pub(super) async fn read_id_block(&self, job_id: &str, list: IdList, block_index: u64) -> Result<Vec<String>> {
         match self.request_submission(job_id, SubmissionRequest::ReadIds { run_id: list.run_id, block_index }).await? {
-            Response::IdBlock(block) => Ok(block.unpack()?),
+            Response::Catalog(CatalogResponse::IdBlock(block)) => Ok(block.unpack()?),
             _ => Err(ClientError::unexpected_response("a block of program ids")),
         }
     }

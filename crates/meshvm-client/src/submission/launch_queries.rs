@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, HashMap};
 
 use futures_util::future::try_join_all;
-use meshvm_protocol::{JobDefinition, JobNumber, LAUNCH_PAGE_LENGTH, LaunchSelection, Response, ShardId, ShardRequest};
+use meshvm_protocol::{
+    JobDefinition, JobNumber, JobRequest, JobResponse, LAUNCH_PAGE_LENGTH, LaunchSelection, Response, ShardId,
+    ShardRequest,
+};
 
 use crate::{Client, ClientError, Result};
 
@@ -49,8 +52,8 @@ impl Client {
         job: JobNumber,
         selection: LaunchSelection,
     ) -> Result<Vec<(String, [u8; 16])>> {
-        match self.send_request(shard, ShardRequest::ReadLaunches { job, selection }).await? {
-            Response::Launches(launches) => Ok(launches),
+        match self.send_request(shard, ShardRequest::Jobs(JobRequest::ReadLaunches { job, selection })).await? {
+            Response::Jobs(JobResponse::Launches(launches)) => Ok(launches),
             _ => Err(ClientError::unexpected_response("a list of launches")),
         }
     }
@@ -66,8 +69,8 @@ impl Client {
     }
 
     async fn read_definition(&self, shard: ShardId, job: JobNumber) -> Result<Option<JobDefinition>> {
-        match self.send_request(shard, ShardRequest::GetJobDefinition { job }).await? {
-            Response::JobDefinition(definition) => Ok(definition),
+        match self.send_request(shard, ShardRequest::Jobs(JobRequest::GetJobDefinition { job })).await? {
+            Response::Jobs(JobResponse::JobDefinition(definition)) => Ok(definition),
             _ => Err(ClientError::unexpected_response("the definition of a job")),
         }
     }

@@ -9,8 +9,8 @@ mod overlap;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshvm_protocol::{
-    IdList, JobClaim, JobDefinition, JobRecord, ProgramIdentity, RequestError, Response, RunPhase, ShardId,
-    ShardRequest, Submission, SubmissionKey, SubmissionOpening, SubmissionRequest,
+    CatalogRequest, CatalogResponse, IdList, JobClaim, JobDefinition, JobRecord, ProgramIdentity, RequestError,
+    Response, RunPhase, ShardId, ShardRequest, Submission, SubmissionKey, SubmissionOpening, SubmissionRequest,
 };
 
 use self::id_lists::IdUploader;
@@ -141,12 +141,16 @@ impl Client {
     }
 
     async fn request_submission(&self, job_id: &str, request: SubmissionRequest) -> Result<Response> {
-        self.send_request(ShardId::METADATA, ShardRequest::Submission { job_name: job_id.to_owned(), request }).await
+        self.send_request(
+            ShardId::METADATA,
+            ShardRequest::Catalog(CatalogRequest::Submission { job_name: job_id.to_owned(), request }),
+        )
+        .await
     }
 
     async fn request_submissions(&self, job_id: &str, request: SubmissionRequest) -> Result<Vec<Submission>> {
         match self.request_submission(job_id, request).await? {
-            Response::Submissions(submissions) => Ok(submissions),
+            Response::Catalog(CatalogResponse::Submissions(submissions)) => Ok(submissions),
             _ => Err(ClientError::unexpected_response("a list of submissions")),
         }
     }
@@ -220,8 +224,8 @@ impl Opener<'_> {
             });
             let job_id = self.interrupted_job.as_ref().map_or(&new_job_id, |job| &job.name);
             let jobs = match self.send_opening(job_id).await? {
-                Response::Jobs(jobs) => jobs,
-                Response::Job(job) => return Err(OverlapReason::Running.into_error(&job)),
+                Response::Catalog(CatalogResponse::Jobs(jobs)) => jobs,
+                Response::Catalog(CatalogResponse::Job(job)) => return Err(OverlapReason::Running.into_error(&job)),
                 response => return Ok(response),
             };
             checked_jobs.extend(jobs.iter().map(JobRecord::get_version));
@@ -243,7 +247,7 @@ impl Opener<'_> {
 
 fn expect_submission(response: Response) -> Result<(JobRecord, Submission)> {
     match response {
-        Response::Submission(pair) => Ok(*pair),
+        Response::Catalog(CatalogResponse::Submission(pair)) => Ok(*pair),
         _ => Err(ClientError::unexpected_response("a submission")),
     }
 }

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use meshvm_client::{Client, ClientOptions, FileOptions, ImportProgress, Source, write_record_line};
 use meshvm_protocol::{
-    ClusterId, ClusterMap, Epoch, INPUT_BYTES_MAX, JobNumber, JobProgress, JobRecord, Member, NodeId, NodeStatus,
-    Outcome, ProgramResult, Record, ReplicaRole, ReplicaStatus, Request, RequestError, Response, ShardId, ShardRequest,
+    CatalogRequest, CatalogResponse, ClusterId, ClusterMap, ClusterResponse, Epoch, INPUT_BYTES_MAX, JobNumber,
+    JobProgress, JobRecord, JobRequest, JobResponse, Member, NodeId, NodeStatus, Outcome, ProgramResult, Record,
+    RecordRequest, RecordResponse, ReplicaRole, ReplicaStatus, Request, RequestError, Response, ShardId, ShardRequest,
     Status, Submission, SubmissionKey, SubmissionRequest, unpack,
 };
 use meshvm_transport::{Accepted, CallId, ServerIdentity, TransportError, accept};
@@ -149,7 +150,7 @@ impl MockCluster {
             is_silent |= state.is_partitioned;
             if is_silent || state.node_cut_off_from_client == Some(node) {
                 state.dropped_launch_count += usize::from(
-                    matches!(request, Request::Shard(_, request) if matches!(request.strip_fence(), ShardRequest::Launch { .. })),
+                    matches!(request, Request::Shard(_, request) if matches!(request.strip_fence(), ShardRequest::Jobs(JobRequest::Launch { .. }))),
                 );
             } else if let Some((delay, response)) = state.answer_request(&self.map, node, request) {
                 let (sender, delay) = (sender.clone(), delay + state.congestion_delay);
@@ -171,13 +172,15 @@ impl State {
             return self.answer_request(map, node, Request::Shard(shard, *request));
         }
         let mut delay = Duration::ZERO;
-        if let Request::Shard(_, ShardRequest::Launch { launches, definition, .. }) = &request {
+        if let Request::Shard(_, ShardRequest::Jobs(JobRequest::Launch { launches, definition, .. })) = &request {
             self.received_definition_count += usize::from(definition.is_some() && self.leader == Some(node));
             self.received_launch_count += launches.len();
         }
         let response = match request {
             _ if self.paused_node == Some(node) => return None,
-            Request::GetClusterMap => Response::ClusterMap(self.later_map.as_ref().unwrap_or(map).clone()),
+            Request::GetClusterMap => {
+                Response::Cluster(ClusterResponse::ClusterMap(self.later_map.as_ref().unwrap_or(map).clone()))
+            }
             Request::Checkpoint | Request::CompactStore | Request::Ping => Response::Done,
             Request::Forward(destination, shard, request) => {
                 self.forwarded_request_count += 1;
@@ -191,10 +194,12 @@ impl State {
             | Request::AcceptDisks(_) => unreachable!("the client sent {request:?}"),
             Request::GetNodeStatus => {
                 self.node_status_request_count += 1;
-                Response::NodeStatus(self.get_status(map, node))
+                Response::Cluster(ClusterResponse::NodeStatus(self.get_status(map, node)))
             }
             Request::GetReplicaStatuses if self.drops_probes => return None,
-            Request::GetReplicaStatuses => Response::ReplicaStatuses(self.get_status(map, node).replicas),
+            Request::GetReplicaStatuses => {
+                Response::Cluster(ClusterResponse::ReplicaStatuses(self.get_status(map, node).replicas))
+            }
             Request::Shard(shard, _) if self.leader != Some(node) => {
                 Response::Error(RequestError::NotLeader { shard, leader: self.leader })
             }
@@ -205,7 +210,9 @@ impl State {
             Request::Shard(shard, request) => {
                 if matches!(
                     request,
-                    ShardRequest::Launch { .. } | ShardRequest::Import { .. } | ShardRequest::ConfirmBatch { .. }
+                    ShardRequest::Jobs(JobRequest::Launch { .. })
+                        | ShardRequest::Records(RecordRequest::Import { .. })
+                        | ShardRequest::Records(RecordRequest::ConfirmBatch { .. })
                 ) {
                     delay = self.commit_delay;
                 }
@@ -234,10 +241,14 @@ impl State {
     }
 
     fn apply_request(&mut self, map: &ClusterMap, shard: ShardId, request: ShardRequest) -> Response {
-        if let ShardRequest::Import { batch_index, known_index, .. }
-        | ShardRequest::ConfirmBatch { batch_index, known_index, .. } = request
+        if let ShardRequest::Records(RecordRequest::Import { batch_index, known_index, .. })
+        | ShardRequest::Records(RecordRequest::ConfirmBatch { batch_index, known_index, .. }) = request
         {
-            self.batch_requests.push((batch_index, known_index, matches!(request, ShardRequest::Import { .. })));
+            self.batch_requests.push((
+                batch_index,
+                known_index,
+                matches!(request, ShardRequest::Records(RecordRequest::Import { .. })),
+            ));
             if batch_index == 0
                 && let Some(response) = self.first_batch_responses.pop_front()
             {
@@ -245,19 +256,23 @@ impl State {
             }
         }
         match request {
-            ShardRequest::Submission { job_name, request } => self.apply_submission_request(job_name, request),
+            ShardRequest::Catalog(CatalogRequest::Submission { job_name, request }) => {
+                self.apply_submission_request(job_name, request)
+            }
             ShardRequest::GetFoundingId => Response::FoundingId(meshvm_protocol::FoundingId(1)),
             ShardRequest::GetCatalogId => Response::CatalogId(meshvm_protocol::CatalogId(1)),
-            ShardRequest::GetJob { name } => match self.jobs.iter().find(|job| job.name == name) {
-                Some(job) => Response::Job(job.clone().into()),
-                None => Response::Error(RequestError::JobNotFound(name)),
-            },
-            ShardRequest::UpdateJob { name, event } => {
+            ShardRequest::Catalog(CatalogRequest::GetJob { name }) => {
+                match self.jobs.iter().find(|job| job.name == name) {
+                    Some(job) => Response::Catalog(CatalogResponse::Job(job.clone().into())),
+                    None => Response::Error(RequestError::JobNotFound(name)),
+                }
+            }
+            ShardRequest::Catalog(CatalogRequest::UpdateJob { name, event }) => {
                 let job = self.jobs.iter_mut().find(|job| job.name == name).unwrap();
                 job.apply_event(event);
-                Response::Job(job.clone().into())
+                Response::Catalog(CatalogResponse::Job(job.clone().into()))
             }
-            ShardRequest::Launch { job, launches, run_id, .. } => {
+            ShardRequest::Jobs(JobRequest::Launch { job, launches, run_id, .. }) => {
                 let mut new_count = run_id.and_then(|id| self.new_counts.get(&(id, shard)).copied()).unwrap_or(0);
                 for launch in launches {
                     assert_eq!(map.locate_program(job, &launch.program_id), shard);
@@ -277,38 +292,48 @@ impl State {
                     self.results.entry((job, shard)).or_default().push(result);
                 }
                 self.new_counts.extend(run_id.map(|id| ((id, shard), new_count)));
-                Response::Launched { new_count, sync_time: Duration::ZERO, receipt: Default::default() }
+                Response::Jobs(JobResponse::Launched {
+                    new_count,
+                    sync_time: Duration::ZERO,
+                    receipt: Default::default(),
+                })
             }
-            ShardRequest::GetJobProgress { job } => {
+            ShardRequest::Jobs(JobRequest::GetJobProgress { job }) => {
                 let launched_count = self.results.get(&(job, shard)).map_or(0, Vec::len) as u64;
-                Response::JobProgress(JobProgress { launched_count, ..Default::default() })
+                Response::Jobs(JobResponse::JobProgress(JobProgress { launched_count, ..Default::default() }))
             }
-            ShardRequest::FindResultEnd { job, .. } => {
-                Response::ResultEnd { end_index: self.results[&(job, shard)].len() as u64, pending_serials: 0..0 }
-            }
-            ShardRequest::ReadResults { job, .. } if let Some(purged_shards) = &mut self.purged_shards => {
+            ShardRequest::Jobs(JobRequest::FindResultEnd { job, .. }) => Response::Jobs(JobResponse::ResultEnd {
+                end_index: self.results[&(job, shard)].len() as u64,
+                pending_serials: 0..0,
+            }),
+            ShardRequest::Jobs(JobRequest::ReadResults { job, .. })
+                if let Some(purged_shards) = &mut self.purged_shards =>
+            {
                 if purged_shards.contains(&shard) {
                     return Response::Error(RequestError::JobDeleted);
                 }
                 purged_shards.extend(self.results.remove(&(job, shard)).map(|_| shard));
-                Response::Results(
+                Response::Jobs(JobResponse::Results(
                     Vec::new(),
                     Some(meshvm_protocol::PageOrigin { history: Some(1), ..Default::default() }),
-                )
+                ))
             }
-            ShardRequest::ReadResults { job, first_index } => {
+            ShardRequest::Jobs(JobRequest::ReadResults { job, first_index }) => {
                 let results = self.results.entry((job, shard)).or_default();
-                Response::Results(results.iter().skip(first_index as usize).take(50).cloned().collect(), None)
+                Response::Jobs(JobResponse::Results(
+                    results.iter().skip(first_index as usize).take(50).cloned().collect(),
+                    None,
+                ))
             }
-            ShardRequest::OpenImport { nonce } => {
+            ShardRequest::Records(RecordRequest::OpenImport { nonce }) => {
                 self.next_batch_indexes.entry((nonce.into(), shard)).or_default();
-                Response::ImportOpened { import_id: nonce.into() }
+                Response::Records(RecordResponse::ImportOpened { import_id: nonce.into() })
             }
-            ShardRequest::CloseImport { import_id } => {
+            ShardRequest::Records(RecordRequest::CloseImport { import_id }) => {
                 self.next_batch_indexes.remove(&(import_id, shard));
                 Response::Done
             }
-            ShardRequest::Import { import_id, batch_index, records, .. } => {
+            ShardRequest::Records(RecordRequest::Import { import_id, batch_index, records, .. }) => {
                 let Some(next_index) = self.next_batch_indexes.get_mut(&(import_id, shard)) else {
                     return Response::Error(RequestError::ImportClosed(shard));
                 };
@@ -322,7 +347,7 @@ impl State {
                         self.records.insert((record.partition.clone(), record.key.clone()), record);
                     }
                 }
-                Response::BatchImported { applied_index: 0, receipt: Default::default() }
+                Response::Records(RecordResponse::BatchImported { applied_index: 0, receipt: Default::default() })
             }
             request => Response::Error(RequestError::Invalid(format!("the mock does not serve {request:?}"))),
         }
@@ -350,7 +375,7 @@ impl State {
             }
             request => unreachable!("the client sent {request:?}"),
         };
-        Response::Submission(Box::new((job.clone(), submission.clone())))
+        Response::Catalog(CatalogResponse::Submission(Box::new((job.clone(), submission.clone()))))
     }
 
     /// Returns the records as JSON lines, ordered by partition and key.

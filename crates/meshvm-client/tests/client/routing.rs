@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshvm_client::{Client, ClientError, ClientOptions, FileOptions, ImportProgress, Source};
-use meshvm_protocol::{ClusterId, JobNumber, Launch, NodeId, Response};
+use meshvm_protocol::{ClusterId, JobNumber, Launch, NodeId, RecordResponse, Response};
 
 use crate::mock_cluster::MockCluster;
 use crate::runs::create_definition;
@@ -275,7 +275,10 @@ async fn import_with_responses(first_batch_responses: Vec<Response>) -> Vec<(u64
 
 #[tokio::test]
 async fn outdated_batch_is_confirmed_and_then_sent_again_if_it_is_missing() {
-    let responses = vec![Response::BatchOutdated { applied_index: 7 }, Response::BatchMissing];
+    let responses = vec![
+        Response::Records(RecordResponse::BatchOutdated { applied_index: 7 }),
+        Response::Records(RecordResponse::BatchMissing),
+    ];
     let mut requests = import_with_responses(responses).await;
     requests.retain(|&(batch_index, ..)| batch_index == 0);
     assert_eq!(requests, [(0, 0, true), (0, 7, false), (0, 7, true)]);
@@ -283,8 +286,9 @@ async fn outdated_batch_is_confirmed_and_then_sent_again_if_it_is_missing() {
 
 #[tokio::test]
 async fn successor_of_an_outdated_batch_is_not_repeated_until_that_is_imported() {
-    let refusals = (1..=10).map(|applied_index| Response::BatchOutdated { applied_index });
-    let requests = import_with_responses(refusals.chain([Response::BatchMissing]).collect()).await;
+    let refusals = (1..=10).map(|applied_index| Response::Records(RecordResponse::BatchOutdated { applied_index }));
+    let requests =
+        import_with_responses(refusals.chain([Response::Records(RecordResponse::BatchMissing)]).collect()).await;
     // A repeat may be in transit during the first confirmation.
     let later_requests = requests.iter().skip_while(|&&request| request != (0, 3, false));
     let batch_indexes = Vec::from_iter(later_requests.map(|(batch_index, ..)| *batch_index));
@@ -294,7 +298,8 @@ async fn successor_of_an_outdated_batch_is_not_repeated_until_that_is_imported()
 #[tokio::test]
 async fn batch_that_stays_outdated_times_out() {
     let cluster = MockCluster::start().await;
-    cluster.lock_state().first_batch_responses = vec![Response::BatchOutdated { applied_index: 1 }; 100].into();
+    cluster.lock_state().first_batch_responses =
+        vec![Response::Records(RecordResponse::BatchOutdated { applied_index: 1 }); 100].into();
     cluster.lock_state().commit_delay = Duration::from_millis(100);
     let client = connect_with_timeout(&cluster, Duration::from_secs(3)).await;
     let source = Source::from_reader("rows", &br#"{"partition":"p","key":"k","value":1}"#[..]);

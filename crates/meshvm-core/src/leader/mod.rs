@@ -39,7 +39,7 @@ mod services;
 mod tail;
 
 use bytes::Bytes;
-use meshvm_protocol::{Epoch, JobNumber, JobProgress, NodeId, RequestError, Response};
+use meshvm_protocol::{Epoch, JobNumber, JobProgress, JobResponse, NodeId, RecordResponse, RequestError, Response};
 
 use self::atomic::{Coordinator, Participant};
 use self::custody::{Custody, LinkCollector};
@@ -318,7 +318,7 @@ impl Leader {
             match pair {
                 (Completion::Nothing, _) => {}
                 (Completion::Respond(request, mut response), _) => {
-                    if let Response::BatchImported { receipt, .. } = &mut response {
+                    if let Response::Records(RecordResponse::BatchImported { receipt, .. }) = &mut response {
                         *receipt = shard.create_receipt(&context.receipt_key, context.founding);
                     }
                     context.respond(request, response)
@@ -327,14 +327,15 @@ impl Leader {
                 (Completion::RespondWithProgress(request, job), _) => {
                     let progress =
                         JobProgress { lock_waits: self.participant.list_lock_waits(job), ..shard.read_progress(job)? };
-                    context.respond(request, Response::JobProgress(progress));
+                    context.respond(request, Response::Jobs(JobResponse::JobProgress(progress)));
                 }
                 (Completion::Launch { request, job, packed_inputs, new_count }, Applied::Launch { first_serial }) => {
                     context.counters.programs_launched += packed_inputs.len() as u64;
                     let sync_time = context.disk.log.0.borrow().get_last_sync_time();
                     if let Some(request) = request {
                         let receipt = shard.create_receipt(&context.receipt_key, context.founding);
-                        context.respond(request, Response::Launched { new_count, sync_time, receipt });
+                        context
+                            .respond(request, Response::Jobs(JobResponse::Launched { new_count, sync_time, receipt }));
                     }
                     self.launcher.enqueue(job, first_serial, packed_inputs, context);
                 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use meshvm_protocol::{
-    ClusterMap, Configuration, Epoch, MembershipChange, NAME_BYTES_MAX, NodeId, NodeState, REPLICA_COUNT, RequestError,
-    Response, ShardId, TokenRequest,
+    ClusterMap, ClusterResponse, Configuration, Epoch, MembershipChange, NAME_BYTES_MAX, NodeId, NodeState,
+    REPLICA_COUNT, RequestError, Response, ShardId, TokenRequest,
 };
 
 use super::outages::OutageDetector;
@@ -158,8 +158,10 @@ impl Authority {
             }
             match apply_change(change, &mut map) {
                 Err(message) => return Response::Error(RequestError::Invalid(message)),
-                Ok(()) if map == context.map => return Response::ClusterMap(map),
-                Ok(()) if known_version < self.last_change.1 => return Response::ClusterMap(context.map.clone()),
+                Ok(()) if map == context.map => return Response::Cluster(ClusterResponse::ClusterMap(map)),
+                Ok(()) if known_version < self.last_change.1 => {
+                    return Response::Cluster(ClusterResponse::ClusterMap(context.map.clone()));
+                }
                 Ok(()) => {
                     self.propose_map(map, replica, context);
                     self.last_change = self.last_change.max(self.proposal);
@@ -180,7 +182,7 @@ impl Authority {
             let mut map = context.map.clone();
             match map.tokens.apply_request(request, map.version + 1) {
                 Err(message) => return Response::Error(RequestError::Invalid(message)),
-                Ok(false) => return Response::Tokens(map.tokens),
+                Ok(false) => return Response::Cluster(ClusterResponse::Tokens(map.tokens)),
                 Ok(true) => self.propose_successor(map, replica, context),
             }
         }

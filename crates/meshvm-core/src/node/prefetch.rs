@@ -2,7 +2,10 @@
 //!
 //! To a handler this is a delay of the network, so the predicted reads need not be exact.
 
-use meshvm_protocol::{BATCH_BYTES, CutRequest, NodeId, RecordCursor, RecordQuery, Request, ShardRequest};
+use meshvm_protocol::{
+    BATCH_BYTES, CutRequest, JobRequest, NodeId, OperationRequest, RecordCursor, RecordQuery, RecordRequest, Request,
+    ShardRequest,
+};
 
 use super::Node;
 use crate::error::{Result, create_busy_error};
@@ -63,30 +66,41 @@ impl Node {
         let table = &replica.shard.table;
         let prefetch_key = |key: &[u8]| table.prefetch_range(key, key, 0);
         match request.strip_fence() {
-            ShardRequest::ReadRecords(RecordQuery {
+            ShardRequest::Records(RecordRequest::ReadRecords(RecordQuery {
                 partition: Some(partition),
                 key_prefix,
                 start_after,
                 limit,
                 ..
-            }) => {
+            })) => {
                 let first_key = keys::encode_record(partition, start_after.as_ref().map_or("", |cursor| &cursor.key));
                 table.prefetch_range(&keys::encode_record(partition, key_prefix), &first_key, estimate_bytes(*limit))
             }
-            ShardRequest::ReadRecords(RecordQuery { partition_prefix: Some(prefix), start_after, limit, .. })
-            | ShardRequest::ReadRecords(RecordQuery { partition_filter: prefix, start_after, limit, .. })
-            | ShardRequest::Cut(_, CutRequest::Read { partition_prefix: prefix, start_after, limit }) => {
-                prefetch_partitions(table, prefix, start_after.as_ref(), estimate_bytes(*limit))
-            }
-            ShardRequest::Merge { records, .. } => records
+            ShardRequest::Records(RecordRequest::ReadRecords(RecordQuery {
+                partition_prefix: Some(prefix),
+                start_after,
+                limit,
+                ..
+            }))
+            | ShardRequest::Records(RecordRequest::ReadRecords(RecordQuery {
+                partition_filter: prefix,
+                start_after,
+                limit,
+                ..
+            }))
+            | ShardRequest::Operations(OperationRequest::Cut(
+                _,
+                CutRequest::Read { partition_prefix: prefix, start_after, limit },
+            )) => prefetch_partitions(table, prefix, start_after.as_ref(), estimate_bytes(*limit)),
+            ShardRequest::Records(RecordRequest::Merge { records, .. }) => records
                 .iter()
                 .filter_map(|record| prefetch_key(&keys::encode_record(&record.partition, &record.key)))
                 .max(),
-            ShardRequest::Launch { job, launches, .. } => launches
+            ShardRequest::Jobs(JobRequest::Launch { job, launches, .. }) => launches
                 .iter()
                 .filter_map(|launch| prefetch_key(&keys::encode_input_hash(*job, &launch.program_id)))
                 .max(),
-            ShardRequest::ReadResults { job, first_index, .. } => {
+            ShardRequest::Jobs(JobRequest::ReadResults { job, first_index, .. }) => {
                 let first_key = keys::encode_result(*job, *first_index, &[]);
                 table.prefetch_range(&keys::encode_result_prefix(*job), &first_key, BATCH_BYTES)
             }

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use meshvm_protocol::{
-    HotPartition, Initialization, NodeRecoveryState, NodeStatus, ReplicaRole, ReplicaStatus, Request, RequestError,
-    Response, ShardId, ShardRequest,
+    ClusterRequest, ClusterResponse, HotPartition, Initialization, NodeRecoveryState, NodeStatus, ReplicaRole,
+    ReplicaStatus, Request, RequestError, Response, ShardId, ShardRequest,
 };
 
 use super::Node;
@@ -25,18 +25,20 @@ impl Node {
         let response = match request {
             Request::Ping => Response::Done,
             Request::Forward(node, shard, request) => return self.forward_request(id, node, shard, request),
-            Request::GetClusterMap => Response::ClusterMap(self.context.map.clone()),
-            Request::GetNodeStatus => Response::NodeStatus(self.get_status()),
-            Request::GetReplicaStatuses => Response::ReplicaStatuses(self.get_replica_statuses()),
-            Request::GetInitialization => Response::Initialization(self.get_initialization()),
+            Request::GetClusterMap => Response::Cluster(ClusterResponse::ClusterMap(self.context.map.clone())),
+            Request::GetNodeStatus => Response::Cluster(ClusterResponse::NodeStatus(self.get_status())),
+            Request::GetReplicaStatuses => {
+                Response::Cluster(ClusterResponse::ReplicaStatuses(self.get_replica_statuses()))
+            }
+            Request::GetInitialization => Response::Cluster(ClusterResponse::Initialization(self.get_initialization())),
             Request::Initialize { boot_id, founding } => {
                 // A delayed request must not reach a later process, whose disk may have been emptied.
                 if boot_id == self.context.boot_id {
                     self.initialize_founding(founding);
                 }
-                Response::Initialization(self.get_initialization())
+                Response::Cluster(ClusterResponse::Initialization(self.get_initialization()))
             }
-            Request::GetRecoveryState => Response::RecoveryState(self.get_recovery_state()?),
+            Request::GetRecoveryState => Response::Cluster(ClusterResponse::RecoveryState(self.get_recovery_state()?)),
             Request::OverrideShard(request)
                 if self.context.boot_id == request.boot_id && !self.adopt_founding(request.founding) =>
             {
@@ -64,15 +66,18 @@ impl Node {
             }
             Request::Shard(
                 ShardId::METADATA,
-                request @ (ShardRequest::ChangeMembership(..) | ShardRequest::Tokens(_)),
+                request @ (ShardRequest::Cluster(ClusterRequest::ChangeMembership(..))
+                | ShardRequest::Cluster(ClusterRequest::Tokens(_))),
             ) if self.replicas.get(&ShardId::METADATA).is_some_and(|replica| replica.leader.is_some()) => {
                 let replica = self.replicas.get_mut(&ShardId::METADATA).expect("the node leads the shard");
                 let (authority, context) = (&mut self.membership.authority, &mut self.context);
                 let response = match request {
-                    ShardRequest::ChangeMembership(change, version) => {
+                    ShardRequest::Cluster(ClusterRequest::ChangeMembership(change, version)) => {
                         authority.handle_request(change, version, replica, context)
                     }
-                    ShardRequest::Tokens(request) => authority.handle_token_request(request, replica, context),
+                    ShardRequest::Cluster(ClusterRequest::Tokens(request)) => {
+                        authority.handle_token_request(request, replica, context)
+                    }
                     _ => unreachable!("the pattern has only these requests"),
                 };
                 // A deposed leader may lack a later state of the node, or the token that the request revokes or lists.
@@ -86,13 +91,13 @@ impl Node {
             }
             Request::Shard(shard, request) => match self.replicas.get_mut(&shard) {
                 Some(replica) => match request {
-                    ShardRequest::ReportLostResults { job, boot_id } => {
+                    ShardRequest::Cluster(ClusterRequest::ReportLostResults { job, boot_id }) => {
                         if self.context.boot_id == boot_id {
                             replica.report_lost_results(job, &self.raft_services, &mut self.context);
                         }
                         Response::Done
                     }
-                    ShardRequest::VerifyReceipts(receipts) => {
+                    ShardRequest::Cluster(ClusterRequest::VerifyReceipts(receipts)) => {
                         let response = replica.verify_receipts(&receipts, &self.raft_services, &mut self.context);
                         // A deposed leader does not know what its successors have lost.
                         if let (Response::Done, Some(leader)) = (&response, &mut replica.leader) {
@@ -101,7 +106,7 @@ impl Node {
                         }
                         response
                     }
-                    ShardRequest::Recover { incarnation, step }
+                    ShardRequest::Cluster(ClusterRequest::Recover { incarnation, step })
                         if replica.needs_audit() || replica.get_working_leader().is_some() =>
                     {
                         replica.commit_recovery_step(incarnation, step, &self.raft_services, &mut self.context)?

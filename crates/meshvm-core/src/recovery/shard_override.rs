@@ -4,8 +4,8 @@
 //! later than any log that the shard has had, so every other replica, with an empty disk or not, must copy it.
 
 use meshvm_protocol::{
-    Configuration, Epoch, Incarnation, JobNumber, RecoveryProgress, RecoveryStep, ReplicaRecoveryState, RequestError,
-    Response, ShardId, ShardOverride,
+    ClusterResponse, Configuration, Epoch, Incarnation, JobNumber, RecoveryProgress, RecoveryStep,
+    ReplicaRecoveryState, RequestError, Response, ShardId, ShardOverride,
 };
 
 use super::history::merge_history;
@@ -128,11 +128,11 @@ impl Replica {
             if self.needs_audit() && self.shard.ledger.incarnation == incarnation {
                 self.group.confirm_mark();
             }
-            return Ok(Response::RecoveryProgress(RecoveryProgress {
+            return Ok(Response::Cluster(ClusterResponse::RecoveryProgress(RecoveryProgress {
                 applied_index: self.shard.applied.index,
                 outbox_length: self.shard.ledger.count_unacknowledged(),
                 last_job: self.get_last_job()?,
-            }));
+            })));
         }
         self.dismiss_leader(raft_services, context);
         self.group.propose(ControlEntry::Recovery(incarnation, step).encode());

@@ -1,6 +1,6 @@
 //! Whether a replica may serve, or waits for the audit of its shard (see `recovery`).
 
-use meshvm_protocol::{AuditState, Epoch, JobNumber, Receipt, RequestError, Response};
+use meshvm_protocol::{AuditState, ClusterResponse, Epoch, JobNumber, Receipt, RequestError, Response};
 
 use super::Replica;
 use crate::context::Context;
@@ -63,10 +63,10 @@ impl Replica {
         let is_lost = |&&receipt: &&Receipt| self.shard.has_lost_entry(receipt, &context.receipt_key, context.founding);
         let (shard, is_serving) = (self.shard.id, self.leader.is_some() && self.group.can_propose());
         match receipts.iter().take(RECEIPT_COUNT_MAX).find(is_lost) {
-            Some(_) if self.shard.ledger.has_regressed => Response::EntryLost,
+            Some(_) if self.shard.ledger.has_regressed => Response::Cluster(ClusterResponse::EntryLost),
             Some(Receipt { epoch, index, .. }) if is_serving => {
                 self.report_regression(&format!("a client has entry {index} of epoch {epoch}"), raft_services, context);
-                Response::EntryLost
+                Response::Cluster(ClusterResponse::EntryLost)
             }
             None if is_serving => Response::Done,
             _ if self.group.is_leader() => Response::Error(create_busy_error(format!("shard {shard} is not serving"))),

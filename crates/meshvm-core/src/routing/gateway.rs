@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterMap, FORWARDED_PAGE_BYTES, NodeId, RequestError, Response, ShardId, ShardRequest};
+use meshvm_protocol::{
+    ClusterMap, FORWARDED_PAGE_BYTES, JobResponse, NodeId, RequestError, Response, ShardId, ShardRequest,
+};
 
 use crate::io::{RequestId, Timestamp};
 use crate::wire::{CallKey, GatewayMessage};
@@ -133,7 +135,7 @@ impl Gateway {
     ) -> Vec<(NodeId, GatewayMessage)> {
         let create_message = |(id, mut response)| {
             let call = self.served.remove(&id).expect("each request is answered once");
-            if let Response::Results(results, _) = &mut response {
+            if let Response::Jobs(JobResponse::Results(results, _)) = &mut response {
                 let mut byte_count = 0;
                 results.retain(|result| {
                     byte_count += result.estimate_bytes();
@@ -162,7 +164,7 @@ mod tests {
 
     use super::*;
 
-    const REQUEST: ShardRequest = ShardRequest::GetJobProgress { job: JobNumber(1) };
+    const REQUEST: ShardRequest = ShardRequest::Jobs(meshvm_protocol::JobRequest::GetJobProgress { job: JobNumber(1) });
     const ID: RequestId = RequestId(7);
 
     fn convert_time(milliseconds: u64) -> Timestamp {
@@ -206,9 +208,15 @@ mod tests {
         let ((mut gateway, mut server, served_id), (mut restarted_gateway, ..)) = (start_call(1), start_call(2));
         let result =
             ProgramResult { program_id: String::new(), packed_outcome: vec![0; FORWARDED_PAGE_BYTES / 2].into() };
-        let mut responses = vec![(ID, Response::Done), (served_id, Response::Results(vec![result.clone(); 5], None))];
+        let mut responses = vec![
+            (ID, Response::Done),
+            (served_id, Response::Jobs(JobResponse::Results(vec![result.clone(); 5], None))),
+        ];
         let [(_, GatewayMessage::Response(key, page))] = &server.divert_responses(&mut responses)[..] else { panic!() };
-        assert_eq!((responses, &**page), (vec![(ID, Response::Done)], &Response::Results(vec![result; 2], None)));
+        assert_eq!(
+            (responses, &**page),
+            (vec![(ID, Response::Done)], &Response::Jobs(JobResponse::Results(vec![result; 2], None)))
+        );
         assert_eq!(restarted_gateway.complete_call(*key, convert_time(0)), None);
         assert_eq!([0, 1].map(|time| gateway.complete_call(*key, convert_time(time))), [Some(ID), None]);
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use meshvm_core::{Config, Effects, FatalError, Identity, Input, LoadSequence, Node, RequestId, Startup, Timestamp};
-use meshvm_protocol::{NodeId, Request, Response};
+use meshvm_protocol::{ClusterResponse, NodeId, Request, Response};
 use meshvm_storage::{CopiedDirectory, DataDirectory, LogReplay, PageLoader, SEGMENT_BYTES, Store};
 use rustc_hash::FxHashMap;
 
@@ -189,7 +189,7 @@ impl Driver {
         self.links.update_members(self.node.map());
         self.links.send(effects.messages.drain(..));
         for (id, mut response) in effects.responses.drain(..) {
-            if let Response::NodeStatus(status) = &mut response {
+            if let Response::Cluster(ClusterResponse::NodeStatus(status)) = &mut response {
                 self.metrics.extend_status(status, self.log.0.borrow().statistics());
                 self.links.extend_status(status);
             }

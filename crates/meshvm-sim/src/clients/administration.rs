@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use meshvm_protocol::{
-    AccessRole, BackupId, IdBlock, IdList, IdUpload, JobClaim, JobEvent, JobPhase, NamedToken, ProgramIdentity, Record,
-    RecordQuery, RequestError, Response, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, RetentionSetting,
-    RunPhase, ShardId, ShardRequest, SubmissionKey, SubmissionOpening, SubmissionRequest, TokenHash, TokenRequest,
+    AccessRole, BackupId, CatalogRequest, CatalogResponse, ClusterRequest, ClusterResponse, IdBlock, IdList, IdUpload,
+    JobClaim, JobEvent, JobPhase, NamedToken, OperationRequest, OperationResponse, ProgramIdentity, Record,
+    RecordQuery, RecordRequest, RecordResponse, RequestError, Response, RestorePhase, RestoreRequest, RestoreRun,
+    RestoreScope, RetentionSetting, RunPhase, ShardId, ShardRequest, SubmissionKey, SubmissionOpening,
+    SubmissionRequest, TokenHash, TokenRequest,
 };
 use rand::Rng;
 
@@ -43,12 +45,13 @@ impl Context {
         for round_index in (0..ROUND_COUNT_MAX).take_while(is_due) {
             let duration = Some(Duration::from_secs(round_index.into()));
             settings.retention = RetentionSetting { duration, version: settings.retention.version + 1 };
-            self.call_shard(ShardId::METADATA, ShardRequest::SetRetention(settings.retention)).await;
+            self.call_shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::SetRetention(settings.retention)))
+                .await;
             let (name, hash) = ("token".to_owned(), TokenHash([round_index; 32]));
             let token = NamedToken { name, role: AccessRole::Writer, hash, created_at_ms: 0 };
             let revocation = settings.token.replace(token.clone()).map(|earlier| TokenRequest::Revoke(earlier.hash));
             for request in revocation.into_iter().chain([TokenRequest::Create(token)]) {
-                self.call_shard(ShardId::METADATA, ShardRequest::Tokens(request)).await;
+                self.call_shard(ShardId::METADATA, ShardRequest::Cluster(ClusterRequest::Tokens(request))).await;
             }
             settings.unclaimed_jobs.push(self.repeat_unnamed_run(scenario, round_index).await?);
             self.sleep_randomly(ROUND_INTERVAL_MAX).await;
@@ -71,7 +74,12 @@ impl Context {
             let (import_id, records) = (interrupted_id, records.clone());
             self.delay_request(
                 shard,
-                &ShardRequest::Import { import_id, batch_index: 0, known_index: u64::MAX, records },
+                &ShardRequest::Records(RecordRequest::Import {
+                    import_id,
+                    batch_index: 0,
+                    known_index: u64::MAX,
+                    records,
+                }),
             );
             self.advance_restore(run, RestorePhase::Launching).await?;
             self.advance_restore(run, RestorePhase::Complete).await?;
@@ -82,8 +90,13 @@ impl Context {
         let records = self.read_records(shard, RecordQuery::for_partition(RESTORED_PARTITION, "", None, None)).await?;
         require!(records == expected, LateRequestsAreHarmless, "the restored partition has {records:?}");
         for shard in self.map.all_shards() {
-            let response = self.call_shard(shard, ShardRequest::Restore(BACKUP, RestoreRequest::GetStatus)).await;
-            let is_complete = matches!(&response, Response::RestoreStatus(status) if !status.is_incomplete);
+            let response = self
+                .call_shard(
+                    shard,
+                    ShardRequest::Operations(OperationRequest::Restore(BACKUP, RestoreRequest::GetStatus)),
+                )
+                .await;
+            let is_complete = matches!(&response, Response::Operations(OperationResponse::RestoreStatus(status)) if !status.is_incomplete);
             require!(is_complete, LateRequestsAreHarmless, "shard {shard} has {response:?} after the last restore");
         }
         self.check_settings(&settings).await
@@ -91,13 +104,21 @@ impl Context {
 
     async fn check_settings(&self, settings: &Settings) -> Result<(), Violation> {
         let Settings { retention, token, unclaimed_jobs } = settings;
-        let response = self.call_shard(ShardId::METADATA, ShardRequest::GetRetention).await;
-        require!(response == Response::Retention(*retention), LateRequestsAreHarmless, "{retention:?} is {response:?}");
-        let response = self.call_shard(ShardId::METADATA, ShardRequest::Tokens(TokenRequest::List)).await;
-        let has_token = matches!(&response, Response::Tokens(table) if table.valid == token.as_slice());
+        let response = self.call_shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetRetention)).await;
+        require!(
+            response == Response::Catalog(CatalogResponse::Retention(*retention)),
+            LateRequestsAreHarmless,
+            "{retention:?} is {response:?}"
+        );
+        let response =
+            self.call_shard(ShardId::METADATA, ShardRequest::Cluster(ClusterRequest::Tokens(TokenRequest::List))).await;
+        let has_token =
+            matches!(&response, Response::Cluster(ClusterResponse::Tokens(table)) if table.valid == token.as_slice());
         require!(has_token, LateRequestsAreHarmless, "only {token:?} should be valid in {response:?}");
         let lookups = unclaimed_jobs.iter().map(async |name| {
-            let response = self.call_shard(ShardId::METADATA, ShardRequest::GetJob { name: name.clone() }).await;
+            let response = self
+                .call_shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetJob { name: name.clone() }))
+                .await;
             let is_absent = matches!(response, Response::Error(RequestError::JobNotFound(_)));
             require!(is_absent, LateRequestsAreHarmless, "a run that failed before its repeat has {response:?}");
             Ok(())
@@ -126,24 +147,39 @@ impl Context {
                 retry_claim: None,
                 input_job: None,
             };
-            ShardRequest::Submission { job_name: job_name.to_owned(), request: SubmissionRequest::Open(opening.into()) }
+            ShardRequest::Catalog(CatalogRequest::Submission {
+                job_name: job_name.to_owned(),
+                request: SubmissionRequest::Open(opening.into()),
+            })
         };
         let (failed_name, name) = (format!("failed{round_index}"), format!("repeat{round_index}"));
         let mut checked_jobs = Vec::new();
         loop {
             match self.call_shard(ShardId::METADATA, build_request(&name, &checked_jobs)).await {
-                Response::Jobs(jobs) => checked_jobs.extend(jobs.iter().map(|job| job.get_version())),
-                Response::Submission(_) => break,
+                Response::Catalog(CatalogResponse::Jobs(jobs)) => {
+                    checked_jobs.extend(jobs.iter().map(|job| job.get_version()))
+                }
+                Response::Catalog(CatalogResponse::Submission(_)) => break,
                 response => return Err(reject_response("Open", &response)),
             }
             checked_jobs.sort();
         }
         let request = SubmissionRequest::Close { key, launched_count: None };
-        self.call_shard(ShardId::METADATA, ShardRequest::Submission { job_name: name.clone(), request }).await;
+        self.call_shard(
+            ShardId::METADATA,
+            ShardRequest::Catalog(CatalogRequest::Submission { job_name: name.clone(), request }),
+        )
+        .await;
         let release = JobEvent::AdvanceRun { owner: Some(owner), phase: RunPhase::Released };
         for event in [release, JobEvent::Advance(JobPhase::Deleting), JobEvent::Advance(JobPhase::Deleted)] {
-            match self.call_shard(ShardId::METADATA, ShardRequest::UpdateJob { name: name.clone(), event }).await {
-                Response::Job(job) if !job.is_unreleased() => {}
+            match self
+                .call_shard(
+                    ShardId::METADATA,
+                    ShardRequest::Catalog(CatalogRequest::UpdateJob { name: name.clone(), event }),
+                )
+                .await
+            {
+                Response::Catalog(CatalogResponse::Job(job)) if !job.is_unreleased() => {}
                 response => return Err(reject_response("UpdateJob", &response)),
             }
         }
@@ -153,7 +189,8 @@ impl Context {
 
     async fn advance_restore(&self, run: RestoreRun, phase: RestorePhase) -> Result<(), Violation> {
         for shard in self.map.all_shards() {
-            let request = ShardRequest::Restore(BACKUP, RestoreRequest::Advance(run, phase));
+            let request =
+                ShardRequest::Operations(OperationRequest::Restore(BACKUP, RestoreRequest::Advance(run, phase)));
             let response = self.call_shard(shard, request).await;
             require!(response == Response::Done, ResponsesAreValid, "{phase:?} of {run:?} got {response:?}");
         }
@@ -162,8 +199,14 @@ impl Context {
 
     async fn open_restore_import(&self, shard: ShardId) -> Result<u128, Violation> {
         let nonce = self.get_scheduler().random.random();
-        match self.call_shard(shard, ShardRequest::Restore(BACKUP, RestoreRequest::OpenImport { nonce })).await {
-            Response::ImportOpened { import_id } => Ok(import_id),
+        match self
+            .call_shard(
+                shard,
+                ShardRequest::Operations(OperationRequest::Restore(BACKUP, RestoreRequest::OpenImport { nonce })),
+            )
+            .await
+        {
+            Response::Records(RecordResponse::ImportOpened { import_id }) => Ok(import_id),
             response => Err(reject_response("OpenImport", &response)),
         }
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use futures::future::{Either, join_all, select, try_join_all};
 use meshvm_protocol::{
-    CutId, CutOpener, CutRequest, CutScope, JobCursor, JobEntry, Record, RequestError, Response, ShardId, ShardRequest,
+    CutId, CutOpener, CutRequest, CutScope, JobCursor, JobEntry, OperationRequest, OperationResponse, Record,
+    RequestError, Response, ShardId, ShardRequest,
 };
 use rand::Rng;
 
@@ -55,12 +56,12 @@ impl Context {
         let cut_shards = || scope.iter_shards(&self.map);
         let mut open_request = None;
         loop {
-            let request = ShardRequest::Cut(opener.id, opener.request.clone());
+            let request = ShardRequest::Operations(OperationRequest::Cut(opener.id, opener.request.clone()));
             if matches!(opener.request, CutRequest::Open(..)) {
                 open_request = Some(request.clone());
             }
             let calls = cut_shards().map(async |shard| match self.call_shard(shard, request.clone()).await {
-                Response::CutStatus(status) => Ok(status),
+                Response::Operations(OperationResponse::CutStatus(status)) => Ok(status),
                 response => Err(reject_response("Cut", &response)),
             });
             if opener.finish_round(&try_join_all(calls).await?) {
@@ -97,8 +98,11 @@ impl Context {
         let (mut entries, mut next_cursor) = (Vec::new(), Some(JobCursor::default()));
         while let Some(cursor) = next_cursor {
             self.sleep_randomly(READ_DELAY_MAX).await;
-            match self.call_shard(shard, ShardRequest::Cut(id, CutRequest::ReadJobs(cursor))).await {
-                Response::JobPage(page) => {
+            match self
+                .call_shard(shard, ShardRequest::Operations(OperationRequest::Cut(id, CutRequest::ReadJobs(cursor))))
+                .await
+            {
+                Response::Operations(OperationResponse::JobPage(page)) => {
                     entries.extend(page.entries);
                     next_cursor = page.next;
                 }
@@ -107,7 +111,7 @@ impl Context {
             }
         }
         let request = if shard == ShardId::METADATA { CutRequest::Close } else { CutRequest::ReleaseJobs };
-        self.call_shard(shard, ShardRequest::Cut(id, request)).await;
+        self.call_shard(shard, ShardRequest::Operations(OperationRequest::Cut(id, request))).await;
         Ok(Some(entries))
     }
 
@@ -119,11 +123,14 @@ impl Context {
             match self
                 .call_shard(
                     shard,
-                    ShardRequest::Cut(id, CutRequest::Read { partition_prefix: String::new(), start_after, limit }),
+                    ShardRequest::Operations(OperationRequest::Cut(
+                        id,
+                        CutRequest::Read { partition_prefix: String::new(), start_after, limit },
+                    )),
                 )
                 .await
             {
-                Response::CutPage { records, next } => {
+                Response::Operations(OperationResponse::CutPage { records, next }) => {
                     all_records.extend(records);
                     start_after = next;
                 }
@@ -131,7 +138,7 @@ impl Context {
                 response => return Err(reject_response("Read", &response)),
             }
             if start_after.is_none() {
-                self.call_shard(shard, ShardRequest::Cut(id, CutRequest::Close)).await;
+                self.call_shard(shard, ShardRequest::Operations(OperationRequest::Cut(id, CutRequest::Close))).await;
                 return Ok(Some(all_records));
             }
             self.sleep_randomly(READ_DELAY_MAX).await;

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use futures::future::{Either, select, try_join, try_join_all};
 use meshvm_protocol::{
-    JobEvent, JobNumber, JobPhase, JobProgress, Launch, RequestError, Response, ShardId, ShardRequest,
+    CatalogRequest, CatalogResponse, JobEvent, JobNumber, JobPhase, JobProgress, JobRequest, JobResponse, Launch,
+    RequestError, Response, ShardId, ShardRequest,
 };
 
 use super::{Context, reject_response};
@@ -43,7 +44,8 @@ impl Context {
         let Some(job) = self.create_job(plan).await? else { return Ok(()) };
         for shard in self.map.data_shards() {
             let expected = self.select_programs(job, shard, plan.list_programs()).count() as u64;
-            let progress = self.get_progress(shard, ShardRequest::GetJobProgress { job: job.number }).await?;
+            let progress =
+                self.get_progress(shard, ShardRequest::Jobs(JobRequest::GetJobProgress { job: job.number })).await?;
             let counts = (progress.launched_count, progress.finished_count(), progress.queued_count);
             require!(counts == (expected, expected, 0), OneCorrectResult, "{expected} programs have {progress:?}");
             self.read_results(job, shard).await?;
@@ -53,8 +55,9 @@ impl Context {
 
     /// Launches all programs again, which must start none, reads the results that exist, and deletes the job.
     pub(super) async fn retry_abandoned_job(&self, plan: &JobPlan) -> Result<(), Violation> {
-        let Response::Job(record) =
-            self.call_shard(ShardId::METADATA, ShardRequest::GetJob { name: plan.name.clone() }).await
+        let Response::Catalog(CatalogResponse::Job(record)) = self
+            .call_shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetJob { name: plan.name.clone() }))
+            .await
         else {
             // The job is new, or is lost with all its effects. It runs now, and the records must show it once.
             let plan = JobPlan { client_crash_times: Vec::new(), ending: None, ..plan.clone() };
@@ -76,7 +79,7 @@ impl Context {
                 let response = self.send_launches(job, shard, &programs).await;
                 let has_started_none = matches!(
                     response,
-                    Response::Launched { new_count: 0, .. }
+                    Response::Jobs(JobResponse::Launched { new_count: 0, .. })
                         | Response::Error(RequestError::JobAbandoned | RequestError::JobDeleted)
                 );
                 require!(has_started_none, WritesApplyOnce, "a launch after the recovery got {response:?}");
@@ -108,16 +111,19 @@ impl Context {
             return self.delete_job(job).await;
         }
         self.advance_job(job, JobPhase::Cancelled).await?;
-        let cancel_shard = |shard| self.get_progress(shard, ShardRequest::CancelJob { job: job.number });
+        let cancel_shard =
+            |shard| self.get_progress(shard, ShardRequest::Jobs(JobRequest::CancelJob { job: job.number }));
         try_join_all(self.map.data_shards().map(cancel_shard)).await.map(drop)
     }
 
     /// Returns `None` if the job was deleted.
     async fn create_job<'a>(&self, plan: &'a JobPlan) -> Result<Option<Job<'a>>, Violation> {
         let (name, definition) = (plan.name.clone(), plan.build_definition());
-        let request = ShardRequest::CreateJob { name, definition, created_at_ms: 0 };
+        let request = ShardRequest::Catalog(CatalogRequest::CreateJob { name, definition, created_at_ms: 0 });
         match self.call_shard(ShardId::METADATA, request).await {
-            Response::Job(record) if record.phase < JobPhase::Deleting => Ok(Some(Job { plan, number: record.number })),
+            Response::Catalog(CatalogResponse::Job(record)) if record.phase < JobPhase::Deleting => {
+                Ok(Some(Job { plan, number: record.number }))
+            }
             response if self.confirms_deletion(plan, &response) => Ok(None),
             response => Err(reject_response("CreateJob", &response)),
         }
@@ -147,13 +153,13 @@ impl Context {
         let definition = (!has_definition).then(|| job.plan.build_definition());
         self.call_shard(
             shard,
-            ShardRequest::Launch {
+            ShardRequest::Jobs(JobRequest::Launch {
                 job: job.number,
                 definition,
                 launches,
                 run_id: None,
                 planned_count: self.planned_count,
-            },
+            }),
         )
         .await
     }
@@ -167,7 +173,7 @@ impl Context {
             self.history.borrow_mut().programs.entry(program.id.clone()).or_insert(history);
         }
         match self.send_launches(job, shard, &programs).await {
-            Response::Launched { .. } => {}
+            Response::Jobs(JobResponse::Launched { .. }) => {}
             response if self.confirms_deletion(job.plan, &response) => return Ok(()),
             response => return Err(reject_response("Launch", &response)),
         }
@@ -187,13 +193,15 @@ impl Context {
         let expected_count = self.select_programs(job, shard, job.plan.list_programs()).count() as u64;
         let mut index = 0;
         while index < expected_count {
-            let results =
-                match self.call_shard(shard, ShardRequest::ReadResults { job: job.number, first_index: index }).await {
-                    Response::Results(results, _) => results,
-                    response if self.confirms_deletion(job.plan, &response) => break,
-                    Response::Error(RequestError::JobAbandoned) => break,
-                    response => return Err(reject_response("ReadResults", &response)),
-                };
+            let results = match self
+                .call_shard(shard, ShardRequest::Jobs(JobRequest::ReadResults { job: job.number, first_index: index }))
+                .await
+            {
+                Response::Jobs(JobResponse::Results(results, _)) => results,
+                response if self.confirms_deletion(job.plan, &response) => break,
+                Response::Error(RequestError::JobAbandoned) => break,
+                response => return Err(reject_response("ReadResults", &response)),
+            };
             if results.is_empty() && self.history.borrow().deleted_jobs.contains(&job.plan.name) {
                 break;
             }
@@ -214,21 +222,23 @@ impl Context {
     async fn delete_job(&self, job: Job<'_>) -> Result<(), Violation> {
         self.advance_job(job, JobPhase::Deleting).await?;
         let closings = self.map.data_shards().map(async |shard| {
-            let mut progress = self.get_progress(shard, ShardRequest::CloseJob { job: job.number }).await?;
+            let mut progress =
+                self.get_progress(shard, ShardRequest::Jobs(JobRequest::CloseJob { job: job.number })).await?;
             while progress.finished_count() < progress.get_final_result_count() {
                 // The shard must refuse this, unless its programs have finished meanwhile.
-                match self.call_shard(shard, ShardRequest::PurgeJob { job: job.number }).await {
+                match self.call_shard(shard, ShardRequest::Jobs(JobRequest::PurgeJob { job: job.number })).await {
                     Response::Done | Response::Error(RequestError::Invalid(_)) => {}
                     response => return Err(reject_response("PurgeJob", &response)),
                 }
                 self.sleep_randomly(POLL_INTERVAL_MAX).await;
-                progress = self.get_progress(shard, ShardRequest::CloseJob { job: job.number }).await?;
+                progress =
+                    self.get_progress(shard, ShardRequest::Jobs(JobRequest::CloseJob { job: job.number })).await?;
             }
             Ok(())
         });
         try_join_all(closings).await?;
         let purges = self.map.data_shards().map(async |shard| {
-            let response = self.call_shard(shard, ShardRequest::PurgeJob { job: job.number }).await;
+            let response = self.call_shard(shard, ShardRequest::Jobs(JobRequest::PurgeJob { job: job.number })).await;
             require!(response == Response::Done, ResponsesAreValid, "PurgeJob was answered with {response:?}");
             let Some(program) = self.select_programs(job, shard, job.plan.list_programs()).next() else {
                 return Ok(());
@@ -243,9 +253,14 @@ impl Context {
     }
 
     async fn advance_job(&self, job: Job<'_>, phase: JobPhase) -> Result<(), Violation> {
-        let request = ShardRequest::UpdateJob { name: job.plan.name.clone(), event: JobEvent::Advance(phase) };
+        let request = ShardRequest::Catalog(CatalogRequest::UpdateJob {
+            name: job.plan.name.clone(),
+            event: JobEvent::Advance(phase),
+        });
         match self.call_shard(ShardId::METADATA, request).await {
-            Response::Job(record) if record.number == job.number && record.phase >= phase => Ok(()),
+            Response::Catalog(CatalogResponse::Job(record)) if record.number == job.number && record.phase >= phase => {
+                Ok(())
+            }
             // An earlier attempt of this request took effect.
             Response::Error(RequestError::JobDeleted) if phase == JobPhase::Deleted => Ok(()),
             response => Err(reject_response("UpdateJob", &response)),
@@ -254,7 +269,7 @@ impl Context {
 
     pub(super) async fn get_progress(&self, shard: ShardId, request: ShardRequest) -> Result<JobProgress, Violation> {
         match self.call_shard(shard, request.clone()).await {
-            Response::JobProgress(progress) => Ok(progress),
+            Response::Jobs(JobResponse::JobProgress(progress)) => Ok(progress),
             response => Err(reject_response(&format!("{request:?}"), &response)),
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use meshvm_protocol::{Request, ShardId, ShardRequest};
+use meshvm_protocol::{JobRequest, RecordRequest, Request, ShardId, ShardRequest};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::Context;
@@ -15,9 +15,12 @@ const REPLAY_BATCH_LENGTH: usize = 100;
 impl Context {
     /// Keeps a copy of `request`, unless it is one of the frequent reads.
     pub(super) fn delay_request(&self, shard: ShardId, request: &ShardRequest) {
-        use ShardRequest::{GetJobProgress, ReadRecords, ReadResults};
         if let Some(requests) = &self.late_requests
-            && !matches!(request, GetJobProgress { .. } | ReadRecords(_) | ReadResults { .. })
+            && !matches!(
+                request,
+                ShardRequest::Jobs(JobRequest::GetJobProgress { .. } | JobRequest::ReadResults { .. })
+                    | ShardRequest::Records(RecordRequest::ReadRecords(_))
+            )
         {
             requests.borrow_mut().push((shard, request.clone()));
         }

@@ -1,6 +1,8 @@
 //! The operator, who adds, drains and removes nodes.
 
-use meshvm_protocol::{MembershipChange, NodeId, NodeState, RequestError, Response, ShardId, ShardRequest};
+use meshvm_protocol::{
+    ClusterRequest, ClusterResponse, MembershipChange, NodeId, NodeState, RequestError, Response, ShardId, ShardRequest,
+};
 use rand::Rng;
 
 use super::{Context, reject_response};
@@ -23,21 +25,26 @@ impl Context {
             let mut map_version = 0;
             let response = loop {
                 match self
-                    .call_shard(ShardId::METADATA, ShardRequest::ChangeMembership(change.clone(), map_version))
+                    .call_shard(
+                        ShardId::METADATA,
+                        ShardRequest::Cluster(ClusterRequest::ChangeMembership(change.clone(), map_version)),
+                    )
                     .await
                 {
-                    Response::ClusterMap(map) if !change.is_applied_to(&map) => map_version = map.version,
+                    Response::Cluster(ClusterResponse::ClusterMap(map)) if !change.is_applied_to(&map) => {
+                        map_version = map.version
+                    }
                     response => break response,
                 }
             };
             match (operation, response) {
-                (Operation::Join, Response::ClusterMap(map)) => {
+                (Operation::Join, Response::Cluster(ClusterResponse::ClusterMap(map))) => {
                     node_count += 1;
                     let node = map.find_node(&build_member(node_count).address).expect("the node has joined");
                     let event = Event::Join { node, map: Box::new(map) };
                     self.get_scheduler().schedule_event(Default::default(), event);
                 }
-                (_, Response::ClusterMap(_)) => {}
+                (_, Response::Cluster(ClusterResponse::ClusterMap(_))) => {}
                 // The node is gone, or too few nodes would remain.
                 (_, Response::Error(RequestError::Invalid(_))) if operation != Operation::Join => {}
                 (_, response) => return Err(reject_response("ChangeMembership", &response)),

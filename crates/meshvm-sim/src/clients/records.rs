@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use meshvm_protocol::{Record, RecordCursor, RecordQuery, Response, ShardId, ShardRequest};
+use meshvm_protocol::{
+    Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse, Response, ShardId, ShardRequest,
+};
 use rand::Rng;
 
 use super::{Context, reject_response};
@@ -77,16 +79,22 @@ impl Context {
         let shard = self.map.locate_partition(&records[0].partition);
         let import_id = self.open_import(&records[0].partition).await?;
         self.import_batch(import_id, 0, records).await?;
-        match self.call_shard(shard, ShardRequest::CloseImport { import_id }).await {
-            Response::Done | Response::BlockedImportClosed { .. } => Ok(()),
+        match self.call_shard(shard, ShardRequest::Records(RecordRequest::CloseImport { import_id })).await {
+            Response::Done | Response::Records(RecordResponse::BlockedImportClosed { .. }) => Ok(()),
             response => Err(reject_response("CloseImport", &response)),
         }
     }
 
     pub(super) async fn open_import(&self, partition: &str) -> Result<u128, Violation> {
         let nonce = self.get_scheduler().random.random();
-        match self.call_shard(self.map.locate_partition(partition), ShardRequest::OpenImport { nonce }).await {
-            Response::ImportOpened { import_id } => Ok(import_id),
+        match self
+            .call_shard(
+                self.map.locate_partition(partition),
+                ShardRequest::Records(RecordRequest::OpenImport { nonce }),
+            )
+            .await
+        {
+            Response::Records(RecordResponse::ImportOpened { import_id }) => Ok(import_id),
             response => Err(reject_response("OpenImport", &response)),
         }
     }
@@ -101,13 +109,20 @@ impl Context {
         let (mut known_index, mut is_retained) = (0, false);
         loop {
             let request = match is_retained {
-                true => ShardRequest::ConfirmBatch { import_id, batch_index, known_index },
-                false => ShardRequest::Import { import_id, batch_index, known_index, records: records.clone() },
+                true => ShardRequest::Records(RecordRequest::ConfirmBatch { import_id, batch_index, known_index }),
+                false => ShardRequest::Records(RecordRequest::Import {
+                    import_id,
+                    batch_index,
+                    known_index,
+                    records: records.clone(),
+                }),
             };
             match self.call_shard(shard, request).await {
-                Response::BatchImported { .. } => return Ok(()),
-                Response::BatchOutdated { applied_index } => (known_index, is_retained) = (applied_index, true),
-                Response::BatchMissing => is_retained = false,
+                Response::Records(RecordResponse::BatchImported { .. }) => return Ok(()),
+                Response::Records(RecordResponse::BatchOutdated { applied_index }) => {
+                    (known_index, is_retained) = (applied_index, true)
+                }
+                Response::Records(RecordResponse::BatchMissing) => is_retained = false,
                 response => return Err(reject_response("Import", &response)),
             }
         }
@@ -121,8 +136,8 @@ impl Context {
     }
 
     pub(super) async fn read_records(&self, shard: ShardId, query: RecordQuery) -> Result<Vec<Record>, Violation> {
-        match self.call_shard(shard, ShardRequest::ReadRecords(query)).await {
-            Response::Records { records, .. } => Ok(records),
+        match self.call_shard(shard, ShardRequest::Records(RecordRequest::ReadRecords(query))).await {
+            Response::Records(RecordResponse::Records { records, .. }) => Ok(records),
             response => Err(reject_response("ReadRecords", &response)),
         }
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::future::{Either, join_all, select, try_join_all};
 use meshvm_protocol::{
-    ClusterMap, FoundingId, NodeId, RecoveryError, RecoveryPlan, RecoveryTransport, Request, Response, ShardId,
-    ShardRequest,
+    ClusterMap, ClusterResponse, FoundingId, NodeId, RecoveryError, RecoveryPlan, RecoveryTransport, Request, Response,
+    ShardId, ShardRequest,
 };
 
 use super::Context;
@@ -59,7 +59,7 @@ impl Context {
         let requests = self.map.members.keys().map(|&node| (node, Request::GetRecoveryState)).collect();
         let (mut shards_with_entries, mut initializations) = (BTreeSet::new(), Vec::new());
         for (node, response) in self.call_nodes(&self.map, requests).await {
-            if let Ok(Response::RecoveryState(state)) = response {
+            if let Ok(Response::Cluster(ClusterResponse::RecoveryState(state))) = response {
                 let shards =
                     state.replicas.iter().filter(|replica| replica.last_entry.1 > 0).map(|replica| replica.shard);
                 shards_with_entries.extend(shards.filter(|&shard| self.map.get_replicas(shard).contains(&node)));
@@ -96,7 +96,7 @@ impl Context {
                 Some(Err(RecoveryError::UnknownNode { node, observers })) => {
                     self.get_scheduler().schedule_event(Duration::ZERO, Event::RestartObservers { node, observers });
                     let response = self.call_nodes(&map, vec![(node, Request::GetClusterMap)]).await.remove(&node);
-                    if let Some(Ok(Response::ClusterMap(later_map))) = response {
+                    if let Some(Ok(Response::Cluster(ClusterResponse::ClusterMap(later_map)))) = response {
                         map = later_map;
                     }
                 }

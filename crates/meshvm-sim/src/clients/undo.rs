@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all, try_join3};
 use meshvm_protocol::{
-    Author, Budget, HistoryRequest, HistoryResponse, JobDefinition, JobEvent, JobNumber, JobPhase, Launch, Placement,
-    ProgramIdBlock, Record, RecordCursor, RecordQuery, Response, ShardId, ShardRequest, UndoMode, UndoRequest,
-    WriteEffect,
+    Author, Budget, CatalogRequest, CatalogResponse, HistoryRequest, HistoryResponse, JobDefinition, JobEvent,
+    JobNumber, JobPhase, JobRequest, JobResponse, Launch, Placement, ProgramIdBlock, Record, RecordCursor, RecordQuery,
+    Response, ShardId, ShardRequest, UndoMode, UndoRequest, WriteEffect,
 };
 use meshvm_serializability::undo::{Change, RecordName, UndoJob, UndoOutcome, UndoRound, build_source};
 use rand::Rng;
@@ -71,7 +71,7 @@ impl Context {
             if self.choose_item(&[false, true]) {
                 self.delete_undo_job(rewriting).await?;
             }
-            self.await_results(ShardRequest::CloseJob { job: faulty.number }).await?;
+            self.await_results(ShardRequest::Jobs(JobRequest::CloseJob { job: faulty.number })).await?;
             let undo_later = async || {
                 self.sleep_randomly(Duration::from_millis(self.choose_item(&[10, 100, 1000]))).await;
                 self.undo_job(faulty.number, UndoMode::Revert).await
@@ -117,10 +117,15 @@ impl Context {
             placement: self.choose_item(&[Placement::Auto, Placement::Move, Placement::Fetch]),
             max_attempts: None,
         };
-        let request =
-            ShardRequest::CreateJob { name: plan.name.clone(), definition: definition.clone(), created_at_ms: 0 };
+        let request = ShardRequest::Catalog(CatalogRequest::CreateJob {
+            name: plan.name.clone(),
+            definition: definition.clone(),
+            created_at_ms: 0,
+        });
         match self.call_shard(ShardId::METADATA, request).await {
-            Response::Job(record) => Ok(CreatedJob { plan, number: record.number, definition }),
+            Response::Catalog(CatalogResponse::Job(record)) => {
+                Ok(CreatedJob { plan, number: record.number, definition })
+            }
             response => Err(reject_response("CreateJob", &response)),
         }
     }
@@ -130,15 +135,20 @@ impl Context {
             let home = self.map.locate_program(job.number, &id);
             let (definition, launches) =
                 (Some(job.definition.clone()), vec![Launch::new(id, &encode_document(&input))]);
-            let request =
-                ShardRequest::Launch { job: job.number, definition, launches, run_id: None, planned_count: 0 };
+            let request = ShardRequest::Jobs(JobRequest::Launch {
+                job: job.number,
+                definition,
+                launches,
+                run_id: None,
+                planned_count: 0,
+            });
             match self.call_shard(home, request).await {
-                Response::Launched { .. } => Ok(()),
+                Response::Jobs(JobResponse::Launched { .. }) => Ok(()),
                 response => Err(reject_response("Launch", &response)),
             }
         });
         try_join_all(launches).await?;
-        self.await_results(ShardRequest::GetJobProgress { job: job.number }).await
+        self.await_results(ShardRequest::Jobs(JobRequest::GetJobProgress { job: job.number })).await
     }
 
     /// Repeats `request` on each shard until all programs with that home have finished.
@@ -156,18 +166,20 @@ impl Context {
     }
 
     async fn delete_undo_job(&self, job: &CreatedJob<'_>) -> Result<(), Violation> {
-        self.await_results(ShardRequest::CloseJob { job: job.number }).await?;
+        self.await_results(ShardRequest::Jobs(JobRequest::CloseJob { job: job.number })).await?;
         let purges = self.map.data_shards().map(async |shard| {
-            match self.call_shard(shard, ShardRequest::PurgeJob { job: job.number }).await {
+            match self.call_shard(shard, ShardRequest::Jobs(JobRequest::PurgeJob { job: job.number })).await {
                 Response::Done => Ok(()),
                 response => Err(reject_response("PurgeJob", &response)),
             }
         });
         try_join_all(purges).await?;
-        let request =
-            ShardRequest::UpdateJob { name: job.plan.name.clone(), event: JobEvent::Advance(JobPhase::Deleted) };
+        let request = ShardRequest::Catalog(CatalogRequest::UpdateJob {
+            name: job.plan.name.clone(),
+            event: JobEvent::Advance(JobPhase::Deleted),
+        });
         match self.call_shard(ShardId::METADATA, request).await {
-            Response::Job(_) => Ok(()),
+            Response::Catalog(CatalogResponse::Job(_)) => Ok(()),
             response => Err(reject_response("UpdateJob", &response)),
         }
     }
@@ -183,8 +195,10 @@ impl Context {
                     start_after,
                     page_bytes: self.choose_item(&[1, 1500, 1 << 20]),
                 };
-                let response = self.call_shard(shard, ShardRequest::History(HistoryRequest::Undo(request))).await;
-                let Response::History(HistoryResponse::Undo(page)) = response else {
+                let response = self
+                    .call_shard(shard, ShardRequest::Jobs(JobRequest::History(HistoryRequest::Undo(request))))
+                    .await;
+                let Response::Jobs(JobResponse::History(HistoryResponse::Undo(page))) = response else {
                     return Err(reject_response("Undo", &response));
                 };
                 pages.push((page.reverted_count, page.conflicts));
@@ -204,15 +218,14 @@ impl Context {
             HistoryRequest::ReadProgramIds { job, start_after: None },
             HistoryRequest::ReadWrites { jobs: vec![job], cursor: Bytes::new(), is_finished: true },
         ];
-        let calls = self
-            .map
-            .data_shards()
-            .flat_map(|shard| requests.clone().map(|request| self.call_shard(shard, ShardRequest::History(request))));
+        let calls = self.map.data_shards().flat_map(|shard| {
+            requests.clone().map(|request| self.call_shard(shard, ShardRequest::Jobs(JobRequest::History(request))))
+        });
         let (mut ids, mut writes) = (Vec::new(), Vec::new());
         for response in futures::future::join_all(calls).await {
             match response {
-                Response::History(HistoryResponse::ProgramIds(blocks)) => ids.extend(blocks),
-                Response::History(HistoryResponse::Writes { blocks, next_cursor: None }) => {
+                Response::Jobs(JobResponse::History(HistoryResponse::ProgramIds(blocks))) => ids.extend(blocks),
+                Response::Jobs(JobResponse::History(HistoryResponse::Writes { blocks, next_cursor: None })) => {
                     writes.extend(blocks.into_iter().flat_map(|block| block.writes))
                 }
                 response => return Err(reject_response("History", &response)),

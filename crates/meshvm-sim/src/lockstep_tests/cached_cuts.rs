@@ -1,7 +1,8 @@
 //! A cut that starts on one shard long before another, while only the messages of a read cache pass between them.
 
 use meshvm_protocol::{
-    CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutRequest, CutScope, CutSettings, Record, Status,
+    CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutRequest, CutScope, CutSettings, JobRequest, JobResponse,
+    OperationRequest, OperationResponse, Record, Status,
 };
 use serde_json::json;
 
@@ -36,13 +37,13 @@ def main(request):
 
 impl Cluster {
     fn call_cut(&mut self, shard: ShardId, request: CutRequest) -> Response {
-        self.call_shard(shard, ShardRequest::Cut(CutId(1), request))
+        self.call_shard(shard, ShardRequest::Operations(OperationRequest::Cut(CutId(1), request)))
     }
 
     fn read_cut(&mut self, shard: ShardId) -> Vec<Record> {
         match self.call_cut(shard, CutRequest::Read { partition_prefix: String::new(), start_after: None, limit: None })
         {
-            Response::CutPage { records, next: None } => records,
+            Response::Operations(OperationResponse::CutPage { records, next: None }) => records,
             response => panic!("Read returned {response:?}"),
         }
     }
@@ -57,7 +58,7 @@ fn check_cut_omits_later_writes(first_shard: ShardId, programs: &[(ShardId, &str
     [&own, &table].into_iter().for_each(|partition| cluster.import_record(partition, "value", 1));
     for &(home, role) in programs {
         let launch = cluster.build_launch(home, SOURCE, &json!({ "role": role, "own": own, "table": table }));
-        assert!(matches!(cluster.call_shard(home, launch), Response::Launched { .. }));
+        assert!(matches!(cluster.call_shard(home, launch), Response::Jobs(JobResponse::Launched { .. })));
     }
     cluster.run_until(|cluster| cluster.sum_counter("cached_stops_proposed") >= 10, |_, _, _| true);
 
@@ -73,8 +74,11 @@ fn check_cut_omits_later_writes(first_shard: ShardId, programs: &[(ShardId, &str
         cluster.call_cut(shard, CutRequest::Start);
     }
     for &(home, role) in programs {
-        let response = cluster.call_shard(home, ShardRequest::ReadResults { job: JOB, first_index: 0 });
-        let Response::Results(results, _) = response else { panic!("ReadResults returned {response:?}") };
+        let response =
+            cluster.call_shard(home, ShardRequest::Jobs(JobRequest::ReadResults { job: JOB, first_index: 0 }));
+        let Response::Jobs(JobResponse::Results(results, _)) = response else {
+            panic!("ReadResults returned {response:?}")
+        };
         let outcome = results[0].unpack_outcome().unwrap();
         assert_eq!(outcome.status, Status::Completed, "{role} has {outcome:?}");
     }

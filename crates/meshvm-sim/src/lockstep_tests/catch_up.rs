@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use meshvm_protocol::Record;
+use meshvm_protocol::{CatalogRequest, Record, RecordRequest, RecordResponse};
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
@@ -57,8 +57,10 @@ impl Cluster {
     }
 
     pub(super) fn open_import(&mut self) -> u128 {
-        let response = self.call_shard(SHARD, ShardRequest::OpenImport { nonce: 0 });
-        let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
+        let response = self.call_shard(SHARD, ShardRequest::Records(RecordRequest::OpenImport { nonce: 0 }));
+        let Response::Records(RecordResponse::ImportOpened { import_id }) = response else {
+            panic!("OpenImport returned {response:?}")
+        };
         import_id
     }
 
@@ -75,8 +77,13 @@ impl Cluster {
                 key: key.to_string(),
                 value: encode_document(text),
             });
-            let request = ShardRequest::Import { import_id, batch_index, known_index: 0, records: records.collect() };
-            assert!(matches!(self.call_shard(SHARD, request), Response::BatchImported { .. }));
+            let request = ShardRequest::Records(RecordRequest::Import {
+                import_id,
+                batch_index,
+                known_index: 0,
+                records: records.collect(),
+            });
+            assert!(matches!(self.call_shard(SHARD, request), Response::Records(RecordResponse::BatchImported { .. })));
             self.step_nodes(|_, _, _| true);
             self.write_checkpoints(&ALL_NODES);
             self.step_nodes(|_, _, _| true);
@@ -203,7 +210,7 @@ fn follower_catches_up_after_its_rejections_arrive_in_reverse_order() {
     };
     let appends = [1, 2, 3].map(|version| {
         let setting = meshvm_protocol::RetentionSetting { duration: None, version };
-        let request = Request::Shard(ShardId::METADATA, ShardRequest::SetRetention(setting));
+        let request = Request::Shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::SetRetention(setting)));
         cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(version), request });
         take_message(&mut cluster, "entries: [(")
     });

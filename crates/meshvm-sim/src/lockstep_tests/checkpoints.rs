@@ -1,7 +1,7 @@
 //! A checkpoint that does not finish, while the log still syncs.
 
 use meshvm_core::CHECKPOINT_STALL_TIMEOUT;
-use meshvm_protocol::Record;
+use meshvm_protocol::{Record, RecordRequest, RecordResponse};
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
@@ -23,8 +23,10 @@ impl ImportingCluster {
         let config = Config { checkpoint_log_bytes: 5 * VALUE_BYTES as u64, ..Config::default() };
         let mut cluster = Cluster::initialize(1, config);
         let shard = cluster.build_map().locate_partition("p");
-        let response = cluster.call_shard(shard, ShardRequest::OpenImport { nonce: 0 });
-        let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
+        let response = cluster.call_shard(shard, ShardRequest::Records(RecordRequest::OpenImport { nonce: 0 }));
+        let Response::Records(RecordResponse::ImportOpened { import_id }) = response else {
+            panic!("OpenImport returned {response:?}")
+        };
         cluster.responses.clear();
         Self { cluster, shard, import_id }
     }
@@ -45,7 +47,12 @@ impl ImportingCluster {
                 let records = vec![Record { partition: "p".into(), key: batch_index.to_string(), value }];
                 let request = Request::Shard(
                     self.shard,
-                    ShardRequest::Import { import_id, batch_index, known_index: u64::MAX, records },
+                    ShardRequest::Records(RecordRequest::Import {
+                        import_id,
+                        batch_index,
+                        known_index: u64::MAX,
+                        records,
+                    }),
                 );
                 for node in ALL_NODES {
                     let id = RequestId(cluster.now.as_micros() as u64 + u64::from(node.0));
@@ -60,7 +67,11 @@ impl ImportingCluster {
 }
 
 fn count_imported_batches(cluster: &Cluster) -> u64 {
-    cluster.responses.values().filter(|&response| matches!(response, Response::BatchImported { .. })).count() as u64
+    cluster
+        .responses
+        .values()
+        .filter(|&response| matches!(response, Response::Records(RecordResponse::BatchImported { .. })))
+        .count() as u64
 }
 
 fn has_stalled_checkpoint(replica: &ReplicaStatus) -> bool {

@@ -1,6 +1,7 @@
 //! Elections in which single messages are delayed.
 
 use meshvm_core::STALL_TIMEOUT;
+use meshvm_protocol::{CatalogRequest, JobRequest, RecordRequest};
 
 use super::*;
 
@@ -26,7 +27,7 @@ fn keepalives_prevent_an_election_until_the_stall_timeout() {
 fn leader_whose_disk_never_syncs_again_is_replaced_for_good() {
     let mut cluster = Cluster::elect_first_leader();
     cluster.get_member(FIRST_LEADER).is_disk_stalled = true;
-    let request = Request::Shard(ShardId::METADATA, ShardRequest::GetRetention);
+    let request = Request::Shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetRetention));
     cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(2), request });
     cluster.run_until(|cluster| cluster.is_leader(CANDIDATE), |_, _, _| true);
     // The stalled node is the preferred replica, and still sends heartbeats.
@@ -47,7 +48,8 @@ fn follower_with_a_long_timeout_replaces_an_outdated_candidate_at_once() {
         );
         cluster.run_until(|cluster| cluster.now >= end_time + Duration::from_millis(400), |_, _, _| true);
     }
-    let request = Request::Shard(ShardId::METADATA, ShardRequest::GetJob { name: "job".to_owned() });
+    let request =
+        Request::Shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetJob { name: "job".to_owned() }));
     cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(2), request });
     cluster.run_until(
         |cluster| cluster.get_recovery_state(VOTER).last_entry > cluster.get_recovery_state(CANDIDATE).last_entry,
@@ -143,7 +145,8 @@ fn lost_entries_are_detected_on_a_disk_that_is_put_back_during_an_election() {
     let old_images = cluster.copy_disks();
     // A rejoin would detect the loss of entries that all three replicas have had.
     for request_index in 2..10 {
-        let request = Request::Shard(ShardId::METADATA, ShardRequest::GetJob { name: "job".to_owned() });
+        let request =
+            Request::Shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetJob { name: "job".to_owned() }));
         let applied_index = cluster.get_replica(VOTER).applied_index;
         cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(request_index), request });
         cluster.run_until(
@@ -173,8 +176,15 @@ fn disk_of_another_history_is_detected_behind_an_equal_entry() {
     let [(lost_images, lost_entry), (_, last_entry)] = [1, 2].map(|days| {
         [FIRST_LEADER, CANDIDATE, VOTER].into_iter().for_each(|id| cluster.restart_from_copy(id, &old_images));
         let duration = Some(Duration::from_secs(days * 86_400));
-        let retention = ShardRequest::SetRetention(meshvm_protocol::RetentionSetting { duration, version: 1 });
-        for request in [retention, ShardRequest::GetRetention, ShardRequest::GetRetention] {
+        let retention = ShardRequest::Catalog(CatalogRequest::SetRetention(meshvm_protocol::RetentionSetting {
+            duration,
+            version: 1,
+        }));
+        for request in [
+            retention,
+            ShardRequest::Catalog(CatalogRequest::GetRetention),
+            ShardRequest::Catalog(CatalogRequest::GetRetention),
+        ] {
             cluster.run_for(Duration::from_secs(3), |_, _, _| true);
             let request = Request::Shard(ShardId::METADATA, request);
             cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(cluster.now.as_secs()), request });
@@ -235,7 +245,7 @@ fn receiver_of_a_long_message_keeps_its_leaderships() {
 #[test]
 fn lagging_leader_resigns_if_its_acknowledgements_wait_behind_a_backlog() {
     let mut cluster = Cluster::initialize(3, Config::default());
-    let request = Request::Shard(ShardId::METADATA, ShardRequest::GetRetention);
+    let request = Request::Shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetRetention));
     cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(2), request });
     for is_replaced in [false, true] {
         for _ in 0..80 {
@@ -279,8 +289,8 @@ fn simulate_backlog(
 ) {
     for shard in (0..=cluster.data_shard_count).map(ShardId) {
         let request = match shard {
-            ShardId::METADATA => ShardRequest::GetRetention,
-            _ => ShardRequest::OpenImport { nonce: cluster.now.as_secs() },
+            ShardId::METADATA => ShardRequest::Catalog(CatalogRequest::GetRetention),
+            _ => ShardRequest::Records(RecordRequest::OpenImport { nonce: cluster.now.as_secs() }),
         };
         let (id, request) =
             (RequestId(cluster.now.as_millis() as u64 + u64::from(shard.0)), Request::Shard(shard, request));
@@ -320,7 +330,10 @@ fn leader_stays_while_its_own_load_fills_a_link_as_fast_as_the_others() {
     let mut links = BTreeMap::<_, (isize, std::collections::VecDeque<PeerMessage>)>::new();
     for step_index in 0..6000 {
         for number in (20 * step_index..).take(20) {
-            let request = Request::Shard(shard, ShardRequest::CancelJob { job: meshvm_protocol::JobNumber(number) });
+            let request = Request::Shard(
+                shard,
+                ShardRequest::Jobs(JobRequest::CancelJob { job: meshvm_protocol::JobNumber(number) }),
+            );
             cluster.pass_input(leader, Input::Request { id: RequestId(number), request });
         }
         cluster.step_nodes(|_, _, message| message.lane() != Lane::Consensus);
@@ -368,7 +381,7 @@ fn leader_stays_while_packet_loss_delays_one_part_of_a_long_message() {
 /// For `duration`, `FIRST_LEADER` receives no entries, although another leader has some for it.
 fn simulate_inbound_backlog(cluster: &mut Cluster, duration: Duration) {
     let shard = (1..=3).map(ShardId).find(|&shard| cluster.find_leader(shard) == Some(CANDIDATE)).unwrap();
-    let request = Request::Shard(shard, ShardRequest::OpenImport { nonce: 0 });
+    let request = Request::Shard(shard, ShardRequest::Records(RecordRequest::OpenImport { nonce: 0 }));
     cluster.pass_input(CANDIDATE, Input::Request { id: RequestId(2), request });
     simulate_backlog(cluster, duration, STALL_TIMEOUT / 20, |_, recipient| recipient == FIRST_LEADER);
 }

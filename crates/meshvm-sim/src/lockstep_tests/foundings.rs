@@ -1,7 +1,9 @@
 //! A cluster is founded again with the same members.
 
 use meshvm_core::FatalError;
-use meshvm_protocol::{FoundingState, NodeRecoveryState, ReplicaRole, RequestError, select_founding};
+use meshvm_protocol::{
+    CatalogRequest, CatalogResponse, FoundingState, NodeRecoveryState, ReplicaRole, RequestError, select_founding,
+};
 
 use super::*;
 
@@ -32,8 +34,11 @@ fn initialization_does_not_reuse_the_id_of_a_cluster_that_has_lost_all_disks() {
     let mut cluster = Cluster::elect_first_leader();
     let old_state = get_node_state(&mut cluster, VOTER).founding;
     let FoundingState::Bound(old_id) = old_state else { panic!("{old_state:?}") };
-    let request = ShardRequest::InFounding(old_id, ShardRequest::GetRetention.into());
-    assert!(matches!(cluster.call_shard(ShardId::METADATA, request.clone()), Response::Retention(_)));
+    let request = ShardRequest::InFounding(old_id, ShardRequest::Catalog(CatalogRequest::GetRetention).into());
+    assert!(matches!(
+        cluster.call_shard(ShardId::METADATA, request.clone()),
+        Response::Catalog(CatalogResponse::Retention(_))
+    ));
     replace_cluster(&mut cluster);
     assert_eq!(cluster.call_shard(ShardId::METADATA, request), Response::Error(RequestError::CatalogReplaced));
     let states = ALL_NODES.map(|id| get_node_state(&mut cluster, id).founding);
@@ -56,8 +61,12 @@ fn only_the_node_with_the_disk_of_an_earlier_or_later_founding_stops() {
         let is_delivered = |_, recipient, message: &PeerMessage| recipient != VOTER || message.kind() != "admission";
         cluster.run_for(SETTLING_DURATION, is_delivered);
         assert_eq!(cluster.get_replica(VOTER).role, ReplicaRole::Recovering);
-        let response = cluster.call_shard_with_filter(ShardId::METADATA, ShardRequest::GetRetention, is_delivered);
-        assert!(matches!(response, Response::Retention(_)), "{response:?}");
+        let response = cluster.call_shard_with_filter(
+            ShardId::METADATA,
+            ShardRequest::Catalog(CatalogRequest::GetRetention),
+            is_delivered,
+        );
+        assert!(matches!(response, Response::Catalog(CatalogResponse::Retention(_))), "{response:?}");
 
         let ((sender, _, message), now) = (cluster.undelivered.pop().unwrap(), Timestamp(cluster.now));
         let result = cluster.get_member(VOTER).node.as_mut().unwrap().handle(now, Input::Message { sender, message });

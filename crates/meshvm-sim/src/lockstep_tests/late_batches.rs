@@ -4,11 +4,12 @@ use super::lost_disks::recover_cluster;
 use super::programs::DATA_SHARD;
 use super::requests::build_record;
 use super::*;
+use meshvm_protocol::{RecordRequest, RecordResponse};
 
 impl Cluster {
     fn open_late_import(&mut self) -> u128 {
-        match self.call_shard(DATA_SHARD, ShardRequest::OpenImport { nonce: 0 }) {
-            Response::ImportOpened { import_id } => import_id,
+        match self.call_shard(DATA_SHARD, ShardRequest::Records(RecordRequest::OpenImport { nonce: 0 })) {
+            Response::Records(RecordResponse::ImportOpened { import_id }) => import_id,
             response => panic!("{response:?}"),
         }
     }
@@ -17,15 +18,21 @@ impl Cluster {
     fn send_first_batch(&mut self, import_id: u128, known_index: u64, keys: std::ops::Range<u32>) -> Result<(), u64> {
         let partition = self.find_partition(DATA_SHARD);
         let records = keys.map(|key| build_record(&partition, &key.to_string(), -1)).collect();
-        match self.call_shard(DATA_SHARD, ShardRequest::Import { import_id, batch_index: 0, known_index, records }) {
-            Response::BatchImported { .. } => Ok(()),
-            Response::BatchOutdated { applied_index } => Err(applied_index),
+        match self.call_shard(
+            DATA_SHARD,
+            ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index, records }),
+        ) {
+            Response::Records(RecordResponse::BatchImported { .. }) => Ok(()),
+            Response::Records(RecordResponse::BatchOutdated { applied_index }) => Err(applied_index),
             response => panic!("{response:?}"),
         }
     }
 
     fn confirm_first_batch(&mut self, import_id: u128, known_index: u64) -> Response {
-        self.call_shard(DATA_SHARD, ShardRequest::ConfirmBatch { import_id, batch_index: 0, known_index })
+        self.call_shard(
+            DATA_SHARD,
+            ShardRequest::Records(RecordRequest::ConfirmBatch { import_id, batch_index: 0, known_index }),
+        )
     }
 
     /// Opens imports, and then writes key "0". Returns a request id and the id of each.
@@ -37,8 +44,10 @@ impl Cluster {
 
     fn send_conflicting_batch(&mut self, (id, import_id): (RequestId, u128)) {
         let records = vec![build_record(&self.find_partition(DATA_SHARD), "0", -1)];
-        let request =
-            Request::Shard(DATA_SHARD, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
+        let request = Request::Shard(
+            DATA_SHARD,
+            ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index: 0, records }),
+        );
         self.pass_input(self.find_leader(DATA_SHARD).unwrap(), Input::Request { id, request });
     }
 
@@ -46,13 +55,15 @@ impl Cluster {
     fn confirm_refused_batches(&mut self, imports: &mut Vec<(RequestId, u128)>) {
         self.run_for(Duration::from_millis(300), |_, _, _| true);
         imports.retain(|&(id, import_id)| match self.responses.remove(&id) {
-            Some(Response::BatchOutdated { applied_index: known_index }) => {
-                let request =
-                    Request::Shard(DATA_SHARD, ShardRequest::ConfirmBatch { import_id, batch_index: 0, known_index });
+            Some(Response::Records(RecordResponse::BatchOutdated { applied_index: known_index })) => {
+                let request = Request::Shard(
+                    DATA_SHARD,
+                    ShardRequest::Records(RecordRequest::ConfirmBatch { import_id, batch_index: 0, known_index }),
+                );
                 self.pass_input(self.find_leader(DATA_SHARD).unwrap(), Input::Request { id, request });
                 true
             }
-            Some(Response::BatchImported { .. }) => false,
+            Some(Response::Records(RecordResponse::BatchImported { .. })) => false,
             Some(response) => panic!("the batch returned {response:?}"),
             None => true,
         });
@@ -113,13 +124,18 @@ fn repeated_batch_precedes_the_programs_that_keep_writing_its_key() {
 fn confirmation_is_validated_and_needs_no_records_after_the_protection_has_ended() {
     let mut cluster = Cluster::initialize(2, Config::default());
     let (import_id, partition) = (cluster.open_late_import(), cluster.find_partition(DATA_SHARD));
-    assert_eq!(cluster.confirm_first_batch(import_id, 0), Response::BatchMissing);
+    assert_eq!(cluster.confirm_first_batch(import_id, 0), Response::Records(RecordResponse::BatchMissing));
     cluster.import_record(&partition, "0", 1);
     let known_index = cluster.send_first_batch(import_id, 0, 0..1).unwrap_err();
     cluster.import_record(&partition, "0", 2);
     let response = cluster.confirm_first_batch(import_id, known_index);
-    let Response::BatchOutdated { applied_index } = response else { panic!("ConfirmBatch returned {response:?}") };
-    assert!(matches!(cluster.confirm_first_batch(import_id, applied_index), Response::BatchImported { .. }));
+    let Response::Records(RecordResponse::BatchOutdated { applied_index }) = response else {
+        panic!("ConfirmBatch returned {response:?}")
+    };
+    assert!(matches!(
+        cluster.confirm_first_batch(import_id, applied_index),
+        Response::Records(RecordResponse::BatchImported { .. })
+    ));
 }
 
 fn assert_program_ends_between_batches(decorator: &str, body: &str) {
@@ -201,7 +217,8 @@ fn run_alternating_feeds(start_writer: impl FnOnce(&mut Cluster)) -> Cluster {
     let (mut imports, mut start_writer) = (Vec::new(), Some(start_writer));
     for (index, import_id) in (0..).zip(import_ids) {
         let (id, records) = (RequestId(1000 + index), vec![build_record(&partition, &(index % 2).to_string(), -1)]);
-        let request = ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records };
+        let request =
+            ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index: 0, records });
         cluster.pass_input(leader, Input::Request { id, request: Request::Shard(DATA_SHARD, request) });
         cluster.confirm_refused_batches(&mut imports);
         imports.push((id, import_id));
@@ -226,12 +243,23 @@ fn batch_with_several_keys_is_admitted_between_overlapping_protections() {
     let cluster = run_alternating_feeds(|cluster| {
         let (import_id, partition) = (cluster.open_late_import(), cluster.find_partition(DATA_SHARD));
         let records = ["0", "1"].map(|key| build_record(&partition, key, 2)).into();
-        let request =
-            Request::Shard(DATA_SHARD, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
+        let request = Request::Shard(
+            DATA_SHARD,
+            ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index: 0, records }),
+        );
         cluster.pass_input(cluster.find_leader(DATA_SHARD).unwrap(), Input::Request { id, request });
     });
     let response = cluster.responses.get(&id);
-    assert!(matches!(response, Some(Response::BatchImported { .. } | Response::BatchOutdated { .. })), "{response:?}");
+    assert!(
+        matches!(
+            response,
+            Some(
+                Response::Records(RecordResponse::BatchImported { .. })
+                    | Response::Records(RecordResponse::BatchOutdated { .. })
+            )
+        ),
+        "{response:?}"
+    );
 }
 
 #[test]
@@ -245,6 +273,8 @@ fn protection_grows_for_a_client_with_a_long_round_trip() {
         cluster.confirm_first_batch(import_id, known_index)
     };
     let response = confirm_after_write(1, known_index);
-    let Response::BatchOutdated { applied_index } = response else { panic!("ConfirmBatch returned {response:?}") };
-    assert!(matches!(confirm_after_write(2, applied_index), Response::BatchImported { .. }));
+    let Response::Records(RecordResponse::BatchOutdated { applied_index }) = response else {
+        panic!("ConfirmBatch returned {response:?}")
+    };
+    assert!(matches!(confirm_after_write(2, applied_index), Response::Records(RecordResponse::BatchImported { .. })));
 }

@@ -3,7 +3,8 @@
 use std::num::NonZeroU32;
 
 use meshvm_protocol::{
-    Budget, HistoryRequest, JobNumber, Record, RecordQuery, RequestError, Status, UndoMode, UndoRequest,
+    Budget, HistoryRequest, JobNumber, JobRequest, Record, RecordQuery, RecordRequest, RecordResponse, RequestError,
+    Status, UndoMode, UndoRequest,
 };
 
 use super::programs::{DATA_SHARD, HOME};
@@ -27,9 +28,11 @@ impl Cluster {
     }
 
     fn build_import(&mut self, nonce: u64, records: Vec<Record>) -> ShardRequest {
-        let response = self.call_shard(DATA_SHARD, ShardRequest::OpenImport { nonce });
-        let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
-        ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records }
+        let response = self.call_shard(DATA_SHARD, ShardRequest::Records(RecordRequest::OpenImport { nonce }));
+        let Response::Records(RecordResponse::ImportOpened { import_id }) = response else {
+            panic!("OpenImport returned {response:?}")
+        };
+        ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index: 0, records })
     }
 
     /// Lets `request` time out behind a reader of `key`. A younger reader must stay blocked until the repeat has written.
@@ -53,7 +56,7 @@ impl Cluster {
 
     fn begin_scan(&mut self) {
         let query = RecordQuery::for_partition(&self.find_partition(DATA_SHARD), "", None, None);
-        let request = Request::Shard(DATA_SHARD, ShardRequest::ReadRecords(query));
+        let request = Request::Shard(DATA_SHARD, ShardRequest::Records(RecordRequest::ReadRecords(query)));
         self.pass_input(self.find_leader(DATA_SHARD).unwrap(), Input::Request { id: READ, request });
     }
 }
@@ -79,7 +82,9 @@ fn deferred_read_has_each_commit_on_which_its_records_depend() {
     );
     cluster.run_for(Duration::from_millis(300), |_, _, message| lacks(message, "kind: Decision"));
     cluster.run_until(|cluster| cluster.responses.contains_key(&READ), |_, _, _| true);
-    let Response::Records { records, .. } = &cluster.responses[&READ] else { panic!("the read has failed") };
+    let Response::Records(RecordResponse::Records { records, .. }) = &cluster.responses[&READ] else {
+        panic!("the read has failed")
+    };
     let states = [0, 1].map(|value| Vec::from(["copy", "count"].map(|key| build_record(&data, key, value))));
     assert!(states.contains(records), "{records:?}");
 }
@@ -93,7 +98,7 @@ fn read_ends_while_the_locks_of_writers_overlap_without_a_break() {
             cluster.begin_scan();
         }
     }
-    assert!(matches!(cluster.responses.get(&READ), Some(Response::Records { .. })));
+    assert!(matches!(cluster.responses.get(&READ), Some(Response::Records(RecordResponse::Records { .. }))));
     cluster.run_until_result_count(60);
 }
 
@@ -196,7 +201,7 @@ fn stop_that_waits_for_a_protected_long_stop_can_be_cancelled() {
     cluster.run_tasks();
     cluster.launch_job(2, 1, "", "hop(data)\nput('key', 2)");
     cluster.run_until(|cluster| cluster.sum_counter("writers_deferred") == 1, |_, _, _| true);
-    cluster.call_shard(DATA_SHARD, ShardRequest::CancelJob { job: JobNumber(2) });
+    cluster.call_shard(DATA_SHARD, ShardRequest::Jobs(JobRequest::CancelJob { job: JobNumber(2) }));
     cluster.run_until_result_count(1);
     assert_eq!(cluster.read_outcome(2).status, Status::Cancelled);
 }
@@ -206,7 +211,7 @@ fn import_keeps_its_claim_on_a_locked_key_until_its_repeat() {
     let mut cluster = Cluster::initialize(2, Config::default());
     let data = cluster.find_partition(DATA_SHARD);
     let mut request = cluster.build_import(0, ["key", "other"].map(|key| build_record(&data, key, 1)).into());
-    if let ShardRequest::Import { known_index, .. } = &mut request {
+    if let ShardRequest::Records(RecordRequest::Import { known_index, .. }) = &mut request {
         // Its client is alive, and would confirm the batch after the write of `other`.
         *known_index = u64::MAX;
     }
@@ -218,10 +223,10 @@ fn undo_keeps_its_claim_until_its_repeat() {
     let mut cluster = Cluster::initialize(2, Config::default());
     cluster.launch_job(1, 1, "", "hop(data)\nput('key', 1)");
     cluster.run_until_result_count(1);
-    cluster.call_shard(DATA_SHARD, ShardRequest::CloseJob { job: JobNumber(1) });
+    cluster.call_shard(DATA_SHARD, ShardRequest::Jobs(JobRequest::CloseJob { job: JobNumber(1) }));
     let request =
         UndoRequest { jobs: vec![JobNumber(1)], mode: UndoMode::Revert, start_after: None, page_bytes: 10_000 };
-    cluster.check_claim_survives_timeout(ShardRequest::History(HistoryRequest::Undo(request)));
+    cluster.check_claim_survives_timeout(ShardRequest::Jobs(JobRequest::History(HistoryRequest::Undo(request))));
 }
 
 #[test]
@@ -279,7 +284,7 @@ fn read_asks_about_many_holders_in_a_few_rounds() {
     cluster.run_until(|cluster| cluster.sum_gauge("blocked_stops") == 1600, |_, _, _| true);
     cluster.begin_scan();
     cluster.run_for(Duration::from_millis(250), |_, _, _| true);
-    assert!(matches!(cluster.responses.get(&READ), Some(Response::Records { .. })));
+    assert!(matches!(cluster.responses.get(&READ), Some(Response::Records(RecordResponse::Records { .. }))));
 }
 
 #[test]

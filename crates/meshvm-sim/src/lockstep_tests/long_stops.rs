@@ -1,6 +1,6 @@
 //! Work that must not block the core's thread, and the limits and failures of long stops.
 
-use meshvm_protocol::{RecordQuery, Status};
+use meshvm_protocol::{JobRequest, RecordQuery, RecordRequest, RecordResponse, Status};
 
 use super::programs::DATA_SHARD;
 use super::requests::build_record;
@@ -83,8 +83,10 @@ fn large_commit_reads_its_old_values_in_several_steps() {
 fn assert_first_record(cluster: &mut Cluster, key: &str) {
     let partition = cluster.find_partition(DATA_SHARD);
     let query = RecordQuery::for_partition(&partition, "", None, Some(1));
-    let response = cluster.call_shard(DATA_SHARD, ShardRequest::ReadRecords(query));
-    let Response::Records { records, .. } = response else { panic!("ReadRecords returned {response:?}") };
+    let response = cluster.call_shard(DATA_SHARD, ShardRequest::Records(RecordRequest::ReadRecords(query)));
+    let Response::Records(RecordResponse::Records { records, .. }) = response else {
+        panic!("ReadRecords returned {response:?}")
+    };
     assert_eq!(records, [build_record(&partition, key, 1)]);
 }
 
@@ -112,10 +114,15 @@ impl Cluster {
     /// Sends the first batch of a new import, and runs until it is deferred.
     fn send_deferred_batch(&mut self, records: Vec<meshvm_protocol::Record>) {
         let deferred_count = self.sum_counter("writers_deferred") + 1;
-        let response = self.call_shard(DATA_SHARD, ShardRequest::OpenImport { nonce: deferred_count });
-        let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
-        let request =
-            Request::Shard(DATA_SHARD, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
+        let response =
+            self.call_shard(DATA_SHARD, ShardRequest::Records(RecordRequest::OpenImport { nonce: deferred_count }));
+        let Response::Records(RecordResponse::ImportOpened { import_id }) = response else {
+            panic!("OpenImport returned {response:?}")
+        };
+        let request = Request::Shard(
+            DATA_SHARD,
+            ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index: 0, records }),
+        );
         self.pass_input(
             self.find_leader(DATA_SHARD).unwrap(),
             Input::Request { id: RequestId(1 + deferred_count), request },
@@ -166,7 +173,7 @@ fn writers_that_wait_for_a_long_stop_leave_the_inbox_to_other_jobs() {
     cluster.run_for(Duration::from_secs(2), |_, _, _| true);
     cluster.launch_job(42, 1, "", "hop(data)\nput('other', 1)");
     cluster.run_until_result_count(1);
-    cluster.call_shard(DATA_SHARD, ShardRequest::CancelJob { job: meshvm_protocol::JobNumber(41) });
+    cluster.call_shard(DATA_SHARD, ShardRequest::Jobs(JobRequest::CancelJob { job: meshvm_protocol::JobNumber(41) }));
     cluster.run_until_result_count(2);
     assert_eq!([41, 42].map(|job| cluster.read_outcome(job).status), [Status::Cancelled, Status::Completed]);
     cluster.run_for(Duration::from_millis(500), |_, _, _| true);
@@ -223,12 +230,13 @@ fn repeated_batch_precedes_later_outdated_stops_for_a_limited_time() {
     let (map, partition) = (cluster.build_map(), cluster.find_partition(DATA_SHARD));
     let other =
         (0..).map(|index| format!("other/{index}")).find(|name| map.locate_partition(name) == DATA_SHARD).unwrap();
-    let Response::ImportOpened { import_id } = cluster.call_shard(DATA_SHARD, ShardRequest::OpenImport { nonce: 9 })
+    let Response::Records(RecordResponse::ImportOpened { import_id }) =
+        cluster.call_shard(DATA_SHARD, ShardRequest::Records(RecordRequest::OpenImport { nonce: 9 }))
     else {
         panic!("the import is not open")
     };
     let records = vec![build_record(&partition, "key", 2), build_record(&other, "imported", 2)];
-    let batch = ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records };
+    let batch = ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index: 0, records });
     cluster.launch_outdated_stop(1, &partition);
     cluster.call_shard(DATA_SHARD, batch.clone());
     cluster.launch_outdated_stop(2, &other);

@@ -3,7 +3,10 @@
 use std::cell::RefCell;
 
 use futures::FutureExt;
-use meshvm_protocol::{JobNumber, RecordQuery, RecoveryPlan, RecoveryTransport, Status};
+use meshvm_protocol::{
+    CatalogRequest, CatalogResponse, JobNumber, JobRequest, RecordQuery, RecordRequest, RecordResponse, RecoveryPlan,
+    RecoveryTransport, Status,
+};
 
 use super::programs::{DATA_SHARD, HOME};
 use super::*;
@@ -86,10 +89,11 @@ fn recover_running_nodes(cluster: &mut Cluster) {
 
 fn create_job(cluster: &mut Cluster, name: &str) -> JobNumber {
     let launch = cluster.build_launch(DATA_SHARD, "def main(value): pass", &1.into());
-    let ShardRequest::Launch { definition: Some(definition), .. } = launch else { unreachable!() };
-    let request = ShardRequest::CreateJob { name: name.to_owned(), definition, created_at_ms: 0 };
+    let ShardRequest::Jobs(JobRequest::Launch { definition: Some(definition), .. }) = launch else { unreachable!() };
+    let request =
+        ShardRequest::Catalog(CatalogRequest::CreateJob { name: name.to_owned(), definition, created_at_ms: 0 });
     let response = cluster.call_shard(ShardId::METADATA, request);
-    let Response::Job(job) = response else { panic!("CreateJob returned {response:?}") };
+    let Response::Catalog(CatalogResponse::Job(job)) = response else { panic!("CreateJob returned {response:?}") };
     job.number
 }
 
@@ -143,8 +147,10 @@ fn recovery_keeps_a_write_whose_result_left_from_another_node() {
         }
         recover_cluster(&mut cluster, &images);
         let query = RecordQuery::for_partition(&cluster.find_partition(DATA_SHARD), "", None, None);
-        let response = cluster.call_shard(DATA_SHARD, ShardRequest::ReadRecords(query));
-        let Response::Records { records, .. } = response else { panic!("ReadRecords returned {response:?}") };
+        let response = cluster.call_shard(DATA_SHARD, ShardRequest::Records(RecordRequest::ReadRecords(query)));
+        let Response::Records(RecordResponse::Records { records, .. }) = response else {
+            panic!("ReadRecords returned {response:?}")
+        };
         assert_eq!(records.len(), 1, "the confirmed write is lost with is_commit_synced={is_commit_synced}");
     }
 }

@@ -1,6 +1,6 @@
 //! Disks lose entries while a command or a message that depends on them is still on its way.
 
-use meshvm_protocol::{AuditState, ReplicaRole};
+use meshvm_protocol::{AuditState, CatalogRequest, ReplicaRole};
 
 use super::*;
 
@@ -18,17 +18,21 @@ fn initialization_does_not_found_a_shard_that_has_lost_a_confirmed_write() {
     NODES.into_iter().for_each(|id| start_empty_founder(&mut cluster, id));
     let is_delivered = |_, recipient, message: &PeerMessage| recipient != VOTER || !has_raft_message(message, "Append");
     cluster.run_for(Duration::from_secs(3), is_delivered);
-    let request = ShardRequest::SetRetention(meshvm_protocol::RetentionSetting {
+    let request = ShardRequest::Catalog(CatalogRequest::SetRetention(meshvm_protocol::RetentionSetting {
         duration: Some(Duration::from_secs(86_400)),
         version: 1,
-    });
+    }));
     cluster.call_shard_with_filter(ShardId::METADATA, request, is_delivered);
-    let confirmed = cluster.call_shard_with_filter(ShardId::METADATA, ShardRequest::GetRetention, is_delivered);
+    let confirmed = cluster.call_shard_with_filter(
+        ShardId::METADATA,
+        ShardRequest::Catalog(CatalogRequest::GetRetention),
+        is_delivered,
+    );
 
     [FIRST_LEADER, CANDIDATE].into_iter().for_each(|id| start_empty_founder(&mut cluster, id));
     cluster.run_for(Duration::from_secs(5), |_, _, _| true);
     assert_eq!(cluster.get_replica(FIRST_LEADER).role, ReplicaRole::Leader);
-    let response = cluster.call_shard(ShardId::METADATA, ShardRequest::GetRetention);
+    let response = cluster.call_shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetRetention));
     assert!(matches!(confirmed, Response::Error(_)) || response == confirmed, "{response:?} follows {confirmed:?}");
 }
 

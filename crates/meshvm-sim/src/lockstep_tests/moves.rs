@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use meshvm_protocol::NodeState;
+use meshvm_protocol::{ClusterRequest, NodeState, RecordRequest};
 
 use super::catch_up::SHARD;
 use super::*;
@@ -13,7 +13,10 @@ impl Cluster {
     }
 
     pub(super) fn request_change(&mut self, change: MembershipChange) {
-        let request = Request::Shard(ShardId::METADATA, ShardRequest::ChangeMembership(change, u64::MAX));
+        let request = Request::Shard(
+            ShardId::METADATA,
+            ShardRequest::Cluster(ClusterRequest::ChangeMembership(change, u64::MAX)),
+        );
         self.pass_input(self.find_leader(ShardId::METADATA).unwrap(), Input::Request { id: RequestId(2), request });
     }
 
@@ -56,7 +59,10 @@ fn drain_under_load_ends_although_the_new_node_is_always_behind() {
     while cluster.get_map().get_replicas(SHARD).contains(&drained_node) {
         assert!(cluster.now < deadline, "the drain has not ended: {:?}", cluster.get_map());
         // Each step has an entry.
-        let request = Request::Shard(SHARD, ShardRequest::OpenImport { nonce: cluster.now.as_micros() as _ });
+        let request = Request::Shard(
+            SHARD,
+            ShardRequest::Records(RecordRequest::OpenImport { nonce: cluster.now.as_micros() as _ }),
+        );
         cluster.pass_input(drained_node, Input::Request { id: RequestId(3), request });
         cluster.step_nodes(|_, recipient, _| recipient != JOINER);
         cluster.write_checkpoints(&[FIRST_LEADER, CANDIDATE, VOTER, JOINER]);

@@ -2,7 +2,8 @@
 
 use meshvm_core::FatalError;
 use meshvm_protocol::{
-    BackupId, Incarnation, NodeState, ProgramIdentity, RecoveryHistory, RecoveryStep, RestorePhase, RestoreRequest,
+    BackupId, CatalogRequest, CatalogResponse, ClusterRequest, Incarnation, JobRequest, JobResponse, NodeState,
+    OperationRequest, OperationResponse, ProgramIdentity, RecoveryHistory, RecoveryStep, RestorePhase, RestoreRequest,
     RestoreRun, RetryClaim, ShardOverride, SubmissionKey, SubmissionOpening, SubmissionRequest,
 };
 
@@ -75,7 +76,13 @@ fn recover_shard(shard: ShardId) -> Cluster {
         cluster.step_nodes(|_, _, _| true);
     }
     for shard in [1, 2, 3, 0].map(ShardId) {
-        cluster.call_shard(shard, ShardRequest::Recover { incarnation: Incarnation(1), step: RecoveryStep::DropLocks });
+        cluster.call_shard(
+            shard,
+            ShardRequest::Cluster(ClusterRequest::Recover {
+                incarnation: Incarnation(1),
+                step: RecoveryStep::DropLocks,
+            }),
+        );
     }
     cluster.run_for(Duration::from_secs(2), |_, _, _| true);
     cluster
@@ -85,8 +92,9 @@ fn recover_shard(shard: ShardId) -> Cluster {
 #[test]
 fn only_an_override_of_the_metadata_shard_advances_the_intact_incarnation() {
     for (shard, expected) in [(ShardId(1), Incarnation(0)), (ShardId::METADATA, Incarnation(1))] {
-        let response = recover_shard(shard).call_shard(ShardId::METADATA, ShardRequest::GetIntactIncarnation);
-        assert_eq!(response, Response::Incarnation(expected), "shard {shard} is overridden");
+        let response = recover_shard(shard)
+            .call_shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetIntactIncarnation));
+        assert_eq!(response, Response::Catalog(CatalogResponse::Incarnation(expected)), "shard {shard} is overridden");
     }
 }
 
@@ -95,9 +103,14 @@ fn only_an_override_of_the_metadata_shard_voids_an_earlier_retry_claim() {
     for (shard, is_accepted) in [(ShardId(1), true), (ShardId::METADATA, false)] {
         let mut cluster = recover_shard(shard);
         let launch = cluster.build_launch(ShardId(1), "def main(_):\n    pass\n", &0.into());
-        let ShardRequest::Launch { definition: Some(definition), .. } = launch else { unreachable!() };
-        let request =
-            ShardRequest::CreateJob { name: "job".to_owned(), definition: definition.clone(), created_at_ms: 0 };
+        let ShardRequest::Jobs(JobRequest::Launch { definition: Some(definition), .. }) = launch else {
+            unreachable!()
+        };
+        let request = ShardRequest::Catalog(CatalogRequest::CreateJob {
+            name: "job".to_owned(),
+            definition: definition.clone(),
+            created_at_ms: 0,
+        });
         cluster.call_shard(ShardId::METADATA, request);
         let opening = SubmissionOpening {
             definition,
@@ -122,8 +135,10 @@ fn only_an_override_of_the_metadata_shard_voids_an_earlier_retry_claim() {
             }),
         };
         let request = SubmissionRequest::Open(opening.into());
-        let response =
-            cluster.call_shard(ShardId::METADATA, ShardRequest::Submission { job_name: "retry".to_owned(), request });
+        let response = cluster.call_shard(
+            ShardId::METADATA,
+            ShardRequest::Catalog(CatalogRequest::Submission { job_name: "retry".to_owned(), request }),
+        );
         assert_eq!(!matches!(response, Response::Error(_)), is_accepted, "{response:?}");
     }
 }
@@ -134,18 +149,24 @@ fn data_shard_reports_the_last_job_of_a_restored_backup() {
     let mut cluster = Cluster::elect_first_leader();
     let run = RestoreRun { number: 1, ..Default::default() };
     for request in [RestoreRequest::Advance(run, RestorePhase::Loading), RestoreRequest::RecordLastJob(JOB)] {
-        assert_eq!(cluster.call_shard(ShardId(1), ShardRequest::Restore(BackupId(1), request)), Response::Done);
+        assert_eq!(
+            cluster.call_shard(ShardId(1), ShardRequest::Operations(OperationRequest::Restore(BackupId(1), request))),
+            Response::Done
+        );
     }
-    let request = ShardRequest::Restore(BackupId(1), RestoreRequest::GetStatus);
+    let request = ShardRequest::Operations(OperationRequest::Restore(BackupId(1), RestoreRequest::GetStatus));
     let response = cluster.call_shard(ShardId(1), request);
-    assert!(matches!(&response, Response::RestoreStatus(status) if status.last_job == Some(JOB)), "{response:?}");
+    assert!(
+        matches!(&response, Response::Operations(OperationResponse::RestoreStatus(status)) if status.last_job == Some(JOB)),
+        "{response:?}"
+    );
 }
 
 /// The disk is that of the instant before the result left its node.
 fn check_result_survives_override(cluster: &mut Cluster, shard: ShardId) {
     let launch = cluster.build_launch(shard, "def main(value):\n    return value\n", &1.into());
-    assert!(matches!(cluster.call_shard(shard, launch), Response::Launched { .. }));
-    let (id, request) = (RequestId(2), ShardRequest::ReadResults { job: JOB, first_index: 0 });
+    assert!(matches!(cluster.call_shard(shard, launch), Response::Jobs(JobResponse::Launched { .. })));
+    let (id, request) = (RequestId(2), ShardRequest::Jobs(JobRequest::ReadResults { job: JOB, first_index: 0 }));
     let leader = cluster.find_leader(shard).unwrap();
     cluster.pass_input(leader, Input::Request { id, request: Request::Shard(shard, request.clone()) });
     let mut images = cluster.copy_disks();
@@ -156,7 +177,7 @@ fn check_result_survives_override(cluster: &mut Cluster, shard: ShardId) {
         }
     }
     let extract_results = |response| match response {
-        Response::Results(results, _) => Ok(results),
+        Response::Jobs(JobResponse::Results(results, _)) => Ok(results),
         response => Err(format!("{response:?}")),
     };
     let expected = extract_results(cluster.responses[&id].clone()).unwrap();

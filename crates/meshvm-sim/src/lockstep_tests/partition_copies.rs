@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use meshvm_protocol::{Launch, Placement, Status};
+use meshvm_protocol::{JobRequest, JobResponse, Launch, Placement, RecordRequest, RecordResponse, Status};
 use serde_json::json;
 
 use super::requests::{JOB, build_record};
@@ -42,7 +42,9 @@ fn start_cluster() -> (Cluster, String) {
 
 fn launch_lookups(cluster: &mut Cluster, placement: Placement, indexes: Range<usize>, input: &serde_json::Value) {
     let (mut request, map) = (cluster.build_launch(HOME_SHARD, LOOKUP_SOURCE, input), cluster.build_map());
-    let ShardRequest::Launch { definition: Some(definition), launches, .. } = &mut request else { unreachable!() };
+    let ShardRequest::Jobs(JobRequest::Launch { definition: Some(definition), launches, .. }) = &mut request else {
+        unreachable!()
+    };
     definition.placement = placement;
     let ids = (0..).map(|seed: u32| seed.to_string()).filter(|id| map.locate_program(JOB, id) == HOME_SHARD);
     *launches = Vec::from_iter(ids.take(indexes.end).skip(indexes.start).map(|id| {
@@ -50,17 +52,22 @@ fn launch_lookups(cluster: &mut Cluster, placement: Placement, indexes: Range<us
         input["seed"] = json!(id);
         Launch::new(id, &encode_document(&input))
     }));
-    assert!(matches!(cluster.call_shard(HOME_SHARD, request), Response::Launched { .. }));
+    assert!(matches!(cluster.call_shard(HOME_SHARD, request), Response::Jobs(JobResponse::Launched { .. })));
 }
 
 /// Runs programs that each look up `key_count` long keys in a partition that is too large to copy. Returns the size of the
 /// large requests that are pending while the leader receives none of them.
 fn measure_pending_requests(placement: Placement, program_count: usize, key_count: usize) -> usize {
     let (mut cluster, table) = start_cluster();
-    let response = cluster.call_shard(TABLE_SHARD, ShardRequest::OpenImport { nonce: 0 });
-    let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
+    let response = cluster.call_shard(TABLE_SHARD, ShardRequest::Records(RecordRequest::OpenImport { nonce: 0 }));
+    let Response::Records(RecordResponse::ImportOpened { import_id }) = response else {
+        panic!("OpenImport returned {response:?}")
+    };
     let records = (0..400).map(|index| build_record(&table, &format!("{index:z<900}"), 0)).collect();
-    cluster.call_shard(TABLE_SHARD, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
+    cluster.call_shard(
+        TABLE_SHARD,
+        ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index: 0, records }),
+    );
 
     if placement == Placement::Auto {
         launch_lookups(&mut cluster, placement, 0..1, &json!({ "table": table, "hop_count": 100, "key_count": 0 }));
@@ -92,8 +99,11 @@ fn measure_pending_requests(placement: Placement, program_count: usize, key_coun
     cluster.run_until(|cluster| get_pending_bytes() > 0 || is_finished(cluster), is_delivered);
     cluster.run_for(Duration::from_millis(if placement == Placement::Auto { 300 } else { 2000 }), is_delivered);
     cluster.run_until(is_finished, |_, _, _| true);
-    let response = cluster.call_shard(HOME_SHARD, ShardRequest::ReadResults { job: JOB, first_index: 0 });
-    let Response::Results(results, _) = response else { panic!("ReadResults returned {response:?}") };
+    let response =
+        cluster.call_shard(HOME_SHARD, ShardRequest::Jobs(JobRequest::ReadResults { job: JOB, first_index: 0 }));
+    let Response::Jobs(JobResponse::Results(results, _)) = response else {
+        panic!("ReadResults returned {response:?}")
+    };
     assert!(results.iter().all(|result| result.unpack_outcome().unwrap().status == Status::Completed));
     get_pending_bytes()
 }
@@ -122,7 +132,7 @@ fn cached_stop_sees_a_write_that_was_committed_before_its_hop_arrived() {
     let (mut cluster, table) = start_cluster();
     cluster.import_record(&table, "value", 1);
     let launch = cluster.build_launch(HOME_SHARD, POLL_SOURCE, &json!(table));
-    assert!(matches!(cluster.call_shard(HOME_SHARD, launch), Response::Launched { .. }));
+    assert!(matches!(cluster.call_shard(HOME_SHARD, launch), Response::Jobs(JobResponse::Launched { .. })));
     cluster.run_until(|cluster| cluster.sum_counter("cached_stops_proposed") >= 10, |_, _, _| true);
 
     // The next hop arrives only once the home's log is synced.

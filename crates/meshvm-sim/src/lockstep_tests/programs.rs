@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::num::NonZeroU32;
 
-use meshvm_protocol::{Budget, JobDefinition, JobNumber, Launch, Outcome, Placement};
+use meshvm_protocol::{Budget, JobDefinition, JobNumber, JobRequest, JobResponse, Launch, Outcome, Placement};
 use serde_json::{Value, json};
 
 use super::*;
@@ -42,14 +42,14 @@ impl Cluster {
         let (map, number) = (self.build_map(), JobNumber(job));
         let ids = (0..).map(|index| format!("i{index}")).filter(|id| map.locate_program(number, id) == home);
         let mut request = self.build_launch(home, "def main(request): pass", &Value::Null);
-        if let ShardRequest::Launch { job, definition, launches, .. } = &mut request {
+        if let ShardRequest::Jobs(JobRequest::Launch { job, definition, launches, .. }) = &mut request {
             let module = meshvm_compiler::compile(&source).unwrap().into();
             let placement = Placement::Move;
             (*job, *definition) = (number, Some(JobDefinition { module, budget, placement, max_attempts }));
             *launches = ids.take(program_count).map(|id| Launch::new(id, &input)).collect();
         }
         let response = self.call_shard(home, request);
-        assert!(matches!(response, Response::Launched { .. }), "Launch returned {response:?}");
+        assert!(matches!(response, Response::Jobs(JobResponse::Launched { .. })), "Launch returned {response:?}");
     }
 
     /// Runs the long stops that have started so far to their end.
@@ -81,8 +81,11 @@ impl Cluster {
 
     /// Returns the first outcome of `job` at `HOME`.
     pub(super) fn read_outcome(&mut self, job: u64) -> Outcome {
-        let response = self.call_shard(HOME, ShardRequest::ReadResults { job: JobNumber(job), first_index: 0 });
-        let Response::Results(results, _) = response else { panic!("ReadResults returned {response:?}") };
+        let response =
+            self.call_shard(HOME, ShardRequest::Jobs(JobRequest::ReadResults { job: JobNumber(job), first_index: 0 }));
+        let Response::Jobs(JobResponse::Results(results, _)) = response else {
+            panic!("ReadResults returned {response:?}")
+        };
         results[0].unpack_outcome().unwrap()
     }
 }

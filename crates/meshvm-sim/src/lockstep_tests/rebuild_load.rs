@@ -1,6 +1,6 @@
 //! A node copies several shards at a limited rate while clients write.
 
-use meshvm_protocol::{Record, ReplicaRole};
+use meshvm_protocol::{Record, RecordRequest, RecordResponse, ReplicaRole};
 
 use super::catch_up::draw_text;
 use super::*;
@@ -13,13 +13,20 @@ const VALUE_COUNT: usize = 8;
 
 fn write_value(cluster: &mut Cluster, index: usize) {
     let shard = SHARDS[index % SHARDS.len()];
-    let response = cluster.call_shard(shard, ShardRequest::OpenImport { nonce: index as _ });
-    let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
+    let response = cluster.call_shard(shard, ShardRequest::Records(RecordRequest::OpenImport { nonce: index as _ }));
+    let Response::Records(RecordResponse::ImportOpened { import_id }) = response else {
+        panic!("OpenImport returned {response:?}")
+    };
     let (partition, key) = (cluster.find_partition(shard), (index % VALUE_COUNT).to_string());
     let records = vec![Record { partition, key, value: encode_document(&draw_text(index, VALUE_BYTES)) }];
-    let response =
-        cluster.call_shard(shard, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
-    assert!(matches!(response, Response::BatchImported { .. }), "Import returned {response:?}");
+    let response = cluster.call_shard(
+        shard,
+        ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index: 0, records }),
+    );
+    assert!(
+        matches!(response, Response::Records(RecordResponse::BatchImported { .. })),
+        "Import returned {response:?}"
+    );
 }
 
 /// Clients write `write_ratio` times as fast as the node copies.

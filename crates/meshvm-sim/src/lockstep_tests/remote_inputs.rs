@@ -1,5 +1,6 @@
 //! A stop whose requests for a part of its input are all lost, or answered slowly.
 
+use meshvm_protocol::{JobRequest, JobResponse};
 use serde_json::json;
 
 use super::*;
@@ -20,7 +21,10 @@ fn stop_runs_again_after_its_last_request_for_an_input_part_times_out() {
     let is_delivered = |_, _, message: &PeerMessage| !format!("{message:?}").contains("payload: InputPart");
     let input = json!({ "partition": cluster.find_partition(DESTINATION), "padding": "0123456".repeat(50_000) });
     let launch = cluster.build_launch(HOME, SOURCE, &input);
-    assert!(matches!(cluster.call_shard_with_filter(HOME, launch, is_delivered), Response::Launched { .. }));
+    assert!(matches!(
+        cluster.call_shard_with_filter(HOME, launch, is_delivered),
+        Response::Jobs(JobResponse::Launched { .. })
+    ));
     // The counters exclude the repetitions of a request, so only a second run raises their sum to 2.
     let count_requests =
         |cluster: &Cluster| cluster.sum_counter("input_parts_requested") + cluster.sum_counter("inputs_requested");
@@ -44,7 +48,10 @@ fn response_on_a_slow_link_is_neither_requested_again_nor_relayed() {
     };
     let input = json!({ "partition": cluster.find_partition(DESTINATION), "padding": "0123456".repeat(50_000) });
     let launch = cluster.build_launch(HOME, SOURCE, &input);
-    assert!(matches!(cluster.call_shard_with_filter(HOME, launch, is_delivered), Response::Launched { .. }));
+    assert!(matches!(
+        cluster.call_shard_with_filter(HOME, launch, is_delivered),
+        Response::Jobs(JobResponse::Launched { .. })
+    ));
     cluster.run_until(|cluster| !cluster.undelivered.is_empty(), is_delivered);
     // The later messages of `source`, its pings and pongs included, wait behind the response.
     let is_delivered = |sender, recipient, message: &PeerMessage| {
@@ -52,7 +59,7 @@ fn response_on_a_slow_link_is_neither_requested_again_nor_relayed() {
     };
     let interval = Duration::from_millis(50);
     for index in 1..=40 {
-        let request = ShardRequest::GetJobProgress { job: Default::default() };
+        let request = ShardRequest::Jobs(JobRequest::GetJobProgress { job: Default::default() });
         let request = Request::Forward(receiver, DESTINATION, request);
         cluster.pass_input(source, Input::Request { id: RequestId(1000 + u64::from(index)), request });
         cluster.run_for(interval, is_delivered);

@@ -1,7 +1,7 @@
 //! Two processes run as the voter.
 
 use meshvm_core::FatalError;
-use meshvm_protocol::ReplicaRole;
+use meshvm_protocol::{CatalogRequest, CatalogResponse, ReplicaRole};
 
 use super::*;
 
@@ -68,7 +68,7 @@ fn superseded_process_forms_no_quorum_with_a_peer_that_has_restarted_or_lost_its
             assert!(problem.contains("restarted, and waits for node 3"), "is_wiped is {is_wiped}: {problem}");
         }
         let applied_index = cluster.get_replica(FIRST_LEADER).applied_index;
-        let request = Request::Shard(ShardId::METADATA, ShardRequest::GetRetention);
+        let request = Request::Shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetRetention));
         cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(2), request });
         let is_connected = |sender, recipient| sender != FIRST_LEADER && recipient != FIRST_LEADER;
         run_with_old_member(&mut cluster, &mut old_member, &[FIRST_LEADER], is_consensus, is_connected).unwrap();
@@ -147,9 +147,12 @@ fn clones_of_two_running_nodes_form_no_second_quorum() {
     let commit_setting = |cluster: &mut Cluster, day_count: u64| {
         cluster.run_for(SETTLING_DURATION, |_, _, _| true);
         let duration = Some(Duration::from_secs(86_400 * day_count));
-        let request = ShardRequest::SetRetention(meshvm_protocol::RetentionSetting { duration, version: 1 });
+        let request = ShardRequest::Catalog(CatalogRequest::SetRetention(meshvm_protocol::RetentionSetting {
+            duration,
+            version: 1,
+        }));
         let response = cluster.find_leader(ShardId::METADATA).map(|_| cluster.call_shard(ShardId::METADATA, request));
-        matches!(response, Some(Response::Retention(setting)) if setting.duration == duration)
+        matches!(response, Some(Response::Catalog(CatalogResponse::Retention(setting))) if setting.duration == duration)
     };
     let (images, cloned_nodes) = (cluster.copy_disks(), [CANDIDATE, VOTER]);
     let originals = cloned_nodes.map(|id| (id, std::mem::take(cluster.get_member(id))));

@@ -1,6 +1,6 @@
 //! A replica that does not keep up with its shard says so, although its process answers.
 
-use meshvm_protocol::ReplicaRole;
+use meshvm_protocol::{JobRequest, JobResponse, RecordRequest, ReplicaRole};
 
 use super::catch_up::{SHARD, draw_text};
 use super::requests::JOB;
@@ -42,7 +42,7 @@ fn leader_whose_reads_hang_is_replaced_until_they_return() {
     let mut cluster = Cluster::elect_first_leader();
     let leader = cluster.find_leader(SHARD).unwrap();
     cluster.get_member(leader).disk.0.borrow_mut().page_cache = Some(Default::default());
-    let request = Request::Shard(SHARD, ShardRequest::ReadResults { job: JOB, first_index: 0 });
+    let request = Request::Shard(SHARD, ShardRequest::Jobs(JobRequest::ReadResults { job: JOB, first_index: 0 }));
     cluster.pass_input(leader, Input::Request { id: RequestId(2), request });
     cluster.run_for(Duration::from_secs(8), |_, _, _| true);
     assert_eq!(cluster.find_leader(SHARD), Some(leader));
@@ -84,7 +84,7 @@ fn node_that_receives_no_large_messages_leads_nothing_until_it_does() {
     let records = vec![meshvm_protocol::Record { partition: "p".into(), key: "key".into(), value }];
     cluster.call_shard_with_filter(
         SHARD,
-        ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records },
+        ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index: 0, records }),
         is_delivered,
     );
     cluster.run_for(Duration::from_secs(8), is_delivered);
@@ -106,7 +106,10 @@ fn node_that_receives_no_large_messages_is_replaced_although_most_shards_have_sm
     let source = "from meshvm import hop, put\ndef main(request):\n    hop(request[0])\n    put('key', request[1])\n";
     let input = serde_json::json!([cluster.find_partition(programs::DATA_SHARD), draw_text(0, 3000)]);
     let launch = cluster.build_launch(programs::HOME, source, &input);
-    assert!(matches!(cluster.call_shard_with_filter(programs::HOME, launch, is_delivered), Response::Launched { .. }));
+    assert!(matches!(
+        cluster.call_shard_with_filter(programs::HOME, launch, is_delivered),
+        Response::Jobs(JobResponse::Launched { .. })
+    ));
     (0..5).for_each(|_| cluster.run_for(Duration::from_secs(8), is_delivered));
     let result_count = cluster.sum_counter("results_committed");
 

@@ -1,6 +1,8 @@
 //! A client of the lockstep cluster.
 
-use meshvm_protocol::{Budget, JobDefinition, JobNumber, Launch, NodeStatus, Placement, Record};
+use meshvm_protocol::{
+    Budget, JobDefinition, JobNumber, JobRequest, Launch, NodeStatus, Placement, Record, RecordRequest, RecordResponse,
+};
 
 use super::*;
 use crate::workload::encode_document;
@@ -57,13 +59,20 @@ impl Cluster {
 
     pub(super) fn import_record(&mut self, partition: &str, key: &str, value: i64) {
         let shard = self.build_map().locate_partition(partition);
-        let response = self.call_shard(shard, ShardRequest::OpenImport { nonce: 0 });
-        let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
+        let response = self.call_shard(shard, ShardRequest::Records(RecordRequest::OpenImport { nonce: 0 }));
+        let Response::Records(RecordResponse::ImportOpened { import_id }) = response else {
+            panic!("OpenImport returned {response:?}")
+        };
         let records = vec![build_record(partition, key, value)];
-        let response =
-            self.call_shard(shard, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
-        assert!(matches!(response, Response::BatchImported { .. }), "{response:?}");
-        assert_eq!(self.call_shard(shard, ShardRequest::CloseImport { import_id }), Response::Done);
+        let response = self.call_shard(
+            shard,
+            ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index: 0, records }),
+        );
+        assert!(matches!(response, Response::Records(RecordResponse::BatchImported { .. })), "{response:?}");
+        assert_eq!(
+            self.call_shard(shard, ShardRequest::Records(RecordRequest::CloseImport { import_id })),
+            Response::Done
+        );
     }
 
     /// Returns the launch of a program of `JOB` whose home is `home`.
@@ -74,7 +83,13 @@ impl Cluster {
         let definition =
             JobDefinition { module, budget: Budget::default(), placement: Placement::Auto, max_attempts: None };
         let launches = vec![Launch::new(id, &encode_document(input))];
-        ShardRequest::Launch { job: JOB, definition: Some(definition), launches, run_id: None, planned_count: 0 }
+        ShardRequest::Jobs(JobRequest::Launch {
+            job: JOB,
+            definition: Some(definition),
+            launches,
+            run_id: None,
+            planned_count: 0,
+        })
     }
 }
 
@@ -83,17 +98,23 @@ fn oversized_entry_is_refused_and_the_shard_serves_without_it() {
     let mut cluster = Cluster::initialize(2, Config { entry_bytes_max: 4096, ..Config::default() });
     let shard = programs::DATA_SHARD;
     let partition = cluster.find_partition(shard);
-    let response = cluster.call_shard(shard, ShardRequest::OpenImport { nonce: 1 });
-    let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
+    let response = cluster.call_shard(shard, ShardRequest::Records(RecordRequest::OpenImport { nonce: 1 }));
+    let Response::Records(RecordResponse::ImportOpened { import_id }) = response else {
+        panic!("OpenImport returned {response:?}")
+    };
     let records = (0..5000).map(|index| build_record(&partition, &index.to_string(), index * index)).collect();
-    let response =
-        cluster.call_shard(shard, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
+    let response = cluster.call_shard(
+        shard,
+        ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index: 0, records }),
+    );
     assert!(matches!(response, Response::Error(_)), "the oversized batch got {response:?}");
 
     cluster.run_for(Duration::from_secs(5), |_, _, _| true);
     cluster.import_record(&partition, "key", 1);
     let query = meshvm_protocol::RecordQuery::for_partition(&partition, "", None, None);
-    let response = cluster.call_shard(shard, ShardRequest::ReadRecords(query));
-    let Response::Records { records, .. } = response else { panic!("ReadRecords returned {response:?}") };
+    let response = cluster.call_shard(shard, ShardRequest::Records(RecordRequest::ReadRecords(query)));
+    let Response::Records(RecordResponse::Records { records, .. }) = response else {
+        panic!("ReadRecords returned {response:?}")
+    };
     assert_eq!(records, [build_record(&partition, "key", 1)]);
 }

@@ -1,5 +1,6 @@
 //! A leader whose disk stalls while its only work waits for a page, so that it has nothing to propose.
 
+use meshvm_protocol::{JobRequest, JobResponse};
 use serde_json::json;
 
 use super::requests::JOB;
@@ -30,7 +31,7 @@ fn stall_leader() -> (Cluster, NodeId) {
 fn program_finishes_although_its_stop_waits_for_a_stalled_load() {
     let (mut cluster, _) = stall_leader();
     let launch = cluster.build_launch(HOME, SOURCE, &json!(cluster.find_partition(STALLED_SHARD)));
-    assert!(matches!(cluster.call_shard(HOME, launch), Response::Launched { .. }));
+    assert!(matches!(cluster.call_shard(HOME, launch), Response::Jobs(JobResponse::Launched { .. })));
     cluster.run_until(|cluster| cluster.sum_counter("results_committed") == 1, |_, _, _| true);
     assert_eq!(cluster.sum_counter("disk_waits"), 1);
 }
@@ -38,7 +39,8 @@ fn program_finishes_although_its_stop_waits_for_a_stalled_load() {
 #[test]
 fn leader_is_replaced_while_a_request_waits_for_a_stalled_load() {
     let (mut cluster, leader) = stall_leader();
-    let request = Request::Shard(STALLED_SHARD, ShardRequest::ReadResults { job: JOB, first_index: 0 });
+    let request =
+        Request::Shard(STALLED_SHARD, ShardRequest::Jobs(JobRequest::ReadResults { job: JOB, first_index: 0 }));
     cluster.pass_input(leader, Input::Request { id: RequestId(2), request });
     cluster.run_until(|cluster| cluster.find_leader(STALLED_SHARD).is_some_and(|node| node != leader), |_, _, _| true);
     assert_eq!(cluster.sum_counter("disk_waits"), 1);

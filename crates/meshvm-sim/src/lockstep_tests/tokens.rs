@@ -1,6 +1,8 @@
 //! Changes of the cluster map that arrive late, or at a deposed leader of the metadata shard.
 
-use meshvm_protocol::{AccessRole, MembershipChange, NamedToken, NodeState, TokenHash, TokenRequest};
+use meshvm_protocol::{
+    AccessRole, ClusterRequest, ClusterResponse, MembershipChange, NamedToken, NodeState, TokenHash, TokenRequest,
+};
 
 use super::*;
 
@@ -11,16 +13,16 @@ fn deposed_leader_does_not_confirm_the_revocation_of_a_token_that_it_lacks() {
     cluster.run_until(|cluster| cluster.find_leader(ShardId::METADATA).is_some(), |_, _, _| true);
     let hash = TokenHash([1; 32]);
     let token = NamedToken { name: "nightly".to_owned(), role: AccessRole::Writer, hash, created_at_ms: 0 };
-    let creation = ShardRequest::Tokens(TokenRequest::Create(token));
+    let creation = ShardRequest::Cluster(ClusterRequest::Tokens(TokenRequest::Create(token)));
     let is_created = (0..STEP_COUNT_MAX).any(|_| {
         cluster.step_nodes(|_, _, _| true);
-        matches!(cluster.call_shard(ShardId::METADATA, creation.clone()), Response::Tokens(_))
+        matches!(cluster.call_shard(ShardId::METADATA, creation.clone()), Response::Cluster(ClusterResponse::Tokens(_)))
     });
     assert!(is_created);
 
     cluster.get_member(FIRST_LEADER).node = paused_node;
     assert!(cluster.is_leader(FIRST_LEADER));
-    let (id, revocation) = (RequestId(2), ShardRequest::Tokens(TokenRequest::Revoke(hash)));
+    let (id, revocation) = (RequestId(2), ShardRequest::Cluster(ClusterRequest::Tokens(TokenRequest::Revoke(hash))));
     cluster.pass_input(FIRST_LEADER, Input::Request { id, request: Request::Shard(ShardId::METADATA, revocation) });
     cluster.run_until(|cluster| cluster.responses.contains_key(&id), |_, _, _| true);
     assert!(matches!(cluster.responses[&id], Response::Error(_)), "{:?}", cluster.responses[&id]);
@@ -32,10 +34,10 @@ impl Cluster {
         let mut map_version = 0;
         for _ in 0..STEP_COUNT_MAX {
             self.step_nodes(|_, _, _| true);
-            let request = ShardRequest::ChangeMembership(change.clone(), map_version);
+            let request = ShardRequest::Cluster(ClusterRequest::ChangeMembership(change.clone(), map_version));
             match self.call_shard(ShardId::METADATA, request.clone()) {
-                Response::ClusterMap(map) if change.is_applied_to(&map) => return request,
-                Response::ClusterMap(map) => map_version = map.version,
+                Response::Cluster(ClusterResponse::ClusterMap(map)) if change.is_applied_to(&map) => return request,
+                Response::Cluster(ClusterResponse::ClusterMap(map)) => map_version = map.version,
                 _ => {}
             }
         }

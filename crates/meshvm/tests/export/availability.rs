@@ -6,7 +6,8 @@ use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
 use meshvm_admin::ClusterOptions;
 use meshvm_protocol::{
-    CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, NodeId, Response, ShardId, ShardRequest,
+    CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, NodeId, OperationRequest, OperationResponse, Response,
+    ShardId, ShardRequest,
 };
 use serde_json::json;
 
@@ -68,8 +69,10 @@ fn export_passes_several_pages_of_later_inserts_in_one_request() {
     let (mut cursor, mut request_count) = (Some(None), 0);
     while let Some(start_after) = cursor {
         let request = CutRequest::Read { partition_prefix: String::new(), start_after, limit: None };
-        let response = bank.send_request(FIRST_SHARD, ShardRequest::Cut(id, request));
-        let Ok(Response::CutPage { records, next }) = response else { panic!("{response:?}") };
+        let response = bank.send_request(FIRST_SHARD, ShardRequest::Operations(OperationRequest::Cut(id, request)));
+        let Ok(Response::Operations(OperationResponse::CutPage { records, next })) = response else {
+            panic!("{response:?}")
+        };
         assert_eq!(records, []);
         (cursor, request_count) = (next.map(Some), request_count + 1);
     }

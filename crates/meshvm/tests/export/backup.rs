@@ -7,7 +7,8 @@ use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{Client, ClientOptions};
 use meshvm_protocol::{
     BackupId, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, CutSettings, JobEntry,
-    ProgramState, Response, RestorePhase, RestoreRequest, RestoreRun, ShardId, ShardRequest,
+    OperationRequest, OperationResponse, ProgramState, Response, RestorePhase, RestoreRequest, RestoreRun, ShardId,
+    ShardRequest,
 };
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -259,7 +260,8 @@ fn incomplete_restore_excludes_jobs_and_complete_restore_refuses_late_loads() {
         get_path_argument(source, name)
     });
     let (bank, id) = (Bank::start(), BackupId(read_manifest(&backup)["id"].as_u64().unwrap()));
-    let send_request = |shard, request| bank.send_request(shard, ShardRequest::Restore(id, request));
+    let send_request =
+        |shard, request| bank.send_request(shard, ShardRequest::Operations(OperationRequest::Restore(id, request)));
     let run = RestoreRun { number: 1, ..Default::default() };
     send_request(ShardId::METADATA, RestoreRequest::Advance(run, RestorePhase::Loading)).unwrap();
     write_job_files(&bank.test, 10);
@@ -296,8 +298,13 @@ fn jobs_of_a_cut_are_unchanged_by_launches_results_and_restarts() {
     let read_jobs = || {
         let mut entries = Vec::new();
         for shard in bank.client.map().all_shards() {
-            match bank.send_request(shard, ShardRequest::Cut(id, CutRequest::ReadJobs(Default::default()))) {
-                Ok(Response::JobPage(page)) if page.next.is_none() => entries.extend(page.entries),
+            match bank.send_request(
+                shard,
+                ShardRequest::Operations(OperationRequest::Cut(id, CutRequest::ReadJobs(Default::default()))),
+            ) {
+                Ok(Response::Operations(OperationResponse::JobPage(page))) if page.next.is_none() => {
+                    entries.extend(page.entries)
+                }
                 response => panic!("{response:?}"),
             }
         }
@@ -322,7 +329,7 @@ fn jobs_of_a_cut_are_unchanged_by_launches_results_and_restarts() {
         assert_eq!(read_jobs(), expected);
     }
     for shard in bank.client.map().all_shards() {
-        bank.send_request(shard, ShardRequest::Cut(id, CutRequest::Close)).unwrap();
+        bank.send_request(shard, ShardRequest::Operations(OperationRequest::Cut(id, CutRequest::Close))).unwrap();
     }
     wait_for_exit(deletion).assert_success();
     bank.wait_until_cuts_are_deleted();
@@ -335,14 +342,15 @@ fn purge_waits_for_a_cut_that_only_the_catalog_has_passed() {
     run_job(&bank.test, "plain").assert_success();
     let job = bank.runtime.block_on(bank.client.get_job("plain")).unwrap().number;
     let home = bank.client.map().locate_program(job, "0");
-    let send_request = |request| bank.send_request(home, ShardRequest::Cut(CutId(1), request)).unwrap();
+    let send_request =
+        |request| bank.send_request(home, ShardRequest::Operations(OperationRequest::Cut(CutId(1), request))).unwrap();
     let settings = CutSettings { clock: 1, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
     send_request(CutRequest::Open(settings, CutScope::RecordsAndJobs));
     // The home cannot know whether the catalog has logged the deletion before or after the cut.
     assert_eq!(bank.test.run_client(&["job", "delete", "plain", "--request-timeout=2"]).code, Some(2));
     (0..2).for_each(|_| drop(send_request(CutRequest::Start)));
     let page = send_request(CutRequest::ReadJobs(Default::default()));
-    let Response::JobPage(mut page) = page else { panic!("{page:?}") };
+    let Response::Operations(OperationResponse::JobPage(mut page)) = page else { panic!("{page:?}") };
     use meshvm_protocol::JobEntry::{History, Program, ProgramIds};
     page.entries.retain(|entry| !matches!(entry, History(_)));
     assert!(matches!(page.entries[..], [Program(..), ProgramIds(..)]), "{page:?}");

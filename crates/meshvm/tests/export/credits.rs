@@ -6,8 +6,8 @@ use std::time::Duration;
 use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{Client, ClientOptions};
 use meshvm_protocol::{
-    CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutRequest, CutScope, CutSettings, JobNumber, Request, RequestError,
-    Response, ShardId, ShardRequest,
+    CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutRequest, CutScope, CutSettings, JobNumber, OperationRequest,
+    Request, RequestError, Response, ShardId, ShardRequest,
 };
 use meshvm_transport::Connection;
 use serde_json::json;
@@ -96,9 +96,15 @@ impl Bank {
     /// Makes `shard` defer accesses however long `action` takes, by a succession of cuts that do not start.
     pub(crate) fn defer_accesses<T>(&self, shard: ShardId, action: impl FnOnce() -> T) -> T {
         let (runtime, client) = (&self.runtime, &self.client);
-        let send_request = |clock: u32, request| {
-            runtime.block_on(client.send_request(shard, ShardRequest::Cut(CutId(clock.into()), request))).unwrap()
-        };
+        let send_request =
+            |clock: u32, request| {
+                runtime
+                    .block_on(client.send_request(
+                        shard,
+                        ShardRequest::Operations(OperationRequest::Cut(CutId(clock.into()), request)),
+                    ))
+                    .unwrap()
+            };
         let open_cut = |clock| {
             let settings = CutSettings { clock, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
             send_request(clock, CutRequest::Open(settings, CutScope::Records))

@@ -5,8 +5,8 @@ use std::io::{BufRead, BufReader, Read};
 use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_protocol::{
     CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, CutSettings, HistoryRequest,
-    HistoryResponse, JobCursor, JobEntry, JobEvent, JobPhase, ProgramState, RequestError, Response, ShardId,
-    ShardRequest, UndoMode, UndoRequest,
+    HistoryResponse, JobCursor, JobEntry, JobEvent, JobPhase, JobRequest, JobResponse, OperationRequest,
+    OperationResponse, ProgramState, RequestError, Response, ShardId, ShardRequest, UndoMode, UndoRequest,
 };
 use serde_json::json;
 
@@ -28,8 +28,10 @@ fn backup_does_not_page_through_what_follows_its_cut() {
     bank.import_keys(4000);
     let shards = bank.client.map().all_shards().collect();
     let id = bank.run_rounds_on(shards, CutOpener::new(CutId(1), CutScope::RecordsAndJobs, CUT_TIMEOUT_MAX));
-    let read_page = |cursor| match bank.send_request(FIRST_SHARD, ShardRequest::Cut(id, CutRequest::ReadJobs(cursor))) {
-        Ok(Response::JobPage(page)) => page,
+    let read_page = |cursor| match bank
+        .send_request(FIRST_SHARD, ShardRequest::Operations(OperationRequest::Cut(id, CutRequest::ReadJobs(cursor))))
+    {
+        Ok(Response::Operations(OperationResponse::JobPage(page))) => page,
         response => panic!("{response:?}"),
     };
     let first_page = read_page(JobCursor::default());
@@ -49,12 +51,14 @@ fn undo_ends_although_more_than_a_page_is_written_between_its_requests() {
     let bank = Bank::start_with_shards(1);
     bank.run_credit("credits", "0").assert_success();
     let job = bank.get_job_number("credits");
-    bank.send_request(FIRST_SHARD, ShardRequest::CloseJob { job }).unwrap();
+    bank.send_request(FIRST_SHARD, ShardRequest::Jobs(JobRequest::CloseJob { job })).unwrap();
     let request = UndoRequest { jobs: vec![job], mode: UndoMode::Revert, start_after: None, page_bytes: 10_000 };
     let has_ended = (0..10).any(|_| {
         bank.import_keys(1000);
-        match bank.send_request(FIRST_SHARD, ShardRequest::History(HistoryRequest::Undo(request.clone()))) {
-            Ok(Response::History(HistoryResponse::Undo(page))) => !page.has_more,
+        match bank
+            .send_request(FIRST_SHARD, ShardRequest::Jobs(JobRequest::History(HistoryRequest::Undo(request.clone()))))
+        {
+            Ok(Response::Jobs(JobResponse::History(HistoryResponse::Undo(page)))) => !page.has_more,
             response => panic!("{response:?}"),
         }
     });
@@ -70,9 +74,9 @@ fn purge_ends_although_more_than_a_part_is_imported_between_its_requests() {
     bank.import_keys(7000);
     for (job_id, request_count_max) in [("newer", 4), ("older", 10)] {
         let job = bank.get_job_number(job_id);
-        bank.send_request(FIRST_SHARD, ShardRequest::CloseJob { job }).unwrap();
+        bank.send_request(FIRST_SHARD, ShardRequest::Jobs(JobRequest::CloseJob { job })).unwrap();
         let has_ended = (0..request_count_max).any(|_| {
-            let response = bank.send_request_once(FIRST_SHARD, &ShardRequest::PurgeJob { job });
+            let response = bank.send_request_once(FIRST_SHARD, &ShardRequest::Jobs(JobRequest::PurgeJob { job }));
             // Small blocks, so that a part exceeds its size by little.
             (0..6).filter(|_| is_busy(&response)).for_each(|_| bank.import_keys(1200));
             response == Response::Done
@@ -89,17 +93,19 @@ fn half_purged_job_refuses_reads_of_its_inputs_also_after_a_restart() {
     bank.write_lines("inputs.jsonl", (0..2000).map(|index| json!({"id": index, "input": index})));
     assert_eq!(bank.run_command("run fail.py --job-id failed --inputs inputs.jsonl").code, Some(1));
     let job = bank.get_job_number("failed");
-    bank.send_request(FIRST_SHARD, ShardRequest::CloseJob { job }).unwrap();
+    bank.send_request(FIRST_SHARD, ShardRequest::Jobs(JobRequest::CloseJob { job })).unwrap();
     let read_inputs = || {
         let program_ids = (0..2000).map(|index| index.to_string()).collect();
         bank.runtime.block_on(
             bank.connect_client(TIMEOUT / 6)
-                .send_request(FIRST_SHARD, ShardRequest::ReadRetainedInputs { job, program_ids }),
+                .send_request(FIRST_SHARD, ShardRequest::Jobs(JobRequest::ReadRetainedInputs { job, program_ids })),
         )
     };
     read_inputs().unwrap();
     let mut part_count = 0;
-    while let Response::Error(error) = bank.send_request_once(FIRST_SHARD, &ShardRequest::PurgeJob { job }) {
+    while let Response::Error(error) =
+        bank.send_request_once(FIRST_SHARD, &ShardRequest::Jobs(JobRequest::PurgeJob { job }))
+    {
         assert!(matches!(error, RequestError::Busy { .. }), "{error}");
         if error.to_string().contains("are deleted so far") {
             part_count += 1;
@@ -132,7 +138,8 @@ fn shard_defers_cancellations_while_a_cut_is_starting() {
     let bank = Bank::start_with_shards(1);
     bank.run_credit("credits", "0").assert_success();
     let job = bank.get_job_number("credits");
-    for request in [ShardRequest::CancelJob { job }, ShardRequest::CloseJob { job }] {
+    for request in [ShardRequest::Jobs(JobRequest::CancelJob { job }), ShardRequest::Jobs(JobRequest::CloseJob { job })]
+    {
         let response = bank.defer_accesses(FIRST_SHARD, || bank.send_request_once(FIRST_SHARD, &request));
         assert!(is_busy(&response), "{response:?}");
     }
@@ -149,7 +156,9 @@ fn backup_has_no_result_of_a_cancellation_that_its_catalog_lacks() {
     )
     .assert_success();
     let (job, shards) = (bank.get_job_number("endless"), [ShardId::METADATA, FIRST_SHARD]);
-    let send_cut_request = |shard, request| bank.send_request(shard, ShardRequest::Cut(CutId(1), request)).unwrap();
+    let send_cut_request = |shard, request| {
+        bank.send_request(shard, ShardRequest::Operations(OperationRequest::Cut(CutId(1), request))).unwrap()
+    };
     let settings = CutSettings { clock: 100, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
     for shard in shards {
         send_cut_request(shard, CutRequest::Open(settings, CutScope::RecordsAndJobs));
@@ -157,7 +166,7 @@ fn backup_has_no_result_of_a_cancellation_that_its_catalog_lacks() {
     send_cut_request(ShardId::METADATA, CutRequest::Start);
     // The two requests of `job cancel`.
     bank.runtime.block_on(bank.client.update_job("endless", JobEvent::Advance(JobPhase::Cancelled))).unwrap();
-    if !is_busy(&bank.send_request_once(FIRST_SHARD, &ShardRequest::CancelJob { job })) {
+    if !is_busy(&bank.send_request_once(FIRST_SHARD, &ShardRequest::Jobs(JobRequest::CancelJob { job }))) {
         assert_eq!(bank.run_command("job results endless").parse_json_lines().len(), 10);
     }
     send_cut_request(FIRST_SHARD, CutRequest::Start);
@@ -166,7 +175,9 @@ fn backup_has_no_result_of_a_cancellation_that_its_catalog_lacks() {
 
     let (mut phases, mut states) = (Vec::new(), Vec::new());
     for shard in shards {
-        let Response::JobPage(page) = send_cut_request(shard, CutRequest::ReadJobs(JobCursor::default())) else {
+        let Response::Operations(OperationResponse::JobPage(page)) =
+            send_cut_request(shard, CutRequest::ReadJobs(JobCursor::default()))
+        else {
             panic!()
         };
         for entry in page.entries {
@@ -222,7 +233,8 @@ fn dry_run_of_an_undo_waits_for_an_atomic_program_that_has_written_the_record() 
     // The shard cannot tell this program from one whose decision is in transit.
     let jobs = vec![bank.get_job_number("credits")];
     let request = UndoRequest { jobs, mode: UndoMode::DryRun, start_after: None, page_bytes: 10_000 };
-    let response = bank.send_request_once(FIRST_SHARD, &ShardRequest::History(HistoryRequest::Undo(request)));
+    let response =
+        bank.send_request_once(FIRST_SHARD, &ShardRequest::Jobs(JobRequest::History(HistoryRequest::Undo(request))));
     assert!(is_busy(&response), "{response:?}");
     bank.run_command("job cancel hold").assert_success();
     bank.run_command("job undo credits --dry-run").assert_success();
@@ -236,8 +248,10 @@ fn history_of_a_large_stop_has_bounded_blocks() {
     let (jobs, mut cursor, mut lengths) = (vec![bank.get_job_number("fill")], Some(Default::default()), Vec::new());
     while let Some(next) = cursor {
         let request = HistoryRequest::ReadWrites { jobs: jobs.clone(), cursor: next, is_finished: true };
-        let response = bank.send_request(FIRST_SHARD, ShardRequest::History(request));
-        let Ok(Response::History(HistoryResponse::Writes { blocks, next_cursor })) = response else { panic!() };
+        let response = bank.send_request(FIRST_SHARD, ShardRequest::Jobs(JobRequest::History(request)));
+        let Ok(Response::Jobs(JobResponse::History(HistoryResponse::Writes { blocks, next_cursor }))) = response else {
+            panic!()
+        };
         lengths.extend(blocks.iter().map(|block| block.writes.len()));
         cursor = next_cursor;
     }

@@ -2,15 +2,15 @@
 
 use meshvm_admin::ClusterOptions;
 use meshvm_protocol::{
-    BackupId, JobEntry, JobNumber, LaunchedProgram, RestorePhase, RestoreRequest, RestoreRun, RestoreScope,
-    RestoredResult, ShardId, ShardRequest, Status,
+    BackupId, JobEntry, JobNumber, LaunchedProgram, OperationRequest, RestorePhase, RestoreRequest, RestoreRun,
+    RestoreScope, RestoredResult, ShardId, ShardRequest, Status,
 };
 
 use crate::Bank;
 use crate::restore_repeats::MemoryBackup;
 
 fn send_restore_request(bank: &Bank, shard: ShardId, request: RestoreRequest) {
-    bank.send_request(shard, ShardRequest::Restore(BackupId(1), request)).unwrap();
+    bank.send_request(shard, ShardRequest::Operations(OperationRequest::Restore(BackupId(1), request))).unwrap();
 }
 
 fn start_with_partial_catalog() -> Bank {

@@ -4,7 +4,9 @@ use std::fmt::Debug;
 
 use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::CallOptions;
-use meshvm_protocol::{Record, Response, ShardId, ShardRequest};
+use meshvm_protocol::{
+    CatalogRequest, JobRequest, JobResponse, Record, RecordRequest, Response, ShardId, ShardRequest,
+};
 
 use crate::Bank;
 use crate::credits::FIRST_SHARD;
@@ -41,7 +43,7 @@ impl Bank {
         self.defer_accesses(shard, || {
             let mut restore = self.test.spawn_client(&["restore", backup, "--overwrite"]);
             let has_begun = || {
-                self.send_request(ShardId::METADATA, ShardRequest::GetRetention)
+                self.send_request(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetRetention))
                     .is_err_and(|error| error.to_string().contains("incomplete restore"))
                     && is_due()
             };
@@ -70,7 +72,10 @@ fn client_of_a_replaced_cluster_does_not_reach_the_job_that_has_its_job_number()
     bank.run_credit("other", "0").assert_success();
 
     bank.call_credit("lost", "2").unwrap_err();
-    for request in [ShardRequest::CloseJob { job }, ShardRequest::ReadResults { job, first_index: 0 }] {
+    for request in [
+        ShardRequest::Jobs(JobRequest::CloseJob { job }),
+        ShardRequest::Jobs(JobRequest::ReadResults { job, first_index: 0 }),
+    ] {
         assert_refused(bank.send_request(FIRST_SHARD, request), "was replaced");
     }
     bank.run_credit("other", "1").assert_success();
@@ -84,9 +89,15 @@ fn client_of_a_replaced_cluster_launches_nothing_before_or_during_the_restore() 
     bank.call_credit("credits", "1").unwrap();
     let backup = bank.create_backup("backup");
     let job = bank.get_job_number("credits");
-    let response = bank.send_request(FIRST_SHARD, ShardRequest::GetJobDefinition { job });
-    let Ok(Response::JobDefinition(definition)) = response else { panic!("{response:?}") };
-    let launch = ShardRequest::Launch { job, definition, launches: Vec::new(), run_id: None, planned_count: 0 };
+    let response = bank.send_request(FIRST_SHARD, ShardRequest::Jobs(JobRequest::GetJobDefinition { job }));
+    let Ok(Response::Jobs(JobResponse::JobDefinition(definition))) = response else { panic!("{response:?}") };
+    let launch = ShardRequest::Jobs(JobRequest::Launch {
+        job,
+        definition,
+        launches: Vec::new(),
+        run_id: None,
+        planned_count: 0,
+    });
     let assert_excluded = |program_id| {
         bank.call_credit("credits", program_id).unwrap_err();
         assert_refused(bank.send_request(FIRST_SHARD, launch.clone()), "was replaced");
@@ -174,8 +185,10 @@ fn restore_of_records_closes_the_imports_of_its_predecessors() {
     bank.run_command("restore backup --overwrite").assert_success();
     bank.run_credit("credits", "1").assert_success();
     let records = vec![Record { partition: "ada".into(), key: "balance".into(), value: meshvm_document::NIL.into() }];
-    let outcome =
-        bank.send_request(FIRST_SHARD, ShardRequest::Import { import_id, batch_index: 0, known_index: 0, records });
+    let outcome = bank.send_request(
+        FIRST_SHARD,
+        ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index: 0, records }),
+    );
     assert!(outcome.is_err(), "{outcome:?}");
     assert_eq!(bank.get_cents(), Some(2));
 }
@@ -189,7 +202,8 @@ fn interrupted_restore_of_records_excludes_jobs_calls_imports_and_backups() {
     let job = bank.get_job_number("credits");
     let mut program_ids = (2..100).map(|index| index.to_string());
     let program_id = &program_ids.find(|id| bank.client.map().locate_program(job, id) == FIRST_SHARD).unwrap();
-    let refuses_imports = || bank.send_request(FIRST_SHARD, ShardRequest::OpenImport { nonce: 0 }).is_err();
+    let refuses_imports =
+        || bank.send_request(FIRST_SHARD, ShardRequest::Records(RecordRequest::OpenImport { nonce: 0 })).is_err();
     bank.interrupt_restore(&backup, ShardId(2), refuses_imports);
     bank.test.cluster.kill().unwrap();
     bank.test.cluster.start(TIMEOUT).unwrap();

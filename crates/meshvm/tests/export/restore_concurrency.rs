@@ -4,7 +4,9 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 
 use meshvm_admin::{ClusterOptions, wait_until};
-use meshvm_protocol::{BackupId, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, ShardId, ShardRequest};
+use meshvm_protocol::{
+    BackupId, OperationRequest, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, ShardId, ShardRequest,
+};
 
 use crate::Bank;
 use crate::credits::FIRST_SHARD;
@@ -24,7 +26,8 @@ impl Bank {
         let run = RestoreRun { number: 1, scope: RestoreScope::Records };
         for shard in [ShardId::METADATA, FIRST_SHARD] {
             let request = RestoreRequest::Advance(run, RestorePhase::Loading);
-            self.send_request(shard, ShardRequest::Restore(BackupId(1), request)).unwrap();
+            self.send_request(shard, ShardRequest::Operations(OperationRequest::Restore(BackupId(1), request)))
+                .unwrap();
         }
     }
 }

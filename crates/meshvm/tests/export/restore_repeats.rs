@@ -3,9 +3,9 @@
 use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{BackupBlock, ClientError, Source, StoredBackup};
 use meshvm_protocol::{
-    BackupId, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, Incarnation, JobEntry, JobNumber,
-    LaunchedProgram, ProgramState, Response, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, ShardId,
-    ShardRequest,
+    BackupId, CUT_TIMEOUT_MAX, ClusterRequest, CutId, CutOpener, CutRequest, CutScope, Incarnation, JobEntry,
+    JobNumber, JobRequest, JobResponse, LaunchedProgram, OperationRequest, OperationResponse, ProgramState, Response,
+    RestorePhase, RestoreRequest, RestoreRun, RestoreScope, ShardId, ShardRequest,
 };
 use serde_json::{Value, json};
 
@@ -27,7 +27,7 @@ impl Bank {
     /// Sends the requests with which the first restore of the cluster enters `phase`.
     fn advance_restore(&self, backup: &str, scope: RestoreScope, phase: RestorePhase) -> meshvm_client::Result<()> {
         let request = RestoreRequest::Advance(RestoreRun { number: 1, scope }, phase);
-        let request = ShardRequest::Restore(read_backup_id(backup), request);
+        let request = ShardRequest::Operations(OperationRequest::Restore(read_backup_id(backup), request));
         self.client.map().all_shards().try_for_each(|shard| self.send_request(shard, request.clone()).map(drop))
     }
 
@@ -37,8 +37,10 @@ impl Bank {
         bank.advance_restore(backup, RestoreScope::RecordsAndJobs, RestorePhase::Loading).unwrap();
         bank.load_catalog(source, backup);
         let run = RestoreRun { number: 1, scope: RestoreScope::RecordsAndJobs };
-        let request =
-            ShardRequest::Restore(read_backup_id(backup), RestoreRequest::Advance(run, RestorePhase::Complete));
+        let request = ShardRequest::Operations(OperationRequest::Restore(
+            read_backup_id(backup),
+            RestoreRequest::Advance(run, RestorePhase::Complete),
+        ));
         for &shard in completed_shards {
             bank.send_request(shard, request.clone()).unwrap();
         }
@@ -48,13 +50,20 @@ impl Bank {
     fn load_catalog(&self, source: &Bank, backup: &str) {
         let opener = CutOpener::new(CutId(1), CutScope::RecordsAndJobs, CUT_TIMEOUT_MAX);
         let cut = source.run_rounds_on(source.client.map().all_shards().collect(), opener);
-        let request = ShardRequest::Cut(cut, CutRequest::ReadJobs(Default::default()));
-        let Ok(Response::JobPage(page)) = source.send_request(ShardId::METADATA, request) else { panic!() };
+        let request = ShardRequest::Operations(OperationRequest::Cut(cut, CutRequest::ReadJobs(Default::default())));
+        let Ok(Response::Operations(OperationResponse::JobPage(page))) =
+            source.send_request(ShardId::METADATA, request)
+        else {
+            panic!()
+        };
         let entries = page.entries.into_iter().filter_map(|entry| match entry {
             JobEntry::Catalog(entry) => Some(entry),
             _ => None,
         });
-        let request = ShardRequest::Restore(read_backup_id(backup), RestoreRequest::LoadCatalog(entries.collect()));
+        let request = ShardRequest::Operations(OperationRequest::Restore(
+            read_backup_id(backup),
+            RestoreRequest::LoadCatalog(entries.collect()),
+        ));
         self.send_request(ShardId::METADATA, request).unwrap();
     }
 
@@ -162,7 +171,11 @@ fn restore_that_a_shard_has_returned_to_can_be_abandoned() {
         (0, 2, RestorePhase::Complete),
     ] {
         let request = RestoreRequest::Advance(RestoreRun { number, scope: RestoreScope::Records }, phase);
-        bank.send_request(ShardId(shard), ShardRequest::Restore(BackupId(2 - number), request)).unwrap();
+        bank.send_request(
+            ShardId(shard),
+            ShardRequest::Operations(OperationRequest::Restore(BackupId(2 - number), request)),
+        )
+        .unwrap();
     }
     bank.run_command("restore --abandon").assert_success();
     bank.run_credit("credits", "0").assert_success();
@@ -174,8 +187,9 @@ fn restart_between_two_incarnations() -> (Bank, Bank, String) {
     source.import_partitions("restored");
     let backup = source.create_backup("backup");
     let advance = RestoreRequest::Advance(RestoreRun { number: 1, ..Default::default() }, RestorePhase::Loading);
-    let recover = ShardRequest::Recover { incarnation: Incarnation(1), step: Default::default() };
-    for request in [ShardRequest::Restore(read_backup_id(&backup), advance), recover] {
+    let recover =
+        ShardRequest::Cluster(ClusterRequest::Recover { incarnation: Incarnation(1), step: Default::default() });
+    for request in [ShardRequest::Operations(OperationRequest::Restore(read_backup_id(&backup), advance)), recover] {
         target.send_request(ShardId::METADATA, request).unwrap();
     }
     let cluster = &target.test.cluster;
@@ -200,8 +214,9 @@ fn interrupted_abandon_completes_after_a_restart() {
     // The command stalls once it has sent an incarnation to the data shards that still have a quorum.
     cluster.nodes()[3..].iter().for_each(|node| node.kill().unwrap());
     let has_incarnation = || {
-        let response = bank.send_request(ShardId(6), ShardRequest::GetJobProgress { job: JobNumber(1) });
-        Ok(matches!(response, Ok(Response::JobProgress(progress)) if progress.is_abandoned))
+        let response =
+            bank.send_request(ShardId(6), ShardRequest::Jobs(JobRequest::GetJobProgress { job: JobNumber(1) }));
+        Ok(matches!(response, Ok(Response::Jobs(JobResponse::JobProgress(progress))) if progress.is_abandoned))
     };
     let abandon = bank.runtime.spawn({
         let client = bank.client.clone();
@@ -246,7 +261,7 @@ fn repeat_needs_overwrite_if_programs_may_have_written_to_a_loading_shard() {
     let steps = bank.client.map().all_shards().map(|shard| (shard, RestorePhase::Loading));
     for (shard, phase) in steps.chain([ShardId::METADATA, home].map(|shard| (shard, RestorePhase::Complete))) {
         let request = RestoreRequest::Advance(RestoreRun { number: 1, scope: RestoreScope::Records }, phase);
-        bank.send_request(shard, ShardRequest::Restore(id, request)).unwrap();
+        bank.send_request(shard, ShardRequest::Operations(OperationRequest::Restore(id, request))).unwrap();
     }
     let is_at_home = |id: &u32| bank.client.map().locate_program(JobNumber(1), &id.to_string()) == home;
     let program_id = (0..100).find(is_at_home).unwrap();
@@ -304,8 +319,12 @@ fn repeat_after_a_later_job_loads_the_lost_results_and_history() {
     let backup = source.create_backup("backup");
     let bank = Bank::start_with_outdated_shards(&source, &backup, &[ShardId::METADATA]);
     bank.abandon_jobs();
-    let request = ShardRequest::GetJobDefinition { job: JobNumber(1) };
-    let Ok(Response::JobDefinition(Some(definition))) = bank.send_request(ShardId::METADATA, request) else { panic!() };
+    let request = ShardRequest::Jobs(JobRequest::GetJobDefinition { job: JobNumber(1) });
+    let Ok(Response::Jobs(JobResponse::JobDefinition(Some(definition)))) =
+        bank.send_request(ShardId::METADATA, request)
+    else {
+        panic!()
+    };
     bank.runtime.block_on(bank.client.create_job("later", definition)).unwrap();
     bank.test.run_client(&["restore", &backup, "--overwrite"]).assert_success();
     for command in ["job results credits", "job changes credits"] {
@@ -321,8 +340,10 @@ fn repeat_skips_the_queued_programs_of_a_deleted_job() {
     let path = source.create_backup("backup");
     let mut backup = MemoryBackup::read(&source, read_backup_id(&path));
     let job = source.get_job_number("credits");
-    let request = ShardRequest::GetJobDefinition { job };
-    let Ok(Response::JobDefinition(Some(definition))) = source.send_request(ShardId::METADATA, request) else {
+    let request = ShardRequest::Jobs(JobRequest::GetJobDefinition { job });
+    let Ok(Response::Jobs(JobResponse::JobDefinition(Some(definition)))) =
+        source.send_request(ShardId::METADATA, request)
+    else {
         panic!()
     };
     backup.entries.push(JobEntry::Definition(job, definition));

@@ -6,8 +6,9 @@ use futures_util::FutureExt;
 use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{JobRetry, Result, Source, StoredBackup};
 use meshvm_protocol::{
-    BackupId, HistoryRequest, HistoryResponse, Incarnation, JobEntry, JobEvent, JobNumber, JobPhase, LaunchedProgram,
-    ProgramState, RecoveryStep, Response, ShardId, ShardRequest, SubmissionKey, SubmissionOpening, SubmissionRequest,
+    BackupId, CatalogRequest, ClusterRequest, HistoryRequest, HistoryResponse, Incarnation, JobEntry, JobEvent,
+    JobNumber, JobPhase, JobRequest, JobResponse, LaunchedProgram, ProgramState, RecoveryStep, Response, ShardId,
+    ShardRequest, SubmissionKey, SubmissionOpening, SubmissionRequest,
 };
 use serde_json::json;
 
@@ -205,14 +206,17 @@ fn changes_of_a_job_with_a_lost_retry_are_complete_or_refused() {
 impl Bank {
     /// Has the effect of a first recovery that loses nothing.
     pub(crate) fn abandon_jobs(&self) {
-        let recover = ShardRequest::Recover { incarnation: Incarnation(1), step: RecoveryStep::DropLocks };
+        let recover = ShardRequest::Cluster(ClusterRequest::Recover {
+            incarnation: Incarnation(1),
+            step: RecoveryStep::DropLocks,
+        });
         self.client.map().all_shards().for_each(|shard| _ = self.send_request(shard, recover.clone()).unwrap());
     }
 
     fn count_jobs_with_history(&self) -> usize {
-        let request = ShardRequest::History(HistoryRequest::ListOtherJobs { job: JobNumber(0) });
+        let request = ShardRequest::Jobs(JobRequest::History(HistoryRequest::ListOtherJobs { job: JobNumber(0) }));
         let list_jobs = |shard| match self.send_request(shard, request.clone()) {
-            Ok(Response::History(HistoryResponse::Jobs(jobs))) => jobs,
+            Ok(Response::Jobs(JobResponse::History(HistoryResponse::Jobs(jobs)))) => jobs,
             response => panic!("{response:?}"),
         };
         self.client.map().data_shards().flat_map(list_jobs).collect::<HashSet<_>>().len()
@@ -600,7 +604,8 @@ fn start_with_retry_without_ids() -> Bank {
         retry_claim: plan.options.retry_claim,
     };
     let (job_name, request) = (plan.options.job_id.unwrap(), SubmissionRequest::Open(opening.into()));
-    bank.send_request(ShardId::METADATA, ShardRequest::Submission { job_name, request }).unwrap();
+    bank.send_request(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::Submission { job_name, request }))
+        .unwrap();
     bank.abandon_jobs();
     bank
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use meshvm_client::{Client, ClientOptions};
-use meshvm_protocol::{JobNumber, RequestError, ShardId, ShardRequest};
+use meshvm_protocol::{JobNumber, JobRequest, RequestError, ShardId, ShardRequest};
 use meshvm_transport::Credentials;
 use serde_json::json;
 
@@ -25,7 +25,7 @@ fn deletion_that_ended_nodes_is_completed() {
     let options = ClientOptions { credentials, request_timeout: TIMEOUT / 6, ..Default::default() };
     let client = runtime.block_on(Client::connect(&addresses, options)).unwrap();
     let program_ids = (0..2000).map(|index| index.to_string()).collect();
-    let request = ShardRequest::ReadRetainedInputs { job: JobNumber(1), program_ids };
+    let request = ShardRequest::Jobs(JobRequest::ReadRetainedInputs { job: JobNumber(1), program_ids });
     let error = runtime.block_on(client.send_request(ShardId(1), request)).unwrap_err();
     assert_eq!(error.to_string(), RequestError::JobDeleted.to_string());
     cluster.run_client("job delete nightly --yes").assert_success();

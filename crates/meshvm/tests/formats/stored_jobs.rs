@@ -6,7 +6,7 @@ use std::path::Path;
 
 use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::Client;
-use meshvm_protocol::{Response, ShardId, ShardRequest, SubmissionRequest};
+use meshvm_protocol::{CatalogRequest, CatalogResponse, Response, ShardId, ShardRequest, SubmissionRequest};
 use serde_json::json;
 
 use crate::RestoredCluster;
@@ -210,10 +210,13 @@ fn job_of_format_version_2_that_waits_for_results_keeps_the_job_of_its_inputs() 
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::connect(&[cluster.cluster.nodes()[0].address.clone()], Default::default()).await.unwrap();
         let send_request = |request| {
-            client.send_request(ShardId::METADATA, ShardRequest::Submission { job_name: "second".to_owned(), request })
+            client.send_request(
+                ShardId::METADATA,
+                ShardRequest::Catalog(CatalogRequest::Submission { job_name: "second".to_owned(), request }),
+            )
         };
         let response = send_request(SubmissionRequest::List { is_closed: false, start_after: None }).await;
-        let Ok(Response::Submissions(submissions)) = response else { panic!("{response:?}") };
+        let Ok(Response::Catalog(CatalogResponse::Submissions(submissions))) = response else { panic!("{response:?}") };
         send_request(SubmissionRequest::Close { key: submissions[0].key, launched_count: None }).await.unwrap();
     });
     let deletion = cluster.run_client(&["job", "delete", "--older-than=0s", "--dry-run", "--json"]).assert_success();

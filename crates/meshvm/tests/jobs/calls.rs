@@ -6,7 +6,7 @@ use std::task::Poll;
 
 use meshvm_admin::wait_until;
 use meshvm_client::ClientError;
-use meshvm_protocol::{JobEvent, JobPhase, RequestError, ShardRequest};
+use meshvm_protocol::{JobEvent, JobPhase, JobRequest, RequestError, ShardRequest};
 use serde_json::{Value, json};
 
 use crate::lifecycle::connect_client;
@@ -114,7 +114,9 @@ fn call_does_not_return_a_replaced_result_while_its_job_is_deleted() {
         let deletion = || JobEvent::Advance(JobPhase::Deleting);
         let retry_id = client.update_job("a", deletion()).await.unwrap().retries[0].name.clone();
         let job = client.update_job(&retry_id, deletion()).await.unwrap().number;
-        for request in [ShardRequest::CloseJob { job }, ShardRequest::PurgeJob { job }] {
+        for request in
+            [ShardRequest::Jobs(JobRequest::CloseJob { job }), ShardRequest::Jobs(JobRequest::PurgeJob { job })]
+        {
             client.send_request(client.map().locate_program(job, "1"), request).await.unwrap();
         }
     });
@@ -141,7 +143,9 @@ fn trace_and_profile_do_not_omit_a_retry_while_their_job_is_deleted() {
             let deletion = || JobEvent::Advance(JobPhase::Deleting);
             let retry_id = client.update_job(job_id, deletion()).await.unwrap().retries[0].name.clone();
             let job = client.update_job(&retry_id, deletion()).await.unwrap().number;
-            for request in [ShardRequest::CloseJob { job }, ShardRequest::PurgeJob { job }] {
+            for request in
+                [ShardRequest::Jobs(JobRequest::CloseJob { job }), ShardRequest::Jobs(JobRequest::PurgeJob { job })]
+            {
                 client.send_request(client.map().locate_program(job, "1"), request).await.unwrap();
             }
             let trace = if let Some(trace) = early_trace { trace } else { trace.await };

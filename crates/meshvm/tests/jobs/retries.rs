@@ -4,8 +4,8 @@ use futures_util::FutureExt;
 use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{Client, JobRetry};
 use meshvm_protocol::{
-    IdBlock, IdList, IdUpload, Response, RetryClaim, ShardId, ShardRequest, Status, SubmissionKey, SubmissionOpening,
-    SubmissionRequest,
+    CatalogRequest, IdBlock, IdList, IdUpload, JobRequest, JobResponse, Response, RetryClaim, ShardId, ShardRequest,
+    Status, SubmissionKey, SubmissionOpening, SubmissionRequest,
 };
 use serde_json::json;
 
@@ -165,8 +165,8 @@ fn retry_without_recorded_ids_is_resumed_with_later_failures() {
     let client = runtime.block_on(Client::connect(&addresses, Default::default())).unwrap();
     let job = runtime.block_on(client.get_job("a")).unwrap();
     let query_catalog = |request| runtime.block_on(client.send_request(ShardId::METADATA, request));
-    let Ok(Response::JobDefinition(Some(definition))) =
-        query_catalog(ShardRequest::GetJobDefinition { job: job.number })
+    let Ok(Response::Jobs(JobResponse::JobDefinition(Some(definition)))) =
+        query_catalog(ShardRequest::Jobs(JobRequest::GetJobDefinition { job: job.number }))
     else {
         panic!("job a has no definition");
     };
@@ -198,8 +198,9 @@ fn retry_without_recorded_ids_is_resumed_with_later_failures() {
             replaced_counts: Some([(Status::Failed, 10)].into()),
         }),
     };
-    let submit_request =
-        |request| query_catalog(ShardRequest::Submission { job_name: "a-retry-1".to_owned(), request });
+    let submit_request = |request| {
+        query_catalog(ShardRequest::Catalog(CatalogRequest::Submission { job_name: "a-retry-1".to_owned(), request }))
+    };
     submit_request(SubmissionRequest::Open(opening.clone().into())).unwrap();
     let command = r#"run counter.py --job-id a --id 0020 --input {"stop_count":1} --max-hops 4000000000"#;
     assert_eq!(run_command(&cluster, &format!("{command} --detach")).code, Some(0));

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use meshvm_admin::{ClusterOptions, LocalCluster, wait_until};
-use meshvm_protocol::{NodeId, Request, RequestError, Response, ShardId, ShardRequest};
+use meshvm_protocol::{ClusterResponse, NodeId, RecordRequest, Request, RequestError, Response, ShardId, ShardRequest};
 use meshvm_transport::{Connection, Credentials, create_credentials};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -99,13 +99,16 @@ fn revocation_reaches_open_connections_gateways_and_restarted_nodes() {
         runtime.block_on(Connection::connect(&test.cluster.get_node(NodeId(node)).address, Some(&credentials)))
     };
     let is_write_forbidden = |connection: &Connection| {
-        let request = Request::Forward(NodeId(2), ShardId(1), ShardRequest::OpenImport { nonce: 1 });
+        let request =
+            Request::Forward(NodeId(2), ShardId(1), ShardRequest::Records(RecordRequest::OpenImport { nonce: 1 }));
         matches!(runtime.block_on(connection.call(request)).unwrap(), Response::Error(RequestError::Forbidden(_)))
     };
     let reader_connection = open_connection(5, &reader).unwrap();
     assert!(is_write_forbidden(&reader_connection));
     let map = runtime.block_on(reader_connection.call(Request::GetClusterMap)).unwrap();
-    assert!(matches!(map, Response::ClusterMap(map) if map.tokens.valid.is_empty() && map.version == 2));
+    assert!(
+        matches!(map, Response::Cluster(ClusterResponse::ClusterMap(map)) if map.tokens.valid.is_empty() && map.version == 2)
+    );
     let connections = Vec::from_iter((1..=6).map(|node| open_connection(node, &writer).unwrap()));
     assert!(!connections.iter().any(is_write_forbidden));
 

@@ -2,7 +2,7 @@
 
 use meshvm_admin::ClusterOptions;
 use meshvm_client::{Client, ClientOptions};
-use meshvm_protocol::{Record, Response, ShardRequest};
+use meshvm_protocol::{Record, RecordRequest, RecordResponse, Response, ShardRequest};
 use serde_json::{Value, json};
 
 use crate::imports::{format_record, lock_record, run_command};
@@ -74,13 +74,17 @@ fn repeated_batch_does_not_undo_a_later_write() {
     let client = runtime.block_on(Client::connect(&addresses, ClientOptions::default())).unwrap();
     let send_request =
         |request| runtime.block_on(client.send_request(client.map().locate_partition("p"), request)).unwrap();
-    let Response::ImportOpened { import_id } = send_request(ShardRequest::OpenImport { nonce: 0 }) else { panic!() };
+    let Response::Records(RecordResponse::ImportOpened { import_id }) =
+        send_request(ShardRequest::Records(RecordRequest::OpenImport { nonce: 0 }))
+    else {
+        panic!()
+    };
     let mut value = Vec::new();
     meshvm_document::encode_json(br#"{"x": 1, "y": 1}"#, &mut value).unwrap();
     let records = vec![Record { partition: "p".into(), key: "k".into(), value: value.into() }];
-    let request = ShardRequest::Merge { import_id, batch_index: 0, known_index: 0, records };
+    let request = ShardRequest::Records(RecordRequest::Merge { import_id, batch_index: 0, known_index: 0, records });
     send_request(request.clone());
     import_rows(&cluster, "--merge", [("k", json!({"x": 2}))]).assert_success();
-    assert!(matches!(send_request(request), Response::BatchImported { .. }));
+    assert!(matches!(send_request(request), Response::Records(RecordResponse::BatchImported { .. })));
     assert_eq!(run_command(&cluster, "get p k").parse_json(), json!({"x": 2, "y": 1}));
 }

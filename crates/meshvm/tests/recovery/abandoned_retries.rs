@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshvm_client::{Client, Inputs, JobRetry, Source};
-use meshvm_protocol::{JobEvent, Response, ShardRequest};
+use meshvm_protocol::{JobEvent, JobRequest, JobResponse, Response, ShardRequest};
 
 use crate::support::{TIMEOUT, TestCluster, send_request};
 use crate::{RECOVER, run_job, start_cluster, start_nodes, wait_for_lost_shards};
@@ -189,11 +189,11 @@ fn recovery_reports_although_jobs_are_deleted_meanwhile() {
     let client = runtime.block_on(Client::connect(&addresses, Default::default())).unwrap();
     // The report begins with the oldest job, and the deletions with the newest, as soon as every shard is recovered.
     let deletions = runtime.spawn(async move {
-        let request = ShardRequest::GetJobProgress { job: client.get_job("0").await.unwrap().number };
+        let request = ShardRequest::Jobs(JobRequest::GetJobProgress { job: client.get_job("0").await.unwrap().number });
         for shard in client.map().data_shards() {
             while !matches!(
                 tokio::time::timeout(Duration::from_millis(20), client.send_request(shard, request.clone())).await,
-                Ok(Ok(Response::JobProgress(progress))) if progress.is_abandoned
+                Ok(Ok(Response::Jobs(JobResponse::JobProgress(progress)))) if progress.is_abandoned
             ) {}
         }
         for index in (0..JOB_COUNT).rev() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshvm_protocol::{BATCH_BYTES, CutId, CutRequest, CutStatus, RequestError, Response, ShardId};
+use meshvm_protocol::{BATCH_BYTES, CutId, CutRequest, CutStatus, OperationResponse, RequestError, Response, ShardId};
 
 use super::job_pages::read_job_page;
 use crate::codec::decode;
@@ -91,7 +91,7 @@ fn handle_cut_request(
     match (request, clock) {
         (CutRequest::AwaitCapacity, _) if status.is_full => return capacity.map(|()| None),
         (CutRequest::Renew | CutRequest::RenewStalled | CutRequest::AwaitCapacity, _) => {
-            context.respond(request_id, Response::CutStatus(status));
+            context.respond(request_id, Response::Operations(OperationResponse::CutStatus(status)));
             return Ok(None);
         }
         (CutRequest::Read { partition_prefix, start_after, limit }, Some(clock)) if clock <= tail.get_cuts().clock => {
@@ -102,12 +102,22 @@ fn handle_cut_request(
                 return Ok(Some(PendingRequest { request_id, id, request, deadline }));
             }
             let bytes = records.iter().map(measure_record).sum();
-            tail.respond_after_commit(request_id, Response::CutPage { records, next }, bytes, context);
+            tail.respond_after_commit(
+                request_id,
+                Response::Operations(OperationResponse::CutPage { records, next }),
+                bytes,
+                context,
+            );
             return Ok(None);
         }
         (CutRequest::ReadJobs(cursor), Some(clock)) if tail.get_cuts().has_readable_jobs(id) => {
             let (page, bytes) = read_job_page(clock, cursor, status.history_end, shard, context)?;
-            tail.respond_after_commit(request_id, Response::JobPage(page), bytes, context);
+            tail.respond_after_commit(
+                request_id,
+                Response::Operations(OperationResponse::JobPage(page)),
+                bytes,
+                context,
+            );
             return Ok(None);
         }
         (CutRequest::Read { .. } | CutRequest::ReadJobs(_), _) => {
@@ -135,7 +145,7 @@ fn handle_cut_request(
         }
         (CutRequest::Open(..) | CutRequest::Start, _) => {}
     }
-    tail.respond_after_commit(request_id, Response::CutStatus(status), 0, context);
+    tail.respond_after_commit(request_id, Response::Operations(OperationResponse::CutStatus(status)), 0, context);
     Ok(None)
 }
 

@@ -4,8 +4,9 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    BackupId, CatalogEntry, JobPhase, JobRecord, LaunchedProgram, NAME_BYTES_MAX, RequestError, Response, RestorePhase,
-    RestoreRequest, RestoreScope, RestoreStatus, RestoredResult, RunPhase, ShardId, read_trace,
+    BackupId, CatalogEntry, CatalogResponse, JobPhase, JobRecord, LaunchedProgram, NAME_BYTES_MAX, OperationResponse,
+    RequestError, Response, RestorePhase, RestoreRequest, RestoreScope, RestoreStatus, RestoredResult, RunPhase,
+    ShardId, read_trace,
 };
 
 use super::job_pages::JOB_KEY_BYTES_MAX;
@@ -100,9 +101,9 @@ pub(crate) fn handle_restore_request(
         .is_some_and(|stored| stored.is_loading() && stored.incarnation.unwrap_or_default() != incarnation);
     let (mut writes, mut response) = (Memtable::default(), Response::Done);
     match request {
-        RestoreRequest::GetStatus => response = Response::RestoreStatus(status),
+        RestoreRequest::GetStatus => response = Response::Operations(OperationResponse::RestoreStatus(status)),
         RestoreRequest::CompareCatalog(entries) => {
-            response = Response::Jobs(compare_catalog(entries, &tail.read(shard))?)
+            response = Response::Catalog(CatalogResponse::Jobs(compare_catalog(entries, &tail.read(shard))?))
         }
         RestoreRequest::MarkIncompleteHistory(jobs) if !is_metadata => {
             mark_incomplete_jobs(vec![jobs], &mut writes, &tail.read(shard))?

@@ -11,8 +11,8 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use meshvm_protocol::{
-    BATCH_BYTES, HistoryResponse, KEY_BYTES_MAX, PARTITION_BYTES_MAX, REPLACED_BYTES_MAX, RecordCursor, RequestError,
-    Response, ShardId, UndoMode, UndoPage, UndoRequest,
+    BATCH_BYTES, HistoryResponse, JobResponse, KEY_BYTES_MAX, PARTITION_BYTES_MAX, REPLACED_BYTES_MAX, RecordCursor,
+    RequestError, Response, ShardId, UndoMode, UndoPage, UndoRequest,
 };
 
 use super::plan::{PlanUpdate, RecordPlan, Revert, advance_plan};
@@ -245,7 +245,7 @@ fn propose_page(
     writes.absorb(plan_writes);
     let held_bytes = REQUEST_OVERHEAD_BYTES + byte_count + 2 * writes.memory_bytes();
     let reservation = Some(context.memory.uncommitted_requests.reserve(held_bytes));
-    let completion = Completion::Respond(id, Response::History(HistoryResponse::Undo(page)));
+    let completion = Completion::Respond(id, Response::Jobs(JobResponse::History(HistoryResponse::Undo(page))));
     let proposal = Proposal { writes, completion, reservation, decision_clock: None };
     tail.propose_as(Writer::Undo(jobs[0]), proposal, shard, context, |_, writes| Command::Write(writes))?;
     Ok(None)

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
-use meshvm_protocol::{JobNumber, ProgramResult, RequestError, Response};
+use meshvm_protocol::{JobNumber, JobResponse, ProgramResult, RequestError, Response};
 
 use crate::context::Context;
 use crate::error::Result;
@@ -50,12 +50,15 @@ impl Calls {
         for indexes in [old.end..searched_indexes.end, searched_indexes.start..old.start] {
             let results = find_results(job, indexes, |id| id == program_id, shard, context)?;
             if !results.is_empty() {
-                context.respond(request, Response::Results(results, None));
+                context.respond(request, Response::Jobs(JobResponse::Results(results, None)));
                 return Ok(());
             }
         }
         if searched_indexes.start > 0 || searched_indexes.end < result_count {
-            context.respond(request, Response::CallPending { searched_indexes, history: context.get_history_id() });
+            context.respond(
+                request,
+                Response::Jobs(JobResponse::CallPending { searched_indexes, history: context.get_history_id() }),
+            );
         } else if shard.ledger.is_abandoned(job) {
             context.refuse(request, RequestError::JobAbandoned);
         } else {
@@ -71,17 +74,17 @@ impl Calls {
             let indexes = std::mem::replace(&mut calls.next_index, shard.count_results(job)?)..calls.next_index;
             for result in find_results(job, indexes, |id| calls.requests.contains_key(id), shard, context)? {
                 for request in calls.requests.remove(&result.program_id).unwrap_or_default() {
-                    context.respond(request, Response::Results(vec![result.clone()], None));
+                    context.respond(request, Response::Jobs(JobResponse::Results(vec![result.clone()], None)));
                 }
             }
             if context.now >= calls.deadline {
                 for request in std::mem::take(&mut calls.requests).into_values().flatten() {
                     context.respond(
                         request,
-                        Response::CallPending {
+                        Response::Jobs(JobResponse::CallPending {
                             searched_indexes: 0..calls.next_index,
                             history: context.get_history_id(),
-                        },
+                        }),
                     );
                 }
             }

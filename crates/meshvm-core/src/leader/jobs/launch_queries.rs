@@ -2,14 +2,16 @@
 
 use std::ops::ControlFlow;
 
-use meshvm_protocol::{JobNumber, LAUNCH_PAGE_LENGTH, LaunchSelection, NAME_BYTES_MAX, Response};
+use meshvm_protocol::{JobNumber, JobResponse, LAUNCH_PAGE_LENGTH, LaunchSelection, NAME_BYTES_MAX, Response};
 
 use crate::codec::decode;
 use crate::leader::failure::{Failure, check_length, create_invalid_failure};
 use crate::store::{TableReader, keys};
 
 pub(crate) fn read_definition(job: JobNumber, reader: &TableReader<'_>) -> Result<Response, Failure> {
-    Ok(Response::JobDefinition(reader.get_inline(&keys::encode_job_definition(job))?.map(decode).transpose()?))
+    Ok(Response::Jobs(JobResponse::JobDefinition(
+        reader.get_inline(&keys::encode_job_definition(job))?.map(decode).transpose()?,
+    )))
 }
 
 /// Returns pairs of a program id and the hash of its input.

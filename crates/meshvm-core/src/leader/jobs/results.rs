@@ -5,7 +5,9 @@
 
 use std::ops::{ControlFlow, Range};
 
-use meshvm_protocol::{BATCH_BYTES, JobNumber, LAUNCH_PAGE_LENGTH, PageOrigin, ProgramResult, RequestError, Response};
+use meshvm_protocol::{
+    BATCH_BYTES, JobNumber, JobResponse, LAUNCH_PAGE_LENGTH, PageOrigin, ProgramResult, RequestError, Response,
+};
 
 use crate::context::Context;
 use crate::error::{FatalError, Result};
@@ -85,7 +87,10 @@ impl Reader {
         } else {
             let history = context.get_history_id();
             let receipt = shard.create_receipt(&context.receipt_key, context.founding);
-            context.respond(self.request, Response::Results(results, Some(PageOrigin { history, receipt })));
+            context.respond(
+                self.request,
+                Response::Jobs(JobResponse::Results(results, Some(PageOrigin { history, receipt }))),
+            );
         }
         Ok(())
     }
@@ -104,13 +109,16 @@ pub(crate) fn find_result_end(
     }
     let progress = shard.read_progress(job)?;
     if progress.launched_count == launched_count || progress.launched_count == progress.finished_count() {
-        return Ok(Response::ResultEnd { end_index: progress.launched_count, pending_serials: 0..0 });
+        return Ok(Response::Jobs(JobResponse::ResultEnd {
+            end_index: progress.launched_count,
+            pending_serials: 0..0,
+        }));
     }
     if progress.is_abandoned {
         return Ok(Response::Error(RequestError::JobAbandoned));
     }
     let pending_serials = skip_finished_serials(job, pending_serials.unwrap_or(0..shard.ledger.next_serial), shard)?;
-    Ok(Response::ResultEnd { end_index: progress.finished_count(), pending_serials })
+    Ok(Response::Jobs(JobResponse::ResultEnd { end_index: progress.finished_count(), pending_serials }))
 }
 
 /// Advances `serials` to the first unfinished program of `job`, or past `LAUNCH_PAGE_LENGTH` programs of other jobs.

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    KEY_BYTES_MAX, OPEN_IMPORT_COUNT_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, RequestError, Response,
-    ShardId,
+    KEY_BYTES_MAX, OPEN_IMPORT_COUNT_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, RecordResponse, RequestError,
+    Response, ShardId,
 };
 
 use super::reads::measure_record;
@@ -52,7 +52,7 @@ pub(crate) struct ImportBatch {
     pub batch_index: u64,
     pub records: Vec<Record>,
     pub is_merge: bool,
-    /// See `ShardRequest::Import`.
+    /// See `RecordRequest::Import`.
     pub known_index: u64,
     /// How often this leader has refused the batch as outdated.
     pub refusal_count: u32,
@@ -209,7 +209,12 @@ impl Imports {
         let applied_index = shard.applied.index;
         self.end_protection(batch.import_id, tail, context.now);
         tail.watches.imports.begin_watch(batch.get_version(applied_index), batch.iter_keys());
-        tail.respond_after_commit(batch.request, Response::BatchOutdated { applied_index }, 0, context);
+        tail.respond_after_commit(
+            batch.request,
+            Response::Records(RecordResponse::BatchOutdated { applied_index }),
+            0,
+            context,
+        );
         let timeout = (REPEAT_TIMEOUT * 2_u32.saturating_pow(batch.refusal_count)).min(REPEAT_TIMEOUT_MAX);
         self.refused.push(RefusedBatch::new(batch.import_id, &batch.records, owner, timeout, context));
         if let Some(reservation) =
@@ -288,7 +293,9 @@ impl Imports {
         let mut response = Response::Done;
         for import in self.blocked.iter_mut().filter(|import| import.batch.import_id == import_id) {
             import.deadline = context.now;
-            response = Response::BlockedImportClosed { reason: describe_lock(&import.batch.records[import.blocker.1]) };
+            response = Response::Records(RecordResponse::BlockedImportClosed {
+                reason: describe_lock(&import.batch.records[import.blocker.1]),
+            });
         }
         tail.write_and_respond(writes, request, response, shard, context)
     }
@@ -524,7 +531,13 @@ pub(crate) fn open_import(
     tail.watches.imports.enable_tracking(shard.applied.index);
     let import_id = u128::from(shard.applied.index) << 64 | u128::from(nonce);
     writes.put(keys::encode_import(import_id), encode(&0u64)[..].into());
-    tail.write_and_respond(writes, request, Response::ImportOpened { import_id }, shard, context)?;
+    tail.write_and_respond(
+        writes,
+        request,
+        Response::Records(RecordResponse::ImportOpened { import_id }),
+        shard,
+        context,
+    )?;
     Ok(())
 }
 
@@ -558,7 +571,10 @@ fn propose_import(batch: ImportBatch, tail: &mut Tail, shard: &Shard, context: &
         return Ok(());
     };
     // `Leader::complete_entry` sets the receipt.
-    let mut response = Response::BatchImported { applied_index: shard.applied.index, receipt: Default::default() };
+    let mut response = Response::Records(RecordResponse::BatchImported {
+        applied_index: shard.applied.index,
+        receipt: Default::default(),
+    });
     if batch.batch_index == next_index {
         let mut applied_count = batch.records.len();
         if batch.is_merge {

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    BATCH_BYTES, Epoch, KEY_BYTES_MAX, PARTITION_BYTES_MAX, Record, RecordCursor, RecordQuery, Response, ShardId,
+    BATCH_BYTES, Epoch, KEY_BYTES_MAX, PARTITION_BYTES_MAX, Record, RecordCursor, RecordQuery, RecordResponse,
+    Response, ShardId,
 };
 
 use super::partition_list::list_partitions;
@@ -180,7 +181,12 @@ impl Reads {
             participant.notify_dependents(read.claim_id, inbox, tail, context);
             if read.attempts.is_empty() {
                 let Page { records, has_more, bytes } = read.page;
-                tail.respond_after_commit(read.request, Response::Records { records, has_more }, bytes, context);
+                tail.respond_after_commit(
+                    read.request,
+                    Response::Records(RecordResponse::Records { records, has_more }),
+                    bytes,
+                    context,
+                );
             } else {
                 let reason = "an atomic program has locked records of this read, and its home shard has not answered";
                 context.refuse(read.request, create_busy_error(reason));
@@ -276,7 +282,7 @@ fn list_modifiers(query: &RecordQuery, scan: &Access, locks: &mut LockTable) -> 
 
 fn answer_read(id: RequestId, query: &RecordQuery, tail: &mut Tail, shard: &Shard, context: &Context) -> Result<()> {
     let Page { records, has_more, bytes } = read_page(query, &tail.read(shard))?;
-    tail.respond_after_commit(id, Response::Records { records, has_more }, bytes, context);
+    tail.respond_after_commit(id, Response::Records(RecordResponse::Records { records, has_more }), bytes, context);
     Ok(())
 }
 

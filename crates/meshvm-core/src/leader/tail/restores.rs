@@ -1,7 +1,7 @@
 //! What a shard stores of its last restore, and what it refuses until that is complete.
 
 use meshvm_protocol::{
-    BackupId, Incarnation, JobEvent, RequestError, RestorePhase, RestoreRun, RestoreScope, ShardId, ShardRequest,
+    BackupId, CatalogRequest, Incarnation, JobEvent, RequestError, RestorePhase, RestoreRun, RestoreScope, ShardId,
     SubmissionRequest,
 };
 
@@ -58,26 +58,29 @@ impl StoredRestore {
     }
 
     /// A restore of only records waits for programs and leaves the catalog intact, so jobs can still be read and ended.
-    pub(crate) fn check_catalog_request(reader: &TableReader<'_>, request: &ShardRequest) -> Result<(), Failure> {
+    pub(crate) fn check_catalog_request(reader: &TableReader<'_>, request: &CatalogRequest) -> Result<(), Failure> {
         let reads_or_ends_job = match request {
-            ShardRequest::GetJob { .. }
-            | ShardRequest::ListJobs { .. }
-            | ShardRequest::ScanJobs { .. }
-            | ShardRequest::GetIntactIncarnation
-            | ShardRequest::GetJobSource { .. }
-            | ShardRequest::GetJobDefinition { .. } => true,
-            ShardRequest::UpdateJob { event, .. } => !matches!(
+            CatalogRequest::GetJob { .. }
+            | CatalogRequest::ListJobs { .. }
+            | CatalogRequest::ScanJobs { .. }
+            | CatalogRequest::GetIntactIncarnation
+            | CatalogRequest::GetJobSource { .. } => true,
+            CatalogRequest::UpdateJob { event, .. } => !matches!(
                 event,
                 JobEvent::AcceptCalls | JobEvent::AdvanceHistory(_) | JobEvent::BeginUndo(_) | JobEvent::Expire { .. }
             ),
-            ShardRequest::Submission { request, .. } => !matches!(request, SubmissionRequest::Open(_)),
+            CatalogRequest::Submission { request, .. } => !matches!(request, SubmissionRequest::Open(_)),
             _ => false,
         };
         if reads_or_ends_job {
-            refuse_during_restore(reader, |stored| stored.is_incomplete() && stored.run.scope != RestoreScope::Records)
+            Self::check_job_read(reader)
         } else {
             refuse_during_restore(reader, StoredRestore::is_incomplete)
         }
+    }
+
+    pub(crate) fn check_job_read(reader: &TableReader<'_>) -> Result<(), Failure> {
+        refuse_during_restore(reader, |stored| stored.is_incomplete() && stored.run.scope != RestoreScope::Records)
     }
 }
 

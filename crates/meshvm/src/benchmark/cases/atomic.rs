@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use meshvm_client::Client;
-use meshvm_protocol::{Budget, JobDefinition, JobNumber, Launch, Outcome, ShardRequest, Status};
+use meshvm_protocol::{Budget, JobDefinition, JobNumber, JobRequest, Launch, Outcome, ShardRequest, Status};
 use meshvm_workload::{DatasetOptions, TransferLedger, TransferOptions};
 use serde_json::json;
 use tokio::runtime::Runtime;
@@ -128,13 +128,13 @@ impl ClosedLoop {
         let requests = batches.into_iter().map(|(shard, launches)| {
             self.client.send_request(
                 shard,
-                ShardRequest::Launch {
+                ShardRequest::Jobs(JobRequest::Launch {
                     job,
                     definition: Some(self.definition.clone()),
                     launches,
                     run_id: None,
                     planned_count: 0,
-                },
+                }),
             )
         });
         Ok(try_join_all(requests).await.map(drop)?)

@@ -5,7 +5,10 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{JobFilter, JobOutcome, Retention};
-use meshvm_protocol::{HistoryState, JobEvent, JobPhase, Launch, Response, RetentionSetting, ShardId, ShardRequest};
+use meshvm_protocol::{
+    CatalogRequest, HistoryState, JobEvent, JobPhase, JobRequest, JobResponse, Launch, Response, RetentionSetting,
+    ShardId, ShardRequest,
+};
 use serde_json::{Value, json};
 
 use super::connect_client;
@@ -73,8 +76,9 @@ fn late_launch_is_listed_and_keeps_its_job() {
         let jobs = client.list_expired_jobs(&create_filter(&[JobOutcome::Interrupted])).await.unwrap();
         assert_eq!(jobs.len(), 1);
         let (job, mut input) = (client.get_job("a").await.unwrap().number, Vec::new());
-        let response = client.send_request(ShardId::METADATA, ShardRequest::GetJobDefinition { job }).await;
-        let Ok(Response::JobDefinition(Some(definition))) = response else { panic!("{response:?}") };
+        let response =
+            client.send_request(ShardId::METADATA, ShardRequest::Jobs(JobRequest::GetJobDefinition { job })).await;
+        let Ok(Response::Jobs(JobResponse::JobDefinition(Some(definition)))) = response else { panic!("{response:?}") };
         meshvm_document::encode_json(json!({"stop_count": ENDLESS_STOP_COUNT}).to_string().as_bytes(), &mut input)
             .unwrap();
         let (home, launch) = (client.map().locate_program(job, "0999"), Launch::new("0999".to_owned(), &input));
@@ -126,8 +130,13 @@ fn call_that_overtakes_the_expiry_of_its_job_runs_to_its_end() {
         let mut document = Vec::new();
         meshvm_document::encode_json(input.to_string().as_bytes(), &mut document).unwrap();
         let launches = vec![Launch::new(id.to_owned(), &document)];
-        let request =
-            ShardRequest::Launch { job: job.number, definition: None, launches, run_id: None, planned_count: 0 };
+        let request = ShardRequest::Jobs(JobRequest::Launch {
+            job: job.number,
+            definition: None,
+            launches,
+            run_id: None,
+            planned_count: 0,
+        });
         runtime.block_on(client.send_request(ShardId(1), request))
     };
     let expiry = JobEvent::Expire { heartbeat_count: job.heartbeat_count, retention_version: None };
@@ -152,7 +161,8 @@ fn late_requests_of_an_earlier_retention_have_no_effect() {
     let (runtime, client) = connect_client(&cluster);
     runtime.block_on(async {
         let setting = RetentionSetting { duration: Some(Duration::from_secs(86_400)), version: 1 };
-        let send_setting = || client.send_request(ShardId::METADATA, ShardRequest::SetRetention(setting));
+        let send_setting =
+            || client.send_request(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::SetRetention(setting)));
         send_setting().await.unwrap();
         assert_eq!(client.get_retention().await.unwrap(), "1d".parse().unwrap());
         run_command(&cluster, "job retention off").assert_success();

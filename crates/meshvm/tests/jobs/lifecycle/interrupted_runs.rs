@@ -2,7 +2,10 @@
 
 use meshvm_admin::wait_until;
 use meshvm_client::{Client, Inputs, RunOptions};
-use meshvm_protocol::{IdBlock, IdUpload, JobDefinition, Launch, Response, ShardId, ShardRequest, SubmissionRequest};
+use meshvm_protocol::{
+    CatalogRequest, CatalogResponse, IdBlock, IdUpload, JobDefinition, Launch, Response, ShardId, ShardRequest,
+    SubmissionRequest,
+};
 use serde_json::json;
 
 use super::connect_client;
@@ -30,11 +33,11 @@ fn recording_ids_counts_as_launching() {
     let (cluster, job_name) = start_interrupted_job("");
     let (runtime, client) = connect_client(&cluster);
     let send_request = |request| {
-        let request = ShardRequest::Submission { job_name: job_name.clone(), request };
+        let request = ShardRequest::Catalog(CatalogRequest::Submission { job_name: job_name.clone(), request });
         runtime.block_on(client.send_request(ShardId::METADATA, request)).unwrap()
     };
     let response = send_request(SubmissionRequest::List { is_closed: false, start_after: None });
-    let Response::Submissions(submissions) = response else { panic!("{response:?}") };
+    let Response::Catalog(CatalogResponse::Submissions(submissions)) = response else { panic!("{response:?}") };
     let count_heartbeats = || runtime.block_on(client.get_job(&job_name)).unwrap().launch_heartbeat_count;
     let earlier_count = count_heartbeats();
     // The last heartbeat of the killed client may arrive too.

@@ -1,7 +1,7 @@
 //! Requests of a failed run without a job id that arrive after its repeat.
 
 use meshvm_protocol::{
-    JobClaim, JobDefinition, ShardId, ShardRequest, SubmissionKey, SubmissionOpening, SubmissionRequest,
+    CatalogRequest, JobClaim, JobDefinition, ShardId, ShardRequest, SubmissionKey, SubmissionOpening, SubmissionRequest,
 };
 
 use super::connect_client;
@@ -33,8 +33,10 @@ fn claim_from_before_a_finished_repeat_creates_no_job() {
             input_job: None,
             retry_claim: None,
         };
-        let request =
-            ShardRequest::Submission { job_name: "late".to_owned(), request: SubmissionRequest::Open(opening.into()) };
+        let request = ShardRequest::Catalog(CatalogRequest::Submission {
+            job_name: "late".to_owned(),
+            request: SubmissionRequest::Open(opening.into()),
+        });
         runtime.block_on(client.send_request(ShardId::METADATA, request)).unwrap();
         assert_eq!(list_job_ids(&cluster).len(), expected_count);
         checked_jobs.push(job.get_version());

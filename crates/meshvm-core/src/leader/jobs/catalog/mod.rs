@@ -10,8 +10,8 @@ mod version_2;
 use std::ops::ControlFlow;
 
 use meshvm_protocol::{
-    HistoryState, Incarnation, JobDefinition, JobEvent, JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX, RequestError,
-    Response, ShardRequest,
+    CatalogRequest, CatalogResponse, HistoryState, Incarnation, JobDefinition, JobEvent, JobNumber, JobPhase,
+    JobRecord, NAME_BYTES_MAX, RequestError, Response,
 };
 use twox_hash::XxHash3_128;
 
@@ -30,24 +30,22 @@ const RECORD_MARKER: u8 = 0;
 
 /// Returns the writes that `request` makes, and the response to send once they are committed.
 pub(crate) fn decide_catalog_request(
-    request: ShardRequest,
+    request: CatalogRequest,
     shard: &Shard,
     reader: &TableReader<'_>,
 ) -> Result<(Memtable, Response), Failure> {
-    let mut catalog = Catalog { shard, reader: reader.overlay([]), writes: Memtable::default() };
-    catalog.migrate_restore()?;
+    let mut catalog = Catalog::open(shard, reader)?;
     let response = match request {
-        ShardRequest::CreateJob { name, definition, created_at_ms } => {
+        CatalogRequest::CreateJob { name, definition, created_at_ms } => {
             let job = match catalog.find_matching_job(&name, &definition)? {
                 Some(job) => job,
                 None => catalog.create_job(name, &definition, created_at_ms)?,
             };
             catalog.save_job(&job)?;
-            Response::Job(job.into())
+            Response::Catalog(CatalogResponse::Job(job.into()))
         }
-        ShardRequest::GetJob { name } => Response::Job(catalog.get_job(name)?.into()),
-        ShardRequest::GetJobDefinition { job } => read_definition(job, reader)?,
-        ShardRequest::UpdateJob { name, event } => {
+        CatalogRequest::GetJob { name } => Response::Catalog(CatalogResponse::Job(catalog.get_job(name)?.into())),
+        CatalogRequest::UpdateJob { name, event } => {
             let mut job = catalog.get_job(name)?;
             match event {
                 JobEvent::Expire { retention_version, .. } if !catalog.may_expire(&job, retention_version)? => {}
@@ -59,20 +57,32 @@ pub(crate) fn decide_catalog_request(
                 return Ok((catalog.writes, Response::Error(busy_error)));
             }
             catalog.save_job(&job)?;
-            Response::Job(job.into())
+            Response::Catalog(CatalogResponse::Job(job.into()))
         }
-        ShardRequest::ListJobs { before } => catalog.list_jobs(before)?,
-        ShardRequest::ScanJobs { start_after } => catalog.scan_jobs(&start_after)?,
-        ShardRequest::GetIntactIncarnation => Response::Incarnation(read_intact_incarnation(shard, reader)?),
-        ShardRequest::GetJobSource { job } => {
-            Response::JobSource(reader.get_inline(&keys::encode_job_source(job))?.map(decode).transpose()?)
+        CatalogRequest::ListJobs { before } => catalog.list_jobs(before)?,
+        CatalogRequest::ScanJobs { start_after } => catalog.scan_jobs(&start_after)?,
+        CatalogRequest::GetIntactIncarnation => {
+            Response::Catalog(CatalogResponse::Incarnation(read_intact_incarnation(shard, reader)?))
         }
-        ShardRequest::GetRetention => Response::Retention(catalog.read_retention()?),
-        ShardRequest::SetRetention(setting) => Response::Retention(catalog.replace_retention(setting)?),
-        ShardRequest::Submission { job_name, request } => catalog.decide_submission_request(job_name, request)?,
-        _ => return Err(create_invalid_failure("the metadata shard holds only the job catalog".to_owned())),
+        CatalogRequest::GetJobSource { job } => Response::Catalog(CatalogResponse::JobSource(
+            reader.get_inline(&keys::encode_job_source(job))?.map(decode).transpose()?,
+        )),
+        CatalogRequest::GetRetention => Response::Catalog(CatalogResponse::Retention(catalog.read_retention()?)),
+        CatalogRequest::SetRetention(setting) => {
+            Response::Catalog(CatalogResponse::Retention(catalog.replace_retention(setting)?))
+        }
+        CatalogRequest::Submission { job_name, request } => catalog.decide_submission_request(job_name, request)?,
     };
     Ok((catalog.writes, response))
+}
+
+/// Like `decide_catalog_request`, for `JobRequest::GetJobDefinition`.
+pub(crate) fn decide_definition_request(
+    job: JobNumber,
+    shard: &Shard,
+    reader: &TableReader<'_>,
+) -> Result<(Memtable, Response), Failure> {
+    Ok((Catalog::open(shard, reader)?.writes, read_definition(job, reader)?))
 }
 
 /// Returns the highest job number that the metadata shard may have assigned.
@@ -81,7 +91,7 @@ pub(crate) fn read_last_job(shard: &Shard, reader: &TableReader<'_>) -> Result<J
     Ok(JobNumber(shard.ledger.incarnation.get_first_number().max(counter)).max(shard.ledger.last_job))
 }
 
-/// See `ShardRequest::GetIntactIncarnation`. The log index names the last recovery that has restarted this shard. A backup
+/// See `CatalogRequest::GetIntactIncarnation`. The log index names the last recovery that has restarted this shard. A backup
 /// does not say which shards its recoveries have restarted, so every recovery before a restore counts too.
 fn read_intact_incarnation(shard: &Shard, reader: &TableReader<'_>) -> Result<Incarnation, FatalError> {
     let restore_incarnation = StoredRestore::read(reader)?
@@ -104,7 +114,13 @@ struct Catalog<'a> {
     writes: Memtable,
 }
 
-impl Catalog<'_> {
+impl<'a> Catalog<'a> {
+    fn open(shard: &'a Shard, reader: &'a TableReader<'_>) -> Result<Self, Failure> {
+        let mut catalog = Self { shard, reader: reader.overlay([]), writes: Memtable::default() };
+        catalog.migrate_restore()?;
+        Ok(catalog)
+    }
+
     fn find_job(&self, name: &str) -> Result<Option<JobRecord>, Failure> {
         check_length("the job id", name.len(), NAME_BYTES_MAX)?;
         Ok(self
@@ -209,7 +225,7 @@ impl Catalog<'_> {
             jobs.push(self.load_job(value.expect_inline())?);
             Ok(limit_page(jobs.len()))
         })?;
-        Ok(Response::Jobs(jobs))
+        Ok(Response::Catalog(CatalogResponse::Jobs(jobs)))
     }
 
     fn list_jobs(&mut self, before: Option<JobNumber>) -> Result<Response, FatalError> {
@@ -224,7 +240,7 @@ impl Catalog<'_> {
             jobs.push(self.read_indexed_job(name.expect_inline())?);
             Ok(limit_page(jobs.len()))
         })?;
-        Ok(Response::Jobs(jobs))
+        Ok(Response::Catalog(CatalogResponse::Jobs(jobs)))
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    ID_BLOCK_BYTES_MAX, IdBlock, IdUpload, JobEvent, JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX,
+    CatalogResponse, ID_BLOCK_BYTES_MAX, IdBlock, IdUpload, JobEvent, JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX,
     PARTITION_BYTES_MAX, RequestError, Response, RunPhase, Submission, SubmissionKey, SubmissionOpening,
     SubmissionRequest,
 };
@@ -42,17 +42,23 @@ impl Catalog<'_> {
             }
             SubmissionRequest::Get(key) => {
                 let job = self.get_undeleted_job(job_name)?;
-                Ok(Response::Submissions(Vec::from_iter(self.find_submission(job.number, key)?)))
+                Ok(Response::Catalog(CatalogResponse::Submissions(Vec::from_iter(
+                    self.find_submission(job.number, key)?,
+                ))))
             }
             SubmissionRequest::List { is_closed, start_after } => {
                 let job = self.get_undeleted_job(job_name)?;
-                Ok(Response::Submissions(self.list_submissions(job.number, is_closed, start_after)?))
+                Ok(Response::Catalog(CatalogResponse::Submissions(self.list_submissions(
+                    job.number,
+                    is_closed,
+                    start_after,
+                )?)))
             }
             SubmissionRequest::ReadIds { run_id, block_index } => {
                 let key = keys::encode_id_block(self.get_undeleted_job(job_name)?.number, run_id, block_index);
                 let block = self.reader.get_inline(&key)?;
                 let block = block.ok_or_else(|| report_missing(format!("id block {block_index} of run {run_id}")))?;
-                Ok(Response::IdBlock(IdBlock(Bytes::copy_from_slice(block))))
+                Ok(Response::Catalog(CatalogResponse::IdBlock(IdBlock(Bytes::copy_from_slice(block)))))
             }
         }
     }
@@ -77,14 +83,14 @@ impl Catalog<'_> {
             if let Some(job) =
                 existing_job.as_ref().filter(|job| (job.owner, job.run_phase, job.phase) != expected_state)
             {
-                return Ok(Response::Job(job.clone().into()));
+                return Ok(Response::Catalog(CatalogResponse::Job(job.clone().into())));
             }
             if let Some(busy_error) = self.index_earlier_jobs()? {
                 return Ok(Response::Error(busy_error));
             }
             let unchecked_jobs = self.list_unchecked_jobs(opening, claim)?;
             if !unchecked_jobs.is_empty() {
-                return Ok(Response::Jobs(unchecked_jobs));
+                return Ok(Response::Catalog(CatalogResponse::Jobs(unchecked_jobs)));
             }
         }
         let mut job = match existing_job {
@@ -179,7 +185,7 @@ impl Catalog<'_> {
         }
         self.writes.put(encode_key(submission.is_closed), encode(&submission)[..].into());
         self.save_job(&job)?;
-        Ok(Response::Submission(Box::new((job, submission))))
+        Ok(Response::Catalog(CatalogResponse::Submission(Box::new((job, submission)))))
     }
 
     pub(super) fn list_submissions(

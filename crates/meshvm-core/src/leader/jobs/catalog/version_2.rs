@@ -36,7 +36,8 @@ pub(super) fn decode_job(value: &[u8]) -> Result<JobRecord> {
 #[cfg(test)]
 mod tests {
     use meshvm_protocol::{
-        BackupId, Incarnation, ProgramIdentity, RecoveryStep, Response, RestorePhase, RetryLink, ShardId, ShardRequest,
+        BackupId, CatalogRequest, CatalogResponse, Incarnation, ProgramIdentity, RecoveryStep, Response, RestorePhase,
+        RetryLink, ShardId,
     };
 
     use super::super::{RECORD_MARKER, decide_catalog_request, decode_job};
@@ -52,11 +53,15 @@ mod tests {
             shard.table.active.put(keys::encode_restore(), encode(&(BackupId(1), RestorePhase::Complete))[..].into());
             for incarnation in [expected, Incarnation(2)] {
                 shard.apply_recovery_step(incarnation, RecoveryStep::DropLocks).unwrap();
-                let request = ShardRequest::GetIntactIncarnation;
+                let request = CatalogRequest::GetIntactIncarnation;
                 let Ok((writes, response)) = decide_catalog_request(request, &shard, &shard.table.read()) else {
                     panic!()
                 };
-                assert_eq!(response, Response::Incarnation(expected), "the shard has {incarnation:?}");
+                assert_eq!(
+                    response,
+                    Response::Catalog(CatalogResponse::Incarnation(expected)),
+                    "the shard has {incarnation:?}"
+                );
                 shard.table.active.absorb(writes);
             }
         }

@@ -1,0 +1,39 @@
+//! Dispatches the requests to the job catalog.
+
+use meshvm_protocol::{CatalogRequest, JobNumber};
+
+use crate::context::Context;
+use crate::io::RequestId;
+use crate::leader::Leader;
+use crate::leader::failure::Failure;
+use crate::leader::jobs::{decide_catalog_request, decide_definition_request};
+use crate::leader::tail::StoredRestore;
+use crate::state::Shard;
+
+impl Leader {
+    pub(super) fn handle_catalog_request(
+        &mut self,
+        id: RequestId,
+        request: CatalogRequest,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        StoredRestore::check_catalog_request(&self.tail.read(shard), &request)?;
+        let (writes, response) = decide_catalog_request(request, shard, &self.tail.read(shard))?;
+        self.tail.preserve_catalog(&writes, shard, context)?;
+        Ok(self.tail.write_and_respond(writes, id, response, shard, context)?)
+    }
+
+    pub(super) fn handle_definition_request(
+        &mut self,
+        id: RequestId,
+        job: JobNumber,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        StoredRestore::check_job_read(&self.tail.read(shard))?;
+        let (writes, response) = decide_definition_request(job, shard, &self.tail.read(shard))?;
+        self.tail.preserve_catalog(&writes, shard, context)?;
+        Ok(self.tail.write_and_respond(writes, id, response, shard, context)?)
+    }
+}

@@ -1,0 +1,75 @@
+//! Dispatches reads and imports.
+
+use meshvm_protocol::{RecordRequest, RecordResponse, Response};
+
+use super::Admission;
+use crate::context::Context;
+use crate::io::RequestId;
+use crate::leader::Leader;
+use crate::leader::failure::Failure;
+use crate::leader::records::{ImportBatch, open_import};
+use crate::leader::tail::{StoredRestore, refuse_during_restore};
+use crate::state::Shard;
+
+pub(super) fn get_admission(request: &RecordRequest) -> Admission {
+    match request {
+        RecordRequest::OpenImport { .. } | RecordRequest::CloseImport { .. } => Admission::default(),
+        RecordRequest::Import { .. }
+        | RecordRequest::Merge { .. }
+        | RecordRequest::ConfirmBatch { .. }
+        | RecordRequest::ReadRecords(_) => Admission::DATA_ACCESS,
+    }
+}
+
+impl Leader {
+    pub(super) fn handle_record_request(
+        &mut self,
+        id: RequestId,
+        request: RecordRequest,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        let is_merge = matches!(request, RecordRequest::Merge { .. });
+        match request {
+            RecordRequest::OpenImport { nonce } => {
+                refuse_during_restore(&self.tail.read(shard), StoredRestore::is_loading)?;
+                open_import(id, nonce, &mut self.tail, shard, context)?
+            }
+            RecordRequest::CloseImport { import_id } => {
+                self.imports.close_import(id, import_id, shard, &mut self.tail, context)?
+            }
+            RecordRequest::Import { import_id, batch_index, known_index, records }
+            | RecordRequest::Merge { import_id, batch_index, known_index, records } => {
+                let batch = ImportBatch {
+                    request: id,
+                    import_id,
+                    batch_index,
+                    known_index,
+                    records,
+                    is_merge,
+                    refusal_count: 0,
+                };
+                self.imports.handle_import(batch, &mut self.participant.locks, &mut self.tail, shard, context)?
+            }
+            RecordRequest::ConfirmBatch { import_id, batch_index, known_index } => {
+                match self.imports.take_retained_batch(import_id, batch_index) {
+                    Some(batch) => {
+                        let batch = ImportBatch { request: id, known_index, ..batch };
+                        self.imports.handle_import(
+                            batch,
+                            &mut self.participant.locks,
+                            &mut self.tail,
+                            shard,
+                            context,
+                        )?
+                    }
+                    None => context.respond(id, Response::Records(RecordResponse::BatchMissing)),
+                }
+            }
+            RecordRequest::ReadRecords(query) => {
+                self.reads.handle_read(id, query, &mut self.participant.locks, &mut self.tail, shard, context)?
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,67 @@
+//! The ways in which a node refuses a request.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CUT_COPY_BYTES_MAX, NodeId, OPEN_IMPORT_COUNT_MAX, ShardId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RequestError {
+    /// Retry at `leader`, or at another replica. The request may or may not have taken effect.
+    #[error("the node is not the leader of shard {shard}")]
+    NotLeader { shard: ShardId, leader: Option<NodeId> },
+    /// Retry later. The request had no effect.
+    #[error("{reason}; retry after {retry_after_ms} ms")]
+    Busy { reason: String, retry_after_ms: u32 },
+    /// The client's token is revoked, or lacks the role.
+    #[error("{0}")]
+    Forbidden(String),
+    #[error("there is no token {0:?}")]
+    TokenNotFound(String),
+    #[error("there is no job {0:?}")]
+    JobNotFound(String),
+    #[error("the job was deleted, and its id cannot be used again")]
+    JobDeleted,
+    #[error("job {0:?} already exists with another program, parameters, budget or placement")]
+    JobConflict(String),
+    #[error("program {0:?} was already launched in this job with another input")]
+    LaunchConflict(String),
+    #[error("no stored partition starts with {0:?}\nNo program was launched. Pass --allow-empty if that is a success.")]
+    NoPartition(String),
+    #[error("{0}")]
+    Invalid(String),
+    #[error(
+        "shard {0} has closed the cut of this export, because the client was silent for too long, its output \
+         stalled at the limit of concurrent exports, or an atomic program \
+         added to more than {CUT_COPY_BYTES_MAX} bytes of the records of concurrent exports; the output is incomplete, \
+         so repeat the command"
+    )]
+    CutClosed(ShardId),
+    #[error(
+        "`meshvm cluster recover` has abandoned the job: its programs without a result may have run in part, in full \
+         or not at all, and are never run again; `meshvm job results` lists the others"
+    )]
+    JobAbandoned,
+    #[error(
+        "shard {0} has closed this import, because {OPEN_IMPORT_COUNT_MAX} later ones were running or interrupted, or for a \
+         restore; some records are not imported, so repeat the command"
+    )]
+    ImportClosed(ShardId),
+    /// Retry through another gateway, or at another replica. The request may or may not have taken effect.
+    #[error("node {0} has not answered the gateway")]
+    Unreachable(NodeId),
+    #[error("`meshvm job undo` has closed the job, so it launches no more programs; use another job id")]
+    JobUndone,
+    /// See `FencedRequest`. The request had no effect.
+    #[error("the shard does not know the client's job catalog")]
+    UnknownCatalog { nonce: u64 },
+    #[error(
+        "the cluster or its job catalog was replaced since this client connected, as for a restore, so its jobs may \
+         lack what the client has launched or read; repeat the command or the call"
+    )]
+    CatalogReplaced,
+    #[error(
+        "the cluster has an incomplete restore; if `meshvm restore` has ended, repeat it with the same backup, or \
+         use `meshvm restore --abandon` if that is lost"
+    )]
+    RestoreIncomplete,
+}

@@ -1,0 +1,175 @@
+//! Requests about the programs of a job, to their home shards and to the shards on which they stop.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccessRole, HistoryBlock, HistoryRequest, HistoryResponse, JobDefinition, JobNumber, JobProgress, Launch,
+    LaunchSelection, ProgramResult, Receipt, TraceRequest, TraceResponse, UndoMode,
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobRequest {
+    /// The metadata shard or a home. Returns `JobDefinition`.
+    GetJobDefinition { job: JobNumber },
+    /// Stores the programs that the shard does not have yet, and returns `Launched` once they are durable.
+    /// If any program conflicts, none is launched.
+    Launch {
+        job: JobNumber,
+        /// May be omitted once the shard has acknowledged a launch of the job.
+        definition: Option<JobDefinition>,
+        launches: Vec<Launch>,
+        /// Names the run whose `new_count` the shard keeps.
+        run_id: Option<u64>,
+        /// The programs that the run is launching at about the same time on all shards. It affects only placement.
+        planned_count: u64,
+    },
+    /// Returns `Launches`, confirmed by a quorum.
+    ReadLaunches { job: JobNumber, selection: LaunchSelection },
+    /// Returns `Results` from `first_index` of this shard's append-only result list. If there is none yet, the
+    /// answer waits up to `ClusterMap::get_result_poll_timeout` and may be empty.
+    ReadResults { job: JobNumber, first_index: u64 },
+    /// Returns `ResultEnd` for the first `launched_count` programs of the job on this home, confirmed by a quorum.
+    FindResultEnd {
+        job: JobNumber,
+        launched_count: u64,
+        /// From the last `ResultEnd`.
+        pending_serials: Option<Range<u64>>,
+    },
+    /// Launches one program unless the shard has it, and returns `Results` with its result. It waits like
+    /// `ReadResults`, and then returns `CallPending`.
+    Call(Box<Call>),
+    /// Returns `Inputs` for as many of the first `program_ids` as fill a page. A home keeps the input of each program
+    /// that has not completed.
+    ReadRetainedInputs { job: JobNumber, program_ids: Vec<String> },
+    /// Returns `JobProgress`, confirmed by a quorum.
+    GetJobProgress { job: JobNumber },
+    /// Makes every later stop of the job on this shard end its program as cancelled. Returns `JobProgress`.
+    CancelJob { job: JobNumber },
+    /// Cancels the job and refuses its launches for ever. Returns `JobProgress`.
+    CloseJob { job: JobNumber },
+    /// Refuses the job's new programs for ever, and lets the others run. Returns `JobProgress`.
+    SealJob { job: JobNumber },
+    /// Removes what the shard stores of a job that is closed and has no unfinished program on any shard.
+    /// Returns `Busy` after each part of a large job, and then `Done`.
+    PurgeJob { job: JobNumber },
+    /// Returns `Trace`.
+    Trace(JobNumber, TraceRequest),
+    /// Returns `History`.
+    History(HistoryRequest),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobResponse {
+    JobDefinition(Option<JobDefinition>),
+    /// Pairs of a program id and the hash of its input.
+    Launches(Vec<(String, [u8; 16])>),
+    Launched {
+        /// The programs that all requests with this `run_id` have added to the shard, so a lost response changes
+        /// nothing. Without a `run_id`, those that this request has added.
+        new_count: u64,
+        /// The duration of the node's last log sync, to which the client adapts its window.
+        sync_time: Duration,
+        receipt: Receipt,
+    },
+    Results(Vec<ProgramResult>, Option<PageOrigin>),
+    /// These indexes of the shard's result list are not the call's.
+    CallPending {
+        searched_indexes: Range<u64>,
+        history: HistoryId,
+    },
+    /// `None` for an input that is not retained.
+    Inputs(Vec<Option<Launch>>),
+    JobProgress(JobProgress),
+    Trace(TraceResponse),
+    History(HistoryResponse),
+    /// Once `pending_serials` is empty, the results of the requested programs all precede `end_index`.
+    ResultEnd {
+        end_index: u64,
+        pending_serials: Range<u64>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    pub job: JobNumber,
+    pub launch: Launch,
+    /// If neither the request nor the shard has it, the response is `JobDefinition(None)`.
+    pub definition: Option<JobDefinition>,
+    /// From the last `CallPending`.
+    pub searched_indexes: Option<Range<u64>>,
+    /// From the same response. In another history, other results may have taken `searched_indexes`.
+    pub history: HistoryId,
+}
+
+/// A shard has lost nothing between two responses with equal ids. `None` if no two of its replicas have restarted together.
+pub type HistoryId = Option<u64>;
+
+/// The state of the shard from which a page of `ReadResults` was read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PageOrigin {
+    pub history: HistoryId,
+    pub receipt: Receipt,
+}
+
+impl JobRequest {
+    pub(super) fn get_required_role(&self) -> AccessRole {
+        match self {
+            Self::History(request) => request.get_required_role(),
+            Self::GetJobDefinition { .. }
+            | Self::ReadLaunches { .. }
+            | Self::ReadResults { .. }
+            | Self::ReadRetainedInputs { .. }
+            | Self::GetJobProgress { .. }
+            | Self::FindResultEnd { .. }
+            | Self::Trace(..) => AccessRole::Reader,
+            Self::Launch { .. } | Self::Call(_) | Self::CancelJob { .. } | Self::CloseJob { .. } => AccessRole::Writer,
+            Self::SealJob { .. } | Self::PurgeJob { .. } => AccessRole::Admin,
+        }
+    }
+
+    pub(super) fn is_long_poll(&self) -> bool {
+        matches!(self, Self::ReadResults { .. } | Self::Call(_))
+    }
+
+    pub(super) fn estimate_batch_bytes(&self) -> usize {
+        match self {
+            Self::Launch { launches, definition, .. } => {
+                let module_bytes = definition.iter().map(|definition| definition.module.len());
+                launches.iter().map(Launch::estimate_bytes).chain(module_bytes).sum()
+            }
+            Self::Call(call) => call.launch.estimate_bytes(),
+            _ => 0,
+        }
+    }
+}
+
+impl HistoryRequest {
+    fn get_required_role(&self) -> AccessRole {
+        match self {
+            Self::ListOtherJobs { .. } | Self::ReadProgramIds { .. } | Self::ReadWrites { .. } => AccessRole::Reader,
+            Self::Undo(request) => match request.mode {
+                UndoMode::Prepare | UndoMode::DryRun => AccessRole::Reader,
+                UndoMode::Revert => AccessRole::Writer,
+            },
+        }
+    }
+}
+
+impl JobResponse {
+    pub(super) fn estimate_page_bytes(&self) -> usize {
+        match self {
+            Self::Results(results, _) => results.iter().map(ProgramResult::estimate_bytes).sum(),
+            Self::History(HistoryResponse::Writes { blocks, .. }) => {
+                blocks.iter().map(HistoryBlock::estimate_bytes).sum()
+            }
+            Self::History(HistoryResponse::ProgramIds(blocks)) => {
+                blocks.iter().flat_map(|block| &block.ids).map(|id| size_of_val(id) + id.len()).sum()
+            }
+            Self::Inputs(launches) => launches.iter().flatten().map(Launch::estimate_bytes).sum(),
+            _ => 0,
+        }
+    }
+}
