@@ -50,6 +50,9 @@ pub enum ClientError {
     InvalidFile { file_name: String, message: String },
     #[error("cannot read {file_name}: {cause}")]
     Read { file_name: String, cause: io::Error },
+    /// The files of a backup cannot be written, read or verified.
+    #[error("{0:#}")]
+    Backup(anyhow::Error),
     #[error("the async runtime was shut down")]
     RuntimeShutdown,
     /// The import stopped at an invalid row. Exactly the `record_count` rows before it were stored.

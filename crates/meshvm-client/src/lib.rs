@@ -27,86 +27,49 @@
 //! | The command line and Python | `arguments`, `program_file` |
 //! | Shared | `files`, `output`, `batching`, `task_stream`, `page_gate`, `json`, `error` |
 
+mod admin;
 mod arguments;
-mod backlog;
-mod backup;
-mod batching;
-mod call;
-mod catalog;
-mod changes;
-mod code_hash;
-mod cut;
-mod dry_run;
+mod connection;
 mod error;
 mod files;
-mod import;
-mod inputs;
-mod job_control;
-mod job_inputs;
-mod job_list;
-mod job_results;
+mod jobs;
 mod json;
-mod latency;
-mod launcher;
-mod membership;
 mod output;
-mod page_gate;
-mod partitions;
-mod profile;
-mod program_file;
 mod records;
-mod recovery;
-mod restore;
-mod result_cursor;
-mod result_groups;
-mod results;
-mod retention;
-mod retry;
-mod retry_counts;
-mod rollback_check;
-mod routing;
-mod run;
-mod submission;
 mod task_stream;
-mod throttle;
-mod tokens;
-mod trace;
-mod undo;
-mod window;
 
+pub use admin::backup::{BackupBlock, BackupCounts, StoredBackup, VerifiedBackup};
+pub use admin::recovery::RecoveryClient;
+pub use admin::tokens::{TokenChange, TokenList, TokenListing};
 pub use arguments::{
     CallArguments, DefinitionArguments, ExportArguments, ResultsArguments, RetryArguments, RunArguments,
     RunCommandArguments, ScanArguments, add_url_checks,
 };
-pub use backup::BackupBlock;
-pub use call::CallOptions;
+pub use connection::{Client, ClientOptions, query_node_status};
 pub use error::{ClientError, Result};
 pub use files::{
     ColumnType, CsvOptions, DecimalSeparator, FileArguments, FileFormat, FileOptions, ImportArguments, QuoteStyle,
     RecordBatches, Source, Template, parse_column_type, write_masked_record,
 };
-pub use import::{ImportProgress, ImportQuota, ImportSummary, SourceCheck};
-pub use inputs::Inputs;
-pub use job_control::{JobStatus, LockWaitStatus};
-pub use job_list::{JobFilter, JobList, JobListing, JobOutcome, JobQuery};
-pub use job_results::{JobResults, MissingResults};
-pub use latency::find_percentile_ms;
+pub use jobs::call::CallOptions;
+pub use jobs::inputs::Inputs;
+pub use jobs::job_control::{JobStatus, LockWaitStatus};
+pub use jobs::job_list::{JobFilter, JobList, JobListing, JobOutcome, JobQuery};
+pub use jobs::job_results::{JobResults, MissingResults};
+pub use jobs::latency::find_percentile_ms;
+pub use jobs::profile::{JobProfile, PartitionProfile, ProgramProfile, StopTimes};
+pub use jobs::program_file::{DEFAULT_FILE_NAME, compile_file};
+pub use jobs::result_groups::{ResultExample, ResultGroup, ResultGroups};
+pub use jobs::results::{FinishedProgram, ResultBatch, ResultCounts, parse_variant};
+pub use jobs::retention::{Retention, enforce_retention, parse_duration};
+pub use jobs::retry::{JobRetry, RetryOptions};
+pub use jobs::run::{JobRun, RunEnding, RunOptions, RunPlan, RunProgress, RunSummary};
+pub use jobs::submission::OverlapReason;
+pub use jobs::trace::{Position, ProgramTrace, TracedStop};
+pub use jobs::undo::{JobUndo, UndoSummary};
 pub use meshvm_protocol::{AccessRole, Status};
 pub use meshvm_transport::{Credentials, Session};
 pub use output::{OutputEncoder, OutputFile, OutputFormat, TableBuilder, TableKind, sync_directory_entry};
-pub use profile::{JobProfile, PartitionProfile, ProgramProfile, StopTimes};
-pub use program_file::{DEFAULT_FILE_NAME, compile_file};
+pub use records::import::{ImportProgress, ImportQuota, ImportSummary, SourceCheck};
 pub use records::write_record_line;
-pub use recovery::RecoveryClient;
-pub use restore::StoredBackup;
-pub use result_groups::{ResultExample, ResultGroup, ResultGroups};
-pub use results::{FinishedProgram, ResultBatch, ResultCounts, parse_variant};
-pub use retention::{Retention, enforce_retention, parse_duration};
-pub use retry::{JobRetry, RetryOptions};
-pub use routing::{Client, ClientOptions, query_node_status};
-pub use run::{JobRun, RunEnding, RunOptions, RunPlan, RunProgress, RunSummary};
-pub use submission::OverlapReason;
 pub use task_stream::TaskStream;
-pub use tokens::{TokenChange, TokenList, TokenListing};
-pub use trace::{Position, ProgramTrace, TracedStop};
-pub use undo::{JobUndo, UndoSummary};

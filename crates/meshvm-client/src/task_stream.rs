@@ -5,8 +5,8 @@ use meshvm_protocol::panics::catch_conversion_panic;
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinSet};
 
-use crate::page_gate::PageGate;
-use crate::rollback_check::RollbackChecks;
+use crate::connection::page_gate::PageGate;
+use crate::jobs::rollback_check::RollbackChecks;
 use crate::{ClientError, Result};
 
 /// The number of items that wait for a slow consumer before the producers stop.

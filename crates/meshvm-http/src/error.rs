@@ -86,6 +86,7 @@ impl From<ClientError> for ApiError {
             ClientError::Refused(_)
             | ClientError::InvalidArgument(_)
             | ClientError::InvalidFile { .. }
+            | ClientError::Backup(_)
             | ClientError::Read { .. } => Self::invalid(message),
         }
     }

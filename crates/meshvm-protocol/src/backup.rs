@@ -20,7 +20,7 @@ impl BackupId {
 ///
 /// Backups store this type, so variants are only appended. Every key of the metadata shard is a `Catalog` entry. New
 /// per-job data on the data shards needs a variant, a section in `leader/export/job_pages.rs` of `meshvm-core`, and an arm
-/// in `restore/mod.rs` of `meshvm-client`.
+/// in `admin/restore/mod.rs` of `meshvm-client`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum JobEntry {
     Catalog(CatalogEntry),

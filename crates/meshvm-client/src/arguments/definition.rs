@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use meshvm_protocol::{Budget, JobDefinition, JobSource, Placement};
 use tokio::sync::Semaphore;
 
-use crate::program_file::{compile_source, normalize_parameters};
+use crate::jobs::program_file::{compile_source, normalize_parameters};
 use crate::task_stream::run_blocking;
 use crate::{Result, parse_variant};
 

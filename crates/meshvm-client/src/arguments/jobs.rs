@@ -3,7 +3,7 @@
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 
-use crate::program_file::read_program;
+use crate::jobs::program_file::read_program;
 use crate::{CallOptions, Client, DefinitionArguments, JobRetry, Result, ResultBatch, RunOptions, RunPlan};
 
 #[derive(clap::Args)]

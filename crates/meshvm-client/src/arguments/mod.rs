@@ -15,8 +15,8 @@ pub use self::definition::DefinitionArguments;
 pub use self::jobs::{CallArguments, RetryArguments};
 pub use self::paths::add_url_checks;
 pub use self::run::RunArguments;
-use crate::partitions::PartitionLister;
-use crate::program_file::read_program;
+use crate::jobs::partitions::PartitionLister;
+use crate::jobs::program_file::read_program;
 use crate::{
     Client, ClientError, CsvOptions, FileArguments, Inputs, Result, RunPlan, Source, TaskStream, parse_variant,
 };

@@ -15,7 +15,7 @@ use super::csv_columns::DecimalSeparator;
 use super::pandas_index::{append_range_levels, find_redundant_level, list_shadowed_levels};
 use super::rows::RowLayout;
 use super::template::find_column;
-use crate::import::QuotaShare;
+use crate::records::import::QuotaShare;
 use crate::{ClientError, ColumnType, Result};
 
 pub type RecordBatches = Box<dyn RecordBatchReader + Send>;

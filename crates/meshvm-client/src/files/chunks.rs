@@ -16,7 +16,7 @@ use super::{
     BYTE_ORDER_MARK, LINE_BYTES_MAX, PARSER_STACK_BYTES, RowShape, convert_read_error, convert_spool_error,
     run_on_parser_stack,
 };
-use crate::import::{BlockPermit, QuotaShare};
+use crate::records::import::{BlockPermit, QuotaShare};
 use crate::task_stream::{run_blocking, run_conversion};
 use crate::{ClientError, Result};
 

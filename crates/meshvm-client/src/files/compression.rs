@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Read, Seek};
 
 use super::Stream;
 use super::zstandard_upload::UploadDecoder;
-use crate::import::ImportQuota;
+use crate::records::import::ImportQuota;
 
 const GZIP_SIGNATURE: &[u8] = b"\x1f\x8b";
 /// `pzstd` starts its files with a skippable frame.

@@ -51,7 +51,7 @@ pub(crate) use self::rows::{RowShape, check_length};
 pub(crate) use self::spool_memory::map_spool_file;
 pub use self::template::Template;
 use self::text::{BYTE_ORDER_MARKS, StopSignal, TextReader};
-use crate::import::{ImportQuota, QuotaShare};
+use crate::records::import::{ImportQuota, QuotaShare};
 use crate::task_stream::run_conversion;
 use crate::{ClientError, Result};
 

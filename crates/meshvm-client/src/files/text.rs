@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use super::chunks::CHUNK_BYTES;
 use super::{LINE_BYTES_MAX, Stream, convert_read_error, peek_prefix};
-use crate::import::QuotaShare;
+use crate::records::import::QuotaShare;
 use crate::task_stream::run_conversion;
 use crate::{ClientError, Result};
 

@@ -220,7 +220,7 @@ fn interrupted_abandon_completes_after_a_restart() {
     };
     let abandon = bank.runtime.spawn({
         let client = bank.client.clone();
-        async move { client.abandon_restore().await }
+        async move { client.abandon_restore(true).await }
     });
     wait_until("shard 6 has the next incarnation", TIMEOUT, has_incarnation).unwrap();
     abandon.abort();

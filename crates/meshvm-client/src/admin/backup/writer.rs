@@ -1,0 +1,191 @@
+//! Writes the files of a backup.
+
+use std::fs::{DirBuilder, TryLockError};
+use std::hash::Hasher;
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+
+use anyhow::{Context, Result, ensure};
+use fs_err::os::unix::fs::OpenOptionsExt;
+use futures_util::TryStreamExt;
+use meshvm_protocol::{BackupId, Incarnation, JobEntry, JobPhase, JobSummary, ProgramState};
+use twox_hash::XxHash3_64;
+
+use super::format::{
+    BackupCounts, BlockLength, FORMAT_VERSION, JOBS_FILE, MANIFEST_CHECKSUM_MEMBER, MANIFEST_FILE, Manifest,
+    RECORDS_FILE, compute_manifest_checksum, format_checksum,
+};
+use super::stream::BackupBlock;
+use crate::{Client, ClientError, TaskStream, sync_directory_entry};
+
+/// The number of blocks that are compressed at a time.
+const COMPRESSION_CONCURRENCY: usize = 16;
+
+impl Client {
+    /// Leaves a complete backup in the local `directory`, or none. `on_progress` gets the number of records so far.
+    pub async fn write_backup(
+        &self,
+        directory: PathBuf,
+        on_progress: impl Fn(u64),
+    ) -> Result<BackupCounts, ClientError> {
+        let writer = BackupWriter::create(directory).map_err(ClientError::Backup)?;
+        let outcome = writer.write_blocks(self.read_backup(), on_progress).await;
+        outcome.map_err(|error| error.downcast().unwrap_or_else(ClientError::Backup))
+    }
+}
+
+struct DataFile {
+    file: fs_err::File,
+    hasher: XxHash3_64,
+}
+
+impl DataFile {
+    /// Keeps the content of an existing file.
+    fn open(path: &Path) -> Result<Self> {
+        let file = fs_err::OpenOptions::new().write(true).create(true).mode(0o600).open(path)?;
+        Ok(Self { file, hasher: XxHash3_64::default() })
+    }
+
+    fn append_frame(&mut self, frame: &[u8]) -> Result<()> {
+        self.hasher.write(frame);
+        Ok(self.file.write_all(frame)?)
+    }
+
+    /// Syncs the file, and returns its checksum.
+    fn finish(&mut self) -> Result<String> {
+        // A valid Zstandard file has at least one frame.
+        self.append_frame(&compress_frame(&[])?)?;
+        self.file.sync_all()?;
+        Ok(format_checksum(&self.hasher))
+    }
+}
+
+/// Holds a lock on the jobs file, which excludes other writers from the directory and ends with the process.
+struct BackupWriter {
+    directory: PathBuf,
+    records: DataFile,
+    jobs: DataFile,
+    counts: BackupCounts,
+    last_job: Option<JobSummary>,
+}
+
+impl BackupWriter {
+    /// Replaces the files of an interrupted backup.
+    fn create(directory: PathBuf) -> Result<Self> {
+        let [manifest_path, records_path, jobs_path] =
+            [MANIFEST_FILE, RECORDS_FILE, JOBS_FILE].map(|name| directory.join(name));
+        let refuse_existing = |path: &Path| {
+            ensure!(!path.exists(), "{} exists: delete it, or choose another directory", path.display());
+            Ok(())
+        };
+        refuse_existing(&manifest_path)?;
+        // A backup creates the jobs file first and deletes it last, so this is some other file, such as an export.
+        if records_path.exists() && !jobs_path.exists() {
+            refuse_existing(&records_path)?;
+        }
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        let jobs = DataFile::open(&jobs_path)?;
+        let inode = jobs.file.metadata()?.ino();
+        let is_exclusive = match jobs.file.file().try_lock() {
+            // A writer that failed may have deleted the file that this one has opened.
+            Ok(()) => jobs_path.metadata().is_ok_and(|metadata| metadata.ino() == inode),
+            Err(TryLockError::WouldBlock) => false,
+            Err(error) => return Err(error).with_context(|| format!("cannot lock {}", jobs_path.display())),
+        };
+        ensure!(is_exclusive, "another command is writing a backup to {}", directory.display());
+        refuse_existing(&manifest_path)?;
+        let records = DataFile::open(&records_path)?;
+        records.file.set_len(0)?;
+        jobs.file.set_len(0)?;
+        Ok(Self { directory, records, jobs, counts: BackupCounts::default(), last_job: None })
+    }
+
+    async fn write_blocks(
+        mut self,
+        blocks: TaskStream<BackupBlock>,
+        on_progress: impl Fn(u64),
+    ) -> Result<BackupCounts> {
+        let manifest = self.write_data_files(blocks, on_progress).await.inspect_err(|_| {
+            [RECORDS_FILE, JOBS_FILE].iter().for_each(|name| drop(fs_err::remove_file(self.directory.join(name))));
+        })?;
+        let mut members = serde_json::to_value(&manifest)?;
+        members[MANIFEST_CHECKSUM_MEMBER] = compute_manifest_checksum(members.clone()).into();
+        let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
+        writeln!(file, "{members:#}")?;
+        file.as_file().sync_all()?;
+        file.persist(self.directory.join(MANIFEST_FILE))?;
+        fs_err::File::open(&self.directory)?.sync_all()?;
+        sync_directory_entry(&self.directory)
+            .with_context(|| format!("cannot sync the parent of {}", self.directory.display()))?;
+        Ok(manifest.counts)
+    }
+
+    async fn write_data_files(
+        &mut self,
+        blocks: TaskStream<BackupBlock>,
+        on_progress: impl Fn(u64),
+    ) -> Result<Manifest> {
+        let frames = blocks
+            .into_stream()
+            .err_into::<anyhow::Error>()
+            .map_ok(async |block| tokio::task::spawn_blocking(|| Ok((compress_block(&block)?, block))).await?);
+        let mut frames = pin!(frames.try_buffered(COMPRESSION_CONCURRENCY));
+        let mut incarnation = Incarnation::default();
+        while let Some((frame, block)) = frames.try_next().await? {
+            match block {
+                BackupBlock::Records(lines) => {
+                    self.records.append_frame(&frame)?;
+                    self.counts.record_count += lines.iter().filter(|&&byte| byte == b'\n').count() as u64;
+                    on_progress(self.counts.record_count);
+                }
+                BackupBlock::Jobs(block_incarnation, entries) => {
+                    self.jobs.append_frame(&frame)?;
+                    entries.into_iter().for_each(|entry| self.count_entry(entry));
+                    incarnation = block_incarnation;
+                }
+            }
+        }
+        Ok(Manifest {
+            format_version: FORMAT_VERSION,
+            id: BackupId(rand::random()),
+            incarnation,
+            counts: self.counts,
+            last_job: self.last_job.take(),
+            records_checksum: self.records.finish()?,
+            jobs_checksum: self.jobs.finish()?,
+        })
+    }
+
+    fn count_entry(&mut self, entry: JobEntry) {
+        match entry {
+            JobEntry::Summary(job) => {
+                self.counts.job_count += u64::from(job.phase != JobPhase::Deleted);
+                self.last_job = self.last_job.take().into_iter().chain([job]).max_by_key(|job| job.number);
+            }
+            JobEntry::Program(_, ProgramState::Finished { .. }) => self.counts.finished_count += 1,
+            JobEntry::Program(_, ProgramState::Queued { .. }) => self.counts.queued_count += 1,
+            JobEntry::Program(_, ProgramState::Running) => self.counts.unknown_count += 1,
+            _ => {}
+        }
+    }
+}
+
+fn compress_block(block: &BackupBlock) -> Result<Vec<u8>> {
+    match block {
+        BackupBlock::Records(lines) => compress_frame(lines),
+        BackupBlock::Jobs(_, entries) => {
+            let encoded = postcard::to_stdvec(entries)?;
+            compress_frame(&[&BlockLength::try_from(encoded.len())?.to_le_bytes(), &encoded[..]].concat())
+        }
+    }
+}
+
+fn compress_frame(data: &[u8]) -> Result<Vec<u8>> {
+    Ok(zstd::bulk::compress(data, zstd::DEFAULT_COMPRESSION_LEVEL)?)
+}

@@ -1,0 +1,7 @@
+//! Operating a cluster.
+
+pub(crate) mod backup;
+pub(crate) mod membership;
+pub(crate) mod recovery;
+pub(crate) mod restore;
+pub(crate) mod tokens;

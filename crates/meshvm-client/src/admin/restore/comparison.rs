@@ -1,0 +1,177 @@
+//! Checks that a cluster has all that a backup has of jobs. Otherwise the records of the backup would have writes of
+//! programs that the cluster can still run.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use meshvm_protocol::{
+    CatalogResponse, HistoryBlock, HistoryRequest, HistoryResponse, JobEntry, JobNumber, JobPhase, JobRequest,
+    JobResponse, LaunchSelection, OperationRequest, ProgramState, RequestError, Response, RestoreRequest, ShardId,
+    ShardRequest,
+};
+use twox_hash::XxHash3_64;
+
+use crate::admin::backup::StoredBackup;
+use crate::records::EXPORT_CONCURRENCY;
+use crate::{Client, ClientError, Result};
+
+/// `content` is the input hash or the packed outcome.
+fn hash_program(program_id: &str, content: &[u8]) -> u64 {
+    XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(program_id.as_bytes()), content)
+}
+
+impl Client {
+    /// Returns the id of a job of which `backup` has a state, a launch or a result that the cluster has not reached.
+    pub async fn find_later_job(&self, backup: &impl StoredBackup) -> Result<Option<String>> {
+        let jobs = self.list_job_records().await?.into_iter().filter(|job| job.phase < JobPhase::Deleting);
+        let job_ids: HashMap<_, _> = jobs.map(|job| (job.number, job.name)).collect();
+        let mut expected_hashes = BTreeMap::<_, HashSet<_>>::new();
+        for block in backup.read_job_blocks()? {
+            let mut catalog = Vec::new();
+            for entry in block? {
+                match entry {
+                    JobEntry::Catalog(entry) => catalog.push(entry),
+                    JobEntry::Program(program, state) if job_ids.contains_key(&program.job) => {
+                        let home = self.map().locate_program(program.job, &program.program_id);
+                        let hashes = expected_hashes.entry((program.job, home)).or_default();
+                        hashes.insert(hash_program(&program.program_id, &program.input_hash));
+                        if let ProgramState::Finished { packed_outcome, .. } = state {
+                            hashes.insert(hash_program(&program.program_id, &packed_outcome));
+                        }
+                    }
+                    _ => {}
+                }
+            }
+            if !catalog.is_empty() {
+                let request = ShardRequest::Operations(OperationRequest::Restore(
+                    backup.get_id(),
+                    RestoreRequest::CompareCatalog(catalog),
+                ));
+                let Response::Catalog(CatalogResponse::Jobs(mut later_jobs)) =
+                    self.send_request(ShardId::METADATA, request).await?
+                else {
+                    return Err(ClientError::unexpected_response("a list of jobs"));
+                };
+                if let Some(job) = later_jobs.pop() {
+                    return Ok(Some(job.name));
+                }
+            }
+        }
+        let mut comparisons = stream::iter(expected_hashes)
+            .map(async |((job, home), hashes)| (job, self.has_programs(job, home, hashes).await))
+            .buffer_unordered(EXPORT_CONCURRENCY);
+        while let Some((job, has_programs)) = comparisons.next().await {
+            // The job may have been deleted since it was listed.
+            if !matches!(has_programs, Ok(true)) && !self.is_job_deleted(job).await? && !has_programs? {
+                return Ok(job_ids.get(&job).cloned());
+            }
+        }
+        Ok(None)
+    }
+
+    /// Precedes a restore of only the records of `backup`. Marks the jobs of which they have writes whose history a later
+    /// recovery has lost, and those that `backup` marks, so that no undo omits those writes.
+    pub async fn mark_lost_histories(&self, backup: &impl StoredBackup) -> Result<()> {
+        let incarnation = self.get_restore_status(backup.get_id()).await?.incarnation;
+        let (mut expected_counts, mut marked_jobs) = (BTreeMap::<_, usize>::new(), HashSet::new());
+        let mut job_numbers = std::collections::BTreeSet::new();
+        for block in backup.read_job_blocks()? {
+            for entry in block? {
+                match entry {
+                    JobEntry::Summary(job) => _ = job_numbers.insert(job.number.0),
+                    JobEntry::IncompleteHistory(numbers) => _ = marked_jobs.insert(numbers),
+                    JobEntry::History(HistoryBlock { job: Some(job), writes, .. })
+                        if incarnation > backup.get_incarnation() =>
+                    {
+                        for write in writes {
+                            let shard = self.map().locate_partition(&write.record.partition);
+                            *expected_counts.entry((job, shard)).or_default() += 1;
+                        }
+                    }
+                    _ => {}
+                }
+            }
+        }
+        // A mark can include numbers that the backup's cluster has never assigned, and this one has.
+        let limit_to_backup = |numbers: std::ops::Range<u64>| {
+            let jobs = || job_numbers.iter().filter(|number| numbers.contains(number));
+            Some(*jobs().next()?..jobs().next_back()?.saturating_add(1))
+        };
+        for numbers in Vec::from_iter(marked_jobs.into_iter().filter_map(limit_to_backup)) {
+            let request = ShardRequest::Operations(OperationRequest::Restore(
+                backup.get_id(),
+                RestoreRequest::MarkIncompleteHistory(numbers),
+            ));
+            self.broadcast_request(self.map().data_shards().collect(), request).await?;
+        }
+        stream::iter(expected_counts)
+            .map(Ok)
+            .try_for_each_concurrent(EXPORT_CONCURRENCY, async |((job, shard), expected_count)| {
+                if self.count_writes(job, shard).await? < expected_count {
+                    let request = RestoreRequest::MarkIncompleteHistory(job.0..job.0.saturating_add(1));
+                    self.send_request(
+                        shard,
+                        ShardRequest::Operations(OperationRequest::Restore(backup.get_id(), request)),
+                    )
+                    .await?;
+                }
+                Ok(())
+            })
+            .await
+    }
+
+    /// Returns 0 if `shard` refuses to list the writes of `job`.
+    async fn count_writes(&self, job: JobNumber, shard: ShardId) -> Result<usize> {
+        let (mut write_count, mut next) = (0, Some(Bytes::new()));
+        while let Some(cursor) = next {
+            let request = HistoryRequest::ReadWrites { jobs: vec![job], cursor, is_finished: false };
+            match self.request_history(shard, request).await {
+                Ok(HistoryResponse::Writes { blocks, next_cursor }) => {
+                    write_count += blocks.iter().map(|block| block.writes.len()).sum::<usize>();
+                    next = next_cursor;
+                }
+                Ok(_) => return Err(ClientError::unexpected_response("the writes of a job")),
+                Err(ClientError::Refused(RequestError::JobDeleted | RequestError::Invalid(_))) => return Ok(0),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(write_count)
+    }
+
+    async fn is_job_deleted(&self, number: JobNumber) -> Result<bool> {
+        Ok(!self.list_job_records().await?.iter().any(|job| job.number == number && job.phase < JobPhase::Deleting))
+    }
+
+    async fn has_programs(&self, job: JobNumber, home: ShardId, mut hashes: HashSet<u64>) -> Result<bool> {
+        let (_, progress) =
+            self.collect_progress(vec![home], ShardRequest::Jobs(JobRequest::GetJobProgress { job })).await?.remove(0);
+        // What a recovery has lost never runs again.
+        if progress.is_abandoned {
+            return Ok(true);
+        }
+        let mut start_after = None;
+        loop {
+            let request =
+                ShardRequest::Jobs(JobRequest::ReadLaunches { job, selection: LaunchSelection::Page { start_after } });
+            let Response::Jobs(JobResponse::Launches(mut launches)) = self.send_request(home, request).await? else {
+                return Err(ClientError::unexpected_response("launches"));
+            };
+            for (program_id, input_hash) in &launches {
+                hashes.remove(&hash_program(program_id, input_hash));
+            }
+            if launches.len() < meshvm_protocol::LAUNCH_PAGE_LENGTH {
+                break;
+            }
+            start_after = launches.pop().map(|(program_id, _)| program_id);
+        }
+        let mut next_index = 0;
+        while !hashes.is_empty() && next_index < progress.finished_count() {
+            for result in self.read_results(home, job, next_index).await? {
+                hashes.remove(&hash_program(&result.program_id, &result.packed_outcome));
+                next_index += 1;
+            }
+        }
+        Ok(hashes.is_empty())
+    }
+}

@@ -1,0 +1,462 @@
+//! Loads a backup. Every step may be repeated.
+//!
+//! Jobs keep their numbers, so the catalog is copied verbatim. Programs go to their homes under the new cluster map.
+
+mod abandon;
+mod comparison;
+mod plan;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{TryStreamExt, stream};
+use meshvm_protocol::{
+    BackupId, ClusterMap, ClusterRequest, HistoryBlock, Incarnation, JobEntry, JobNumber, JobPhase, JobRecord,
+    JobRequest, Launch, LaunchedProgram, OperationRequest, OperationResponse, Outcome, ProgramError, ProgramResult,
+    ProgramState, RecoveryStep, RequestError, Response, RestorePhase, RestoreRequest, RestoreRun, RestoreStatus,
+    RestoredResult, ShardId, ShardRequest, Status, Usage,
+};
+use tokio::time::sleep;
+
+use crate::admin::backup::StoredBackup;
+use crate::connection::batching::{BatchReceiver, ShardQueues, group_by_shard};
+use crate::connection::window::Window;
+use crate::jobs::catalog::JOB_POLL_INTERVAL;
+use crate::jobs::result_cursor::ResultCursor;
+use crate::records::EXPORT_CONCURRENCY;
+use crate::{Client, ClientError, FileOptions, ImportProgress, Result, Source};
+
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The jobs and retries of a backup, also deleted ones.
+type JobPhases = BTreeMap<JobNumber, JobPhase>;
+
+impl Client {
+    pub async fn get_restore_status(&self, backup: BackupId) -> Result<RestoreStatus> {
+        match self
+            .send_request(
+                ShardId::METADATA,
+                ShardRequest::Operations(OperationRequest::Restore(backup, RestoreRequest::GetStatus)),
+            )
+            .await?
+        {
+            Response::Operations(OperationResponse::RestoreStatus(status)) => Ok(status),
+            _ => Err(ClientError::unexpected_response("the status of a restore")),
+        }
+    }
+
+    /// Begins or continues the restore of `backup` into a cluster without jobs. Its queued programs may still be running
+    /// at the end.
+    pub async fn restore_backup(&self, backup: &impl StoredBackup, run: RestoreRun) -> Result<()> {
+        // The incarnation says which job numbers are abandoned.
+        let prepare = self.enter_incarnation(backup.get_incarnation());
+        let load = async |loaded_shards: &BTreeSet<ShardId>| {
+            let jobs = self.load_jobs(backup, loaded_shards).await?;
+            self.record_last_job(backup.get_id(), &jobs, loaded_shards).await?;
+            self.purge_deleted_jobs(backup.get_id(), &jobs).await?;
+            self.load_records(backup.get_id(), backup.open_records()?, loaded_shards).await
+        };
+        self.run_phases(backup.get_id(), run, prepare, load, self.launch_queued_programs(backup)).await
+    }
+
+    async fn enter_incarnation(&self, incarnation: Incarnation) -> Result<()> {
+        let request = ShardRequest::Cluster(ClusterRequest::Recover { incarnation, step: RecoveryStep::DropLocks });
+        // After a restart, a shard that is behind answers only this request, and a repeat begins at the metadata shard.
+        self.send_request(ShardId::METADATA, request.clone()).await?;
+        self.broadcast_request(self.map().data_shards().collect(), request).await.map(drop)
+    }
+
+    async fn list_restore_statuses(&self, id: BackupId) -> Result<Vec<(ShardId, RestoreStatus)>> {
+        let request = ShardRequest::Operations(OperationRequest::Restore(id, RestoreRequest::GetStatus));
+        let extract_status = |(shard, response)| match response {
+            Response::Operations(OperationResponse::RestoreStatus(status)) => Ok((shard, status)),
+            _ => Err(ClientError::unexpected_response("the status of a restore")),
+        };
+        self.broadcast_request(self.map().all_shards().collect(), request)
+            .await?
+            .into_iter()
+            .map(extract_status)
+            .collect()
+    }
+
+    /// Returns the status of a shard on which the last restore is incomplete. A recovery can make any shard forget it.
+    pub async fn find_incomplete_restore(&self, id: BackupId) -> Result<Option<RestoreStatus>> {
+        let statuses = self.list_restore_statuses(id).await?.into_iter().map(|(_, status)| status);
+        Ok(statuses
+            .max_by_key(|status| (status.run.number, status.is_incomplete))
+            .filter(|status| status.is_incomplete))
+    }
+
+    /// Whether any shard has had a job. A recovery can make the catalog forget all of them.
+    pub async fn has_had_jobs(&self, id: BackupId) -> Result<bool> {
+        Ok(self.list_restore_statuses(id).await?.iter().any(|(_, status)| status.last_job.is_some()))
+    }
+
+    /// Begins or continues the restore of only the `records` of the backup `id`.
+    pub async fn restore_records(&self, id: BackupId, run: RestoreRun, records: Source) -> Result<()> {
+        let load = async |loaded_shards: &BTreeSet<ShardId>| {
+            // They would read a mix of two states.
+            let wait = async {
+                while !self.list_running_jobs(id).await?.is_empty() {
+                    sleep(JOB_POLL_INTERVAL).await;
+                }
+                Ok(())
+            };
+            self.warn_during_wait(id, wait).await?;
+            self.load_records(id, records, loaded_shards).await
+        };
+        self.run_phases(id, run, async { Ok(()) }, load, async { Ok(()) }).await
+    }
+
+    /// Precedes a new `restore_records`. Waits for the programs that jobs with calls have now, while the cluster still
+    /// accepts all work. Fails if another job has unfinished programs.
+    pub async fn drain_running_jobs(&self, id: BackupId) -> Result<()> {
+        for job in self.list_running_services(id).await? {
+            let wait = async {
+                for (home, progress) in self.get_progress_by_shard(job).await? {
+                    match ResultCursor::new(self, home, job).find_end_index(progress.launched_count).await {
+                        Err(ClientError::Refused(RequestError::JobDeleted | RequestError::JobAbandoned)) => {}
+                        end_index => self.wait_for_result_count(home, job, end_index?).await?,
+                    }
+                }
+                Ok(())
+            };
+            self.warn_during_wait(id, wait).await?;
+        }
+        self.list_running_services(id).await.map(drop)
+    }
+
+    async fn wait_for_result_count(&self, home: ShardId, job: JobNumber, result_count: u64) -> Result<()> {
+        loop {
+            let (_, progress) = self
+                .collect_progress(vec![home], ShardRequest::Jobs(JobRequest::GetJobProgress { job }))
+                .await?
+                .remove(0);
+            if progress.finished_count() >= result_count.min(progress.get_final_result_count()) {
+                return Ok(());
+            }
+            sleep(JOB_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Names the running jobs once per `WARNING_INTERVAL` until `wait` completes.
+    async fn warn_during_wait(&self, id: BackupId, wait: impl Future<Output = Result<()>>) -> Result<()> {
+        let warn = async {
+            loop {
+                sleep(WARNING_INTERVAL).await;
+                let job_ids = Vec::from_iter(self.list_running_job_records(id).await?.into_iter().map(|job| job.name));
+                tracing::warn!("waiting for the unfinished programs of {job_ids:?}; `meshvm job cancel` ends them");
+            }
+        };
+        tokio::select! {
+            outcome = wait => outcome,
+            error = warn => error,
+        }
+    }
+
+    /// Returns the running jobs that have had calls. Fails if another job is running.
+    async fn list_running_services(&self, id: BackupId) -> Result<Vec<JobNumber>> {
+        let jobs = self.list_running_job_records(id).await?;
+        match jobs.iter().find(|job| !job.accepts_calls) {
+            None => Ok(jobs.iter().map(|job| job.number).collect()),
+            Some(job) => Err(ClientError::InvalidArgument(format!(
+                "job {:?} has unfinished programs, whose records the restore would replace; wait for them, or use \
+                 `meshvm job cancel`",
+                job.name
+            ))),
+        }
+    }
+
+    async fn list_running_job_records(&self, id: BackupId) -> Result<Vec<JobRecord>> {
+        let running_jobs = self.list_running_jobs(id).await?;
+        Ok(self.list_job_records().await?.into_iter().filter(|job| running_jobs.contains(&job.number)).collect())
+    }
+
+    async fn list_running_jobs(&self, id: BackupId) -> Result<HashSet<JobNumber>> {
+        Ok(self.list_restore_statuses(id).await?.into_iter().flat_map(|(_, status)| status.running_jobs).collect())
+    }
+
+    /// `load` gets the shards to skip. They have the whole backup, and may have later writes.
+    async fn run_phases(
+        &self,
+        id: BackupId,
+        run: RestoreRun,
+        prepare: impl Future<Output = Result<()>>,
+        load: impl AsyncFnOnce(&BTreeSet<ShardId>) -> Result<()>,
+        launch: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let create_request =
+            |phase| ShardRequest::Operations(OperationRequest::Restore(id, RestoreRequest::Advance(run, phase)));
+        let advance_catalog = |phase| self.send_request(ShardId::METADATA, create_request(phase));
+        let advance_data_shards =
+            |phase| self.broadcast_request(self.map().data_shards().collect(), create_request(phase));
+        advance_catalog(RestorePhase::Loading).await?;
+        if self.get_restore_status(id).await?.phase == Some(RestorePhase::Complete)
+            && self.find_incomplete_restore(id).await?.is_none()
+        {
+            return Ok(());
+        }
+        prepare.await?;
+        // Each shard records its incarnation, which `prepare` may have advanced.
+        advance_catalog(RestorePhase::Loading).await?;
+        advance_data_shards(RestorePhase::Loading).await?;
+        let statuses = self.list_restore_statuses(id).await?;
+        let loaded_statuses = statuses.iter().filter(|(_, status)| status.phase > Some(RestorePhase::Loading));
+        let loaded_shards = BTreeSet::from_iter(loaded_statuses.map(|&(shard, _)| shard));
+        if loaded_shards.len() < statuses.len() {
+            load(&loaded_shards).await?;
+        }
+        advance_catalog(RestorePhase::Launching).await?;
+        advance_data_shards(RestorePhase::Launching).await?;
+        launch.await?;
+        advance_data_shards(RestorePhase::Complete).await?;
+        advance_catalog(RestorePhase::Complete).await.map(drop)
+    }
+
+    async fn load_records(&self, id: BackupId, records: Source, loaded_shards: &BTreeSet<ShardId>) -> Result<()> {
+        let (options, progress) = (FileOptions::default(), ImportProgress::default());
+        match self.import_source(records, &options, &progress, Some(id), loaded_shards).await {
+            // Their advice is an import, which would not complete the restore, and could overwrite later writes.
+            Err(ClientError::ImportFailed { cause, .. } | ClientError::PartialImport { cause, .. }) => Err(*cause),
+            outcome => outcome.map(drop),
+        }
+    }
+
+    /// A deleted job has no programs, so nothing else would show a recovery that the catalog has lost it.
+    async fn record_last_job(&self, id: BackupId, jobs: &JobPhases, loaded_shards: &BTreeSet<ShardId>) -> Result<()> {
+        let Some((&job, _)) = jobs.last_key_value() else { return Ok(()) };
+        let shards = self.map().data_shards().filter(|shard| !loaded_shards.contains(shard)).collect();
+        self.broadcast_request(
+            shards,
+            ShardRequest::Operations(OperationRequest::Restore(id, RestoreRequest::RecordLastJob(job))),
+        )
+        .await
+        .map(drop)
+    }
+
+    /// Purges those of the loaded `jobs` that a user has deleted since an earlier command had completed this restore.
+    async fn purge_deleted_jobs(&self, id: BackupId, jobs: &JobPhases) -> Result<()> {
+        if self.get_restore_status(id).await?.is_incomplete {
+            return Ok(());
+        }
+        let (mut records, mut deleted_jobs) = (self.stream_all_job_records(), BTreeSet::new());
+        while let Some(job) = records.try_next().await? {
+            if job.phase >= JobPhase::Deleting && jobs.get(&job.number).is_some_and(|&phase| phase < JobPhase::Deleted)
+            {
+                deleted_jobs.insert(job.number);
+            }
+        }
+        for job in deleted_jobs {
+            self.purge_on_shards(job).await?;
+        }
+        Ok(())
+    }
+
+    /// The catalog precedes the programs. Otherwise their job numbers would prove that it has lost entries.
+    async fn load_jobs(&self, backup: &impl StoredBackup, loaded_shards: &BTreeSet<ShardId>) -> Result<JobPhases> {
+        let (id, mut jobs) = (backup.get_id(), JobPhases::new());
+        let window = Window::new(
+            self.map().members.len(),
+            self.map().count_hosts(),
+            self.options().unacknowledged_bytes_max as usize,
+        );
+        let mut queues = ShardQueues::new(&window, |shard, queue| {
+            load_shard(self.clone(), id, shard, queue, RestoreRequest::LoadPrograms)
+        });
+        let mut history_queues = ShardQueues::new(&window, |shard, queue| {
+            load_shard(self.clone(), id, shard, queue, RestoreRequest::LoadHistory)
+        });
+        let send_to_catalog = |request| {
+            self.send_request(ShardId::METADATA, ShardRequest::Operations(OperationRequest::Restore(id, request)))
+        };
+        let (mut incomplete_jobs, mut is_loading_catalog) =
+            (HashSet::new(), !loaded_shards.contains(&ShardId::METADATA));
+        if is_loading_catalog {
+            send_to_catalog(RestoreRequest::BeginCatalog).await?;
+        }
+        for block in backup.read_job_blocks()? {
+            let (mut catalog, mut programs, mut history) = (Vec::new(), Vec::new(), Vec::new());
+            for entry in block? {
+                match entry {
+                    JobEntry::Catalog(_) | JobEntry::Definition(..) if loaded_shards.contains(&ShardId::METADATA) => {}
+                    JobEntry::Catalog(entry) => catalog.push(entry),
+                    JobEntry::Summary(job) => {
+                        jobs.insert(job.number, job.phase);
+                        if matches!(job.phase, JobPhase::Cancelled | JobPhase::Deleting) {
+                            let request = ShardRequest::Jobs(JobRequest::CancelJob { job: job.number });
+                            self.broadcast_request(self.map().data_shards().collect(), request).await?;
+                        }
+                    }
+                    JobEntry::Definition(job, definition) => {
+                        send_to_catalog(RestoreRequest::LoadDefinition(job, definition)).await?;
+                    }
+                    JobEntry::Program(_, ProgramState::Queued { .. }) => {}
+                    JobEntry::ProgramIds(job, block) => {
+                        let shard = self.map().locate_program(job, block.ids.first().map_or("", String::as_str));
+                        let byte_count = block.ids.iter().map(|id| size_of_val(id) + id.len()).sum::<usize>();
+                        history.push((shard, size_of::<JobEntry>() + byte_count, JobEntry::ProgramIds(job, block)));
+                    }
+                    JobEntry::History(block) => history.extend(split_history_block(block, self.map())),
+                    JobEntry::IncompleteHistory(ref numbers) => {
+                        if incomplete_jobs.insert(numbers.clone()) {
+                            let shards = self.map().data_shards();
+                            history.extend(shards.map(|shard| (shard, size_of::<JobEntry>(), entry.clone())));
+                        }
+                    }
+                    JobEntry::Program(program, state) => {
+                        let result = create_result(&program, state)?;
+                        let result_bytes = result.as_ref().map_or(0, |result| {
+                            result.packed_outcome.len()
+                                + result.trace.len()
+                                + result.retained_input.as_ref().map_or(0, Bytes::len)
+                        });
+                        let byte_count = size_of::<JobEntry>() + program.program_id.len() + result_bytes;
+                        let home = self.map().locate_program(program.job, &program.program_id);
+                        programs.push((home, byte_count, (program, result)));
+                    }
+                }
+            }
+            if !catalog.is_empty() {
+                send_to_catalog(RestoreRequest::LoadCatalog(catalog)).await?;
+            }
+            if !(programs.is_empty() && history.is_empty()) && std::mem::take(&mut is_loading_catalog) {
+                send_to_catalog(RestoreRequest::EndCatalog).await?;
+            }
+            programs.retain(|(shard, ..)| !loaded_shards.contains(shard));
+            history.retain(|(shard, ..)| !loaded_shards.contains(shard));
+            for group in group_by_shard(programs) {
+                queues.push_group(group).await?;
+            }
+            for group in group_by_shard(history) {
+                history_queues.push_group(group).await?;
+            }
+        }
+        if is_loading_catalog {
+            send_to_catalog(RestoreRequest::EndCatalog).await?;
+        }
+        history_queues.finish().await?;
+        queues.finish().await?;
+        Ok(jobs)
+    }
+
+    async fn launch_queued_programs(&self, backup: &impl StoredBackup) -> Result<()> {
+        let mut definitions = HashMap::new();
+        let mut split_block = |block: Vec<JobEntry>| {
+            let mut batches: HashMap<(ShardId, JobNumber), Vec<Launch>> = HashMap::new();
+            for entry in block {
+                match entry {
+                    JobEntry::Definition(job, definition) => drop(definitions.insert(job, definition)),
+                    JobEntry::Program(
+                        LaunchedProgram { job, program_id, input_hash },
+                        ProgramState::Queued { packed_input },
+                    ) => {
+                        let home = self.map().locate_program(job, &program_id);
+                        batches.entry((home, job)).or_default().push(Launch { program_id, input_hash, packed_input });
+                    }
+                    _ => {}
+                }
+            }
+            let batches = batches.into_iter().map(|((home, job), launches)| match definitions.get(&job) {
+                Some(definition) => Ok((home, job, definition.clone(), launches)),
+                None => {
+                    Err(ClientError::InvalidArgument(format!("the backup lacks the definition of job number {job}")))
+                }
+            });
+            stream::iter(batches.collect::<Vec<_>>())
+        };
+        let has_abandoned_jobs = AtomicBool::new(false);
+        stream::iter(backup.read_job_blocks()?)
+            .map_ok(&mut split_block)
+            .try_flatten()
+            .try_for_each_concurrent(EXPORT_CONCURRENCY, async |(home, job, definition, launches)| {
+                match self.launch_batch(home, job, definition, launches, None).await {
+                    // The home may have lost these launches after they ran.
+                    Err(ClientError::Refused(RequestError::JobAbandoned)) => {
+                        has_abandoned_jobs.store(true, Relaxed);
+                        Ok(())
+                    }
+                    // A user has deleted the job since an earlier command had completed this restore.
+                    Err(ClientError::Refused(RequestError::JobDeleted)) => Ok(()),
+                    outcome => outcome.map(drop),
+                }
+            })
+            .await?;
+        if has_abandoned_jobs.into_inner() {
+            tracing::warn!(
+                "`meshvm cluster recover` has abandoned the queued programs of the backup, so they are not launched; \
+                 to run them, restore into a new cluster"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Yields each shard that has a record of `block`, with the size and the content of its part.
+fn split_history_block(
+    block: HistoryBlock,
+    map: &ClusterMap,
+) -> impl Iterator<Item = (ShardId, usize, JobEntry)> + use<> {
+    let (HistoryBlock { position, job, writes }, mut parts) = (block, BTreeMap::<_, Vec<_>>::new());
+    writes
+        .into_iter()
+        .for_each(|write| parts.entry(map.locate_partition(&write.record.partition)).or_default().push(write));
+    parts.into_iter().map(move |(shard, writes)| {
+        let part = HistoryBlock { position, job, writes };
+        (shard, size_of::<JobEntry>() + part.estimate_bytes(), JobEntry::History(part))
+    })
+}
+
+/// Sends one batch at a time, because the first entry of a program counts.
+async fn load_shard<T>(
+    client: Client,
+    id: BackupId,
+    shard: ShardId,
+    mut queue: BatchReceiver<T>,
+    create_request: fn(Vec<T>) -> RestoreRequest,
+) -> Result<()> {
+    while let Some(batch) = queue.receive_batch().await {
+        client
+            .send_request(shard, ShardRequest::Operations(OperationRequest::Restore(id, create_request(batch.items))))
+            .await?;
+        drop(batch.permit);
+    }
+    Ok(())
+}
+
+fn create_result(program: &LaunchedProgram, state: ProgramState) -> Result<Option<RestoredResult>> {
+    Ok(match state {
+        ProgramState::Finished { packed_outcome, trace, retained_input } => {
+            let result = ProgramResult { program_id: program.program_id.clone(), packed_outcome };
+            let outcome = result.unpack_outcome()?;
+            Some(RestoredResult {
+                status: outcome.status,
+                retry_count: outcome.attempts.map_or(0, |attempts| attempts.attempt_count.saturating_sub(1)),
+                packed_outcome: result.packed_outcome,
+                trace,
+                retained_input,
+            })
+        }
+        ProgramState::Running => {
+            let error = ProgramError {
+                type_name: "UnknownOutcome".to_owned(),
+                message: "the program was running when the backup was made, so the restored records have the writes \
+                          of none, some or all of its stops; it is never run again"
+                    .to_owned(),
+                traceback: Vec::new(),
+                limit: None,
+                partition: None,
+            };
+            let outcome = Outcome { error: Some(error), ..Outcome::new(Status::Unknown, Usage::default()) };
+            Some(RestoredResult {
+                status: outcome.status,
+                retry_count: 0,
+                packed_outcome: ProgramResult::pack_outcome(&outcome),
+                trace: Bytes::new(),
+                retained_input: None,
+            })
+        }
+        ProgramState::Queued { .. } | ProgramState::Abandoned => None,
+    })
+}

@@ -1,0 +1,130 @@
+//! Decides whether a restore continues an earlier one, loads jobs and records, loads only records, or is refused.
+
+use meshvm_protocol::{RequestError, RestorePhase, RestoreRun, RestoreScope, RestoreStatus};
+
+use crate::admin::backup::{Backup, BackupContent, BackupCounts, RECORDS_FILE, StoredBackup, VerifiedBackup};
+use crate::{Client, ClientError, Result};
+
+impl Client {
+    /// Begins or continues the restore of `backup`. `overwrite` accepts a cluster that has records. `on_notice` gets
+    /// messages for the user.
+    pub async fn restore_verified_backup(
+        &self,
+        VerifiedBackup(backup): VerifiedBackup,
+        overwrite: bool,
+        on_notice: impl Fn(&str),
+    ) -> Result<BackupCounts> {
+        let run = self.choose_run(&backup, overwrite, on_notice).await?;
+        let (id, record_count, records) = match backup {
+            BackupContent::Version1 { id, record_count, records } => (id, record_count, records),
+            BackupContent::Current(backup) if run.scope == RestoreScope::Records => {
+                // Only that restore loads the results and the history that a recovery has lost.
+                if let Some(incomplete) = self.find_incomplete_restore(backup.get_id()).await?
+                    && incomplete.phase.is_some()
+                    && incomplete.run.scope == RestoreScope::RecordsAndJobs
+                {
+                    self.restore_backup(&backup, incomplete.run).await?;
+                }
+                self.mark_lost_histories(&backup).await?;
+                (backup.get_id(), backup.manifest.counts.record_count, backup.open_records()?)
+            }
+            BackupContent::Current(backup) => {
+                self.restore_backup(&backup, run).await?;
+                return Ok(backup.manifest.counts);
+            }
+        };
+        self.restore_records(id, run, records).await?;
+        Ok(BackupCounts { record_count, ..BackupCounts::default() })
+    }
+
+    /// Returns the restore that the command continues or begins.
+    async fn choose_run(
+        &self,
+        backup: &BackupContent,
+        overwrite: bool,
+        on_notice: impl Fn(&str),
+    ) -> Result<RestoreRun> {
+        let (id, backup) = match backup {
+            BackupContent::Version1 { id, .. } => {
+                on_notice(
+                    "warning: a backup of format version 1 has no jobs, so do not repeat jobs that ran before it",
+                );
+                (*id, None)
+            }
+            BackupContent::Current(backup) => (backup.get_id(), Some(backup)),
+        };
+        let status = self.get_restore_status(id).await?;
+        // The data shards may be waiting for the incarnation of the backup.
+        if status.phase == Some(RestorePhase::Loading) {
+            return Ok(status.run);
+        }
+        if let Some(incomplete) = self.find_incomplete_restore(id).await? {
+            if incomplete.phase.is_none() {
+                return Err(RequestError::RestoreIncomplete.into());
+            }
+            // Only the metadata shard keeps the programs of other homes away from a loading shard.
+            if !(overwrite || status.is_incomplete || (status.phase.is_none() && status.last_job.is_none())) {
+                return Err(ClientError::InvalidArgument(
+                    "a recovery has left shards in this restore, and jobs may have written to them since; pass \
+                     --overwrite to replace those writes, or keep them with `meshvm restore --abandon`"
+                        .to_owned(),
+                ));
+            }
+            let has_only_restored_jobs = incomplete.run.scope == RestoreScope::RecordsAndJobs
+                && backup
+                    .is_some_and(|backup| status.last_job <= backup.manifest.last_job.as_ref().map(|job| job.number));
+            if status.is_incomplete || status.run != incomplete.run || has_only_restored_jobs {
+                return Ok(incomplete.run);
+            }
+        }
+        // The earlier command may have been killed after its last request. Records written again would undo the writes of
+        // the programs that it launched.
+        if let Some(manifest) = backup.map(|backup| &backup.manifest)
+            && (status.phase, status.run.scope) == (Some(RestorePhase::Complete), RestoreScope::RecordsAndJobs)
+            && manifest.counts.queued_count > 0
+            && status.incarnation <= manifest.incarnation
+            && status.last_job <= manifest.last_job.as_ref().map(|job| job.number)
+        {
+            on_notice("an earlier command has completed the restore of this backup, so nothing is written again");
+            return Ok(status.run);
+        }
+        if !overwrite && self.export_current_records("").next().await?.is_some() {
+            let message = "the cluster has records; pass --overwrite to restore on top of them";
+            return Err(ClientError::InvalidArgument(message.to_owned()));
+        }
+        if let Some(backup) = backup {
+            if status.phase.is_none()
+                && status.incarnation <= backup.get_incarnation()
+                && !self.has_had_jobs(id).await?
+            {
+                return Ok(RestoreRun { number: status.next_number, scope: RestoreScope::RecordsAndJobs });
+            }
+            self.refuse_later_backup(backup, &status).await?;
+        }
+        self.drain_running_jobs(id).await?;
+        Ok(RestoreRun { number: status.next_number, scope: RestoreScope::Records })
+    }
+
+    /// Fails if the records of `backup` may have writes of programs that this cluster could run again.
+    async fn refuse_later_backup(&self, backup: &Backup, status: &RestoreStatus) -> Result<()> {
+        let records_path = backup.directory.join(RECORDS_FILE);
+        if let Some(job_id) = self.find_later_job(backup).await? {
+            return Err(ClientError::InvalidArgument(format!(
+                "the cluster lacks job {job_id:?}, or a state, a launch or a result of it, and has had jobs or a \
+                 recovery, so it cannot take the jobs of the backup; restore into a new cluster, or load only the \
+                 records with `meshvm import {}` and repeat none of those jobs",
+                records_path.display()
+            )));
+        }
+        // The backup may have the writes of launches that the recovery has lost, which no comparison shows.
+        if backup.get_incarnation() > status.incarnation {
+            return Err(ClientError::InvalidArgument(format!(
+                "the backup follows a `cluster recover` that this cluster has not had, so its abandoned programs could \
+                 run again here; restore into a new cluster, or load only the records with `meshvm import {}` and \
+                 repeat no job from before the recovery",
+                records_path.display()
+            )));
+        }
+        Ok(())
+    }
+}

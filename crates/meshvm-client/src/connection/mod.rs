@@ -1,0 +1,195 @@
+//! The client: its options, its connections, and requests to single nodes.
+
+mod attempt;
+pub(crate) mod batching;
+mod catalog_fence;
+mod discovery;
+mod gateways;
+mod link;
+pub(crate) mod page_gate;
+mod shard_requests;
+mod stopwatch;
+mod topology;
+pub(crate) mod window;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use meshvm_protocol::{ClusterMap, ClusterResponse, FoundingId, NodeId, NodeStatus, Request, Response};
+use meshvm_transport::Credentials;
+use tokio::time::Instant;
+
+use self::catalog_fence::CatalogView;
+use self::discovery::discover_cluster;
+use self::link::{Link, ProbePacer};
+use self::shard_requests::Route;
+pub(crate) use self::stopwatch::Stopwatch;
+use self::topology::Topology;
+use crate::connection::page_gate::PageGate;
+use crate::connection::window::Window;
+use crate::jobs::call::CallTargets;
+use crate::{ClientError, Result};
+
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
+const SHARDS_PER_GATEWAY_MIN: u64 = 4;
+
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// `None` for a loopback cluster.
+    pub credentials: Option<Credentials>,
+    /// How long one attempt of `connect` waits for an address to answer.
+    pub connect_timeout: Duration,
+    /// How long one request is repeated before the operation fails.
+    pub request_timeout: Duration,
+    /// The launches or records that the runs of a client, or one import, hold in memory until they are acknowledged.
+    pub unacknowledged_bytes_max: u32,
+    /// How long the cluster keeps the cut of an export whose client is silent.
+    pub cut_timeout: Duration,
+    /// The nodes that forward the requests of large runs; 0 connects to every node. By default 20 in a cluster of at
+    /// least 80 hosts, and else 0.
+    pub gateway_count: Option<usize>,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self {
+            credentials: None,
+            connect_timeout: Duration::from_secs(5),
+            request_timeout: Duration::from_secs(120),
+            // With gateways half of it is in transit, which covers 600 MB/s at a commit latency of 200 ms.
+            unacknowledged_bytes_max: 256 << 20,
+            cut_timeout: Duration::from_secs(30),
+            gateway_count: None,
+        }
+    }
+}
+
+/// A handle to a cluster. Clones share connections and the leader cache.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    catalog: Arc<CatalogView>,
+    /// See `Client::pin_founding`.
+    pinned_founding: Option<Arc<OnceLock<FoundingId>>>,
+    pub(crate) uses_gateways: bool,
+    /// See [`Client::limit_read_ahead`].
+    pub(crate) page_count_max: Option<usize>,
+    /// See [`Client::read_on_demand`].
+    pub(crate) page_gate: Option<PageGate>,
+}
+
+struct Shared {
+    map: ClusterMap,
+    seed_addresses: Vec<String>,
+    topology: Mutex<Arc<Topology>>,
+    last_refresh_at: Mutex<Option<Instant>>,
+    /// Indexed by shard id.
+    routes: Vec<Route>,
+    options: ClientOptions,
+    launch_window: Arc<Window>,
+    probe_pacer: ProbePacer,
+    current_catalog: Mutex<Arc<CatalogView>>,
+    last_warning_at: Mutex<Option<Instant>>,
+}
+
+/// Asks the node at `address` for its status, without retries and within `options.connect_timeout`.
+pub async fn query_node_status(address: &str, options: &ClientOptions) -> Result<NodeStatus> {
+    let link = Link::new(address, None, &options.credentials);
+    match link.send_within(&Request::GetNodeStatus, options.connect_timeout).await {
+        Ok(Response::Cluster(ClusterResponse::NodeStatus(status))) => Ok(status),
+        Ok(Response::Error(error)) => Err(error.into()),
+        Ok(_) => Err(ClientError::unexpected_response("a node status")),
+        Err(cause) => Err(ClientError::Unreachable { causes: format!("{address}: {cause}") }),
+    }
+}
+
+impl Client {
+    /// Gets the cluster map from whichever of `addresses` answers first. Other connections are opened on demand.
+    pub async fn connect(addresses: &[String], options: ClientOptions) -> Result<Self> {
+        let map = discover_cluster(addresses, &options).await?;
+        let catalog = Arc::<CatalogView>::default();
+        let shared = Arc::new(Shared {
+            topology: Mutex::new(Topology::new(map.clone(), &BTreeMap::new(), &options)),
+            last_refresh_at: Mutex::default(),
+            seed_addresses: addresses.to_vec(),
+            routes: map.all_shards().map(|_| Route::default()).collect(),
+            launch_window: Window::new(map.members.len(), map.count_hosts(), options.unacknowledged_bytes_max as usize),
+            map,
+            options,
+            probe_pacer: ProbePacer::default(),
+            current_catalog: Mutex::new(catalog.clone()),
+            last_warning_at: Mutex::default(),
+        });
+        Ok(Self { shared, catalog, pinned_founding: None, uses_gateways: false, page_count_max: None, page_gate: None })
+    }
+
+    /// Returns a handle whose streams hold at most `page_count` pages of about 1 MiB each.
+    pub fn limit_read_ahead(&self, page_count: usize) -> Self {
+        Self { page_count_max: Some(page_count.max(1)), ..self.clone() }
+    }
+
+    /// Returns a handle for an operation on up to `shard_count` shards. It uses gateways if they save most connections.
+    pub(crate) fn prepare_fan_out(&self, shard_count: u64) -> Self {
+        let gateways = &self.get_topology().gateways;
+        let uses_gateways = self.uses_gateways
+            || (1..=shard_count / SHARDS_PER_GATEWAY_MIN).contains(&(gateways.count_groups() as u64));
+        if uses_gateways && !self.uses_gateways {
+            gateways.open_connections();
+        }
+        Self { uses_gateways, ..self.clone() }
+    }
+
+    pub(crate) fn bypass_gateways(&self) -> Self {
+        Self { uses_gateways: false, ..self.clone() }
+    }
+
+    /// `prepare_fan_out` for all shards.
+    pub(crate) fn prepare_broadcast(&self) -> Self {
+        self.prepare_fan_out(self.map().data_shard_count().into())
+    }
+
+    /// Asks every node to free its memtables, and waits briefly for that. Nothing depends on the outcome.
+    pub(crate) async fn request_checkpoints(&self) {
+        let topology = self.get_topology();
+        let requests =
+            topology.nodes.values().map(|links| links.data.send_within(&Request::Checkpoint, CHECKPOINT_TIMEOUT));
+        futures_util::future::join_all(requests).await;
+    }
+
+    /// Asks the member `node` for its status, once. The error says why it did not answer within `time_limit`.
+    pub async fn query_member_status(&self, node: NodeId, time_limit: Duration) -> Result<NodeStatus, String> {
+        match self.call_member(node, &Request::GetNodeStatus, time_limit).await? {
+            Response::Cluster(ClusterResponse::NodeStatus(status)) => Ok(status),
+            _ => Err(ClientError::unexpected_response("a node status").to_string()),
+        }
+    }
+
+    pub(crate) async fn call_member(
+        &self,
+        node: NodeId,
+        request: &Request,
+        time_limit: Duration,
+    ) -> Result<Response, String> {
+        let topology = self.get_topology();
+        let links = topology.nodes.get(&node).ok_or_else(|| format!("there is no node {node}"))?;
+        links.control.send_within(request, time_limit).await
+    }
+
+    /// The map at the time of `connect`. Its members may be outdated, but its shards are not.
+    pub fn map(&self) -> &ClusterMap {
+        &self.shared.map
+    }
+
+    pub fn options(&self) -> &ClientOptions {
+        &self.shared.options
+    }
+
+    pub(crate) fn get_call_targets(&self) -> &CallTargets {
+        &self.catalog.call_targets
+    }
+
+    pub(crate) fn launch_window(&self) -> &Arc<Window> {
+        &self.shared.launch_window
+    }
+}

@@ -1,0 +1,205 @@
+//! The job catalog on the metadata shard, and the recognition of interrupted jobs.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, SystemTime};
+
+use futures_util::future::try_join_all;
+use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use meshvm_protocol::{
+    CatalogRequest, CatalogResponse, JobDefinition, JobEvent, JobNumber, JobPhase, JobRecord, JobSource, RequestError,
+    Response, ShardId, ShardRequest,
+};
+use rand::Rng;
+use tokio::time::sleep;
+
+use crate::jobs::run::launcher::RunState;
+use crate::{Client, ClientError, Result};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
+pub(crate) const JOB_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A client is presumed dead after this many polls without a sign of life. Counting polls rather than time excludes
+/// outages of the metadata shard, during which no heartbeat can arrive.
+pub(crate) const SILENT_POLL_COUNT: u32 = 15;
+
+impl Client {
+    /// Creates the job `job_id`, or returns it if it exists with the same definition.
+    pub async fn create_job(&self, job_id: &str, definition: JobDefinition) -> Result<JobRecord> {
+        let (name, created_at_ms) = (job_id.to_owned(), get_unix_time_ms());
+        self.request_job(ShardRequest::Catalog(CatalogRequest::CreateJob { name, definition, created_at_ms })).await
+    }
+
+    pub(crate) async fn find_job(&self, job_id: &str) -> Result<Option<JobRecord>> {
+        match self.get_job(job_id).await {
+            Err(ClientError::Refused(RequestError::JobNotFound(_))) => Ok(None),
+            job => job.map(Some),
+        }
+    }
+
+    pub async fn get_job(&self, job_id: &str) -> Result<JobRecord> {
+        self.request_job(ShardRequest::Catalog(CatalogRequest::GetJob { name: job_id.to_owned() })).await
+    }
+
+    pub async fn update_job(&self, job_id: &str, event: JobEvent) -> Result<JobRecord> {
+        self.request_job(ShardRequest::Catalog(CatalogRequest::UpdateJob { name: job_id.to_owned(), event })).await
+    }
+
+    /// Returns the files and parameters with which the job was created.
+    pub async fn get_job_source(&self, job_id: &str) -> Result<JobSource> {
+        let source = self.find_source(refuse_deleted(self.get_job(job_id).await?)?.number).await?;
+        source.ok_or_else(|| ClientError::SourceNotFound(job_id.to_owned()))
+    }
+
+    pub(crate) async fn find_source(&self, job: JobNumber) -> Result<Option<JobSource>> {
+        match self.send_request(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetJobSource { job })).await? {
+            Response::Catalog(CatalogResponse::JobSource(source)) => Ok(source),
+            _ => Err(ClientError::unexpected_response("the source of a job")),
+        }
+    }
+
+    /// Returns the records of the retries of `job`, oldest first.
+    pub(crate) async fn get_retries(&self, job: &JobRecord) -> Result<Vec<JobRecord>> {
+        let retries = try_join_all(job.retries.iter().map(|link| self.get_job(&link.name))).await?;
+        // A deleted retry shows that `job` is outdated.
+        if job.phase < JobPhase::Deleting { retries.into_iter().map(refuse_deleted).collect() } else { Ok(retries) }
+    }
+
+    /// Fails if the deletion of `job` has begun since that record was read. A purged job or retry reads like an empty
+    /// one, so a reader calls this after its last request.
+    pub(crate) async fn refuse_new_deletion(&self, job: &JobRecord) -> Result<()> {
+        if job.phase < JobPhase::Deleting {
+            refuse_deleted(self.get_job(&job.name).await?)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the jobs and retries that are not deleted, oldest first.
+    pub async fn list_job_records(&self) -> Result<Vec<JobRecord>> {
+        let mut jobs: Vec<_> = self.stream_job_records(None).try_collect().await?;
+        jobs.reverse();
+        Ok(jobs)
+    }
+
+    /// Yields the jobs and retries that are not deleted, newest first.
+    pub(crate) fn stream_job_records(&self, before: Option<JobNumber>) -> BoxStream<'_, Result<JobRecord>> {
+        let pages = stream::try_unfold(before, move |before| async move {
+            match self
+                .send_request(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::ListJobs { before }))
+                .await?
+            {
+                Response::Catalog(CatalogResponse::Jobs(page)) => {
+                    Ok(page.last().map(|job| job.number).map(|last| (page, Some(last))))
+                }
+                _ => Err(ClientError::unexpected_response("a list of jobs")),
+            }
+        });
+        pages.map_ok(|page| stream::iter(page).map(Ok)).try_flatten().boxed()
+    }
+
+    /// Yields all jobs and retries, also deleted ones.
+    pub(crate) fn stream_all_job_records(&self) -> BoxStream<'_, Result<JobRecord>> {
+        let pages = stream::try_unfold(String::new(), move |start_after| async move {
+            match self
+                .send_request(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::ScanJobs { start_after }))
+                .await?
+            {
+                Response::Catalog(CatalogResponse::Jobs(page)) => {
+                    Ok(page.last().map(|job| job.name.clone()).map(|last| (page, last)))
+                }
+                _ => Err(ClientError::unexpected_response("a list of jobs")),
+            }
+        });
+        pages.map_ok(|page| stream::iter(page).map(Ok)).try_flatten().boxed()
+    }
+
+    /// Waits until heartbeats show that a client is working on `job`, or their absence that none is.
+    pub(crate) async fn has_live_client(&self, job: &JobRecord) -> Result<bool> {
+        // One heartbeat proves nothing: it may have been in flight when its client died.
+        let is_alive = |current: &JobRecord| {
+            current.heartbeat_count > job.heartbeat_count + 1 || current.run_phase != job.run_phase
+        };
+        Ok(self.watch_job(&job.name, is_alive).await?.is_some())
+    }
+
+    /// Like `has_live_client`, but ignores the clients that only wait for results.
+    pub(crate) async fn has_live_launcher(&self, job: &JobRecord) -> Result<bool> {
+        let is_alive = |current: &JobRecord| {
+            current.launch_heartbeat_count > job.launch_heartbeat_count + 1
+                || current.open_submission_count != job.open_submission_count
+        };
+        Ok(self.watch_job(&job.name, is_alive).await?.is_some())
+    }
+
+    /// Returns the record of `job_id` if it satisfies `condition` within `SILENT_POLL_COUNT` polls.
+    pub(crate) async fn watch_job(
+        &self,
+        job_id: &str,
+        condition: impl Fn(&JobRecord) -> bool,
+    ) -> Result<Option<JobRecord>> {
+        for _ in 0..SILENT_POLL_COUNT {
+            sleep(JOB_POLL_INTERVAL).await;
+            let job = self.get_job(job_id).await?;
+            if condition(&job) {
+                return Ok(Some(job));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn request_job(&self, request: ShardRequest) -> Result<JobRecord> {
+        match self.send_request(ShardId::METADATA, request).await? {
+            Response::Catalog(CatalogResponse::Job(job)) => Ok(*job),
+            _ => Err(ClientError::unexpected_response("a job")),
+        }
+    }
+
+    /// Shows that a client is preparing launches of `job_id`, until a request fails.
+    pub(crate) async fn send_launch_heartbeats(&self, job_id: &str) -> ClientError {
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            if let Err(error) = self.update_job(job_id, JobEvent::LaunchHeartbeat).await {
+                return error;
+            }
+        }
+    }
+
+    /// Shows that a client is working on `job_id`, until the job is deleted, unreachable or taken from `owner`.
+    pub(crate) async fn send_heartbeats(&self, job_id: &str, owner: Option<u64>, run: &RunState) -> ClientError {
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            let event =
+                if run.is_submission_closed.load(Relaxed) { JobEvent::Heartbeat } else { JobEvent::LaunchHeartbeat };
+            let job = self.update_job(job_id, event).await.and_then(refuse_deleted);
+            run.is_cancelled.fetch_or(job.as_ref().is_ok_and(|job| job.phase == JobPhase::Cancelled), Relaxed);
+            if let Err(error) = job.and_then(|job| check_owner(job, owner)) {
+                return error;
+            }
+        }
+    }
+}
+
+pub(crate) fn refuse_deleted(job: JobRecord) -> Result<JobRecord> {
+    if job.phase >= JobPhase::Deleting { Err(RequestError::JobDeleted.into()) } else { Ok(job) }
+}
+
+pub(crate) fn refuse_undone(job: &JobRecord) -> Result<()> {
+    if job.is_closed_by_undo() { Err(RequestError::JobUndone.into()) } else { Ok(()) }
+}
+
+/// For the operations that would make the retried job launch a program again although this retry has run it.
+pub(crate) fn refuse_retry(job: &JobRecord) -> Result<()> {
+    job.retried_job.as_ref().map_or(Ok(()), |name| {
+        Err(ClientError::InvalidArgument(format!("{:?} is a retry of job {name:?}; name that job instead", job.name)))
+    })
+}
+
+pub(crate) fn check_owner(job: JobRecord, owner: Option<u64>) -> Result<()> {
+    if job.accepts_owner(owner) { Ok(()) } else { Err(ClientError::JobTakenOver(job.name)) }
+}
+
+pub(crate) fn get_unix_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+}
+
+pub(crate) fn generate_job_id() -> String {
+    format!("job-{:016x}", rand::rng().random::<u64>())
+}

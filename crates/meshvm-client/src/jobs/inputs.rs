@@ -1,0 +1,325 @@
+//! The validated inputs of a job.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use indexmap::IndexSet;
+use meshvm_protocol::{INPUT_BYTES_MAX, JobNumber, JobRecord, Launch, NAME_BYTES_MAX, RequestError, SubmissionKey};
+use rustc_hash::FxBuildHasher;
+use tokio::sync::mpsc;
+use twox_hash::XxHash3_128;
+
+use crate::files::{FileOptions, JsonLinesFile, RowShape, Source, THREAD_COUNT_MAX, check_length};
+use crate::jobs::partitions::{PartitionLister, create_partition_launches};
+use crate::task_stream::run_blocking;
+use crate::{Client, ClientError, Result, TaskStream};
+
+const INPUT_SHAPE: RowShape<1> = RowShape {
+    names: [("id", NAME_BYTES_MAX)],
+    payload: ("input", INPUT_BYTES_MAX),
+    payload_repeats_names: true,
+    requires_object: false,
+    needs_payload: true,
+};
+
+const SPOOLED_CHUNK_BYTES: usize = 16 << 10;
+
+/// In the order of the inputs.
+type IdSet = IndexSet<String, FxBuildHasher>;
+
+/// Inputs that are known to be well-formed and to have distinct ids.
+#[derive(Clone)]
+pub struct Inputs {
+    /// The programs to launch.
+    ids: Arc<IdSet>,
+    /// Whether `storage` may have others.
+    is_selection: bool,
+    single_input_hash: Option<[u8; 16]>,
+    /// Counts toward the times of a run.
+    pub(crate) read_duration: Duration,
+    storage: Storage,
+}
+
+#[derive(Clone)]
+enum Storage {
+    Memory(Vec<Launch>),
+    /// Chunks of serialized launches.
+    Spool {
+        file: Arc<File>,
+        chunk_byte_counts: Vec<usize>,
+    },
+    /// The partitions with this prefix. They are not in `ids`.
+    Partitions(String),
+    /// At the homes of this job.
+    /// With the name of that job.
+    Retained(JobNumber, String),
+    /// Read a second time for launching. `chunk_hashes` exposes a change in between.
+    File {
+        file: JsonLinesFile,
+        chunk_hashes: Vec<u128>,
+    },
+}
+
+impl Inputs {
+    fn new(ids: IdSet, storage: Storage) -> Self {
+        Self {
+            ids: Arc::new(ids),
+            is_selection: false,
+            single_input_hash: None,
+            read_duration: Duration::ZERO,
+            storage,
+        }
+    }
+
+    /// Checks every row of `source` in one parallel pass, keeping only the ids in memory. Standard input, CSV and
+    /// other encodings than UTF-8 are first converted into a temporary file.
+    pub async fn read(source: Source, options: &FileOptions) -> Result<Self> {
+        let started_at = Instant::now();
+        let file = source.into_json_lines(options, INPUT_SHAPE).await?.into_file().await?;
+        let shape = RowShape { needs_payload: false, ..INPUT_SHAPE };
+        let mut chunks = file.to_lines().parse_rows(shape, THREAD_COUNT_MAX, |[id], _| id, |rows| rows);
+        let (mut ids, mut line_numbers) = (IdSet::default(), Vec::new());
+        let mut chunk_hashes = Vec::new();
+        while let Some(chunk) = chunks.next().await? {
+            chunk_hashes.push(chunk.hash);
+            for (line_index, id) in chunk.output {
+                let line_number = chunk.first_line_number + line_index;
+                match ids.insert_full(id) {
+                    (_, true) => line_numbers.push(line_number),
+                    (index, false) => {
+                        let message =
+                            format!("the id {:?} is already used on line {}", ids[index], line_numbers[index]);
+                        return Err(ClientError::InvalidLine { file_name: file.name, line_number, message });
+                    }
+                }
+            }
+        }
+        let storage = Storage::File { file, chunk_hashes };
+        Ok(Self { read_duration: started_at.elapsed(), ..Self::new(ids, storage) })
+    }
+
+    /// Takes pairs of a program id and an input as JSON text.
+    pub fn from_json(inputs: impl IntoIterator<Item = (String, impl AsRef<[u8]>)>) -> Result<Self> {
+        let mut document = Vec::new();
+        let launches = inputs.into_iter().map(|(id, json)| encode_launch(id, json.as_ref(), &mut document));
+        Self::from_launches(launches.collect::<Result<_>>()?)
+    }
+
+    /// Like [`Inputs::from_json`], but keeps the inputs in an unnamed file in `directory`. Blocks.
+    pub fn spool_json(
+        inputs: impl ExactSizeIterator<Item = (String, impl AsRef<[u8]>)>,
+        directory: &Path,
+    ) -> Result<Self> {
+        let (input_count, mut file) = (inputs.len(), tempfile::tempfile_in(directory).map_err(convert_spool_error)?);
+        let mut ids = IdSet::with_capacity_and_hasher(input_count, FxBuildHasher);
+        let (mut document, mut chunk, mut chunk_byte_counts) = (Vec::new(), Vec::new(), Vec::new());
+        for (id, json) in inputs {
+            let launch = encode_launch(id, json.as_ref(), &mut document)?;
+            chunk = postcard::to_extend(&launch, chunk).expect("a launch is serializable");
+            insert_id(&mut ids, launch.program_id)?;
+            if chunk.len() >= SPOOLED_CHUNK_BYTES || ids.len() == input_count {
+                chunk_byte_counts.push(chunk.len());
+                file.write_all(chunk.drain(..).as_slice()).map_err(convert_spool_error)?;
+            }
+        }
+        Ok(Self::new(ids, Storage::Spool { file: Arc::new(file), chunk_byte_counts }))
+    }
+
+    /// One input whose id need not identify it. It repeats an earlier run only if the input is equal too.
+    pub fn from_single(id: String, json: impl AsRef<[u8]>) -> Result<Self> {
+        let launch = encode_launch(id, json.as_ref(), &mut Vec::new())?;
+        Ok(Self { single_input_hash: Some(launch.input_hash), ..Self::from_launches(vec![launch])? })
+    }
+
+    /// One input `{"partition": NAME}`, whose id is NAME, for each partition that starts with `prefix`. A job lists them
+    /// once, before its first launch.
+    pub fn from_partitions(prefix: impl Into<String>) -> Self {
+        Self::new(IdSet::default(), Storage::Partitions(prefix.into()))
+    }
+
+    /// The stored inputs of the unsuccessful programs of `job`. Only for a run with `RetryOptions`, which selects the ids.
+    pub fn from_retained(job: &JobRecord) -> Self {
+        Self::new(IdSet::default(), Storage::Retained(job.number, job.name.clone()))
+    }
+
+    fn from_launches(launches: Vec<Launch>) -> Result<Self> {
+        let mut ids = IdSet::default();
+        launches.iter().try_for_each(|launch| insert_id(&mut ids, launch.program_id.clone()))?;
+        Ok(Self::new(ids, Storage::Memory(launches)))
+    }
+
+    /// Keeps only the programs `ids`, all of which must be present.
+    pub(crate) fn select_programs(self, ids: BTreeSet<String>) -> Result<Self> {
+        if !matches!(self.storage, Storage::Retained(..))
+            && let Some(id) = ids.iter().find(|id| !self.contains(id))
+        {
+            return Err(ClientError::InvalidArgument(format!("the inputs have no program {id:?}")));
+        }
+        match self.storage {
+            Storage::Partitions(_) => Self::from_launches(create_partition_launches(ids)?),
+            _ => Ok(Self { ids: Arc::new(ids.into_iter().collect()), is_selection: true, ..self }),
+        }
+    }
+
+    /// Returns `None` for partitions.
+    pub fn count_programs(&self) -> Option<u64> {
+        self.partition_prefix().is_none().then_some(self.ids.len() as u64)
+    }
+
+    /// For partitions, whether `id` has their prefix.
+    pub(crate) fn contains(&self, id: &str) -> bool {
+        self.partition_prefix().map_or_else(|| self.ids.contains(id), |prefix| id.starts_with(prefix))
+    }
+
+    pub(crate) fn may_contain_prefix(&self, prefix: &str) -> bool {
+        match self.partition_prefix() {
+            Some(own_prefix) => own_prefix.starts_with(prefix) || prefix.starts_with(own_prefix),
+            None => self.ids.iter().any(|id| id.starts_with(prefix)),
+        }
+    }
+
+    pub(crate) fn partition_prefix(&self) -> Option<&str> {
+        if let Storage::Partitions(prefix) = &self.storage { Some(prefix) } else { None }
+    }
+
+    pub(crate) fn single_input_hash(&self) -> Option<[u8; 16]> {
+        self.single_input_hash
+    }
+
+    pub(crate) fn iter_ids(&self) -> impl Iterator<Item = &String> {
+        self.ids.iter()
+    }
+
+    /// Does not depend on the order of the inputs.
+    pub(crate) fn compute_submission_key(&self) -> SubmissionKey {
+        let prefix_hash =
+            self.partition_prefix().map_or(0, |prefix| XxHash3_128::oneshot_with_seed(1, prefix.as_bytes()));
+        SubmissionKey(
+            self.ids.iter().map(|id| XxHash3_128::oneshot(id.as_bytes())).fold(prefix_hash, u128::wrapping_add),
+        )
+    }
+
+    pub(crate) fn is_table(&self) -> bool {
+        matches!(&self.storage, Storage::File { file, .. } if file.is_table)
+    }
+
+    /// Describes the cells that decided the inferred types of other cells.
+    pub(crate) fn get_type_causes(&self) -> Arc<[String]> {
+        match &self.storage {
+            Storage::File { file, .. } => file.type_causes[..].into(),
+            _ => Arc::default(),
+        }
+    }
+
+    /// Encodes and compresses the inputs in parallel, a bounded distance ahead of the consumer. Partitions are
+    /// those that are stored now, all listed at once and in order, for a dry run.
+    pub(crate) fn into_launches(self, client: &Client) -> TaskStream<Vec<Launch>> {
+        let (sender, mut stream) =
+            TaskStream::with_capacity(matches!(self.storage, Storage::Spool { .. }).then_some(1));
+        match self.storage {
+            Storage::Memory(mut launches) => {
+                launches.retain(|launch| self.ids.contains(&launch.program_id));
+                sender.try_send(launches).expect("a new channel has room");
+            }
+            Storage::Spool { file, chunk_byte_counts } => {
+                let selected_ids = self.is_selection.then_some(self.ids);
+                stream.spawn(send_spooled_launches(file, chunk_byte_counts, selected_ids, sender));
+            }
+            Storage::Retained(job, name) => {
+                stream.spawn(client.clone().send_retained_inputs(job, name, self.ids.iter().cloned().collect(), sender))
+            }
+            Storage::Partitions(prefix) => {
+                let mut lister = PartitionLister::new(client, &prefix);
+                stream.spawn(async move {
+                    let mut names = Vec::new();
+                    while let page = lister.read_names().await?
+                        && !page.is_empty()
+                    {
+                        names.extend(page);
+                    }
+                    if names.is_empty() {
+                        return Err(RequestError::NoPartition(prefix).into());
+                    }
+                    names.sort_unstable();
+                    let _ = sender.send(create_partition_launches(names)?).await;
+                    Ok(())
+                });
+            }
+            Storage::File { file, chunk_hashes } => stream.spawn(async move {
+                let mut chunks = file.to_lines().parse_rows(
+                    INPUT_SHAPE,
+                    THREAD_COUNT_MAX,
+                    move |[id], input| (!self.is_selection || self.ids.contains(&id)).then(|| Launch::new(id, input)),
+                    |rows| rows.into_iter().filter_map(|(_, launch)| launch).collect(),
+                );
+                for expected_hash in chunk_hashes {
+                    let Some(chunk) = chunks.next().await?.filter(|chunk| chunk.hash == expected_hash) else {
+                        let message = "the file changed while its programs were being launched".to_owned();
+                        return Err(ClientError::InvalidFile { file_name: file.name, message });
+                    };
+                    if sender.send(chunk.output).await.is_err() {
+                        break;
+                    }
+                }
+                Ok(())
+            }),
+        }
+        stream
+    }
+}
+
+fn insert_id(ids: &mut IdSet, id: String) -> Result<()> {
+    check_length(INPUT_SHAPE.names[0], id.len()).map_err(ClientError::InvalidArgument)?;
+    match ids.insert_full(id) {
+        (_, true) => Ok(()),
+        (index, false) => Err(ClientError::InvalidArgument(format!("the id {:?} is used more than once", ids[index]))),
+    }
+}
+
+fn convert_spool_error(cause: io::Error) -> ClientError {
+    ClientError::Read { file_name: "the inputs through a temporary file".to_owned(), cause }
+}
+
+async fn send_spooled_launches(
+    file: Arc<File>,
+    chunk_byte_counts: Vec<usize>,
+    selected_ids: Option<Arc<IdSet>>,
+    output: mpsc::Sender<Vec<Launch>>,
+) -> Result<()> {
+    let mut offset = 0;
+    for byte_count in chunk_byte_counts {
+        let (Ok(slot), file) = (output.reserve().await, file.clone()) else { break };
+        let mut launches =
+            run_blocking(move || read_spooled_chunk(&file, offset, byte_count).map_err(convert_spool_error)).await?;
+        launches.retain(|launch| selected_ids.as_ref().is_none_or(|ids| ids.contains(&launch.program_id)));
+        slot.send(launches);
+        offset += byte_count as u64;
+    }
+    Ok(())
+}
+
+fn read_spooled_chunk(file: &File, offset: u64, byte_count: usize) -> io::Result<Vec<Launch>> {
+    let mut chunk = vec![0; byte_count];
+    file.read_exact_at(&mut chunk, offset)?;
+    let (mut rest, mut launches) = (&chunk[..], Vec::new());
+    while !rest.is_empty() {
+        let launch;
+        (launch, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+        launches.push(launch);
+    }
+    Ok(launches)
+}
+
+/// Converts the JSON text of an input. `document` is a scratch buffer.
+pub(crate) fn encode_launch(id: String, json: &[u8], document: &mut Vec<u8>) -> Result<Launch> {
+    let describe = |cause: String| ClientError::InvalidArgument(format!("the input of {id:?}: {cause}"));
+    document.clear();
+    meshvm_document::encode_json(json, document).map_err(|error| describe(error.to_string()))?;
+    check_length(INPUT_SHAPE.payload, document.len()).map_err(describe)?;
+    Ok(Launch::new(id, document))
+}

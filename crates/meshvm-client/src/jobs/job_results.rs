@@ -1,0 +1,285 @@
+//! The results of a job that any client launched.
+
+use std::collections::{HashSet, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use meshvm_protocol::{BATCH_BYTES, JobNumber, JobPhase, JobProgress, JobRecord, ShardId, Status};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::sleep;
+
+use crate::jobs::catalog::{JOB_POLL_INTERVAL, SILENT_POLL_COUNT, refuse_deleted};
+use crate::jobs::job_control::JobSnapshot;
+use crate::jobs::result_cursor::ResultCursor;
+use crate::jobs::rollback_check::RollbackChecks;
+use crate::{Client, FinishedProgram, Result, ResultBatch, ResultCounts, TaskStream};
+
+/// With a limited read-ahead, batches of this size add little to the memory of the pages.
+const SMALL_BATCH_BYTES: usize = 64 << 10;
+/// A stream that reads on demand makes one batch of each page, and discards the results beyond this size.
+const PAGE_BATCH_BYTES: usize = 4 << 20;
+
+/// Yields the result of each program that was launched when it was opened, once. It may also yield results of later
+/// launches.
+pub struct JobResults {
+    /// False if a submission has programs that no run has launched.
+    pub is_launch_complete: bool,
+    /// Excludes later launches.
+    pub program_count: u64,
+    /// The programs that a recovery has abandoned. They have no result, and `program_count` excludes them.
+    pub unknown_count: u64,
+    /// Describes the batches returned so far.
+    pub counts: ResultCounts,
+    batches: TaskStream<ResultBatch>,
+    /// Logged at the first unsuccessful result.
+    failure_warning: Option<String>,
+}
+
+fn is_failure(status: &Status) -> bool {
+    !matches!(status, Status::Completed | Status::Unknown)
+}
+
+impl JobResults {
+    /// Waits for more results; `None` after the last. Cancel-safe.
+    pub async fn next_batch(&mut self) -> Result<Option<ResultBatch>> {
+        let Some(batch) = self.batches.next().await? else { return Ok(None) };
+        self.counts.add_batch(&batch);
+        let has_failure = || batch.programs.iter().any(|program| is_failure(&program.outcome.status));
+        if let Some(warning) = self.failure_warning.take_if(|_| has_failure()) {
+            tracing::warn!("{warning}");
+        }
+        Ok(Some(batch))
+    }
+}
+
+/// The programs of a job that have no result, and will get none unless a user acts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MissingResults {
+    pub is_launch_interrupted: bool,
+    pub abandoned_count: u64,
+    /// The inputs are the failures of a job whose calls a recovery may have lost.
+    pub may_lack_calls: bool,
+}
+
+impl MissingResults {
+    /// Returns `None` if no result is missing.
+    pub fn describe_cause(&self, job_id: &str) -> Option<String> {
+        if let count @ 1.. = self.abandoned_count {
+            return Some(format!("a recovery has abandoned {count} programs of job {job_id:?} without a result"));
+        } else if self.may_lack_calls {
+            return Some(format!("a recovery may have lost calls of the retried job, which job {job_id:?} then lacks"));
+        }
+        self.is_launch_interrupted
+            .then(|| format!("the launch of job {job_id:?} was interrupted: repeat it to run every program"))
+    }
+}
+
+pub(crate) fn count_final_results(shards: &[(ShardId, JobProgress)]) -> u64 {
+    shards.iter().map(|(_, progress)| progress.get_final_result_count()).sum()
+}
+
+impl Client {
+    /// Waits until no client is launching programs of `job_id`, then starts to read the latest result of each id.
+    pub async fn open_results(&self, job_id: &str) -> Result<JobResults> {
+        let job = self.wait_until_launched(job_id).await?;
+        let (mut retries, mut is_launch_complete, mut unknown_count) = (Vec::new(), true, 0);
+        for link in job.retries.iter().rev() {
+            let retry = self.wait_until_launched(&link.name).await?;
+            let snapshot = self.read_job_snapshot(&retry).await?;
+            is_launch_complete &= snapshot.is_launch_complete;
+            unknown_count += snapshot.unknown_count;
+            retries.push((retry, snapshot));
+        }
+        let snapshot = self.read_job_snapshot(&job).await?;
+        if job.accepts_calls && snapshot.is_abandoned() {
+            tracing::warn!("a recovery may have lost calls of job {job_id}, so it counts as interrupted");
+        }
+        let latest = retries.first().map_or(&job, |(retry, _)| retry);
+        let has_failure = (retries.iter().map(|(_, snapshot)| snapshot).chain([&snapshot]))
+            .flat_map(|snapshot| &snapshot.shards)
+            .any(|(_, shard)| shard.finished_counts.keys().any(is_failure));
+        let failure_warning = (has_failure && self.may_have_outdated_failures(latest).await?).then(|| {
+            format!(
+                "a recovery has lost a job that may have been a retry of job {job_id}, so programs with an unsuccessful \
+                 result may have run again"
+            )
+        });
+        is_launch_complete &= snapshot.is_launch_complete;
+        let retry_records = Vec::from_iter(retries.iter().rev().map(|(retry, _)| retry.clone()));
+        unknown_count = self.count_abandoned_ids(&job, &retry_records, unknown_count + snapshot.unknown_count).await?;
+        let program_count =
+            (count_final_results(&snapshot.shards) + snapshot.unknown_count).saturating_sub(unknown_count);
+        let batches = if retries.is_empty() {
+            self.stream_results(job.number, snapshot.shards)
+        } else {
+            self.stream_latest_results(retries.into_iter().chain([(job, snapshot)]).collect())
+        };
+        let counts = ResultCounts::default();
+        Ok(JobResults { is_launch_complete, program_count, unknown_count, counts, batches, failure_warning })
+    }
+
+    /// Does not wait for running programs, nor for the launches of a live client.
+    pub async fn find_missing_results(&self, job_id: &str) -> Result<MissingResults> {
+        let (job, mut missing) = (refuse_deleted(self.get_job(job_id).await?)?, MissingResults::default());
+        let retries = self.get_retries(&job).await?;
+        for record in retries.iter().chain([&job]) {
+            let snapshot = self.read_job_snapshot(record).await?;
+            missing.abandoned_count += snapshot.unknown_count;
+            if !snapshot.is_launch_complete && snapshot.unknown_count == 0 {
+                missing.is_launch_interrupted |=
+                    record.phase != JobPhase::Open || !self.has_live_launcher(record).await?;
+            }
+        }
+        missing.abandoned_count = self.count_abandoned_ids(&job, &retries, missing.abandoned_count).await?;
+        Ok(missing)
+    }
+
+    /// Reads the latest result of each id among those that the homes have stored now.
+    pub(crate) async fn stream_stored_results(&self, job_id: &str) -> Result<TaskStream<ResultBatch>> {
+        let job = refuse_deleted(self.get_job(job_id).await?)?;
+        let mut snapshots = Vec::new();
+        for job in self.get_retries(&job).await?.into_iter().rev().chain([job]) {
+            let mut snapshot = self.read_job_snapshot(&job).await?;
+            for (_, progress) in &mut snapshot.shards {
+                progress.launched_count = progress.finished_count();
+            }
+            snapshots.push((job, snapshot));
+        }
+        Ok(self.stream_latest_results(snapshots))
+    }
+
+    /// Takes the retries of a job, newest first, and then the job.
+    pub(crate) fn stream_latest_results(&self, jobs: Vec<(JobRecord, JobSnapshot)>) -> TaskStream<ResultBatch> {
+        let (client, (sender, mut latest_batches)) = (self.clone(), self.create_page_stream());
+        latest_batches.spawn(async move {
+            let (mut replaced_ids, mut may_replace_any_id) = (HashSet::new(), false);
+            for (job, snapshot) in jobs {
+                let (is_retry, is_abandoned) = (job.retried_job.is_some(), snapshot.is_abandoned());
+                let mut batches = client.prepare_inner_stream().stream_results(job.number, snapshot.shards);
+                while let Some(slot) = client.reserve_page(&sender).await
+                    && let Some(batch) = batches.next().await?
+                {
+                    let batch = batch.select_programs(|FinishedProgram { program_id: id, outcome, .. }| {
+                        let is_latest =
+                            if is_retry { replaced_ids.insert(id.clone()) } else { !replaced_ids.contains(id) };
+                        is_latest && !(may_replace_any_id && is_failure(&outcome.status))
+                    });
+                    if !batch.programs.is_empty() {
+                        slot.send(batch);
+                    }
+                }
+                if is_retry && is_abandoned {
+                    let ids = client.read_recorded_ids(&job).await?;
+                    // A recovery may have lost the ids, and also launches that have run.
+                    may_replace_any_id |= ids.is_empty() && client.may_have_lost_ids(&job).await?;
+                    replaced_ids.extend(ids);
+                    client.refuse_new_deletion(&job).await?;
+                }
+            }
+            Ok(())
+        });
+        latest_batches
+    }
+
+    /// Waits for `own_batches`, the results of a run of `job`, and sends the latest result of each of their ids instead.
+    /// If `job` is a retry, it sends those of all ids of the retried job, and sets `missing`.
+    pub(crate) async fn send_latest_results(
+        self,
+        job: JobRecord,
+        mut own_batches: mpsc::Receiver<ResultBatch>,
+        output: mpsc::Sender<ResultBatch>,
+        missing: Arc<OnceLock<MissingResults>>,
+    ) -> Result<()> {
+        let mut ids = HashSet::new();
+        while let Some(batch) = own_batches.recv().await {
+            ids.extend(batch.programs.into_iter().map(|program| program.program_id));
+        }
+        if ids.is_empty() && job.retried_job.is_none() {
+            return Ok(());
+        }
+        let mut results = self.open_results(job.retried_job.as_ref().unwrap_or(&job.name)).await?;
+        if job.retried_job.is_some() {
+            let (is_launch_interrupted, abandoned_count) = (!results.is_launch_complete, results.unknown_count);
+            missing.get_or_init(|| MissingResults { is_launch_interrupted, abandoned_count, may_lack_calls: false });
+        }
+        while let Some(batch) = results.next_batch().await? {
+            let batch = batch.select_programs(|program| job.retried_job.is_some() || ids.contains(&program.program_id));
+            if output.send(batch).await.is_err() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for the results of the launches that `shards` count. Results of later launches may be among them.
+    pub(crate) fn stream_results(
+        &self,
+        job: JobNumber,
+        shards: Vec<(ShardId, JobProgress)>,
+    ) -> TaskStream<ResultBatch> {
+        let program_count = count_final_results(&shards);
+        let unread_count = Arc::new(AtomicU64::new(program_count));
+        let client = self.prepare_fan_out(program_count);
+        let (sender, mut batches) = TaskStream::with_capacity(self.page_count_max);
+        batches.page_gate = self.page_gate.clone();
+        let page_permits = Arc::new(Semaphore::new(self.page_count_max.unwrap_or(shards.len())));
+        let batch_bytes = if self.page_count_max.is_some() { SMALL_BATCH_BYTES } else { BATCH_BYTES };
+        // Each task holds a receiver, so the channel closes when the last one ends.
+        let (task_tracker, checks) = (tokio::sync::watch::Sender::new(()), RollbackChecks::new(&client));
+        batches.rollback_checks = Some(checks.clone());
+        for (shard, progress) in shards.into_iter().filter(|(_, progress)| progress.get_final_result_count() > 0) {
+            let (mut cursor, sender, unread_count) =
+                (ResultCursor::new(&client, shard, job), sender.clone(), unread_count.clone());
+            let (client, page_permits) = (client.clone(), page_permits.clone());
+            checks.add_check(shard, &cursor.rollback_check);
+            let task_guard = task_tracker.subscribe();
+            batches.spawn(async move {
+                let _task_guard = task_guard;
+                let mut end_index = progress.get_final_result_count();
+                let mut is_end_confirmed = end_index == progress.finished_count();
+                while cursor.next_index < end_index || !is_end_confirmed {
+                    if cursor.next_index == end_index {
+                        (end_index, is_end_confirmed) = (cursor.find_end_index(end_index).await?, true);
+                        continue;
+                    }
+                    cursor.rollback_check.launch_count = end_index;
+                    cursor.wait_for_round(unread_count.load(Relaxed)).await;
+                    if client.page_gate.is_some() {
+                        let Some(slot) = client.reserve_page(&sender).await else { return Ok(()) };
+                        unread_count.fetch_sub(cursor.send_batch(slot, end_index, PAGE_BATCH_BYTES).await?, Relaxed);
+                        continue;
+                    }
+                    let _permit = page_permits.acquire().await;
+                    let mut page = cursor.read_page(0).await?;
+                    page.truncate((end_index - cursor.next_index) as usize);
+                    cursor.advance_past(&page);
+                    let mut results: VecDeque<_> = page.into_iter().map(|result| (result, None)).collect();
+                    unread_count.fetch_sub(results.len() as u64, Relaxed);
+                    while !results.is_empty() {
+                        let Ok(slot) = sender.reserve().await else { return Ok(()) };
+                        slot.send(ResultBatch::unpack_up_to(batch_bytes, &mut results)?);
+                    }
+                }
+                Ok(())
+            });
+        }
+        batches.spawn(async move {
+            task_tracker.closed().await;
+            checks.verify_receipts().await
+        });
+        batches
+    }
+
+    pub(crate) async fn wait_until_launched(&self, job_id: &str) -> Result<JobRecord> {
+        let mut job = refuse_deleted(self.get_job(job_id).await?)?;
+        let mut silent_poll_count = 0;
+        while (job.program_count.is_none() || job.open_submission_count > 0) && silent_poll_count < SILENT_POLL_COUNT {
+            sleep(JOB_POLL_INTERVAL).await;
+            let current = refuse_deleted(self.get_job(job_id).await?)?;
+            let is_silent = current.launch_heartbeat_count == job.launch_heartbeat_count;
+            silent_poll_count = if is_silent { silent_poll_count + 1 } else { 0 };
+            job = current;
+        }
+        Ok(job)
+    }
+}

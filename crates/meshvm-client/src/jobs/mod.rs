@@ -1,0 +1,27 @@
+//! Running jobs, and everything that reads or changes an existing job.
+
+pub(crate) mod call;
+pub(crate) mod catalog;
+pub(crate) mod changes;
+pub(crate) mod code_hash;
+pub(crate) mod dry_run;
+pub(crate) mod inputs;
+pub(crate) mod job_control;
+pub(crate) mod job_inputs;
+pub(crate) mod job_list;
+pub(crate) mod job_results;
+pub(crate) mod latency;
+pub(crate) mod partitions;
+pub(crate) mod profile;
+pub(crate) mod program_file;
+pub(crate) mod result_cursor;
+pub(crate) mod result_groups;
+pub(crate) mod results;
+pub(crate) mod retention;
+pub(crate) mod retry;
+pub(crate) mod retry_counts;
+pub(crate) mod rollback_check;
+pub(crate) mod run;
+pub(crate) mod submission;
+pub(crate) mod trace;
+pub(crate) mod undo;

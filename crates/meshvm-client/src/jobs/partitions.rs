@@ -1,0 +1,58 @@
+//! The stored partitions as the inputs of a job.
+
+use futures_util::future::try_join_all;
+use meshvm_protocol::{Launch, RecordCursor, RecordQuery, ShardId};
+use serde_json::json;
+
+use crate::jobs::inputs::encode_launch;
+use crate::{Client, Result};
+
+/// The names in the pages of all shards together.
+const NAME_COUNT_MAX: u64 = 1 << 17;
+
+/// Lists the partitions that have a record and start with a prefix.
+pub(crate) struct PartitionLister {
+    client: Client,
+    prefix: String,
+    /// The shards that may have more, and the last partition of each.
+    cursors: Vec<(ShardId, Option<String>)>,
+}
+
+impl PartitionLister {
+    pub(crate) fn new(client: &Client, prefix: &str) -> Self {
+        let cursors = client.map().data_shards().map(|shard| (shard, None)).collect();
+        Self { client: client.prepare_broadcast(), prefix: prefix.to_owned(), cursors }
+    }
+
+    /// Returns the next page of every shard, merged so that consecutive programs visit different shards. It is empty
+    /// only at the end.
+    pub(crate) async fn read_names(&mut self) -> Result<Vec<String>> {
+        let (client, prefix) = (&self.client, &self.prefix);
+        let limit = Some(NAME_COUNT_MAX.div_ceil(self.cursors.len().max(1) as u64));
+        let requests = self.cursors.drain(..).map(|(shard, last)| {
+            let start_after = last.map(|partition| RecordCursor { partition, key: String::new() });
+            let query =
+                RecordQuery { partition_prefix: Some(prefix.clone()), start_after, limit, ..Default::default() };
+            async move { client.read_records(shard, query).await.map(|page| (shard, page)) }
+        });
+        let mut names = Vec::new();
+        for (shard, (records, has_more)) in try_join_all(requests.collect::<Vec<_>>()).await? {
+            names.extend(records.into_iter().map(|record| record.partition));
+            if has_more {
+                self.cursors.push((shard, names.last().cloned()));
+            }
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+}
+
+/// Returns for each of `names` a launch whose id is NAME and whose input is `{"partition": NAME}`.
+pub(crate) fn create_partition_launches(names: impl IntoIterator<Item = String>) -> Result<Vec<Launch>> {
+    let mut document = Vec::new();
+    let create_launch = |name: String| {
+        let input = json!({"partition": name}).to_string();
+        encode_launch(name, input.as_bytes(), &mut document)
+    };
+    names.into_iter().map(create_launch).collect()
+}

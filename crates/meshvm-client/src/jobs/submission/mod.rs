@@ -1,0 +1,253 @@
+//! Submissions: which job a run belongs to, the ids that it records before it launches them, and when they are all
+//! launched. See "Submissions" in `docs/architecture.md`.
+
+mod closing;
+mod id_lists;
+mod launch_queries;
+mod overlap;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshvm_protocol::{
+    CatalogRequest, CatalogResponse, IdList, JobClaim, JobDefinition, JobRecord, ProgramIdentity, RequestError,
+    Response, RunPhase, ShardId, ShardRequest, Submission, SubmissionKey, SubmissionOpening, SubmissionRequest,
+};
+
+use self::id_lists::IdUploader;
+use self::overlap::Comparison;
+pub use self::overlap::OverlapReason;
+use crate::jobs::catalog::{generate_job_id, get_unix_time_ms};
+use crate::jobs::code_hash::compute_code_hash;
+use crate::jobs::partitions::PartitionLister;
+use crate::{Client, ClientError, Inputs, Result, RunOptions};
+
+/// A submission whose ids are recorded, so that its programs may be launched.
+pub(crate) struct RecordedSubmission {
+    pub(crate) job: JobRecord,
+    /// The job's definition, which is equivalent to the submitted one.
+    pub(crate) definition: JobDefinition,
+    pub(crate) key: SubmissionKey,
+    pub(crate) ids: IdList,
+    /// Whether a run without a job id has taken over an interrupted job.
+    pub(crate) is_resumed: bool,
+    /// Whether the run names the job of an unfinished run without a job id, and lacks some of its ids. It must then leave
+    /// the job unreleased, or the repeat of that run would execute those programs again.
+    pub(crate) is_partial: bool,
+}
+
+impl Client {
+    /// Creates, continues or resumes the job of the run `run_id`, and records the ids of `inputs`.
+    pub(crate) async fn record_submission(
+        &self,
+        run_id: u64,
+        definition: JobDefinition,
+        inputs: &Inputs,
+        options: &RunOptions,
+    ) -> Result<RecordedSubmission> {
+        let key = inputs.compute_submission_key();
+        let code_hash = compute_code_hash(&definition.module);
+        let opening = SubmissionOpening {
+            definition,
+            program: ProgramIdentity {
+                file_name: options.get_file_name().map(str::to_owned),
+                code_hash,
+                hash_version: ProgramIdentity::HASH_VERSION,
+            },
+            created_at_ms: get_unix_time_ms(),
+            key,
+            partition_prefix: inputs.partition_prefix().map(str::to_owned),
+            single_input_hash: inputs.single_input_hash(),
+            is_job_empty: false,
+            first_upload: None,
+            claim: None,
+            allows_empty: options.allows_empty,
+            source: options.source.clone(),
+            submitter: options.submitter.clone(),
+            retry_claim: options.retry_claim.clone(),
+            input_job: options.input_job.clone(),
+        };
+        if let Some(job_id) = options.job_id.as_ref().filter(|_| inputs.is_table())
+            && let Some(job) = self.find_job(job_id).await?
+        {
+            Comparison { client: self, opening: &opening, inputs }.check_converted_ids(&job).await?;
+        }
+        let mut opener = Opener { client: self, run_id, inputs, opening, uploader: None, interrupted_job: None };
+        opener.prepare_ids(options.job_id.as_deref()).await?;
+        let (mut job, mut submission) = expect_submission(match &options.job_id {
+            Some(job_id) => opener.open_named_job(job_id).await?,
+            None => opener.claim_job(options.is_new_job).await?,
+        })?;
+        while let (None, Some(uploader)) = (submission.ids, &mut opener.uploader) {
+            let request = SubmissionRequest::RecordIds(key, uploader.create_upload().await?);
+            (job, submission) = expect_submission(self.request_submission(&job.name, request).await?)?;
+        }
+        let ids = submission.ids.ok_or_else(|| ClientError::unexpected_response("a submission with ids"))?;
+        let has_other_owner = options.job_id.is_some() && job.owner.is_some() && job.run_phase < RunPhase::Detached;
+        let comparison = Comparison { client: self, opening: &opener.opening, inputs };
+        // An earlier release may have converted the same file differently. The homes would refuse the run only after it
+        // has launched other programs, and then neither conversion could resume the job.
+        if job.precedes_format_version_3() && options.job_id.is_some() && inputs.partition_prefix().is_none() {
+            let differing_id = tokio::select! {
+                id = comparison.find_differing_input(&job) => id?,
+                error = self.send_launch_heartbeats(&job.name) => return Err(error),
+            };
+            if let Some(id) = differing_id {
+                return Err(ClientError::from(RequestError::LaunchConflict(id))
+                    .explain_launch_conflict(&inputs.get_type_causes()));
+            }
+        }
+        let is_partial = has_other_owner
+            && tokio::select! {
+                is_covered = comparison.covers_owner_submission(&job) => !is_covered?,
+                error = self.send_launch_heartbeats(&job.name) => return Err(error),
+            };
+        let (definition, is_resumed) = (opener.opening.definition, opener.interrupted_job.is_some());
+        Ok(RecordedSubmission { job, definition, key, ids, is_resumed, is_partial })
+    }
+
+    /// Returns `None` if the job already has its set of partitions.
+    async fn prepare_partition_upload(
+        &self,
+        run_id: u64,
+        job_id: Option<&str>,
+        key: SubmissionKey,
+        prefix: &str,
+    ) -> Result<Option<IdUploader>> {
+        // The listing comes first: if a concurrent run has emptied the partitions, its submission is found below.
+        let mut lister = PartitionLister::new(self, prefix);
+        let mut names = lister.read_names().await?;
+        let job = match job_id {
+            Some(job_id) => self.find_job(job_id).await?,
+            None => None,
+        };
+        if let Some(job) = job {
+            let submissions = self.request_submissions(&job.name, SubmissionRequest::Get(key)).await?;
+            if submissions.iter().any(|submission| submission.ids.is_some()) {
+                return Ok(None);
+            }
+            // The launches of a job of format version 1 are the only record of its partitions.
+            if job.program.is_none() {
+                let launches = self.list_launches(job.number).await?;
+                let is_launch_complete = job.program_count >= Some(launches.len() as u64);
+                let mut all_names: BTreeSet<_> = launches.into_keys().filter(|id| id.starts_with(prefix)).collect();
+                let needs_listing = all_names.is_empty() || !is_launch_complete;
+                while needs_listing && !names.is_empty() {
+                    all_names.extend(std::mem::replace(&mut names, lister.read_names().await?));
+                }
+                return Ok(Some(IdUploader::new(run_id, all_names.into_iter().collect(), None)));
+            }
+        }
+        Ok(Some(IdUploader::new(run_id, names, Some(lister))))
+    }
+
+    async fn request_submission(&self, job_id: &str, request: SubmissionRequest) -> Result<Response> {
+        self.send_request(
+            ShardId::METADATA,
+            ShardRequest::Catalog(CatalogRequest::Submission { job_name: job_id.to_owned(), request }),
+        )
+        .await
+    }
+
+    async fn request_submissions(&self, job_id: &str, request: SubmissionRequest) -> Result<Vec<Submission>> {
+        match self.request_submission(job_id, request).await? {
+            Response::Catalog(CatalogResponse::Submissions(submissions)) => Ok(submissions),
+            _ => Err(ClientError::unexpected_response("a list of submissions")),
+        }
+    }
+
+    pub(crate) async fn list_submissions(&self, job: &JobRecord, is_closed: bool) -> Result<Vec<Submission>> {
+        let mut submissions: Vec<Submission> = Vec::new();
+        loop {
+            let request = SubmissionRequest::List { is_closed, start_after: submissions.last().map(|last| last.key) };
+            match self.request_submissions(&job.name, request).await? {
+                page if page.is_empty() => return Ok(submissions),
+                page => submissions.extend(page),
+            }
+        }
+    }
+}
+
+/// Finds the job of a run and opens its submission.
+struct Opener<'a> {
+    client: &'a Client,
+    run_id: u64,
+    inputs: &'a Inputs,
+    opening: SubmissionOpening,
+    /// Has the ids after `opening.first_upload`.
+    uploader: Option<IdUploader>,
+    /// The job that a run without a job id resumes.
+    interrupted_job: Option<JobRecord>,
+}
+
+impl Opener<'_> {
+    /// `job_id` is `None` for a new job.
+    async fn prepare_ids(&mut self, job_id: Option<&str>) -> Result<()> {
+        self.uploader = match self.inputs.partition_prefix() {
+            Some(prefix) => self.client.prepare_partition_upload(self.run_id, job_id, self.opening.key, prefix).await?,
+            None => Some(IdUploader::new(self.run_id, self.inputs.iter_ids().cloned().collect(), None)),
+        };
+        self.opening.first_upload = match &mut self.uploader {
+            Some(uploader) => Some(uploader.create_upload().await?),
+            None => None,
+        };
+        Ok(())
+    }
+
+    /// Adopts the job's definition if it is equivalent to the submitted one.
+    async fn open_named_job(&mut self, job_id: &str) -> Result<Response> {
+        let response = self.send_opening(job_id).await;
+        if !matches!(response, Err(ClientError::Refused(RequestError::JobConflict(_)))) {
+            return response;
+        }
+        let job = self.client.get_job(job_id).await?.number;
+        match self.client.find_definition(job).await? {
+            Some(stored) if self.client.are_equivalent(job, &stored, &self.opening.definition).await? => {
+                self.opening.definition = stored
+            }
+            Some(_) => return response,
+            None => self.opening.is_job_empty = true,
+        }
+        self.send_opening(job_id).await
+    }
+
+    /// Creates a job or resumes an interrupted one. The catalog accepts the claim only if the run has compared itself
+    /// with every unreleased job of its program, so of two simultaneous runs one sees the other.
+    async fn claim_job(&mut self, is_new_job: bool) -> Result<Response> {
+        let (new_job_id, opening) = (generate_job_id(), &self.opening.clone());
+        let comparison = Comparison { client: self.client, opening, inputs: self.inputs };
+        let mut checked_jobs = BTreeMap::new();
+        loop {
+            self.opening.claim = Some(JobClaim {
+                owner: self.run_id,
+                checked_jobs: checked_jobs.clone().into_iter().collect(),
+                previous_owner: self.interrupted_job.as_ref().and_then(|job| job.owner),
+            });
+            let job_id = self.interrupted_job.as_ref().map_or(&new_job_id, |job| &job.name);
+            let jobs = match self.send_opening(job_id).await? {
+                Response::Catalog(CatalogResponse::Jobs(jobs)) => jobs,
+                Response::Catalog(CatalogResponse::Job(job)) => return Err(OverlapReason::Running.into_error(&job)),
+                response => return Ok(response),
+            };
+            checked_jobs.extend(jobs.iter().map(JobRecord::get_version));
+            if !is_new_job
+                && let Some((job, stored)) =
+                    comparison.select_resumable_job(jobs, self.interrupted_job.is_some()).await?
+            {
+                self.opening.definition = stored;
+                self.prepare_ids(Some(&job.name)).await?;
+                self.interrupted_job = Some(job);
+            }
+        }
+    }
+
+    async fn send_opening(&self, job_id: &str) -> Result<Response> {
+        self.client.request_submission(job_id, SubmissionRequest::Open(Box::new(self.opening.clone()))).await
+    }
+}
+
+fn expect_submission(response: Response) -> Result<(JobRecord, Submission)> {
+    match response {
+        Response::Catalog(CatalogResponse::Submission(pair)) => Ok(*pair),
+        _ => Err(ClientError::unexpected_response("a submission")),
+    }
+}

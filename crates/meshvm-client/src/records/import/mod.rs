@@ -1,0 +1,223 @@
+//! Loading records from a file.
+
+mod duplicates;
+mod pending_block;
+mod quota;
+mod session;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use meshvm_protocol::{BackupId, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, ShardId};
+use serde::Serialize;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use self::duplicates::{DuplicateCounter, hash_name};
+use self::pending_block::PendingBlock;
+pub use self::quota::ImportQuota;
+pub(crate) use self::quota::{BlockPermit, QuotaShare};
+use self::session::{FenceGuard, ImportSession};
+use crate::connection::batching::{Group, ShardQueues, group_by_shard};
+use crate::connection::window::Window;
+use crate::files::{ChunkStream, FileOptions, RowShape, Source, THREAD_COUNT_MAX};
+use crate::{Client, ClientError, Result};
+
+/// How long an import that is asked to stop may take to store the rows that it has read.
+const STOP_TIMEOUT: Duration = Duration::from_secs(4);
+const CHECKPOINT_RECORDS_PER_NODE: u64 = 5000;
+const RECORD_SHAPE: RowShape<2> = RowShape {
+    names: [("partition", PARTITION_BYTES_MAX), ("key", KEY_BYTES_MAX)],
+    payload: ("value", RECORD_BYTES_MAX),
+    payload_repeats_names: false,
+    requires_object: false,
+    needs_payload: true,
+};
+
+/// Asks whether the sender of an import's rows is still alive. Dropping it ends the import.
+pub type SourceCheck = oneshot::Sender<()>;
+
+/// Observes and stops a running import.
+#[derive(Clone, Debug, Default)]
+pub struct ImportProgress {
+    record_count: Arc<AtomicU64>,
+    stop_signal: watch::Sender<bool>,
+    source_checks: Option<mpsc::UnboundedSender<SourceCheck>>,
+}
+
+impl ImportProgress {
+    /// For an import on behalf of another process. Each batch first waits for the answer to a check.
+    pub fn with_source_checks(source_checks: mpsc::UnboundedSender<SourceCheck>) -> Self {
+        Self { source_checks: Some(source_checks), ..Self::default() }
+    }
+
+    async fn check_source(&self) -> Result<()> {
+        let Some(source_checks) = &self.source_checks else { return Ok(()) };
+        let (check, answer) = oneshot::channel();
+        let _ = source_checks.send(check);
+        answer.await.map_err(|_| ClientError::ImportInterrupted)
+    }
+
+    /// The rows that are durably stored.
+    pub fn record_count(&self) -> u64 {
+        self.record_count.load(Relaxed)
+    }
+
+    /// Makes the import store the rows that it has read, and then return an error.
+    pub fn request_stop(&self) {
+        self.stop_signal.send_replace(true);
+    }
+
+    async fn wait_for_stop_timeout(&self) {
+        let _ = self.stop_signal.subscribe().wait_for(|&is_stopped| is_stopped).await;
+        tokio::time::sleep(STOP_TIMEOUT).await;
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ImportSummary {
+    /// The rows that were stored.
+    pub record_count: u64,
+    /// The rows among them that have the partition and key of an earlier row. A merge replaces none.
+    pub replaced_row_count: u64,
+    /// False if the import had too many keys to compare them all, so that `replaced_row_count` is a lower bound.
+    pub is_replaced_row_count_exact: bool,
+    pub elapsed_seconds: f64,
+}
+
+/// The records of a chunk, and the line index and `hash_name` of each.
+type RecordChunk = (Vec<Group<Record>>, Vec<(u64, u64)>);
+
+impl Client {
+    /// Stores the records of `source` in one pass, and those of a slow stream as they arrive. Of rows with the same
+    /// partition and key, the last one wins.
+    ///
+    /// An invalid row ends the import with `PartialImport`, once every row before it is stored. A failure of the
+    /// cluster ends it with `ImportFailed`. No row is written after an error, except on its `unfenced_shards`.
+    pub async fn import_records(
+        &self,
+        source: Source,
+        options: &FileOptions,
+        progress: &ImportProgress,
+    ) -> Result<ImportSummary> {
+        self.import_source(source, options, progress, None, &BTreeSet::new()).await
+    }
+
+    /// With `restored_backup`, the shards refuse the import once that backup is loaded. The rows of `skipped_shards`
+    /// are dropped, unless `source` has a quota.
+    pub(crate) async fn import_source(
+        &self,
+        source: Source,
+        options: &FileOptions,
+        progress: &ImportProgress,
+        restored_backup: Option<BackupId>,
+        skipped_shards: &BTreeSet<ShardId>,
+    ) -> Result<ImportSummary> {
+        let started_at = Instant::now();
+        let guard = FenceGuard(ImportSession::new(self.clone(), progress.clone(), restored_backup));
+        let hash_quota = source.get_quota().map(|quota| quota.hashes.clone());
+        let mut duplicates = DuplicateCounter::new(self.options().unacknowledged_bytes_max as usize, hash_quota);
+        let outcome = tokio::select! {
+            outcome = self.store_rows(source, options, progress, &guard.0, skipped_shards, &mut duplicates) => outcome,
+            () = progress.wait_for_stop_timeout() => Err(ClientError::ImportInterrupted),
+        };
+        let record_count = match outcome {
+            Ok(read_outcome) => read_outcome?,
+            Err(cause) => return Err(guard.0.fence_batches(cause).await),
+        };
+        let DuplicateCounter { duplicate_count, first_line_number, is_exact, .. } = duplicates;
+        if let Some(line_number) = first_line_number {
+            tracing::warn!(
+                "{record_count} rows gave {}{} records: {duplicate_count} replaced an earlier row with the same \
+                 partition and key, first on line {line_number}",
+                if is_exact { "" } else { "at most " },
+                record_count - duplicate_count,
+            );
+        }
+        // Otherwise the next job would begin with full memtables, and pay for this import's checkpoint.
+        if record_count >= CHECKPOINT_RECORDS_PER_NODE * self.map().members.len() as u64 {
+            self.request_checkpoints().await;
+        }
+        Ok(ImportSummary {
+            record_count,
+            replaced_row_count: duplicate_count,
+            is_replaced_row_count_exact: is_exact,
+            elapsed_seconds: started_at.elapsed().as_secs_f64(),
+        })
+    }
+
+    /// The outer error is the cluster's, and leaves batches in flight. The inner result is the row count or the error
+    /// of `source`.
+    async fn store_rows(
+        &self,
+        mut source: Source,
+        options: &FileOptions,
+        progress: &ImportProgress,
+        session: &ImportSession,
+        skipped_shards: &BTreeSet<ShardId>,
+        duplicates: &mut DuplicateCounter,
+    ) -> Result<Result<u64>> {
+        // A feed cannot be read again, so it stops itself after the rows that it has consumed.
+        let is_feed = source.enable_feed(progress.stop_signal.subscribe());
+        let bytes_max = self.options().unacknowledged_bytes_max as usize;
+        let create_window = || Window::new(self.map().members.len(), self.map().count_hosts(), bytes_max);
+        let window =
+            source.get_quota().map_or_else(create_window, |quota| quota.window.get_or_init(create_window).clone());
+        let mut chunks = match self.parse_records(source, options).await {
+            Ok(chunks) => chunks,
+            Err(error) => return Ok(Err(error)),
+        };
+        let mut queues =
+            ShardQueues::new(&window, |shard, queue| session.clone().import_shard(shard, queue, options.is_merge));
+        let mut record_count = 0;
+        let outcome = loop {
+            let chunk = tokio::select! {
+                chunk = chunks.next() => chunk,
+                error = queues.wait_for_failure() => return Err(error),
+            };
+            let chunk = match chunk {
+                Ok(Some(_)) if !is_feed && *progress.stop_signal.borrow() => break Err(ClientError::ImportInterrupted),
+                Ok(Some(chunk)) => chunk,
+                outcome => break outcome.map(|_| record_count),
+            };
+            let (groups, name_hashes) = chunk.output;
+            if let Some(permit) = chunk.permit {
+                PendingBlock::new(groups, permit).push_groups(&mut queues).await?;
+            } else {
+                for group in groups.into_iter().filter(|group| !skipped_shards.contains(&group.shard)) {
+                    queues.push_group(group).await?;
+                }
+            }
+            record_count += name_hashes.len() as u64;
+            for (line_index, name_hash) in name_hashes.into_iter().filter(|_| !options.is_merge) {
+                duplicates.add_row(name_hash, chunk.first_line_number + line_index);
+            }
+        };
+        queues.finish().await?;
+        Ok(outcome.map_err(|cause| ClientError::PartialImport { record_count, cause: Box::new(cause) }))
+    }
+
+    async fn parse_records(&self, source: Source, options: &FileOptions) -> Result<ChunkStream<RecordChunk>> {
+        let client = self.clone();
+        // A permit goes to the next chunk that is parsed.
+        let thread_count_max = if source.get_quota().is_some() { 1 } else { THREAD_COUNT_MAX };
+        Ok(source.into_json_lines(options, RECORD_SHAPE).await?.parse_rows(
+            RowShape { requires_object: options.is_merge, ..RECORD_SHAPE },
+            thread_count_max,
+            move |[partition, key], value| {
+                let byte_count = size_of::<Record>() + partition.len() + key.len() + value.len();
+                let shard = client.map().locate_partition(&partition);
+                (shard, byte_count, Record { partition, key, value: Bytes::copy_from_slice(value) })
+            },
+            |rows| {
+                let name_hashes = rows
+                    .iter()
+                    .map(|(index, (.., record))| (*index, hash_name(&record.partition, &record.key)))
+                    .collect();
+                (group_by_shard(rows.into_iter().map(|(_, row)| row).collect()), name_hashes)
+            },
+        ))
+    }
+}

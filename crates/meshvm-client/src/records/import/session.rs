@@ -1,0 +1,233 @@
+//! The part of an import that talks to the shards: numbered batches, and the fence that ends them.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use futures_util::StreamExt;
+use futures_util::future::{join, join_all, try_join};
+use futures_util::stream::FuturesOrdered;
+use meshvm_protocol::{
+    BackupId, ClusterRequest, ClusterResponse, OperationRequest, Receipt, Record, RecordRequest, RecordResponse,
+    RequestError, Response, RestoreRequest, ShardId, ShardRequest,
+};
+use tokio::sync::watch;
+
+use super::ImportProgress;
+use crate::connection::Stopwatch;
+use crate::connection::batching::{Batch, BatchReceiver, IMPORT_BATCH_LENGTH_MAX, PIPELINE_DEPTH};
+use crate::{Client, ClientError, Result};
+
+/// How long a failed import tries to close itself. An unavailable shard has already had the whole request timeout.
+const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A batch that is outdated more often fails after the request timeout. A suspended client causes one refusal of any duration.
+const REFUSAL_COUNT_MAX: u32 = 8;
+/// How long batches wait before the last receipt is verified. A shard that has lost a batch answers `Busy` to later ones.
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy)]
+struct OpenImport {
+    import_id: u128,
+    unacknowledged_batch_count: usize,
+    /// That of the last acknowledged batch. A shard that has lost a batch accepts no later one.
+    receipt: Receipt,
+}
+
+#[derive(Clone)]
+pub(super) struct ImportSession {
+    client: Client,
+    progress: ImportProgress,
+    restored_backup: Option<BackupId>,
+    /// `None` once the import is being fenced, after which no batch is sent.
+    open_imports: Arc<Mutex<Option<BTreeMap<ShardId, OpenImport>>>>,
+}
+
+impl ImportSession {
+    pub(super) fn new(client: Client, progress: ImportProgress, restored_backup: Option<BackupId>) -> Self {
+        Self {
+            client: client.pin_founding(),
+            progress,
+            restored_backup,
+            open_imports: Arc::new(Mutex::new(Some(BTreeMap::new()))),
+        }
+    }
+
+    pub(super) async fn import_shard(self, shard: ShardId, queue: BatchReceiver<Record>, is_merge: bool) -> Result<()> {
+        let (client, mut queue) = (&self.client, queue.limit_batch_length(IMPORT_BATCH_LENGTH_MAX));
+        let nonce = rand::random();
+        let request = match self.restored_backup {
+            Some(backup) => {
+                ShardRequest::Operations(OperationRequest::Restore(backup, RestoreRequest::OpenImport { nonce }))
+            }
+            None => ShardRequest::Records(RecordRequest::OpenImport { nonce }),
+        };
+        let Response::Records(RecordResponse::ImportOpened { import_id }) = client.send_request(shard, request).await?
+        else {
+            return Err(ClientError::unexpected_response("the id of an import"));
+        };
+        let record_state = |unacknowledged_batch_count, receipt| {
+            let import = OpenImport { import_id, unacknowledged_batch_count, receipt };
+            self.update_imports(|imports| imports.insert(shard, import))
+        };
+        let (last_index, progress) = (&AtomicU64::new(0), &self.progress);
+        // The index of the last outdated batch, until it is imported.
+        let outdated_index = &watch::Sender::new(None);
+        let send_batch = |batch_index: u64, batch: Batch<Record>| async move {
+            let follows_outdated_batch = |index: &Option<u64>| index.is_some_and(|index| index < batch_index);
+            let (mut receiver, mut is_retained) = (outdated_index.subscribe(), false);
+            let (started_at, mut refusal_count, timeout) = (Instant::now(), 0, client.options().request_timeout);
+            loop {
+                // The retries of this batch would delay the confirmation of its predecessor on a slow link.
+                let _ = receiver.wait_for(|index| !follows_outdated_batch(index)).await;
+                let (known_index, records) = (last_index.load(Relaxed), batch.items.clone());
+                // The batch claims that its source has outlived `known_index`.
+                progress.check_source().await?;
+                let request = match is_merge {
+                    _ if is_retained => {
+                        ShardRequest::Records(RecordRequest::ConfirmBatch { import_id, batch_index, known_index })
+                    }
+                    true => {
+                        ShardRequest::Records(RecordRequest::Merge { import_id, batch_index, known_index, records })
+                    }
+                    false => {
+                        ShardRequest::Records(RecordRequest::Import { import_id, batch_index, known_index, records })
+                    }
+                };
+                let response = tokio::select! {
+                    response = client.send_request(shard, request) => response?,
+                    _ = receiver.wait_for(follows_outdated_batch) => continue,
+                };
+                match response {
+                    Response::Records(RecordResponse::BatchMissing) if is_retained => is_retained = false,
+                    Response::Records(RecordResponse::BatchOutdated { .. })
+                        if refusal_count >= REFUSAL_COUNT_MAX && started_at.elapsed() >= timeout =>
+                    {
+                        let causes = "others have written its keys before each confirmation of a batch".to_owned();
+                        return Err(ClientError::ShardUnavailable { shard, timeout, causes });
+                    }
+                    Response::Records(RecordResponse::BatchOutdated { applied_index }) => {
+                        refusal_count += 1;
+                        last_index.store(applied_index, Relaxed);
+                        outdated_index.send_replace(Some(batch_index));
+                        is_retained = true;
+                    }
+                    Response::Records(RecordResponse::BatchImported { applied_index, receipt }) => {
+                        last_index.store(applied_index, Relaxed);
+                        outdated_index.send_if_modified(|index| index.take_if(|index| *index == batch_index).is_some());
+                        drop(batch.permit);
+                        return Ok((batch.items.len() as u64, receipt));
+                    }
+                    _ => return Err(ClientError::unexpected_response("the outcome of an import batch")),
+                }
+            }
+        };
+        // In order, because a later batch fails only for waiting on the first.
+        let mut requests = FuturesOrdered::new();
+        let (mut batch_index, mut last_receipt) = (0, Receipt::default());
+        let mut is_queue_open = true;
+        loop {
+            tokio::select! {
+                batch = queue.receive_batch(), if is_queue_open && requests.len() < PIPELINE_DEPTH => match batch {
+                    Some(batch) => {
+                        record_state(requests.len() + 1, last_receipt)?;
+                        requests.push_back(send_batch(batch_index, batch));
+                        batch_index += 1;
+                    }
+                    None => is_queue_open = false,
+                },
+                Some(outcome) = requests.next() => {
+                    let (record_count, receipt) = outcome?;
+                    self.progress.record_count.fetch_add(record_count, Relaxed);
+                    last_receipt = receipt;
+                    record_state(requests.len(), last_receipt)?;
+                }
+                error = self.wait_for_loss(shard, last_receipt), if !requests.is_empty() => return Err(error),
+                else => break,
+            }
+        }
+        // Every record is stored, unless the cluster or a batch is lost. After another failure, later imports displace this one.
+        let close = client.send_request(shard, ShardRequest::Records(RecordRequest::CloseImport { import_id }));
+        if let Err(error @ (ClientError::Refused(RequestError::CatalogReplaced) | ClientError::RowsLost(_))) =
+            try_join(close, self.verify_receipt(shard, last_receipt)).await
+        {
+            return Err(error);
+        }
+        self.update_imports(|imports| imports.remove(&shard))
+    }
+
+    async fn wait_for_loss(&self, shard: ShardId, receipt: Receipt) -> ClientError {
+        loop {
+            tokio::time::sleep(VERIFICATION_INTERVAL).await;
+            if let Err(error) = self.verify_receipt(shard, receipt).await {
+                return error;
+            }
+        }
+    }
+
+    /// Fails only if `shard` reports that it has lost the entry of `receipt`, after which it stalls.
+    async fn verify_receipt(&self, shard: ShardId, receipt: Receipt) -> Result<()> {
+        let request = ShardRequest::Cluster(ClusterRequest::VerifyReceipts(vec![receipt]));
+        if receipt.index > 0
+            && matches!(
+                self.client.send_request(shard, request).await,
+                Ok(Response::Cluster(ClusterResponse::EntryLost))
+            )
+        {
+            return Err(ClientError::RowsLost(shard));
+        }
+        Ok(())
+    }
+
+    fn update_imports<T>(&self, update: impl FnOnce(&mut BTreeMap<ShardId, OpenImport>) -> T) -> Result<()> {
+        update(self.open_imports.lock().unwrap().as_mut().ok_or(ClientError::ImportInterrupted)?);
+        Ok(())
+    }
+
+    /// Closes the import on every shard, so that no batch in transit or behind a lock is applied later. Returns the
+    /// error to report for `cause`.
+    pub(super) async fn fence_batches(&self, mut cause: ClientError) -> ClientError {
+        let imports = self.open_imports.lock().unwrap().take().unwrap_or_default();
+        let requests = imports.into_iter().map(|(shard, import)| async move {
+            let request = self
+                .client
+                .send_request(shard, ShardRequest::Records(RecordRequest::CloseImport { import_id: import.import_id }));
+            let close = async { Stopwatch::start().run_with_timeout(FENCE_TIMEOUT, request).await };
+            let verification = self.verify_receipt(shard, import.receipt);
+            let verification = async { Stopwatch::start().run_with_timeout(FENCE_TIMEOUT, verification).await };
+            (shard, import, join(close, verification).await)
+        });
+        let mut unfenced_shards = Vec::new();
+        for (shard, import, (response, verification)) in join_all(requests).await {
+            if let Some(Err(error)) = verification {
+                cause = error;
+            }
+            match (response, &mut cause) {
+                (
+                    Some(Ok(Response::Records(RecordResponse::BlockedImportClosed { reason }))),
+                    ClientError::ShardUnavailable { shard: failed_shard, causes, .. },
+                ) if shard == *failed_shard => *causes = reason,
+                (Some(Ok(_)), _) => {}
+                _ if import.unacknowledged_batch_count > 0 => unfenced_shards.push(shard.0),
+                _ => {}
+            }
+        }
+        ClientError::ImportFailed {
+            record_count: if matches!(cause, ClientError::RowsLost(_)) { 0 } else { self.progress.record_count() },
+            unfenced_shards,
+            cause: Box::new(cause),
+        }
+    }
+}
+
+/// Fences an import whose future is dropped, as when an HTTP client disconnects.
+pub(super) struct FenceGuard(pub(super) ImportSession);
+
+impl Drop for FenceGuard {
+    fn drop(&mut self) {
+        let session = self.0.clone();
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn(async move { session.fence_batches(ClientError::ImportInterrupted).await });
+        }
+    }
+}
