@@ -75,6 +75,9 @@ pub struct JobRecord {
     /// The submissions with a lower `Submission::index` are those of format version 2.
     #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
     pub earlier_submission_count: u64,
+    /// The format version of the release that created the job. An earlier job without a `program` counts as version 1.
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub created_format_version: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -253,6 +256,9 @@ pub enum JobEvent {
 pub type JobVersion = (JobNumber, u64);
 
 impl JobRecord {
+    /// The format version in which this release creates and stores records.
+    pub const FORMAT_VERSION: u32 = 4;
+
     pub fn apply_event(&mut self, event: JobEvent) {
         match event {
             JobEvent::Heartbeat | JobEvent::LaunchHeartbeat | JobEvent::AcceptCalls => {

@@ -6,6 +6,7 @@ mod submissions;
 mod unreleased_jobs;
 mod version_1;
 mod version_2;
+mod version_3;
 
 use std::ops::ControlFlow;
 
@@ -24,8 +25,8 @@ use crate::state::Shard;
 use crate::store::{Key, Memtable, TableReader, keys};
 
 const PAGE_LENGTH: usize = 1000;
-/// Precedes a stored `JobRecord` twice, and one of format version 2 once. A record starts with the length of its name,
-/// which is never 0.
+/// Precedes a stored `JobRecord` once for each format version after the first. A record starts with the length of its
+/// name, which is never 0.
 const RECORD_MARKER: u8 = 0;
 
 /// Returns the writes that `request` makes, and the response to send once they are committed.
@@ -99,12 +100,18 @@ fn read_intact_incarnation(shard: &Shard, reader: &TableReader<'_>) -> Result<In
     Ok(Incarnation::from_number(shard.applied.index).max(restore_incarnation))
 }
 
+/// Decodes a record of any format version, from the store or from a backup.
 pub(crate) fn decode_job(value: &[u8]) -> Result<JobRecord, FatalError> {
     match value {
-        [RECORD_MARKER, RECORD_MARKER, record @ ..] => decode(record),
+        [RECORD_MARKER, RECORD_MARKER, RECORD_MARKER, record @ ..] => decode(record),
+        [RECORD_MARKER, RECORD_MARKER, record @ ..] => version_3::decode_job(record),
         [RECORD_MARKER, record @ ..] => version_2::decode_job(record),
         record => version_1::decode_job(record),
     }
+}
+
+fn encode_job(job: &JobRecord) -> Vec<u8> {
+    encode(&([RECORD_MARKER; JobRecord::FORMAT_VERSION as usize - 1], job))
 }
 
 /// The transaction of one request. `reader` does not see `writes`.
@@ -177,6 +184,7 @@ impl<'a> Catalog<'a> {
             created_at_ms,
             history: HistoryState::Recorded,
             incarnation: self.shard.ledger.incarnation,
+            created_format_version: JobRecord::FORMAT_VERSION,
             ..Default::default()
         })
     }
@@ -190,7 +198,7 @@ impl<'a> Catalog<'a> {
     }
 
     fn save_job(&mut self, job: &JobRecord) -> Result<(), FatalError> {
-        self.writes.put(keys::encode_catalog(&job.name), encode(&(RECORD_MARKER, RECORD_MARKER, job))[..].into());
+        self.writes.put(keys::encode_catalog(&job.name), encode_job(job)[..].into());
         self.index_job(job)
     }
 

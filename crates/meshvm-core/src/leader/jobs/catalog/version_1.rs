@@ -36,6 +36,7 @@ pub(super) fn decode_job(value: &[u8]) -> Result<JobRecord> {
         run_phase: if job.is_released { RunPhase::Detached } else { RunPhase::Working },
         heartbeat_count: job.heartbeat_count,
         owner: job.fingerprint.map(|_| job.owner),
+        created_format_version: 1,
         ..Default::default()
     })
 }

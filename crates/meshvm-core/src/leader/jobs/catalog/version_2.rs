@@ -1,10 +1,9 @@
 //! The jobs and the restore of format version 2.
 
-use meshvm_protocol::format::decode_as_version;
 use meshvm_protocol::{JobRecord, RunPhase};
 
 use super::Catalog;
-use crate::codec::decode;
+use super::version_3::decode_unversioned_job;
 use crate::error::Result;
 use crate::leader::tail::StoredRestore;
 use crate::store::keys;
@@ -23,7 +22,7 @@ impl Catalog<'_> {
 /// That version released a job although programs of an HTTP launch, a retry or another run were running. Unless its
 /// counts show that they have ended, such a job is `Detached`, so that the next run without a job id asks its homes.
 pub(super) fn decode_job(value: &[u8]) -> Result<JobRecord> {
-    let mut job: JobRecord = decode_as_version(2, || decode(value))?;
+    let mut job = decode_unversioned_job(2, value)?;
     job.earlier_submission_count = job.submission_count;
     let has_only_its_owner =
         job.owner.is_some() && job.program.is_some() && job.retries.is_empty() && job.submission_count <= 1;
@@ -40,6 +39,7 @@ mod tests {
         RetryLink, ShardId,
     };
 
+    use super::super::version_3::encode_version_2_fields;
     use super::super::{RECORD_MARKER, decide_catalog_request, decode_job};
     use super::{JobRecord, RunPhase};
     use crate::codec::encode;
@@ -69,23 +69,8 @@ mod tests {
 
     fn is_unreleased_after_upgrade(job: JobRecord) -> bool {
         let job = JobRecord { name: "a".to_owned(), run_phase: RunPhase::Released, submission_count: 1, ..job };
-        let later_fields = encode(&(
-            job.launch_heartbeat_count,
-            &job.result_consumers,
-            &job.writing_predecessors,
-            job.incarnation,
-            job.owner_submission_index,
-            job.cancellation_count,
-            job.earlier_submission_count,
-        ));
-        let mut value = encode(&(RECORD_MARKER, &job));
-        if job.program.is_some() {
-            // `hash_version`
-            value.remove(
-                encode(&(RECORD_MARKER, &job.name, job.number, job.phase, job.definition_hash, &job.program)).len() - 1,
-            );
-        }
-        decode_job(value.strip_suffix(&later_fields[..]).unwrap()).unwrap().is_unreleased()
+        let program = job.program.as_ref().map(|program| (&program.file_name, program.code_hash));
+        decode_job(&[vec![RECORD_MARKER], encode_version_2_fields(&job, program)].concat()).unwrap().is_unreleased()
     }
 
     #[test]
