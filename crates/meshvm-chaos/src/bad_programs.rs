@@ -5,21 +5,15 @@ use std::time::Duration;
 
 use anyhow::Result;
 use meshvm_workload::bad_programs::{GAS, MARKER_KEY, SOURCE, format_inputs};
-use serde::Serialize;
 use serde_json::Value;
 
 use crate::checks::{Promise, Verdict};
 use crate::clients::{Clients, retry_command};
-use crate::history::Record;
+use crate::history::BadJob;
+use crate::lines::Record;
 
 const PROGRAM_COUNT: usize = 90;
 const CANCELLATION_DELAY: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Debug, Serialize)]
-pub(crate) struct BadJob {
-    id: String,
-    statuses: Vec<Value>,
-}
 
 /// Launches the job `id`, cancels it, and adds its results to the history.
 pub(crate) fn run_bad_job(id: String, clients: &Clients<'_>) -> Result<()> {

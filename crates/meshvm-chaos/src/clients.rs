@@ -17,10 +17,10 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use serde::de::DeserializeOwned;
 
-use crate::history::{CommandRun, HeadRead, History, Operation, ReceivedResult, Record};
-use crate::repeats;
-use crate::transactions::Transactions;
-use crate::workload::{Job, JobKind, WARM_PARTITION_COUNT, Workload, build_source};
+use crate::history::{CommandRun, HeadRead, History, Operation, ReceivedResult};
+use crate::lines::Record;
+use crate::reference::build_source;
+use crate::workload::{Job, JobKind, WARM_PARTITION_COUNT, Workload};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,7 +33,6 @@ const KILL_DELAY_MAX: Duration = Duration::from_millis(300);
 
 pub(crate) struct Clients<'a> {
     pub workload: &'a Workload,
-    pub transactions: &'a Transactions,
     pub executable: PathBuf,
     pub addresses: Vec<String>,
     pub credentials: Option<PathBuf>,
@@ -61,13 +60,12 @@ fn get_program_file(is_atomic: bool) -> &'static str {
 }
 
 impl Clients<'_> {
-    /// Writes the program files and imports the initial records.
-    pub(crate) fn prepare(&self, timeout: Duration) -> Result<()> {
+    /// Writes the program files and imports the initial records, with those of the other workloads.
+    pub(crate) fn prepare(&self, other_records: impl Iterator<Item = Record>, timeout: Duration) -> Result<()> {
         for is_atomic in [false, true] {
             std::fs::write(self.scope.directory().join(get_program_file(is_atomic)), build_source(is_atomic))?;
         }
-        std::fs::write(self.scope.directory().join(repeats::PROGRAM_FILE), repeats::SOURCE)?;
-        let records = self.workload.build_initial_records().chain(self.transactions.prepare(self)?);
+        let records = self.workload.build_initial_records().chain(other_records);
         let lines = records.map(|record| serde_json::json!(record).to_string());
         self.write_lines("records.jsonl", lines)?;
         let execution = self.execute::<serde_json::Value>(&["import", "--json", "records.jsonl"], Some(timeout))?;

@@ -1,15 +1,14 @@
 //! What the clients sent and received. All times are durations since the start of the run, on one monotonic clock.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshvm_serializability::undo::{UndoOutcome, UndoRound};
-use meshvm_vm::{Status, Usage};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::Value;
 
-use crate::bad_programs::BadJob;
-use crate::faults::Fault;
-use crate::repeats::RepeatedCommand;
+use crate::faults::{Fault, FaultKind};
+use crate::lines::{Head, Record, ResultLine};
 use crate::workload::Workload;
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -104,30 +103,6 @@ pub(crate) struct ReceivedResult {
     pub line: ResultLine,
 }
 
-/// One line of the output of `run` or `job results`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct ResultLine {
-    pub id: String,
-    pub status: Status,
-    pub aborted: bool,
-    pub value: Value,
-    pub error: Option<ErrorSummary>,
-    #[serde(flatten)]
-    pub usage: Usage,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct ErrorSummary {
-    #[serde(rename = "type")]
-    pub type_name: String,
-    pub message: String,
-    pub limit: Option<u64>,
-}
-
-/// The record `head` of a partition: the ticket and the digest of its last stop.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Head(pub u64, pub u64);
-
 /// A successful read of a partition's head by a client, concurrent with the programs.
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct HeadRead {
@@ -137,10 +112,32 @@ pub(crate) struct HeadRead {
     pub head: Option<Head>,
 }
 
-/// One line of `import`, `export` or `scan`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Record {
-    pub partition: String,
-    pub key: String,
-    pub value: Value,
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct BadJob {
+    pub id: String,
+    pub statuses: Vec<Value>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub(crate) enum CommandKind {
+    /// Has no job id, unless a refusal has named one.
+    Unnamed,
+    /// Has a job id and an output file.
+    SharedOutput,
+    /// Has a job id and `--partitions`.
+    Partitions,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct RepeatedCommand {
+    /// The job id, and the prefix of the command's partitions and files.
+    pub name: String,
+    pub kind: CommandKind,
+    pub faults: Vec<FaultKind>,
+    /// Of the clients without a job id.
+    pub unnamed_success_count: usize,
+    /// The program ids in the output of each successful client. `None` is a malformed line.
+    pub outputs: Vec<Vec<Option<String>>>,
+    /// By program id, how often its write was applied.
+    pub run_counts: BTreeMap<String, u64>,
 }

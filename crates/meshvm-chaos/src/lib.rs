@@ -3,6 +3,17 @@
 //!
 //! It knows nothing of the protocol. The only code that the checkers share with a node is the compiler and the VM,
 //! which define the uninterrupted run.
+//!
+//! A module imports only from those before it in this table, which `meshvm-layering` tests.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `links`, `faults`, `counters`, `options` | The cluster under test, and its faults |
+//! | `lines`, `reference` | The lines that commands print, and the uninterrupted run that predicts them |
+//! | `workload`, `history`, `checks` | The main workload, what its clients received, and its checkers |
+//! | `clients` | Runs commands, and records them in the history |
+//! | `bad_programs`, `repeats`, `transactions`, `undo` | The other workloads, each with its checker |
+//! | `report`, `load` | The outcome of a run, and the rounds that start the workloads |
 
 mod bad_programs;
 mod checks;
@@ -10,8 +21,10 @@ mod clients;
 mod counters;
 mod faults;
 mod history;
+mod lines;
 mod links;
 mod load;
+mod options;
 mod reference;
 mod repeats;
 mod report;
@@ -21,7 +34,7 @@ mod workload;
 
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 use meshvm_admin::{ClusterOptions, LocalCluster, Monitor, TemporaryScope};
@@ -35,32 +48,10 @@ use crate::counters::sample_counters_during;
 pub use crate::faults::FaultKind;
 use crate::faults::Injector;
 pub use crate::links::LinkBlocker;
+pub use crate::options::{ChaosOptions, Target};
 pub use crate::report::Report;
 use crate::transactions::Transactions;
 use crate::workload::Workload;
-
-pub enum Target {
-    /// A temporary cluster on this machine, into which the run injects faults.
-    Local { node_count: usize, node_arguments: Vec<String> },
-    /// A running cluster, whose node faults come from outside. The run leaves its jobs and records there.
-    Existing { addresses: Vec<String>, credentials: Option<PathBuf> },
-}
-
-pub struct ChaosOptions {
-    /// The absolute path of `meshvm`.
-    pub executable: PathBuf,
-    pub target: Target,
-    /// Determines the inputs and the sequence of faults, but not the timing of real processes.
-    pub seed: u64,
-    pub program_count: usize,
-    pub round_count: usize,
-    pub faults: Vec<FaultKind>,
-    /// How long the cluster may take for each of: a recovery, the results after the last round, and the export.
-    pub timeout: Duration,
-    /// Where to save the logs and the history. Without it, a run that fails saves them to a temporary directory.
-    pub log_directory: Option<PathBuf>,
-    pub print_progress: fn(&str),
-}
 
 /// Runs the load and the checks. A broken promise is part of the report; an error means that no check took place.
 pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
@@ -85,7 +76,6 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
         Monitor::new(addresses.clone(), credentials.as_deref().map(Credentials::load_for_client).transpose()?)?;
     let clients = Clients {
         workload: &workload,
-        transactions: &transactions,
         executable: options.executable.clone(),
         addresses,
         credentials,
@@ -96,7 +86,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
         deadline: Default::default(),
         history: Default::default(),
     };
-    let mut report = record_history(options, &clients, cluster.as_ref(), &monitor)?;
+    let mut report = record_history(options, &clients, &transactions, cluster.as_ref(), &monitor)?;
 
     (options.print_progress)("checking the history");
     let history = clients.lock_history();
@@ -124,6 +114,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
 fn record_history(
     options: &ChaosOptions,
     clients: &Clients<'_>,
+    transactions: &Transactions,
     cluster: Option<&LocalCluster>,
     monitor: &Monitor,
 ) -> Result<Report> {
@@ -135,7 +126,8 @@ fn record_history(
         job_count: clients.workload.jobs.len(),
         ..Report::default()
     };
-    clients.prepare(options.timeout)?;
+    fs_err::write(clients.scope.directory().join(repeats::PROGRAM_FILE), repeats::SOURCE)?;
+    clients.prepare(transactions.prepare(clients)?, options.timeout)?;
     let injector = cluster.map(|cluster| Injector {
         cluster,
         link_blocker: LinkBlocker::new(clients.scope.directory()),
@@ -144,8 +136,9 @@ fn record_history(
         recovery_timeout: options.timeout,
         rng: SmallRng::seed_from_u64(options.seed.rotate_left(32) ^ 1),
     });
-    report.counters =
-        sample_counters_during(monitor, &map, || load::run_load(clients, injector, options, &mut report))?;
+    report.counters = sample_counters_during(monitor, &map, || {
+        load::run_load(clients, transactions, injector, options, &mut report)
+    })?;
 
     (options.print_progress)("reading all results and records");
     if clients.lock_history().find_first_results(clients.workload).iter().all(Option::is_some) {

@@ -13,8 +13,8 @@ use rand::{Rng, SeedableRng};
 use crate::bad_programs::run_bad_job;
 use crate::clients::Clients;
 use crate::faults::{FaultKind, Injector};
-use crate::history::{FaultRun, Operation};
-use crate::repeats::{CommandKind, RepeatedCommand};
+use crate::history::{CommandKind, FaultRun, Operation, RepeatedCommand};
+use crate::transactions::Transactions;
 use crate::undo::run_undo_round;
 use crate::{ChaosOptions, Report};
 
@@ -30,6 +30,7 @@ type JobThread<'scope> = ScopedJoinHandle<'scope, Result<()>>;
 /// Runs the whole workload, with faults if there is an `injector`, until every job has finished or timed out.
 pub(crate) fn run_load(
     clients: &Clients<'_>,
+    transactions: &Transactions,
     injector: Option<Injector<'_>>,
     options: &ChaosOptions,
     report: &mut Report,
@@ -43,12 +44,13 @@ pub(crate) fn run_load(
             .map(|(rng, is_finished)| scope.spawn(move || clients.read_heads(rng, is_finished)))
             .collect();
         let (log_rng, is_finished) = (SmallRng::from_rng(&mut rng), &is_finished);
-        readers.push(scope.spawn(move || clients.transactions.read_logs(clients, log_rng, is_finished)));
-        readers.push(scope.spawn(move || clients.transactions.run_exports(clients, is_finished)));
+        readers.push(scope.spawn(move || transactions.read_logs(clients, log_rng, is_finished)));
+        readers.push(scope.spawn(move || transactions.run_exports(clients, is_finished)));
         let started_at = Instant::now();
         let repeat_rng = SmallRng::seed_from_u64(options.seed.rotate_left(16));
         let jobs =
-            Rounds { clients, options, launch_flags: &launch_flags, injector, rng, repeat_rng, report }.run(scope);
+            Rounds { clients, transactions, options, launch_flags: &launch_flags, injector, rng, repeat_rng, report }
+                .run(scope);
         let rounds_ended_at = Instant::now();
         clients.set_timeout(options.timeout);
         let outcome = join_threads(jobs);
@@ -89,6 +91,7 @@ fn join_threads(threads: Vec<JobThread<'_>>) -> Result<()> {
 
 struct Rounds<'a, 'b> {
     clients: &'a Clients<'a>,
+    transactions: &'a Transactions,
     options: &'b ChaosOptions,
     /// Per job; see [`Clients::run_job`].
     launch_flags: &'a [AtomicBool],
@@ -142,7 +145,7 @@ impl<'a> Rounds<'a, '_> {
                 clients.run_job(job_index, rng, &launch_flags[job_index])
             }));
         }
-        for job in clients.transactions.jobs.iter().filter(|job| job.round_index == round_index) {
+        for job in self.transactions.jobs.iter().filter(|job| job.round_index == round_index) {
             let rng = SmallRng::from_rng(&mut self.rng);
             threads.push(scope.spawn(move || job.run(clients, rng)));
         }

@@ -7,8 +7,9 @@ use anyhow::{Context, Result, anyhow};
 use meshvm_vm::{Budget, Machine, Module, Outcome, State, Step, read_summary};
 use serde_json::Value;
 
-use crate::history::{ErrorSummary, Record, ResultLine};
-use crate::workload::{Workload, build_source};
+use crate::lines::{ErrorSummary, Record, ResultLine};
+
+const PROGRAM_SOURCE: &str = include_str!("program.py");
 
 type Partition = BTreeMap<String, Vec<u8>>;
 
@@ -25,15 +26,21 @@ pub(crate) struct Reference {
     partitions: BTreeMap<String, Partition>,
 }
 
+/// Returns the source of the program, as a plain program or as one transaction.
+pub(crate) fn build_source(is_atomic: bool) -> String {
+    let main = if is_atomic { "from meshvm import atomic\n@atomic\ndef main(" } else { "def main(" };
+    PROGRAM_SOURCE.replace("def main(", main)
+}
+
 impl Reference {
-    /// Compiles the program and loads the initial records of `workload`.
-    pub(crate) fn new(workload: &Workload) -> Result<Self> {
+    /// Compiles the program and loads `initial_records`.
+    pub(crate) fn new(initial_records: impl Iterator<Item = Record>) -> Result<Self> {
         let load_module = |is_atomic| -> Result<_> {
             let bytecode = meshvm_compiler::compile(&build_source(is_atomic));
             Ok(Arc::new(Module::load(&bytecode.map_err(|error| anyhow!("program.py: {error}"))?)?))
         };
         let mut partitions = BTreeMap::<_, Partition>::new();
-        for Record { partition, key, value } in workload.build_initial_records() {
+        for Record { partition, key, value } in initial_records {
             partitions.entry(partition).or_default().insert(key, encode_document(&value.to_string())?);
         }
         Ok(Self { modules: [load_module(false)?, load_module(true)?], machine: Machine::new(), partitions })

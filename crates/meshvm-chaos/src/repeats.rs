@@ -4,7 +4,7 @@
 //! of its attempt have their job: the results do not fit in a pipe, which is drained only then. Every program must
 //! therefore run exactly once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::process::{Child, Stdio};
 use std::sync::{Barrier, mpsc};
@@ -16,13 +16,13 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rustix::process::{Pid, Signal, kill_process};
-use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::checks::{Promise, Verdict};
 use crate::clients::{Clients, RETRY_DELAY, retry_command};
 use crate::faults::FaultKind;
-use crate::history::Record;
+use crate::history::{CommandKind, RepeatedCommand};
+use crate::lines::Record;
 
 pub(crate) const PROGRAM_FILE: &str = "repeated.py";
 /// It creates a partition under the prefix of its own.
@@ -40,30 +40,6 @@ const FAULTY_ATTEMPT_COUNT: usize = 3;
 const FAULT_DELAY_MAX: Duration = Duration::from_millis(500);
 /// Longer than the silence after which a run is taken over.
 const PAUSE_DURATION_MAX: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub(crate) enum CommandKind {
-    /// Has no job id, unless a refusal has named one.
-    Unnamed,
-    /// Has a job id and an output file.
-    SharedOutput,
-    /// Has a job id and `--partitions`.
-    Partitions,
-}
-
-#[derive(Clone, Debug, Serialize)]
-pub(crate) struct RepeatedCommand {
-    /// The job id, and the prefix of the command's partitions and files.
-    name: String,
-    kind: CommandKind,
-    pub faults: Vec<FaultKind>,
-    /// Of the clients without a job id.
-    unnamed_success_count: usize,
-    /// The program ids in the output of each successful client. `None` is a malformed line.
-    outputs: Vec<Vec<Option<String>>>,
-    /// By program id, how often its write was applied.
-    run_counts: BTreeMap<String, u64>,
-}
 
 struct ClientExit {
     is_success: bool,

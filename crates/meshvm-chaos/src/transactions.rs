@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use crate::checks::{Promise, Verdict};
 use crate::clients::{Clients, Execution, READ_INTERVAL, READ_TIMEOUT, retry_command};
-use crate::history::{Record, ResultLine};
+use crate::lines::{Record, ResultLine};
 
 const ATOMIC_FILE: &str = "atomic_transactions.py";
 const PLAIN_FILE: &str = "plain_transactions.py";

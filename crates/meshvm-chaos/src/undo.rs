@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::checks::{Promise, Verdict};
 use crate::clients::{Clients, retry_command};
-use crate::history::Record;
+use crate::lines::Record;
 
 const PROGRAM_COUNT: usize = 20;
 /// Enough for a stop to run on a worker.

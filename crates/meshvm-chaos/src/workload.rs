@@ -10,10 +10,9 @@ use rand::{Rng, RngCore, SeedableRng};
 use serde::Serialize;
 use serde_json::json;
 
-use crate::history::{Head, Record};
+use crate::lines::{Head, Record};
 use crate::reference::Reference;
 
-const PROGRAM_SOURCE: &str = include_str!("program.py");
 /// The partitions with these first indices get a fifth of all stops, and half of those go to partition 0.
 pub(crate) const WARM_PARTITION_COUNT: usize = 16;
 /// The median number of stops. Limited jobs get the budget for this many, so about half of their programs exhaust it.
@@ -87,12 +86,6 @@ impl Job {
     }
 }
 
-/// Returns the source of the program, as a plain program or as one transaction.
-pub(crate) fn build_source(is_atomic: bool) -> String {
-    let main = if is_atomic { "from meshvm import atomic\n@atomic\ndef main(" } else { "def main(" };
-    PROGRAM_SOURCE.replace("def main(", main)
-}
-
 impl Workload {
     pub(crate) fn generate(run_id: &str, seed: u64, program_count: usize, round_count: usize) -> Result<Self> {
         let mut rng = SmallRng::seed_from_u64(seed);
@@ -133,7 +126,11 @@ impl Workload {
 
     fn measure_median_gas(&self, input_seed: u64) -> Result<u64> {
         let program = Program { job_index: 0, stop_count: MEDIAN_STOP_COUNT, ending: Ending::Return, input_seed };
-        let outcome = Reference::new(self)?.run_alone(&self.format_input(0, &program), Budget::default(), false)?;
+        let outcome = Reference::new(self.build_initial_records())?.run_alone(
+            &self.format_input(0, &program),
+            Budget::default(),
+            false,
+        )?;
         Ok(outcome.usage.gas_used)
     }
 

@@ -33,7 +33,7 @@ pub enum ClientError {
          Pass --job-id {job_id} to continue that job, which runs none of its programs twice, or --new-job to run every \
          input again in a new job."
     )]
-    JobOverlap { job_id: String, reason: crate::OverlapReason },
+    JobOverlap { job_id: String, reason: OverlapReason },
     #[error("job {job_id:?} has no program {program_id:?}")]
     ProgramNotFound { job_id: String, program_id: String },
     #[error("the source of job {0:?} is not stored, because release 0.1.0 or a caller without source has created it")]
@@ -71,6 +71,31 @@ pub enum ClientError {
     RowsLost(ShardId),
     #[error("the import was interrupted")]
     ImportInterrupted,
+}
+
+/// Why a run cannot resume a job with which it shares a program id.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OverlapReason {
+    #[error("is still running")]
+    Running,
+    #[error("is still running, or has an interrupted retry")]
+    Retried,
+    #[error("was cancelled before its run ended")]
+    Cancelled,
+    #[error("was interrupted, and was started with a job id")]
+    Named,
+    #[error("had a run that may or may not have reported success, or whose results were not read")]
+    Delivered,
+    #[error("is one of several such jobs that are running or interrupted")]
+    Ambiguous,
+    #[error(
+        "was interrupted, and has other code, budgets, placement or parameters; continuing it needs the earlier ones"
+    )]
+    OtherDefinition,
+    #[error("was interrupted, and has another set of program ids")]
+    OtherIds,
+    #[error("was interrupted, and has another input for program {0:?}; continuing it needs the earlier one")]
+    OtherInput(String),
 }
 
 impl ClientError {

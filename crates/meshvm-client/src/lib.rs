@@ -16,16 +16,18 @@
 //! # Ok(()) }
 //! ```
 //!
-//! | Topic | Modules |
+//! A module imports only from those before it in this table, which `meshvm-layering` tests.
+//!
+//! | Module | Job |
 //! |---|---|
-//! | Reaching a shard's leader | `routing` |
-//! | Running a job | `inputs`, `job_inputs`, `partitions`, `run`, `call`, `launcher`, `window`, `throttle`, `latency`, `result_cursor`, `results`; `dry_run` runs it in this process |
-//! | Repeated and concurrent runs | `submission`, `code_hash`, `retry`, `retry_counts` |
-//! | Existing jobs | `catalog`, `job_list`, `job_control`, `job_results`, `result_groups`, `retention`, `trace`, `profile`, `changes`, `undo` |
-//! | Records | `import`, `records`, `cut` |
-//! | Operating a cluster | `membership`, `tokens`, `recovery`, `backup`, `restore` |
-//! | The command line and Python | `arguments`, `program_file` |
-//! | Shared | `files`, `output`, `batching`, `task_stream`, `page_gate`, `json`, `error` |
+//! | `error`, `json` | What every layer uses |
+//! | `page_gate`, `task_stream` | Streams of items from background tasks, with bounded read-ahead |
+//! | `files`, `output` | Reading and writing users' files |
+//! | `connection` | The `Client`: reaching a shard's leader, retries, batches and their flow control |
+//! | `records` | Reading, exporting and importing records |
+//! | `jobs` | Running jobs and calls, and everything that reads or changes an existing job |
+//! | `admin` | Membership, tokens, recovery, backup and restore |
+//! | `arguments` | The arguments that the command line and Python share |
 
 mod admin;
 mod arguments;
@@ -35,6 +37,7 @@ mod files;
 mod jobs;
 mod json;
 mod output;
+mod page_gate;
 mod records;
 mod task_stream;
 
@@ -42,16 +45,18 @@ pub use admin::backup::{BackupBlock, BackupCounts, StoredBackup, VerifiedBackup}
 pub use admin::recovery::RecoveryClient;
 pub use admin::tokens::{TokenChange, TokenList, TokenListing};
 pub use arguments::{
-    CallArguments, DefinitionArguments, ExportArguments, ResultsArguments, RetryArguments, RunArguments,
-    RunCommandArguments, ScanArguments, add_url_checks,
+    CallArguments, ExportArguments, ResultsArguments, RetryArguments, RunArguments, RunCommandArguments, ScanArguments,
+    add_url_checks,
 };
 pub use connection::{Client, ClientOptions, query_node_status};
-pub use error::{ClientError, Result};
+pub use error::{ClientError, OverlapReason, Result};
 pub use files::{
     ColumnType, CsvOptions, DecimalSeparator, FileArguments, FileFormat, FileOptions, ImportArguments, QuoteStyle,
     RecordBatches, Source, Template, parse_column_type, write_masked_record,
 };
 pub use jobs::call::CallOptions;
+pub use jobs::definition::DefinitionArguments;
+pub use jobs::duration::parse_duration;
 pub use jobs::inputs::Inputs;
 pub use jobs::job_control::{JobStatus, LockWaitStatus};
 pub use jobs::job_list::{JobFilter, JobList, JobListing, JobOutcome, JobQuery};
@@ -61,10 +66,10 @@ pub use jobs::profile::{JobProfile, PartitionProfile, ProgramProfile, StopTimes}
 pub use jobs::program_file::{DEFAULT_FILE_NAME, compile_file};
 pub use jobs::result_groups::{ResultExample, ResultGroup, ResultGroups};
 pub use jobs::results::{FinishedProgram, ResultBatch, ResultCounts, parse_variant};
-pub use jobs::retention::{Retention, enforce_retention, parse_duration};
-pub use jobs::retry::{JobRetry, RetryOptions};
-pub use jobs::run::{JobRun, RunEnding, RunOptions, RunPlan, RunProgress, RunSummary};
-pub use jobs::submission::OverlapReason;
+pub use jobs::retention::{Retention, enforce_retention};
+pub use jobs::retry::JobRetry;
+pub use jobs::run::{JobRun, RunEnding, RunProgress, RunSummary};
+pub use jobs::run_options::{RetryOptions, RunOptions, RunPlan};
 pub use jobs::trace::{Position, ProgramTrace, TracedStop};
 pub use jobs::undo::{JobUndo, UndoSummary};
 pub use meshvm_protocol::{AccessRole, Status};

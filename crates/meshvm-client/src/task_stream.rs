@@ -1,24 +1,26 @@
 //! The output of a group of background tasks.
 
+use futures_util::future::BoxFuture;
 use futures_util::{Stream, stream};
 use meshvm_protocol::panics::catch_conversion_panic;
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinSet};
 
-use crate::connection::page_gate::PageGate;
-use crate::jobs::rollback_check::RollbackChecks;
+use crate::page_gate::PageGate;
 use crate::{ClientError, Result};
 
 /// The number of items that wait for a slow consumer before the producers stop.
 const CAPACITY: usize = 16;
+
+type RefusalExplainer = Box<dyn FnOnce(ClientError) -> BoxFuture<'static, ClientError> + Send + Sync>;
 
 /// Items produced by background tasks, which are aborted when the stream is dropped.
 pub struct TaskStream<T> {
     receiver: mpsc::Receiver<T>,
     tasks: JoinSet<Result<()>>,
     pub(crate) page_gate: Option<PageGate>,
-    /// Verified before a refusal ends the stream.
-    pub(crate) rollback_checks: Option<RollbackChecks>,
+    /// Replaces a refusal that would end the stream.
+    pub(crate) explain_refusal: Option<RefusalExplainer>,
     is_item_requested: bool,
 }
 
@@ -32,7 +34,7 @@ impl<T> TaskStream<T> {
         let (sender, receiver) = mpsc::channel(capacity.unwrap_or(CAPACITY));
         (
             sender,
-            Self { receiver, tasks: JoinSet::new(), page_gate: None, rollback_checks: None, is_item_requested: false },
+            Self { receiver, tasks: JoinSet::new(), page_gate: None, explain_refusal: None, is_item_requested: false },
         )
     }
 
@@ -54,12 +56,12 @@ impl<T> TaskStream<T> {
                 }
                 Some(outcome) = self.tasks.join_next() => match unwrap_task(outcome) {
                     Err(refusal @ (ClientError::Refused(_) | ClientError::JobTakenOver(_)))
-                        if let Some(checks) = self.rollback_checks.take() =>
+                        if let Some(explain_refusal) = self.explain_refusal.take() =>
                     {
                         // This aborts the other tasks. The verification is a task, so that it outlasts a cancellation.
                         self.tasks = JoinSet::new();
                         self.receiver = mpsc::channel(1).1;
-                        self.spawn(async move { Err(checks.explain_refusal(refusal).await) });
+                        self.spawn(async move { Err(explain_refusal(refusal).await) });
                     }
                     outcome => outcome?,
                 },

@@ -3,7 +3,7 @@
 //! The core has no clock, socket, file or thread. A driver (the real node or the simulator) opens a [`Node`] with
 //! [`Startup`], feeds it [`Input`]s and carries out its [`Effects`].
 //!
-//! A module imports only from those before it in this table, which `layering` tests.
+//! A module imports only from those before it in this table, which `meshvm-layering` tests.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -24,7 +24,6 @@
 //! | `membership` | Spreads the cluster map, creates and deletes replicas, and plans their moves |
 //! | `recovery` | Detects lost entries, and restarts a shard |
 //! | `node` | Startup, dispatch, the timer queue and checkpoints |
-//! | `layering` | The test of this table |
 
 mod codec;
 mod config;
@@ -32,8 +31,6 @@ mod context;
 mod error;
 mod flow;
 mod io;
-#[cfg(test)]
-mod layering;
 mod leader;
 mod locks;
 mod membership;

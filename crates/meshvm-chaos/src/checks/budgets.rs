@@ -4,7 +4,7 @@ use meshvm_vm::Status;
 
 use super::journal::Journal;
 use super::{Evidence, Promise, Verdict};
-use crate::history::Record;
+use crate::lines::Record;
 use crate::workload::Ending;
 
 pub(super) fn check_budgets(evidence: &Evidence<'_>, journal: &Journal, records: &[Record]) -> Verdict {

@@ -7,7 +7,8 @@ use meshvm_vm::Status;
 
 use super::journal::Journal;
 use super::{Evidence, Promise, Verdict};
-use crate::history::{Head, HeadRead};
+use crate::history::HeadRead;
+use crate::lines::Head;
 use crate::workload::Workload;
 
 pub(super) fn check_freshness(evidence: &Evidence<'_>, journal: &Journal) -> Verdict {

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::Deserialize;
 
-use crate::history::Record;
+use crate::lines::Record;
 use crate::workload::Workload;
 
 pub(super) struct Stop {

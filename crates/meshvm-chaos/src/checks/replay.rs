@@ -5,7 +5,7 @@ use meshvm_vm::{State, Status, Usage, read_summary};
 
 use super::Evidence;
 use super::journal::Journal;
-use crate::history::{Record, ResultLine};
+use crate::lines::{Record, ResultLine};
 use crate::reference::{Progress, Reference, build_result_line};
 
 /// How far the journal takes a program.
@@ -30,7 +30,7 @@ pub(super) struct Replay {
 impl Replay {
     pub(super) fn run(evidence: &Evidence<'_>, journal: &Journal) -> Result<Self> {
         let workload = evidence.workload;
-        let mut reference = Reference::new(workload)?;
+        let mut reference = Reference::new(workload.build_initial_records())?;
         // A program starts at its first stop, so that only the states of overlapping programs are in memory.
         let mut progresses: Vec<Option<Result<Progress, String>>> = workload.programs.iter().map(|_| None).collect();
         let start = |reference: &mut Reference, program_index| {

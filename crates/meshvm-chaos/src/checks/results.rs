@@ -6,7 +6,8 @@ use meshvm_vm::{Status, Usage};
 
 use super::replay::ReplayEnd;
 use super::{DataEvidence, Evidence, Promise, Verdict};
-use crate::history::{CommandRun, ResultLine};
+use crate::history::CommandRun;
+use crate::lines::ResultLine;
 use crate::workload::{Ending, JobKind};
 
 pub(super) fn check_results(evidence: &Evidence<'_>, data: &DataEvidence) -> Verdict {

@@ -9,7 +9,8 @@ use rand::{Rng, SeedableRng};
 use serde_json::json;
 
 use super::{Promise, check_history};
-use crate::history::{CommandRun, Head, HeadRead, History, Operation, ReceivedResult, Record, ResultLine};
+use crate::history::{CommandRun, HeadRead, History, Operation, ReceivedResult};
+use crate::lines::{Head, Record, ResultLine};
 use crate::reference::{Progress, Reference, build_result_line};
 use crate::workload::{Ending, JobKind, Workload};
 
@@ -22,7 +23,7 @@ static CORRECT_HISTORY: LazyLock<History> = LazyLock::new(simulate_history);
 /// Runs one job per 10 s, each with its stops randomly interleaved, and reads the hot partition before and after.
 fn simulate_history() -> History {
     let mut rng = SmallRng::seed_from_u64(1);
-    let mut reference = Reference::new(&WORKLOAD).unwrap();
+    let mut reference = Reference::new(WORKLOAD.build_initial_records()).unwrap();
     let mut history = History::default();
     for (job_index, job) in WORKLOAD.jobs.iter().enumerate() {
         let started_at = Duration::from_secs(10 * (job_index as u64 + 1));
@@ -72,7 +73,8 @@ fn simulate_history() -> History {
 
 fn run_transaction(reference: &mut Reference, program_index: usize) -> ResultLine {
     let (input, budget) = (WORKLOAD.build_input(program_index), WORKLOAD.get_job(program_index).budget);
-    let mut outcome = Reference::new(&WORKLOAD).unwrap().run_alone(&input, budget, true).unwrap();
+    let mut outcome =
+        Reference::new(WORKLOAD.build_initial_records()).unwrap().run_alone(&input, budget, true).unwrap();
     let aborted = outcome.status != Status::Completed;
     if !aborted {
         outcome = reference.run_alone(&input, budget, true).unwrap();

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::journal::Journal;
 use super::{DataEvidence, Evidence, Promise, Verdict};
-use crate::history::Record;
+use crate::lines::Record;
 
 pub(super) fn check_writes(
     evidence: &Evidence<'_>,

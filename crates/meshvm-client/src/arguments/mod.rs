@@ -1,6 +1,5 @@
 //! The arguments of the commands that both the command line and the Python package have.
 
-mod definition;
 mod jobs;
 mod paths;
 mod run;
@@ -11,7 +10,6 @@ use clap::{ArgGroup, Args};
 use meshvm_protocol::Status;
 use tokio::sync::SetOnce;
 
-pub use self::definition::DefinitionArguments;
 pub use self::jobs::{CallArguments, RetryArguments};
 pub use self::paths::add_url_checks;
 pub use self::run::RunArguments;

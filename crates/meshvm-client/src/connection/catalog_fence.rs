@@ -7,7 +7,7 @@ use meshvm_protocol::{
 };
 
 use super::Client;
-use crate::jobs::call::CallTargets;
+use super::call_targets::CallTargets;
 use crate::{ClientError, Result};
 
 /// What a client knows of one catalog.

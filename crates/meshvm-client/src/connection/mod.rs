@@ -2,11 +2,12 @@
 
 mod attempt;
 pub(crate) mod batching;
+pub(crate) mod call_targets;
 mod catalog_fence;
 mod discovery;
 mod gateways;
 mod link;
-pub(crate) mod page_gate;
+mod read_ahead;
 mod shard_requests;
 mod stopwatch;
 mod topology;
@@ -20,15 +21,15 @@ use meshvm_protocol::{ClusterMap, ClusterResponse, FoundingId, NodeId, NodeStatu
 use meshvm_transport::Credentials;
 use tokio::time::Instant;
 
+use self::call_targets::CallTargets;
 use self::catalog_fence::CatalogView;
 use self::discovery::discover_cluster;
 use self::link::{Link, ProbePacer};
 use self::shard_requests::Route;
 pub(crate) use self::stopwatch::Stopwatch;
 use self::topology::Topology;
-use crate::connection::page_gate::PageGate;
 use crate::connection::window::Window;
-use crate::jobs::call::CallTargets;
+use crate::page_gate::PageGate;
 use crate::{ClientError, Result};
 
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -122,11 +123,6 @@ impl Client {
             last_warning_at: Mutex::default(),
         });
         Ok(Self { shared, catalog, pinned_founding: None, uses_gateways: false, page_count_max: None, page_gate: None })
-    }
-
-    /// Returns a handle whose streams hold at most `page_count` pages of about 1 MiB each.
-    pub fn limit_read_ahead(&self, page_count: usize) -> Self {
-        Self { page_count_max: Some(page_count.max(1)), ..self.clone() }
     }
 
     /// Returns a handle for an operation on up to `shard_count` shards. It uses gateways if they save most connections.

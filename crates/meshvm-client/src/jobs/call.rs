@@ -1,8 +1,7 @@
 //! Calls: one program in a long-lived job, launched and answered by one request to its home shard.
 
-use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{
@@ -10,17 +9,13 @@ use meshvm_protocol::{
     ShardId, ShardRequest, Status,
 };
 use tokio::sync::OnceCell;
-use tokio::time::timeout;
-use twox_hash::XxHash3_128;
+use tokio::time::{Instant, timeout};
 
+use crate::connection::call_targets::{CONFIRMATION_INTERVAL, Target};
 use crate::jobs::catalog::{refuse_deleted, refuse_retry, refuse_undone};
 use crate::jobs::inputs::encode_launch;
 use crate::{Client, ClientError, DefinitionArguments, Inputs, Result, ResultBatch, RunOptions};
 
-/// The number of jobs whose definition a client keeps.
-const TARGET_COUNT_MAX: usize = 64;
-/// How often a call checks that a recovery or a restore has not removed its job from the catalog.
-const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
 /// Calls go on without the metadata shard. Their homes launch nothing for an outdated job number.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -35,45 +30,6 @@ pub struct CallOptions {
     pub source: Option<JobSource>,
     pub definition: DefinitionArguments,
     pub submitter: Option<String>,
-}
-
-struct Target {
-    job: JobNumber,
-    definition: JobDefinition,
-    next_confirmation: Mutex<Instant>,
-}
-
-impl Target {
-    /// Returns true once per `CONFIRMATION_INTERVAL`.
-    fn begin_confirmation(&self) -> bool {
-        let (mut next_confirmation, now) = (self.next_confirmation.lock().unwrap(), Instant::now());
-        let is_due = now >= *next_confirmation;
-        if is_due {
-            *next_confirmation = now + CONFIRMATION_INTERVAL;
-        }
-        is_due
-    }
-}
-
-/// By the hash of `CallOptions`. Within one catalog, a job's number and definition never change, and its homes
-/// refuse it once it is deleted.
-#[derive(Default)]
-pub(crate) struct CallTargets(Mutex<HashMap<u128, Arc<OnceCell<Target>>>>);
-
-impl CallTargets {
-    fn get_cell(&self, options: &CallOptions) -> Arc<OnceCell<Target>> {
-        let key = XxHash3_128::oneshot(&postcard::to_stdvec(options).expect("the options are serializable"));
-        let mut cells = self.0.lock().unwrap();
-        if cells.len() >= TARGET_COUNT_MAX && !cells.contains_key(&key) {
-            let evicted_key = *cells.keys().nth(rand::random_range(0..cells.len())).expect("the index is in range");
-            cells.remove(&evicted_key);
-        }
-        cells.entry(key).or_default().clone()
-    }
-
-    fn remove_cell(&self, cell: &Arc<OnceCell<Target>>) {
-        self.0.lock().unwrap().retain(|_, stored| !Arc::ptr_eq(stored, cell));
-    }
 }
 
 impl Client {

@@ -1,6 +1,5 @@
 //! The job catalog on the metadata shard, and the recognition of interrupted jobs.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::try_join_all;
@@ -12,10 +11,9 @@ use meshvm_protocol::{
 use rand::Rng;
 use tokio::time::sleep;
 
-use crate::jobs::run::launcher::RunState;
 use crate::{Client, ClientError, Result};
 
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
 pub(crate) const JOB_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A client is presumed dead after this many polls without a sign of life. Counting polls rather than time excludes
 /// outages of the metadata shard, during which no heartbeat can arrive.
@@ -157,20 +155,6 @@ impl Client {
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
             if let Err(error) = self.update_job(job_id, JobEvent::LaunchHeartbeat).await {
-                return error;
-            }
-        }
-    }
-
-    /// Shows that a client is working on `job_id`, until the job is deleted, unreachable or taken from `owner`.
-    pub(crate) async fn send_heartbeats(&self, job_id: &str, owner: Option<u64>, run: &RunState) -> ClientError {
-        loop {
-            sleep(HEARTBEAT_INTERVAL).await;
-            let event =
-                if run.is_submission_closed.load(Relaxed) { JobEvent::Heartbeat } else { JobEvent::LaunchHeartbeat };
-            let job = self.update_job(job_id, event).await.and_then(refuse_deleted);
-            run.is_cancelled.fetch_or(job.as_ref().is_ok_and(|job| job.phase == JobPhase::Cancelled), Relaxed);
-            if let Err(error) = job.and_then(|job| check_owner(job, owner)) {
                 return error;
             }
         }

@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use twox_hash::XxHash3_128;
 
 use crate::files::{FileOptions, JsonLinesFile, RowShape, Source, THREAD_COUNT_MAX, check_length};
-use crate::jobs::partitions::{PartitionLister, create_partition_launches};
+use crate::jobs::partitions::PartitionLister;
 use crate::task_stream::run_blocking;
 use crate::{Client, ClientError, Result, TaskStream};
 
@@ -63,6 +63,16 @@ enum Storage {
         file: JsonLinesFile,
         chunk_hashes: Vec<u128>,
     },
+}
+
+/// Returns for each of `names` a launch whose id is NAME and whose input is `{"partition": NAME}`.
+pub(crate) fn create_partition_launches(names: impl IntoIterator<Item = String>) -> Result<Vec<Launch>> {
+    let mut document = Vec::new();
+    let create_launch = |name: String| {
+        let input = serde_json::json!({"partition": name}).to_string();
+        encode_launch(name, input.as_bytes(), &mut document)
+    };
+    names.into_iter().map(create_launch).collect()
 }
 
 impl Inputs {

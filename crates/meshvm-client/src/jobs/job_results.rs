@@ -226,7 +226,7 @@ impl Client {
         let batch_bytes = if self.page_count_max.is_some() { SMALL_BATCH_BYTES } else { BATCH_BYTES };
         // Each task holds a receiver, so the channel closes when the last one ends.
         let (task_tracker, checks) = (tokio::sync::watch::Sender::new(()), RollbackChecks::new(&client));
-        batches.rollback_checks = Some(checks.clone());
+        checks.attach_to(&mut batches);
         for (shard, progress) in shards.into_iter().filter(|(_, progress)| progress.get_final_result_count() > 0) {
             let (mut cursor, sender, unread_count) =
                 (ResultCursor::new(&client, shard, job), sender.clone(), unread_count.clone());

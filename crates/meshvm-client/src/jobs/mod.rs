@@ -1,10 +1,20 @@
 //! Running jobs, and everything that reads or changes an existing job.
+//!
+//! | Topic | Modules |
+//! |---|---|
+//! | What a job runs | `program_file`, `definition`, `inputs`, `job_inputs`, `partitions` |
+//! | Running it | `run_options`, `run`, `call`, `dry_run`, `latency` |
+//! | Repeated and concurrent runs | `submission`, `code_hash`, `retry`, `retry_counts` |
+//! | Results | `results`, `result_cursor`, `rollback_check`, `job_results`, `result_groups` |
+//! | Existing jobs | `catalog`, `job_list`, `job_control`, `duration`, `retention`, `trace`, `profile`, `changes`, `undo` |
 
 pub(crate) mod call;
 pub(crate) mod catalog;
 pub(crate) mod changes;
 pub(crate) mod code_hash;
+pub(crate) mod definition;
 pub(crate) mod dry_run;
+pub(crate) mod duration;
 pub(crate) mod inputs;
 pub(crate) mod job_control;
 pub(crate) mod job_inputs;
@@ -22,6 +32,7 @@ pub(crate) mod retry;
 pub(crate) mod retry_counts;
 pub(crate) mod rollback_check;
 pub(crate) mod run;
+pub(crate) mod run_options;
 pub(crate) mod submission;
 pub(crate) mod trace;
 pub(crate) mod undo;

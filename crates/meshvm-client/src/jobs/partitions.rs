@@ -1,10 +1,8 @@
 //! The stored partitions as the inputs of a job.
 
 use futures_util::future::try_join_all;
-use meshvm_protocol::{Launch, RecordCursor, RecordQuery, ShardId};
-use serde_json::json;
+use meshvm_protocol::{RecordCursor, RecordQuery, ShardId};
 
-use crate::jobs::inputs::encode_launch;
 use crate::{Client, Result};
 
 /// The names in the pages of all shards together.
@@ -45,14 +43,4 @@ impl PartitionLister {
         names.sort_unstable();
         Ok(names)
     }
-}
-
-/// Returns for each of `names` a launch whose id is NAME and whose input is `{"partition": NAME}`.
-pub(crate) fn create_partition_launches(names: impl IntoIterator<Item = String>) -> Result<Vec<Launch>> {
-    let mut document = Vec::new();
-    let create_launch = |name: String| {
-        let input = json!({"partition": name}).to_string();
-        encode_launch(name, input.as_bytes(), &mut document)
-    };
-    names.into_iter().map(create_launch).collect()
 }

@@ -10,9 +10,9 @@ use meshvm_protocol::{
 };
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::connection::page_gate::PageSlot;
 use crate::jobs::catalog::JOB_POLL_INTERVAL;
 use crate::jobs::rollback_check::RollbackCheck;
+use crate::page_gate::PageSlot;
 use crate::{Client, ClientError, Result, ResultBatch};
 
 /// The reciprocal of the rate of `ReadResults` requests that one reader aims to stay below.

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use jiff::{Span, SpanRelativeTo};
 use meshvm_protocol::{
     CatalogRequest, CatalogResponse, HistoryState, JobCounts, JobEvent, JobNumber, JobPhase, JobRecord, JobRequest,
     ReplicaRole, RequestError, Response, RetentionSetting, RunPhase, ShardId, ShardRequest,
@@ -17,21 +16,15 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
 use crate::task_stream::unwrap_task;
-use crate::{Client, ClientError, ClientOptions, JobFilter, JobListing, JobOutcome, Result, query_node_status};
+use crate::{
+    Client, ClientError, ClientOptions, JobFilter, JobListing, JobOutcome, Result, parse_duration, query_node_status,
+};
 
 const CONCURRENT_DELETION_COUNT: usize = 8;
 /// How often a node checks whether it must enforce the retention.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A job outlives the retention by at most this part of it, and `CHECK_INTERVAL`.
 const SWEEPS_PER_RETENTION: u32 = 100;
-
-/// Parses a duration such as `90s`, `1h 30m` or `30d`.
-pub fn parse_duration(text: &str) -> Result<Duration> {
-    let duration = text.parse::<Span>().and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()));
-    duration.and_then(Duration::try_from).map_err(|_| {
-        ClientError::InvalidArgument(format!("{text:?} is not a duration; the units are s, m, h, d and w, as in 30d"))
-    })
-}
 
 /// How long the cluster keeps a job after its last result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,16 +10,7 @@ use meshvm_protocol::{
 };
 
 use crate::jobs::catalog::{generate_job_id, refuse_deleted, refuse_retry};
-use crate::{Client, ClientError, DefinitionArguments, Inputs, Result, RunOptions, RunPlan};
-
-/// For a retry as an independent job.
-#[derive(Clone, Debug)]
-pub struct RetryOptions {
-    /// The earlier job.
-    pub job_id: String,
-    /// Allows the retry although some of its programs had written. They start from the beginning, and so write again.
-    pub may_repeat_writes: bool,
-}
+use crate::{Client, ClientError, DefinitionArguments, Inputs, Result, RetryOptions, RunOptions, RunPlan};
 
 pub(crate) struct RetrySelection {
     pub(crate) inputs: Inputs,

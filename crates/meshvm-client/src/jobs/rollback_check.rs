@@ -11,7 +11,7 @@ use meshvm_protocol::{
 };
 use twox_hash::XxHash3_64;
 
-use crate::{Client, ClientError, Result};
+use crate::{Client, ClientError, Result, TaskStream};
 
 #[derive(Clone, Copy, Default)]
 struct CheckedHistories {
@@ -148,8 +148,14 @@ impl RollbackChecks {
         futures_util::future::try_join_all(verifications).await.map(drop)
     }
 
+    /// Makes `stream` verify the receipts before a refusal ends it.
+    pub(crate) fn attach_to<T>(&self, stream: &mut TaskStream<T>) {
+        let checks = self.clone();
+        stream.explain_refusal = Some(Box::new(|refusal| Box::pin(checks.explain_refusal(refusal))));
+    }
+
     /// Returns the error of a loss if there is one, because a rollback can cause any `refusal`. Otherwise returns `refusal`.
-    pub(crate) async fn explain_refusal(&self, refusal: ClientError) -> ClientError {
+    async fn explain_refusal(self, refusal: ClientError) -> ClientError {
         match self.verify_receipts().await {
             Err(loss @ ClientError::InvalidResponse(_)) => loss,
             _ => refusal,

@@ -1,7 +1,8 @@
 //! Running a job: one program for each input, and one result for each program.
 
 mod backlog;
-pub(crate) mod launcher;
+mod heartbeats;
+mod launcher;
 mod throttle;
 
 use std::num::NonZeroU32;
@@ -10,8 +11,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use meshvm_protocol::{
-    JobDefinition, JobEvent, JobRecord, JobRequest, JobSource, Launch, RequestError, RetryClaim, RunPhase,
-    ShardRequest, SubmissionKey,
+    JobDefinition, JobEvent, JobRecord, JobRequest, Launch, RequestError, RunPhase, ShardRequest, SubmissionKey,
 };
 use serde::Serialize;
 use tokio::sync::mpsc;
@@ -24,48 +24,10 @@ use crate::jobs::rollback_check::RollbackChecks;
 use crate::jobs::run::launcher::{RunState, run_shard};
 use crate::jobs::run::throttle::Throttle;
 use crate::jobs::submission::RecordedSubmission;
-use crate::{Client, ClientError, Inputs, MissingResults, Result, ResultBatch, ResultCounts, RetryOptions, TaskStream};
+use crate::{Client, ClientError, Inputs, MissingResults, Result, ResultBatch, ResultCounts, RunOptions, TaskStream};
 
 /// Any shard knows whether a job is abandoned. The first answer of this many counts.
 const ABANDONMENT_QUERY_COUNT: usize = 64;
-
-#[derive(Clone, Debug, Default)]
-pub struct RunOptions {
-    /// Without an id, a run that shares a program id with a running or interrupted job of the same program resumes that
-    /// job or fails with `JobOverlap`. Any other creates a job.
-    pub job_id: Option<String>,
-    /// Creates a job although another one shares program ids with the run.
-    pub is_new_job: bool,
-    /// Stored with a new job. By its file name, a job is recognized after the program was edited.
-    pub source: Option<JobSource>,
-    /// Stored with a new job.
-    pub submitter: Option<String>,
-    /// Makes a run over no partition a success.
-    pub allows_empty: bool,
-    /// The job whose results are the inputs. It does not expire while this run may be repeated.
-    pub input_job: Option<String>,
-    /// Set by `Client::plan_retry`.
-    pub retry_claim: Option<RetryClaim>,
-    /// Launches only the inputs that failed in an earlier job. `job_id` then defaults to that job's id and `-retry`.
-    pub retry: Option<RetryOptions>,
-    /// Ends the run when every launch is acknowledged, without reading results.
-    pub is_detached: bool,
-    /// The maximum number of launches per second.
-    pub rate: Option<NonZeroU32>,
-}
-
-/// The arguments of `Client::start_run`.
-pub struct RunPlan {
-    pub definition: JobDefinition,
-    pub inputs: Inputs,
-    pub options: RunOptions,
-}
-
-impl RunOptions {
-    pub(crate) fn get_file_name(&self) -> Option<&str> {
-        self.source.as_ref()?.file_name.as_deref()
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RunProgress {
@@ -219,8 +181,8 @@ impl Client {
             None => inputs.into_launches(self),
         };
         let (mut sender, mut batches) = TaskStream::new();
-        heartbeats.rollback_checks = Some(state.rollback_checks.clone());
-        batches.rollback_checks = Some(state.rollback_checks.clone());
+        state.rollback_checks.attach_to(&mut heartbeats);
+        state.rollback_checks.attach_to(&mut batches);
         let (is_retry, missing_results) = (job.retried_job.is_some(), Arc::new(OnceLock::new()));
         if !options.is_detached && (is_retry || !job.retries.is_empty()) {
             let (own_sender, own_batches) = mpsc::channel(1);

@@ -6,7 +6,8 @@ use meshvm_protocol::{
     BATCH_BYTES, CatalogResponse, IdBlock, IdList, IdUpload, JobRecord, Launch, Response, SubmissionRequest,
 };
 
-use crate::jobs::partitions::{PartitionLister, create_partition_launches};
+use crate::jobs::inputs::create_partition_launches;
+use crate::jobs::partitions::PartitionLister;
 use crate::{Client, ClientError, Result, TaskStream};
 
 /// An upper bound on the encoded length of an id's length.

@@ -15,11 +15,10 @@ use meshvm_protocol::{
 
 use self::id_lists::IdUploader;
 use self::overlap::Comparison;
-pub use self::overlap::OverlapReason;
 use crate::jobs::catalog::{generate_job_id, get_unix_time_ms};
 use crate::jobs::code_hash::compute_code_hash;
 use crate::jobs::partitions::PartitionLister;
-use crate::{Client, ClientError, Inputs, Result, RunOptions};
+use crate::{Client, ClientError, Inputs, OverlapReason, Result, RunOptions};
 
 /// A submission whose ids are recorded, so that its programs may be launched.
 pub(crate) struct RecordedSubmission {

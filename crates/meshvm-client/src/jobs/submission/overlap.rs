@@ -9,34 +9,9 @@ use meshvm_protocol::{
 use tokio::time::sleep;
 
 use crate::jobs::catalog::{JOB_POLL_INTERVAL, SILENT_POLL_COUNT};
-use crate::{Client, ClientError, Inputs, Result};
+use crate::{Client, ClientError, Inputs, OverlapReason, Result};
 
 const CONCURRENT_COMPARISON_COUNT: usize = 16;
-
-/// Why a run cannot resume a job with which it shares a program id.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum OverlapReason {
-    #[error("is still running")]
-    Running,
-    #[error("is still running, or has an interrupted retry")]
-    Retried,
-    #[error("was cancelled before its run ended")]
-    Cancelled,
-    #[error("was interrupted, and was started with a job id")]
-    Named,
-    #[error("had a run that may or may not have reported success, or whose results were not read")]
-    Delivered,
-    #[error("is one of several such jobs that are running or interrupted")]
-    Ambiguous,
-    #[error(
-        "was interrupted, and has other code, budgets, placement or parameters; continuing it needs the earlier ones"
-    )]
-    OtherDefinition,
-    #[error("was interrupted, and has another set of program ids")]
-    OtherIds,
-    #[error("was interrupted, and has another input for program {0:?}; continuing it needs the earlier one")]
-    OtherInput(String),
-}
 
 impl OverlapReason {
     pub(super) fn into_error(self, job: &JobRecord) -> ClientError {

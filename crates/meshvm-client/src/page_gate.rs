@@ -7,7 +7,7 @@ use std::time::Duration;
 use meshvm_protocol::{HistoryResponse, JobResponse, Response};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
 
-use crate::{Client, Result};
+use crate::Result;
 
 /// A larger page does not stay in memory while it waits for a permit.
 const UNCHARGED_PAGE_BYTES_MAX: usize = 64 << 10;
@@ -25,6 +25,15 @@ pub(crate) struct PageGate {
 }
 
 impl PageGate {
+    pub(crate) fn new(page_permits: Arc<Semaphore>) -> Self {
+        Self { demand: Arc::new(Semaphore::new(0)), page_permits, held_permit: Arc::default() }
+    }
+
+    /// Returns the gate of a stream that the producer of this gate's stream consumes.
+    pub(crate) fn create_inner_gate(&self) -> Self {
+        Self { demand: Arc::new(Semaphore::new(0)), ..self.clone() }
+    }
+
     pub(crate) fn request_item(&self) {
         self.release_page();
         self.demand.add_permits(1);
@@ -35,41 +44,8 @@ impl PageGate {
         self.demand.forget_permits(1);
     }
 
-    fn release_page(&self) {
+    pub(crate) fn release_page(&self) {
         self.held_permit.lock().unwrap().take();
-    }
-}
-
-impl Client {
-    /// Returns a handle for one stream at a time, without read-ahead. Each page takes one of `page_permits` from its arrival until
-    /// [`Client::release_page`] or the request of the next item.
-    pub fn read_on_demand(&self, page_permits: Arc<Semaphore>) -> Self {
-        let mut client = self.limit_read_ahead(1);
-        client.page_gate =
-            Some(PageGate { demand: Arc::new(Semaphore::new(0)), page_permits, held_permit: Arc::default() });
-        client
-    }
-
-    /// Declares that the last item has left memory.
-    pub fn release_page(&self) {
-        self.page_gate.iter().for_each(PageGate::release_page);
-    }
-
-    /// Returns a handle for a stream that the producer of this handle's stream consumes.
-    pub(crate) fn prepare_inner_stream(&self) -> Self {
-        let mut client = self.clone();
-        client.page_gate.iter_mut().for_each(|gate| gate.demand = Arc::new(Semaphore::new(0)));
-        client
-    }
-
-    /// Waits until the next page may be read; `None` if the consumer is gone.
-    pub(crate) async fn reserve_page<'a, T>(&'a self, output: &'a mpsc::Sender<T>) -> Option<PageSlot<'a, T>> {
-        let item = output.reserve().await.ok()?;
-        let demand = match &self.page_gate {
-            Some(gate) => Some((gate, gate.demand.acquire().await.ok()?)),
-            None => None,
-        };
-        Some(PageSlot { item, demand, permit: None })
     }
 }
 
@@ -80,7 +56,17 @@ pub(crate) struct PageSlot<'a, T> {
     permit: Option<OwnedSemaphorePermit>,
 }
 
-impl<T> PageSlot<'_, T> {
+impl<'a, T> PageSlot<'a, T> {
+    /// Waits until the next page may be read; `None` if the consumer is gone.
+    pub(crate) async fn reserve(gate: Option<&'a PageGate>, output: &'a mpsc::Sender<T>) -> Option<Self> {
+        let item = output.reserve().await.ok()?;
+        let demand = match gate {
+            Some(gate) => Some((gate, gate.demand.acquire().await.ok()?)),
+            None => None,
+        };
+        Some(Self { item, demand, permit: None })
+    }
+
     /// May call `send_request` twice. The first has no permit, because it may wait for a job, a lock or a shard.
     pub(crate) async fn read_page<F: Future<Output = Result<Response>>>(
         &mut self,

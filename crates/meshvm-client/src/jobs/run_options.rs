@@ -1,0 +1,54 @@
+//! The arguments of a run.
+
+use std::num::NonZeroU32;
+
+use meshvm_protocol::{JobDefinition, JobSource, RetryClaim};
+
+use crate::Inputs;
+
+/// For a retry as an independent job.
+#[derive(Clone, Debug)]
+pub struct RetryOptions {
+    /// The earlier job.
+    pub job_id: String,
+    /// Allows the retry although some of its programs had written. They start from the beginning, and so write again.
+    pub may_repeat_writes: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct RunOptions {
+    /// Without an id, a run that shares a program id with a running or interrupted job of the same program resumes that
+    /// job or fails with `JobOverlap`. Any other creates a job.
+    pub job_id: Option<String>,
+    /// Creates a job although another one shares program ids with the run.
+    pub is_new_job: bool,
+    /// Stored with a new job. By its file name, a job is recognized after the program was edited.
+    pub source: Option<JobSource>,
+    /// Stored with a new job.
+    pub submitter: Option<String>,
+    /// Makes a run over no partition a success.
+    pub allows_empty: bool,
+    /// The job whose results are the inputs. It does not expire while this run may be repeated.
+    pub input_job: Option<String>,
+    /// Set by `Client::plan_retry`.
+    pub retry_claim: Option<RetryClaim>,
+    /// Launches only the inputs that failed in an earlier job. `job_id` then defaults to that job's id and `-retry`.
+    pub retry: Option<RetryOptions>,
+    /// Ends the run when every launch is acknowledged, without reading results.
+    pub is_detached: bool,
+    /// The maximum number of launches per second.
+    pub rate: Option<NonZeroU32>,
+}
+
+/// The arguments of `Client::start_run`.
+pub struct RunPlan {
+    pub definition: JobDefinition,
+    pub inputs: Inputs,
+    pub options: RunOptions,
+}
+
+impl RunOptions {
+    pub(crate) fn get_file_name(&self) -> Option<&str> {
+        self.source.as_ref()?.file_name.as_deref()
+    }
+}
