@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use meshvm_formats::FormatError;
 use meshvm_protocol::{RequestError, ShardId};
 
 pub type Result<T, E = ClientError> = std::result::Result<T, E>;
@@ -113,6 +114,20 @@ impl ClientError {
 
     pub(crate) fn unexpected_response(expected: &str) -> Self {
         Self::InvalidResponse(format!("expected {expected}"))
+    }
+}
+
+impl From<FormatError> for ClientError {
+    fn from(error: FormatError) -> Self {
+        match error {
+            FormatError::InvalidArgument(message) => Self::InvalidArgument(message),
+            FormatError::InvalidLine { file_name, line_number, message } => {
+                Self::InvalidLine { file_name, line_number, message }
+            }
+            FormatError::InvalidFile { file_name, message } => Self::InvalidFile { file_name, message },
+            FormatError::Read { file_name, cause } => Self::Read { file_name, cause },
+            FormatError::Interrupted => Self::ImportInterrupted,
+        }
     }
 }
 

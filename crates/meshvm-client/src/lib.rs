@@ -22,7 +22,6 @@
 //! |---|---|
 //! | `error`, `json` | What every layer uses |
 //! | `page_gate`, `task_stream` | Streams of items from background tasks, with bounded read-ahead |
-//! | `files`, `output` | Reading and writing users' files |
 //! | `connection` | The `Client`: reaching a shard's leader, retries, batches and their flow control |
 //! | `records` | Reading, exporting and importing records |
 //! | `jobs` | Running jobs and calls, and everything that reads or changes an existing job |
@@ -33,10 +32,8 @@ mod admin;
 mod arguments;
 mod connection;
 mod error;
-mod files;
 mod jobs;
 mod json;
-mod output;
 mod page_gate;
 mod records;
 mod task_stream;
@@ -50,10 +47,6 @@ pub use arguments::{
 };
 pub use connection::{Client, ClientOptions, query_node_status};
 pub use error::{ClientError, OverlapReason, Result};
-pub use files::{
-    ColumnType, CsvOptions, DecimalSeparator, FileArguments, FileFormat, FileOptions, ImportArguments, QuoteStyle,
-    RecordBatches, Source, Template, parse_column_type, write_masked_record,
-};
 pub use jobs::call::CallOptions;
 pub use jobs::definition::DefinitionArguments;
 pub use jobs::duration::parse_duration;
@@ -72,9 +65,13 @@ pub use jobs::run::{JobRun, RunEnding, RunProgress, RunSummary};
 pub use jobs::run_options::{RetryOptions, RunOptions, RunPlan};
 pub use jobs::trace::{Position, ProgramTrace, TracedStop};
 pub use jobs::undo::{JobUndo, UndoSummary};
+pub use meshvm_formats::{
+    ColumnType, CsvOptions, DecimalSeparator, FileArguments, FileFormat, FileOptions, FormatError, ImportArguments,
+    OutputEncoder, OutputFile, OutputFormat, QuoteStyle, RecordBatches, Source, TableBuilder, TableKind, Template,
+    parse_column_type, sync_directory_entry, write_masked_record,
+};
 pub use meshvm_protocol::{AccessRole, Status};
 pub use meshvm_transport::{Credentials, Session};
-pub use output::{OutputEncoder, OutputFile, OutputFormat, TableBuilder, TableKind, sync_directory_entry};
 pub use records::import::{ImportProgress, ImportQuota, ImportSummary, SourceCheck};
 pub use records::write_record_line;
 pub use task_stream::TaskStream;

@@ -2,7 +2,7 @@
 
 use futures_util::future::BoxFuture;
 use futures_util::{Stream, stream};
-use meshvm_protocol::panics::catch_conversion_panic;
+use meshvm_document::panics::catch_conversion_panic;
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinSet};
 
@@ -87,14 +87,11 @@ pub(crate) fn unwrap_task<T>(outcome: Result<Result<T>, JoinError>) -> Result<T>
     })?
 }
 
-/// Calls `convert`, which parses or encodes a user's data, and returns its panic as an error.
-pub(crate) fn run_conversion<T>(convert: impl FnOnce() -> Result<T>) -> Result<T> {
-    catch_conversion_panic(convert).map_err(ClientError::InvalidArgument)?
-}
-
 /// Runs the blocking conversion `function` outside the runtime's workers.
 pub(crate) async fn run_blocking<T: Send + 'static>(
     function: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    unwrap_task(tokio::task::spawn_blocking(|| run_conversion(function)).await)
+    unwrap_task(
+        tokio::task::spawn_blocking(|| catch_conversion_panic(function).map_err(ClientError::InvalidArgument)?).await,
+    )
 }

@@ -19,6 +19,7 @@ mod error;
 mod fields;
 mod from_json;
 mod merge;
+pub mod panics;
 mod reader;
 mod to_json;
 mod validate;

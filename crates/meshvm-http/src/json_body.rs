@@ -5,7 +5,7 @@ use axum::body::Body;
 use axum::extract::Request;
 use axum::http::StatusCode;
 use futures_util::StreamExt;
-use meshvm_protocol::panics::catch_conversion_panic;
+use meshvm_document::panics::catch_conversion_panic;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 

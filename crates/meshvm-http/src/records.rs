@@ -100,11 +100,12 @@ pub(crate) async fn import_records(
     let forwarder = BodyForwarder::new(request.into_body(), wait_clock, &api.spool_quota);
     let (client, mut slot) = (api.get_client().await?, api.import_slots.acquire_slot().await);
     let ((frame_sender, frames), (check_sender, checks)) = (mpsc::channel(1), mpsc::unbounded_channel());
-    let (progress, body_state) = (ImportProgress::with_source_checks(check_sender), Arc::<BodyState>::default());
+    let (progress, body_state) = (
+        ImportProgress::with_source_checks(check_sender).with_quota(api.import_quota.clone()),
+        Arc::<BodyState>::default(),
+    );
     let body = SyncIoBridge::new(StreamReader::new(body_state.clone().observe_body(frames)));
-    let source = Source::from_reader("the request body", body)
-        .with_quota(api.import_quota.clone())
-        .with_known_length(has_known_length);
+    let source = Source::from_reader("the request body", body).with_known_length(has_known_length);
     let mut import = pin!(async {
         let mut import = pin!(client.import_records(source, &options, &progress));
         tokio::select! {

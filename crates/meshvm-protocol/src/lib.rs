@@ -16,7 +16,6 @@ mod history;
 mod ids;
 mod job;
 mod packing;
-pub mod panics;
 mod receipt;
 mod recovery;
 mod recovery_procedure;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
-use meshvm_client::{ClientError, Source};
+use meshvm_client::{FormatError, Source};
 use meshvm_document::{NESTING_DEPTH_MAX, write_json_string};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -44,7 +44,7 @@ impl QueueEnd {
         self.0.state.lock().unwrap()
     }
 
-    fn receive_block(&self) -> Option<Result<Vec<u8>, ClientError>> {
+    fn receive_block(&self) -> Option<Result<Vec<u8>, FormatError>> {
         let is_waiting = |state: &mut QueueState| state.full_blocks.is_empty() && !state.is_closed;
         let (mut state, _) = self.0.has_block.wait_timeout_while(self.lock_state(), FLUSH_DELAY, is_waiting).unwrap();
         let block = state.full_blocks.pop_front().unwrap_or_else(|| std::mem::take(&mut state.last_block));
@@ -53,7 +53,7 @@ impl QueueEnd {
             return Some(Ok(block));
         }
         (!state.is_complete)
-            .then(|| Err(ClientError::InvalidArgument("the iterable was not read to its end".to_owned())))
+            .then(|| Err(FormatError::InvalidArgument("the iterable was not read to its end".to_owned())))
     }
 
     /// Returns false if the command has stopped reading.

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use indexmap::IndexSet;
+use meshvm_formats::{FileOptions, JsonLinesFile, RowShape, Source, THREAD_COUNT_MAX, check_length};
 use meshvm_protocol::{INPUT_BYTES_MAX, JobNumber, JobRecord, Launch, NAME_BYTES_MAX, RequestError, SubmissionKey};
 use rustc_hash::FxBuildHasher;
 use tokio::sync::mpsc;
 use twox_hash::XxHash3_128;
 
-use crate::files::{FileOptions, JsonLinesFile, RowShape, Source, THREAD_COUNT_MAX, check_length};
 use crate::jobs::partitions::PartitionLister;
 use crate::task_stream::run_blocking;
 use crate::{Client, ClientError, Result, TaskStream};

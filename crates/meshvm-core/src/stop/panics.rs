@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
 
-use meshvm_protocol::panics::{get_panic_message, is_in_conversion};
+use meshvm_document::panics::{get_panic_message, is_in_conversion};
 use meshvm_vm::{Host, RecordVisitor};
 
 thread_local! {

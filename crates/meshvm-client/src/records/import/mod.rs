@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use meshvm_formats::{ChunkStream, FileOptions, RowShape, Source, THREAD_COUNT_MAX};
 use meshvm_protocol::{BackupId, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, ShardId};
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -18,11 +19,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 use self::duplicates::{DuplicateCounter, hash_name};
 use self::pending_block::PendingBlock;
 pub use self::quota::ImportQuota;
-pub(crate) use self::quota::{BlockPermit, QuotaShare};
 use self::session::{FenceGuard, ImportSession};
 use crate::connection::batching::{Group, ShardQueues, group_by_shard};
 use crate::connection::window::Window;
-use crate::files::{ChunkStream, FileOptions, RowShape, Source, THREAD_COUNT_MAX};
 use crate::{Client, ClientError, Result};
 
 /// How long an import that is asked to stop may take to store the rows that it has read.
@@ -40,17 +39,23 @@ const RECORD_SHAPE: RowShape<2> = RowShape {
 pub type SourceCheck = oneshot::Sender<()>;
 
 /// Observes and stops a running import.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct ImportProgress {
     record_count: Arc<AtomicU64>,
     stop_signal: watch::Sender<bool>,
     source_checks: Option<mpsc::UnboundedSender<SourceCheck>>,
+    quota: Option<Arc<ImportQuota>>,
 }
 
 impl ImportProgress {
     /// For an import on behalf of another process. Each batch first waits for the answer to a check.
     pub fn with_source_checks(source_checks: mpsc::UnboundedSender<SourceCheck>) -> Self {
         Self { source_checks: Some(source_checks), ..Self::default() }
+    }
+
+    /// Makes the import share its memory with the others that have `quota`.
+    pub fn with_quota(self, quota: Arc<ImportQuota>) -> Self {
+        Self { quota: Some(quota), ..self }
     }
 
     async fn check_source(&self) -> Result<()> {
@@ -106,7 +111,7 @@ impl Client {
     }
 
     /// With `restored_backup`, the shards refuse the import once that backup is loaded. The rows of `skipped_shards`
-    /// are dropped, unless `source` has a quota.
+    /// are dropped, unless `progress` has a quota.
     pub(crate) async fn import_source(
         &self,
         source: Source,
@@ -117,7 +122,7 @@ impl Client {
     ) -> Result<ImportSummary> {
         let started_at = Instant::now();
         let guard = FenceGuard(ImportSession::new(self.clone(), progress.clone(), restored_backup));
-        let hash_quota = source.get_quota().map(|quota| quota.hashes.clone());
+        let hash_quota = progress.quota.as_ref().map(|quota| quota.hashes.clone());
         let mut duplicates = DuplicateCounter::new(self.options().unacknowledged_bytes_max as usize, hash_quota);
         let outcome = tokio::select! {
             outcome = self.store_rows(source, options, progress, &guard.0, skipped_shards, &mut duplicates) => outcome,
@@ -164,8 +169,8 @@ impl Client {
         let bytes_max = self.options().unacknowledged_bytes_max as usize;
         let create_window = || Window::new(self.map().members.len(), self.map().count_hosts(), bytes_max);
         let window =
-            source.get_quota().map_or_else(create_window, |quota| quota.window.get_or_init(create_window).clone());
-        let mut chunks = match self.parse_records(source, options).await {
+            progress.quota.as_ref().map_or_else(create_window, |quota| quota.window.get_or_init(create_window).clone());
+        let mut chunks = match self.parse_records(source, options, progress.quota.as_deref()).await {
             Ok(chunks) => chunks,
             Err(error) => return Ok(Err(error)),
         };
@@ -180,11 +185,11 @@ impl Client {
             let chunk = match chunk {
                 Ok(Some(_)) if !is_feed && *progress.stop_signal.borrow() => break Err(ClientError::ImportInterrupted),
                 Ok(Some(chunk)) => chunk,
-                outcome => break outcome.map(|_| record_count),
+                outcome => break outcome.map(|_| record_count).map_err(ClientError::from),
             };
             let (groups, name_hashes) = chunk.output;
-            if let Some(permit) = chunk.permit {
-                PendingBlock::new(groups, permit).push_groups(&mut queues).await?;
+            if let Some((permit, quota)) = chunk.permit.zip(progress.quota.clone()) {
+                PendingBlock::new(groups, permit, quota).push_groups(&mut queues).await?;
             } else {
                 for group in groups.into_iter().filter(|group| !skipped_shards.contains(&group.shard)) {
                     queues.push_group(group).await?;
@@ -199,10 +204,18 @@ impl Client {
         Ok(outcome.map_err(|cause| ClientError::PartialImport { record_count, cause: Box::new(cause) }))
     }
 
-    async fn parse_records(&self, source: Source, options: &FileOptions) -> Result<ChunkStream<RecordChunk>> {
+    async fn parse_records(
+        &self,
+        mut source: Source,
+        options: &FileOptions,
+        quota: Option<&ImportQuota>,
+    ) -> Result<ChunkStream<RecordChunk>> {
         let client = self.clone();
+        if let Some(quota) = quota {
+            source = source.with_quota(quota.reads.clone());
+        }
         // A permit goes to the next chunk that is parsed.
-        let thread_count_max = if source.get_quota().is_some() { 1 } else { THREAD_COUNT_MAX };
+        let thread_count_max = if quota.is_some() { 1 } else { THREAD_COUNT_MAX };
         Ok(source.into_json_lines(options, RECORD_SHAPE).await?.parse_rows(
             RowShape { requires_object: options.is_merge, ..RECORD_SHAPE },
             thread_count_max,

@@ -10,12 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use meshvm_formats::{BlockPermit, map_spool_file};
 use meshvm_protocol::{BATCH_BYTES, Record, ShardId};
 use tokio::time::{Instant, timeout_at};
 
-use super::BlockPermit;
+use super::ImportQuota;
 use crate::connection::batching::{BatchReceiver, Group, ShardQueues};
-use crate::files::map_spool_file;
 use crate::task_stream::run_blocking;
 use crate::{ClientError, Result};
 
@@ -25,14 +25,15 @@ const SPOOL_DELAY: Duration = Duration::from_millis(100);
 pub(super) struct PendingBlock {
     groups: VecDeque<Group<Record>>,
     permit: BlockPermit,
+    quota: Arc<ImportQuota>,
     spool_deadline: Instant,
     /// The file to which the items of `groups` have moved, and the encoded length of each group.
     spool: Option<(Arc<File>, VecDeque<usize>)>,
 }
 
 impl PendingBlock {
-    pub(super) fn new(groups: Vec<Group<Record>>, permit: BlockPermit) -> Self {
-        Self { groups: groups.into(), permit, spool_deadline: Instant::now() + SPOOL_DELAY, spool: None }
+    pub(super) fn new(groups: Vec<Group<Record>>, permit: BlockPermit, quota: Arc<ImportQuota>) -> Self {
+        Self { groups: groups.into(), permit, quota, spool_deadline: Instant::now() + SPOOL_DELAY, spool: None }
     }
 
     pub(super) async fn push_groups<F, Task>(mut self, queues: &mut ShardQueues<Record, F>) -> Result<()>
@@ -40,13 +41,13 @@ impl PendingBlock {
         F: FnMut(ShardId, BatchReceiver<Record>) -> Task,
         Task: Future<Output = Result<()>> + Send + 'static,
     {
-        let quota = self.permit.quota.clone();
+        let quota = self.quota.clone();
         while let Some(byte_count) = self.groups.front().map(|group| group.byte_count) {
             let window_permit = self.wait_for_room(queues.acquire_bytes(byte_count)).await?;
             let group = if byte_count > BATCH_BYTES {
                 let _permit = quota.admit_long_row(byte_count).await;
                 let (group, quota) = (self.take_group().await?, quota.clone());
-                access_spool(move || map_values(group, &quota.spool_directory)).await?
+                access_spool(move || map_values(group, &quota.reads.spool_directory)).await?
             } else {
                 self.take_group().await?
             };
@@ -58,23 +59,23 @@ impl PendingBlock {
     /// Awaits `admission`, and spools a charged block at `spool_deadline`.
     async fn wait_for_room<T>(&mut self, admission: impl Future<Output = Result<T>>) -> Result<T> {
         let mut admission = pin!(admission);
-        if self.permit.bytes.is_some() {
+        if self.permit.is_charged() {
             if let Ok(outcome) = timeout_at(self.spool_deadline, &mut admission).await {
                 return outcome;
             }
             if !self.groups.is_empty() {
                 self.spool_groups().await?;
             }
-            self.permit.bytes = None;
+            self.permit.release_bytes();
         }
         admission.await
     }
 
     async fn spool_groups(&mut self) -> Result<()> {
         let groups = Vec::from_iter(self.groups.iter_mut().map(|group| std::mem::take(&mut group.items)));
-        let quota = self.permit.quota.clone();
+        let quota = self.quota.clone();
         let write_groups = move || {
-            let (mut file, mut lengths) = (tempfile::tempfile_in(&quota.spool_directory)?, VecDeque::new());
+            let (mut file, mut lengths) = (tempfile::tempfile_in(&quota.reads.spool_directory)?, VecDeque::new());
             for records in groups {
                 let encoded = postcard::to_allocvec(&records).map_err(io::Error::other)?;
                 file.write_all(&encoded)?;

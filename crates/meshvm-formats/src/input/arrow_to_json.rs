@@ -7,16 +7,18 @@ use std::sync::Arc;
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, OffsetSizeTrait, RecordBatch, RecordBatchReader, new_empty_array};
 use arrow_schema::{DataType, FieldRef, Schema};
-use meshvm_protocol::RECORD_BYTES_MAX;
 
 use super::arrow_values::{ObjectEncoder, create_encoder, has_cell_type};
 use super::chunks::{Block, CHUNK_BYTES, JsonLines};
 use super::csv_columns::DecimalSeparator;
 use super::pandas_index::{append_range_levels, find_redundant_level, list_shadowed_levels};
+use super::quota::QuotaShare;
 use super::rows::RowLayout;
 use super::template::find_column;
-use crate::records::import::QuotaShare;
-use crate::{ClientError, ColumnType, Result};
+use crate::{ColumnType, FormatError, Result};
+
+/// What a block is charged to a quota: the length of the largest record.
+const CHARGED_BLOCK_BYTES: usize = 4 << 20;
 
 pub type RecordBatches = Box<dyn RecordBatchReader + Send>;
 
@@ -75,7 +77,7 @@ pub(super) fn convert_batches(
     quota_share: Option<Arc<QuotaShare>>,
 ) -> Result<JsonLines> {
     let name = file_name.clone();
-    let refuse = move |message| ClientError::InvalidFile { file_name: name.clone(), message };
+    let refuse = move |message| FormatError::InvalidFile { file_name: name.clone(), message };
     // A range index is no name column: after a sort in Arrow, it would give each row the key of another.
     layout
         .locate_columns(&Vec::from_iter(batches.schema().fields().iter().map(|field| field.name())))
@@ -101,14 +103,14 @@ pub(super) fn convert_batches(
             };
         }
         if let Some(share) = &quota_share {
-            share.finish_block(share.admit_block(0), RECORD_BYTES_MAX);
+            share.finish_block(share.admit_block(0), CHARGED_BLOCK_BYTES);
         }
         let length = choose_block_length(&batch);
         rest = Some(batch.slice(length, batch.num_rows() - length));
         let (file_name, columns, first_line_number) = (name.clone(), columns.clone(), line_number);
         line_number += length as u64;
         Some(Box::new(move |output| {
-            write_rows(&batch.slice(0, length), &columns, output).map_err(|(index, message)| ClientError::InvalidLine {
+            write_rows(&batch.slice(0, length), &columns, output).map_err(|(index, message)| FormatError::InvalidLine {
                 file_name,
                 line_number: first_line_number + index as u64,
                 message,

@@ -1,8 +1,8 @@
 //! CSV as people and spreadsheets save it.
 
-use meshvm_client::{ColumnType, CsvOptions, DecimalSeparator, FileFormat, FileOptions, QuoteStyle};
+use meshvm_formats::{ColumnType, CsvOptions, DecimalSeparator, FileFormat, FileOptions, QuoteStyle};
 
-use crate::mock_cluster::import_bytes;
+use crate::records::import_bytes;
 
 pub(crate) async fn import_csv(text: &str, csv: &CsvOptions) -> (String, Option<String>) {
     let options = FileOptions { format: Some(FileFormat::Csv), csv: csv.clone(), ..Default::default() };

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use super::csv_numbers::{Notation, Number, is_digits, is_negative, normalize_number, parse_number, split_amount};
 use super::csv_rows::truncate_text;
-use crate::json::write_member;
+use crate::write_member;
 
 /// A column with numbers and up to this many other texts is taken for numbers with missing values.
 const MARKER_COUNT_MAX: usize = 4;

@@ -11,7 +11,7 @@ use arrow_schema::extension::{Bool8, ExtensionType, Json, Uuid};
 use arrow_schema::{DataType, Field, FieldRef, TimeUnit};
 use chrono::{NaiveTime, Timelike};
 
-use crate::json::write_member;
+use crate::write_member;
 
 /// Appends the element with the given index.
 type Encoder<'a> = Box<dyn Fn(usize, &mut Vec<u8>) -> Result<(), String> + 'a>;

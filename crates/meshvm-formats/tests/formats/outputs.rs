@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use meshvm_client::OutputFile;
+use meshvm_formats::OutputFile;
 
 #[test]
 fn export_replaces_its_file_only_when_it_is_complete() {

@@ -4,8 +4,8 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek};
 
 use super::Stream;
+use super::quota::ReadQuota;
 use super::zstandard_upload::UploadDecoder;
-use crate::records::import::ImportQuota;
 
 const GZIP_SIGNATURE: &[u8] = b"\x1f\x8b";
 /// `pzstd` starts its files with a skippable frame.
@@ -16,7 +16,7 @@ pub(super) fn open_compressed(
     signature: &[u8],
     stream: Stream,
     file: Option<File>,
-    quota: Option<&ImportQuota>,
+    quota: Option<&ReadQuota>,
 ) -> io::Result<Stream> {
     let mut decoder = create_decoder(signature, stream, quota)?;
     let Some(mut file) = file else { return Ok(Box::new(UnverifiedDecoder(decoder))) };
@@ -25,7 +25,7 @@ pub(super) fn open_compressed(
     create_decoder(signature, Box::new(file), quota)
 }
 
-fn create_decoder(signature: &[u8], stream: Stream, quota: Option<&ImportQuota>) -> io::Result<Stream> {
+fn create_decoder(signature: &[u8], stream: Stream, quota: Option<&ReadQuota>) -> io::Result<Stream> {
     Ok(match (signature, quota) {
         (GZIP_SIGNATURE, _) => Box::new(flate2::read::MultiGzDecoder::new(stream)),
         (_, Some(quota)) => Box::new(UploadDecoder::new(stream, quota.spool_directory.clone())?),
@@ -39,7 +39,7 @@ impl Read for UnverifiedDecoder {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.0.read(buffer).map_err(|error| match error.kind() {
             ErrorKind::InvalidInput | ErrorKind::UnexpectedEof | ErrorKind::Other
-                if !error.get_ref().is_some_and(|cause| cause.is::<crate::ClientError>()) =>
+                if !error.get_ref().is_some_and(|cause| cause.is::<crate::FormatError>()) =>
             {
                 io::Error::other(format!("{error}; the rows before this error may be corrupt"))
             }

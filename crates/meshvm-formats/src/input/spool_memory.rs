@@ -21,7 +21,7 @@ fn check_free_space(length: u64, free_bytes: u64) -> io::Result<()> {
 
 /// Maps a new unnamed file of `length` bytes in `directory`.
 #[allow(unsafe_code)]
-pub(crate) fn map_spool_file(directory: &Path, length: usize) -> io::Result<MmapMut> {
+pub fn map_spool_file(directory: &Path, length: usize) -> io::Result<MmapMut> {
     let file = tempfile::tempfile_in(directory)?;
     let status = fstatvfs(&file)?;
     check_free_space(length as u64, status.f_bavail * status.f_frsize)?;

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use flate2::write::GzEncoder;
-use meshvm_protocol::panics::catch_conversion_panic;
+use meshvm_document::panics::catch_conversion_panic;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow_array::builder::{Int64Builder, MapBuilder, StringBuilder};
 use arrow_array::types::{Int8Type, Int32Type};
 use arrow_array::*;
-use meshvm_client::{
+use meshvm_formats::{
     ColumnType, CsvOptions, FileOptions, OutputEncoder, OutputFormat, Source, TableBuilder, TableKind, Template,
 };
 use parquet::arrow::ArrowWriter;
@@ -14,7 +14,7 @@ use parquet::data_type::ByteArrayType;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::Type;
 
-use crate::mock_cluster::{MockCluster, import_bytes};
+use crate::records::{import_bytes, read_records};
 
 fn encode_lines(format: OutputFormat, text: &str) -> Vec<u8> {
     let mut encoder = OutputEncoder::new(format, TableKind::Records, &std::env::temp_dir()).unwrap();
@@ -162,16 +162,12 @@ async fn parquet_output_is_typed_where_that_is_exact_and_is_imported_unchanged()
 async fn truncated_file_is_refused() {
     for format in [OutputFormat::Gzip, OutputFormat::Zstandard, OutputFormat::Parquet] {
         let file = encode_lines(format, "{\"partition\":\"p\",\"key\":\"k\",\"value\":1}\n");
-        let (path, cluster) = (tempfile::NamedTempFile::new().unwrap().into_temp_path(), MockCluster::start().await);
+        let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
         std::fs::write(&path, &file[..file.len() - 2]).unwrap();
-        for source in
-            [Source::open(&path).unwrap(), Source::from_reader("the stream", std::fs::File::open(&path).unwrap())]
-        {
-            assert_eq!(cluster.lock_state().format_records(), "", "{format:?}");
-            let outcome =
-                cluster.connect().await.import_records(source, &Default::default(), &Default::default()).await;
-            assert!(outcome.is_err(), "{format:?}");
-        }
+        let (records, error) = read_records(Source::open(&path).unwrap(), &Default::default()).await;
+        assert!(records.is_empty() && error.is_some(), "{format:?}");
+        let stream = Source::from_reader("the stream", std::fs::File::open(&path).unwrap());
+        assert!(read_records(stream, &Default::default()).await.1.is_some(), "{format:?}");
     }
 }
 
@@ -222,10 +218,8 @@ async fn panic_of_a_reader_fails_the_import() {
     let names: ArrayRef = Arc::new(StringArray::from(vec!["a"]));
     let schema = RecordBatch::try_from_iter([("partition", names.clone()), ("key", names)]).unwrap().schema();
     let batches = RecordBatchIterator::new(std::iter::from_fn(|| panic!("unsupported page")), schema);
-    let cluster = MockCluster::start().await;
-    let (source, client) = (Source::from_arrow("the table", Box::new(batches)), cluster.connect().await);
-    let error = client.import_records(source, &Default::default(), &Default::default()).await.unwrap_err();
-    assert!(error.to_string().contains("unsupported page"), "{error}");
+    let error = read_records(Source::from_arrow("the table", Box::new(batches)), &Default::default()).await.1.unwrap();
+    assert!(error.contains("unsupported page"), "{error}");
 }
 
 #[tokio::test]
@@ -262,14 +256,11 @@ async fn compressed_file_with_a_wrong_checksum_stores_no_row() {
             (encode_lines(format, &text), tempfile::NamedTempFile::new().unwrap().into_temp_path());
         *content.iter_mut().nth_back(checksum_distance - 1).unwrap() ^= 1;
         std::fs::write(&path, &content).unwrap();
-        let cluster = MockCluster::start().await;
-        let client = cluster.connect().await;
-        let import =
-            async |source| client.import_records(source, &Default::default(), &Default::default()).await.unwrap_err();
-        let error = import(Source::open(&path).unwrap()).await;
-        assert!(cluster.lock_state().format_records().is_empty() && error.to_string().contains("checksum"), "{error}");
-        let error = import(Source::from_reader("the stream", std::io::Cursor::new(content))).await;
-        assert!(error.to_string().contains("rows before this error may be corrupt"), "{error}");
+        let (records, error) = read_records(Source::open(&path).unwrap(), &Default::default()).await;
+        assert!(records.is_empty() && error.as_ref().unwrap().contains("checksum"), "{error:?}");
+        let stream = Source::from_reader("the stream", std::io::Cursor::new(content));
+        let error = read_records(stream, &Default::default()).await.1.unwrap();
+        assert!(error.contains("rows before this error may be corrupt"), "{error}");
     }
 }
 

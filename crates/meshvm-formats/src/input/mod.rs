@@ -20,6 +20,7 @@ mod parquet_cursor;
 mod parquet_footer;
 mod parquet_pages;
 mod parquet_reader;
+mod quota;
 mod rows;
 mod spool_memory;
 mod template;
@@ -33,27 +34,27 @@ use std::sync::Arc;
 use std::thread;
 
 use encoding_rs::{Encoding, UTF_8};
-use tokio::sync::oneshot;
 
 pub use self::arguments::{FileArguments, ImportArguments};
 pub use self::arrow_to_json::RecordBatches;
 use self::arrow_to_json::convert_batches;
-pub(crate) use self::chunks::{ChunkStream, JsonLinesFile, THREAD_COUNT_MAX};
-use self::chunks::{JsonLines, split_text};
+use self::chunks::split_text;
+pub use self::chunks::{Chunk, ChunkStream, JsonLines, JsonLinesFile, THREAD_COUNT_MAX};
 use self::compression::{COMPRESSION_SIGNATURES, open_compressed};
 pub use self::csv_columns::{ColumnType, DecimalSeparator, parse_column_type};
 use self::csv_to_json::CsvBlocks;
 pub use self::non_finite::write_masked_record;
 pub use self::options::{CsvOptions, FileFormat, FileOptions, QuoteStyle};
 use self::parquet_reader::open_parquet;
+use self::quota::QuotaShare;
+pub use self::quota::{BlockPermit, ReadQuota};
 use self::rows::RowLayout;
-pub(crate) use self::rows::{RowShape, check_length};
-pub(crate) use self::spool_memory::map_spool_file;
+pub use self::rows::{Field, RowShape, check_length};
+pub use self::spool_memory::map_spool_file;
 pub use self::template::Template;
 use self::text::{BYTE_ORDER_MARKS, StopSignal, TextReader};
-use crate::records::import::{ImportQuota, QuotaShare};
-use crate::task_stream::run_conversion;
-use crate::{ClientError, Result};
+use crate::conversion::{run_conversion, spawn_conversion};
+use crate::{FormatError, Result};
 
 /// The maximum length of a line of JSON or a row of CSV.
 const LINE_BYTES_MAX: usize = 64 << 20;
@@ -72,7 +73,7 @@ impl<F: FnOnce() -> bool> Read for EndCheck<F> {
     fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
         match self.0.take().is_none_or(|is_complete| is_complete()) {
             true => Ok(0),
-            false => Err(io::Error::other(ClientError::ImportInterrupted)),
+            false => Err(io::Error::other(FormatError::Interrupted)),
         }
     }
 }
@@ -141,7 +142,7 @@ impl Source {
     }
 
     /// Makes an import share its memory with the others that have `quota`.
-    pub fn with_quota(self, quota: Arc<ImportQuota>) -> Self {
+    pub fn with_quota(self, quota: Arc<ReadQuota>) -> Self {
         Self { quota_share: Some(QuotaShare::new(quota)), ..self }
     }
 
@@ -150,28 +151,17 @@ impl Source {
         Self { has_known_length, ..self }
     }
 
-    pub(crate) fn get_quota(&self) -> Option<&ImportQuota> {
-        self.quota_share.as_ref().map(|share| &*share.quota)
-    }
-
     /// Makes a stream pass its lines on as they arrive, until `stop_signal` ends it. Returns whether the source ends by
     /// itself after that signal.
-    pub(crate) fn enable_feed(&mut self, stop_signal: StopSignal) -> bool {
+    pub fn enable_feed(&mut self, stop_signal: StopSignal) -> bool {
         self.stop_signal = matches!(self.content, Content::Stream(_)).then_some(stop_signal);
         matches!(self.content, Content::Stream(_) | Content::JsonBlocks(_))
     }
 
-    pub(crate) async fn into_json_lines<const N: usize>(
-        self,
-        options: &FileOptions,
-        shape: RowShape<N>,
-    ) -> Result<JsonLines> {
-        let layout = RowLayout::new(shape, &options.csv).map_err(ClientError::InvalidArgument)?;
-        let (options, quota_share, (sender, receiver)) =
-            (options.clone(), self.quota_share.clone(), oneshot::channel());
-        // Not in the runtime's pool, because a feed may take any time to deliver its header.
-        thread::spawn(move || drop(sender.send(run_conversion(|| self.convert_content(options, layout)))));
-        let mut lines = receiver.await.expect("the thread catches its panics")?;
+    pub async fn into_json_lines<const N: usize>(self, options: &FileOptions, shape: RowShape<N>) -> Result<JsonLines> {
+        let layout = RowLayout::new(shape, &options.csv).map_err(FormatError::InvalidArgument)?;
+        let (options, quota_share) = (options.clone(), self.quota_share.clone());
+        let mut lines = spawn_conversion(|| self.convert_content(options, layout)).await?;
         lines.quota_share = quota_share;
         Ok(lines)
     }
@@ -179,7 +169,7 @@ impl Source {
     fn convert_content(self, options: FileOptions, layout: RowLayout) -> Result<JsonLines> {
         let Self { name, content, stop_signal, quota_share, has_known_length } = self;
         let convert_error = |error| convert_read_error(&name, error);
-        let refuse = |message| ClientError::InvalidFile { file_name: name.clone(), message };
+        let refuse = |message| FormatError::InvalidFile { file_name: name.clone(), message };
         let (stream, file): (Stream, _) = match content {
             Content::Batches(batches) => {
                 return run_on_parser_stack(|| convert_batches(name, batches, None, layout, quota_share));
@@ -187,7 +177,7 @@ impl Source {
             Content::JsonBlocks(blocks) => {
                 let blocks =
                     blocks.map(|lines| -> chunks::Block { Box::new(|output| lines.map(|lines| *output = lines)) });
-                let flat_layout = layout.into_flat_layout().map_err(ClientError::InvalidArgument)?;
+                let flat_layout = layout.into_flat_layout().map_err(FormatError::InvalidArgument)?;
                 return Ok(JsonLines::from_blocks(name, blocks).with_flat_layout(flat_layout));
             }
             Content::File(file, length) => (Box::new(file.try_clone().map_err(convert_error)?), Some((file, length))),
@@ -224,7 +214,7 @@ impl Source {
             (Some(FileFormat::JsonLines), Some((file, length))) if encoding.is_none() => {
                 return Ok(JsonLinesFile::new(name, file, length)
                     .to_lines()
-                    .with_flat_layout(layout.into_flat_layout().map_err(ClientError::InvalidArgument)?));
+                    .with_flat_layout(layout.into_flat_layout().map_err(FormatError::InvalidArgument)?));
             }
             _ => {}
         }
@@ -232,7 +222,7 @@ impl Source {
         let is_json = || options.csv.columns.is_empty() && reader.peek_first_byte() == Some(b'{');
         if format.map_or_else(is_json, |format| format == FileFormat::JsonLines) {
             return Ok(JsonLines::from_blocks(name, split_text(reader))
-                .with_flat_layout(layout.into_flat_layout().map_err(ClientError::InvalidArgument)?));
+                .with_flat_layout(layout.into_flat_layout().map_err(FormatError::InvalidArgument)?));
         }
         reader.fills_next_block = has_known_length;
         let mut blocks = CsvBlocks::new(name.clone(), reader, layout, options.csv)?;
@@ -262,7 +252,7 @@ fn peek_prefix(mut stream: Stream, signatures: &[&[u8]]) -> io::Result<(Vec<u8>,
 
 fn find_encoding(label: &str) -> Result<&'static Encoding> {
     Encoding::for_label_no_replacement(label.as_bytes()).ok_or_else(|| {
-        ClientError::InvalidArgument(format!("unknown encoding {label:?}; examples are utf-16le and windows-1252"))
+        FormatError::InvalidArgument(format!("unknown encoding {label:?}; examples are utf-16le and windows-1252"))
     })
 }
 
@@ -277,11 +267,11 @@ pub(crate) fn infer_format(file_name: &str) -> Result<Option<FileFormat>, String
     Ok(extension.parse().ok())
 }
 
-/// Recovers a `ClientError` that passed through `Read`, or else names the file.
-fn convert_read_error(file_name: &str, error: io::Error) -> ClientError {
-    error.downcast().unwrap_or_else(|cause| ClientError::Read { file_name: file_name.to_owned(), cause })
+/// Recovers a `FormatError` that passed through `Read`, or else names the file.
+fn convert_read_error(file_name: &str, error: io::Error) -> FormatError {
+    error.downcast().unwrap_or_else(|cause| FormatError::Read { file_name: file_name.to_owned(), cause })
 }
 
-fn convert_spool_error(file_name: &str, error: io::Error) -> ClientError {
+fn convert_spool_error(file_name: &str, error: io::Error) -> FormatError {
     convert_read_error(&format!("{file_name} into a temporary file in {}", std::env::temp_dir().display()), error)
 }

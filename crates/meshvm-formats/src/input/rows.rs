@@ -16,18 +16,18 @@ pub(super) const ENCODING_HINT: &str =
 const EXPANSION_FACTOR_MAX: usize = 3;
 
 /// A field's name and the maximum length of its value in bytes.
-pub(crate) type Field = (&'static str, usize);
+pub type Field = (&'static str, usize);
 
 /// The fields of a row: `N` strings that identify it, and one value of any type.
 #[derive(Clone, Copy)]
-pub(crate) struct RowShape<const N: usize> {
-    pub(crate) names: [Field; N],
-    pub(crate) payload: Field,
+pub struct RowShape<const N: usize> {
+    pub names: [Field; N],
+    pub payload: Field,
     /// Whether the payload of a CSV row also has the columns of `names`.
-    pub(crate) payload_repeats_names: bool,
-    pub(crate) requires_object: bool,
+    pub payload_repeats_names: bool,
+    pub requires_object: bool,
     /// Without it, a row has the same errors, but its payload may be incomplete.
-    pub(crate) needs_payload: bool,
+    pub needs_payload: bool,
 }
 
 /// How the columns of a table become the fields of a `RowShape`.
@@ -216,7 +216,7 @@ fn read_name(field: Field, value: &[u8]) -> Result<String, String> {
     Ok(name)
 }
 
-pub(crate) fn check_length((name, length_max): Field, length: usize) -> Result<(), String> {
+pub fn check_length((name, length_max): Field, length: usize) -> Result<(), String> {
     if length > length_max {
         return Err(format!("{name:?} has {length} bytes, and the limit is {length_max}"));
     }

@@ -1,6 +1,6 @@
 //! CSV whose first rows do not decide how the others are read.
 
-use meshvm_client::{ColumnType, CsvOptions};
+use meshvm_formats::{ColumnType, CsvOptions};
 
 use crate::csv_files::{convert_column, import_csv, import_values};
 

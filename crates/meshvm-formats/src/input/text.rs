@@ -12,10 +12,10 @@ use memchr::{memchr, memchr_iter, memrchr, memrchr2};
 use tokio::sync::watch;
 
 use super::chunks::CHUNK_BYTES;
+use super::quota::QuotaShare;
 use super::{LINE_BYTES_MAX, Stream, convert_read_error, peek_prefix};
-use crate::records::import::QuotaShare;
-use crate::task_stream::run_conversion;
-use crate::{ClientError, Result};
+use crate::conversion::run_conversion;
+use crate::{FormatError, Result};
 
 const READ_BYTES: usize = 128 << 10;
 /// Under a quota, which does not cover the queue.
@@ -201,7 +201,7 @@ impl TextReader {
         match self.receiver.recv_timeout(timeout) {
             Ok(Ok(Some(lines))) => self.add_lines(lines),
             Ok(outcome) => self.outcome = Some(outcome.map(drop)),
-            Err(RecvTimeoutError::Timeout) if was_stopped => self.outcome = Some(Err(ClientError::ImportInterrupted)),
+            Err(RecvTimeoutError::Timeout) if was_stopped => self.outcome = Some(Err(FormatError::Interrupted)),
             Err(RecvTimeoutError::Timeout) => return false,
             Err(RecvTimeoutError::Disconnected) => panic!("the thread that reads the stream panicked"),
         }
@@ -258,7 +258,7 @@ impl LineProducer {
                 lines.spool_text(text.drain(..).as_slice(), share).map_err(convert_error)?;
             }
             let message = if was_stopped {
-                return Err(ClientError::ImportInterrupted);
+                return Err(FormatError::Interrupted);
             } else if !is_valid {
                 format!("the text is not valid {}; pass the file's encoding with --encoding", encoding.name())
             } else if lines.spooled_bytes + text.len() > LINE_BYTES_MAX {
@@ -268,7 +268,7 @@ impl LineProducer {
             } else {
                 continue;
             };
-            return Err(ClientError::InvalidLine { file_name: self.file_name.clone(), line_number, message });
+            return Err(FormatError::InvalidLine { file_name: self.file_name.clone(), line_number, message });
         }
     }
 }

@@ -10,22 +10,22 @@ use memchr::{memchr, memrchr};
 use tokio::sync::{mpsc, oneshot};
 use twox_hash::XxHash3_128;
 
+use super::quota::{BlockPermit, QuotaShare};
 use super::rows::RowLayout;
 use super::text::TextReader;
 use super::{
     BYTE_ORDER_MARK, LINE_BYTES_MAX, PARSER_STACK_BYTES, RowShape, convert_read_error, convert_spool_error,
     run_on_parser_stack,
 };
-use crate::records::import::{BlockPermit, QuotaShare};
-use crate::task_stream::{run_blocking, run_conversion};
-use crate::{ClientError, Result};
+use crate::conversion::{run_conversion, spawn_conversion};
+use crate::{FormatError, Result};
 
 /// Small enough that a chunk stays in a core's cache from reading to compression.
 pub(super) const CHUNK_BYTES: usize = 512 << 10;
 /// The step by which a chunk is extended to the end of its last line.
 const EXTENSION_BYTES: usize = 32 << 10;
 /// Each thread holds a chunk and its document, so long lines take twice their length per thread.
-pub(crate) const THREAD_COUNT_MAX: usize = 16;
+pub const THREAD_COUNT_MAX: usize = 16;
 /// The chunks per thread that may be parsed ahead of the consumer.
 const READ_AHEAD_PER_THREAD: usize = 2;
 
@@ -35,12 +35,12 @@ pub(super) type Block = Box<dyn FnOnce(&mut Vec<u8>) -> Result<()> + Send>;
 
 /// UTF-8 JSON Lines that can be read more than once, and at any offset.
 #[derive(Clone)]
-pub(crate) struct JsonLinesFile {
-    pub(crate) name: String,
+pub struct JsonLinesFile {
+    pub name: String,
     /// The cells that decided the types of CSV columns whose other cells alone would have another type.
-    pub(crate) type_causes: Vec<String>,
+    pub type_causes: Vec<String>,
     /// Whether the lines are converted from CSV or Arrow.
-    pub(crate) is_table: bool,
+    pub is_table: bool,
     flat_layout: Option<Arc<RowLayout>>,
     file: Arc<File>,
     length: u64,
@@ -51,7 +51,7 @@ impl JsonLinesFile {
         Self { name, type_causes: Vec::new(), is_table: false, flat_layout: None, file: Arc::new(file), length }
     }
 
-    pub(crate) fn to_lines(&self) -> JsonLines {
+    pub fn to_lines(&self) -> JsonLines {
         JsonLines {
             name: self.name.clone(),
             flat_layout: self.flat_layout.clone(),
@@ -87,7 +87,7 @@ impl JsonLinesFile {
 }
 
 /// UTF-8 JSON Lines that are read once.
-pub(crate) struct JsonLines {
+pub struct JsonLines {
     name: String,
     pub(super) type_causes: Vec<String>,
     pub(super) is_table: bool,
@@ -157,7 +157,7 @@ impl JsonLines {
     }
 
     /// Copies a stream into an unnamed temporary file.
-    pub(crate) async fn into_file(self) -> Result<JsonLinesFile> {
+    pub async fn into_file(self) -> Result<JsonLinesFile> {
         let Self { name, type_causes, is_table, flat_layout, cursor, .. } = self;
         let blocks = match cursor {
             Cursor::File { file, .. } => return Ok(JsonLinesFile { flat_layout, ..file }),
@@ -174,12 +174,12 @@ impl JsonLines {
             }
             Ok(JsonLinesFile { type_causes, is_table, flat_layout, ..JsonLinesFile::new(name, file, length) })
         };
-        run_blocking(|| run_on_parser_stack(spool)).await
+        spawn_conversion(|| run_on_parser_stack(spool)).await
     }
 
     /// Starts threads that call `convert_row` with the names and the payload of each row, and `convert_chunk` with
     /// each chunk's rows and their line indexes in the chunk. Blank lines are skipped.
-    pub(crate) fn parse_rows<const N: usize, Row, Output: Send + 'static>(
+    pub fn parse_rows<const N: usize, Row, Output: Send + 'static>(
         self,
         shape: RowShape<N>,
         thread_count_max: usize,
@@ -287,26 +287,26 @@ struct ParsedChunk<Output> {
     read_outcome: Result<()>,
 }
 
-pub(crate) struct Chunk<Output> {
-    pub(crate) output: Output,
+pub struct Chunk<Output> {
+    pub output: Output,
     /// Covers the memory of `output`.
-    pub(crate) permit: Option<BlockPermit>,
+    pub permit: Option<BlockPermit>,
     /// A hash of the chunk's text.
-    pub(crate) hash: u128,
-    pub(crate) first_line_number: u64,
+    pub hash: u128,
+    pub first_line_number: u64,
 }
 
 /// Dropping it ends the threads.
-pub(crate) struct ChunkStream<Output> {
+pub struct ChunkStream<Output> {
     name: String,
     order_receiver: mpsc::Receiver<oneshot::Receiver<Result<ParsedChunk<Output>>>>,
     next_line_number: u64,
-    error: Option<ClientError>,
+    error: Option<FormatError>,
 }
 
 impl<Output> ChunkStream<Output> {
     /// Returns the next chunk. An error comes after every row that precedes it.
-    pub(crate) async fn next(&mut self) -> Result<Option<Chunk<Output>>> {
+    pub async fn next(&mut self) -> Result<Option<Chunk<Output>>> {
         if let Some(error) = self.error.take() {
             return Err(error);
         }
@@ -318,7 +318,7 @@ impl<Output> ChunkStream<Output> {
         self.next_line_number += parsed.line_count;
         self.error = match parsed.line_outcome {
             Ok(()) => parsed.read_outcome.err(),
-            Err(message) => Some(ClientError::InvalidLine {
+            Err(message) => Some(FormatError::InvalidLine {
                 file_name: self.name.clone(),
                 line_number: self.next_line_number,
                 message,

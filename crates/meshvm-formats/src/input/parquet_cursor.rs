@@ -12,7 +12,7 @@ use parquet::errors::Result;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::arrow_to_json::choose_block_length;
-use crate::records::import::QuotaShare;
+use super::quota::QuotaShare;
 
 /// How long a reader stays open while its last block waits.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::thread::{self, JoinHandle};
 
-use meshvm_protocol::panics::catch_conversion_panic;
+use meshvm_document::panics::catch_conversion_panic;
 
 const THREAD_COUNT_MAX: usize = 6;
 /// The JSON text that one thread converts at a time.

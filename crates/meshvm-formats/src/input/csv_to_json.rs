@@ -13,8 +13,8 @@ use super::csv_rows::{Row, RowBlock, RowError, RowParser, count_line_breaks, get
 use super::rows::{ENCODING_HINT, RowLayout};
 use super::template::{find_column, is_same_title};
 use super::text::TextReader;
-use crate::json::write_member;
-use crate::{ClientError, Result};
+use crate::write_member;
+use crate::{FormatError, Result};
 
 /// Column types are inferred from this many bytes of rows.
 const SAMPLE_BYTES: usize = 8 << 20;
@@ -77,7 +77,7 @@ impl CsvBlocks {
         options: CsvOptions,
     ) -> Result<Self> {
         if !options.columns.is_empty() {
-            layout.locate_columns(&options.columns).map_err(ClientError::InvalidArgument)?;
+            layout.locate_columns(&options.columns).map_err(FormatError::InvalidArgument)?;
         }
         let mut sample = Vec::new();
         let (header, outcome) = loop {
@@ -87,15 +87,15 @@ impl CsvBlocks {
             match Header::find(text, &layout, &options) {
                 Ok(Some(header)) => break (header, outcome),
                 Ok(None) => {}
-                Err(message) => return Err(ClientError::InvalidFile { file_name, message }),
+                Err(message) => return Err(FormatError::InvalidFile { file_name, message }),
             }
             let line_number = count_line_breaks(text.as_bytes()) + 1;
             if text.len() < sample.len().min(HEADER_SEARCH_BYTES) {
-                return Err(ClientError::InvalidLine { file_name, line_number, message: ENCODING_HINT.to_owned() });
+                return Err(FormatError::InvalidLine { file_name, line_number, message: ENCODING_HINT.to_owned() });
             }
             if text.len() >= HEADER_SEARCH_BYTES || outcome.transpose()?.is_some() || line_number > TITLE_LINE_COUNT_MAX
             {
-                return Err(ClientError::InvalidFile { file_name, message: describe_missing_header(text, &layout) });
+                return Err(FormatError::InvalidFile { file_name, message: describe_missing_header(text, &layout) });
             }
         };
         let (header_lines, lines) = sample.split_at(header.end_offset);
@@ -156,7 +156,7 @@ impl Iterator for CsvBlocks {
 
 impl Schema {
     fn new(file_name: String, layout: RowLayout, options: CsvOptions, header: Header) -> Result<Self> {
-        let refuse = |message| ClientError::InvalidFile { file_name: file_name.clone(), message };
+        let refuse = |message| FormatError::InvalidFile { file_name: file_name.clone(), message };
         let titles = &header.titles;
         let (mut names, mut used_titles) = (Vec::new(), HashSet::new());
         let all_titles: HashSet<_> = titles.iter().collect();
@@ -372,8 +372,8 @@ impl Schema {
         Ok(cell)
     }
 
-    fn create_error(&self, line_number: u64, message: String) -> ClientError {
-        ClientError::InvalidLine { file_name: self.file_name.clone(), line_number, message }
+    fn create_error(&self, line_number: u64, message: String) -> FormatError {
+        FormatError::InvalidLine { file_name: self.file_name.clone(), line_number, message }
     }
 }
 

@@ -10,7 +10,7 @@ use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags, access, list
 use rustix::io::Errno;
 
 use super::{OutputEncoder, OutputFormat, TableKind};
-use crate::files::{FileFormat, infer_format};
+use crate::input::{FileFormat, infer_format};
 
 /// The most results that the sync at the end of a run has to write.
 const WRITEBACK_BYTES: usize = 1 << 20;

@@ -21,7 +21,7 @@ use super::chunks::CHUNK_BYTES;
 use super::parquet_cursor::ParquetCursor;
 use super::parquet_footer::read_metadata;
 use super::parquet_pages::check_pages;
-use crate::records::import::QuotaShare;
+use super::quota::QuotaShare;
 
 /// A file whose pages have more bytes needs a permit of the quota.
 const UNCHARGED_BYTES_MAX: i64 = 1 << 20;

@@ -1,0 +1,21 @@
+//! The file formats of records, inputs and results: CSV, Parquet and JSON Lines, with gzip or Zstandard. This crate
+//! has no cluster types, so clients and nodes can both use it.
+//!
+//! | Topic | Module |
+//! |---|---|
+//! | A [`Source`] becomes rows of a [`RowShape`] | `input` |
+//! | JSON lines become an [`OutputFile`] or an Arrow table | `output` |
+
+mod conversion;
+mod error;
+mod input;
+mod output;
+
+pub use conversion::write_member;
+pub use error::{FormatError, Result};
+pub use input::{
+    BlockPermit, Chunk, ChunkStream, ColumnType, CsvOptions, DecimalSeparator, Field, FileArguments, FileFormat,
+    FileOptions, ImportArguments, JsonLines, JsonLinesFile, QuoteStyle, ReadQuota, RecordBatches, RowShape, Source,
+    THREAD_COUNT_MAX, Template, check_length, map_spool_file, parse_column_type, write_masked_record,
+};
+pub use output::{OutputEncoder, OutputFile, OutputFormat, TableBuilder, TableKind, sync_directory_entry};

@@ -1,0 +1,8 @@
+//! Tests of every file format, without a cluster.
+
+mod csv_ambiguity;
+mod csv_files;
+mod json_files;
+mod outputs;
+mod records;
+mod tables;
