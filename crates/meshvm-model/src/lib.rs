@@ -13,7 +13,7 @@
 //! and [`ReadCacheModel`] those that run on caches. [`ReplacementModel`] checks two processes of one node, and [`MoveModel`]
 //! the loss of disks during a move. [`SalvageModel`] checks which entries of the last disk a recovery applies,
 //! and [`MovingSalvageModel`] does so during a move.
-//! [`FoundingModel`] checks that the disks of two foundings stay apart.
+//! [`FoundingModel`] checks that the disks of two foundings stay apart, and [`SupersessionModel`] that one process of a node remains.
 //! [`LateBatchModel`] checks the batches of a killed import, and [`DelayedConfirmationModel`] the messages of a lost history.
 
 mod atomic;
@@ -33,6 +33,7 @@ mod rejoin;
 mod replacement;
 mod salvage;
 mod state;
+mod supersession;
 mod transitions;
 
 pub use atomic::{AtomicAction, AtomicCluster, AtomicDefect, AtomicModel, HISTORY_IS_SERIALIZABLE, Mode};
@@ -53,6 +54,9 @@ pub use rejoin::{COMMITS_ARE_PERMANENT, DiskLosses, RejoinAction, RejoinCluster,
 pub use replacement::{ONE_PROCESS_COUNTS, ReplacementDefect, ReplacementModel};
 pub use salvage::{SALVAGE_CONTRADICTS_NO_COMMIT, SALVAGE_KEEPS_REPORTED_ENTRIES, SalvageDefect, SalvageModel};
 pub use state::{Action, Cluster};
+pub use supersession::{
+    ONE_PROCESS_REMAINS, SupersessionAction, SupersessionCluster, SupersessionDefect, SupersessionModel,
+};
 
 /// The bounds of the search, and the mechanism to leave out.
 #[derive(Clone, Copy, Debug)]

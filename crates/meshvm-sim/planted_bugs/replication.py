@@ -73,6 +73,14 @@ BUGS = {
         (Edit("node/admission.rs", "process.generation <= admitted.generation", "false"),),
         test_name="superseded_process_forms_no_quorum_with_a_peer_that_has_restarted_or_lost_its_disk",
     ),
+    "claimant-stops-for-lower-claim": Bug(
+        (Edit("node/admission.rs", "if claimant > self.context.process {", "if true {"),),
+        test_name="only_the_old_machine_stops_when_each_peer_has_admitted_another_one",
+    ),
+    "claimant-stops-for-silent-process": Bug(
+        (Edit("node/admission.rs", " && !self.admission.has_claimed;", ";"),),
+        test_name="machine_that_has_stopped_the_other_one_does_not_stop_for_its_silence",
+    ),
     "processes-not-replayed": Bug(
         (Edit("node/startup.rs", "processes.insert(node,", "processes.insert(self.identity.node,"),),
         test_name="superseded_process_forms_no_quorum_with_a_peer_that_has_restarted_or_lost_its_disk",

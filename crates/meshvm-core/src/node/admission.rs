@@ -4,7 +4,11 @@
 //! the next one. It tells both. If the admitted process answers, the refused one stops. If it stays silent, the refused
 //! one usually has an old disk, so it raises its generation and rejoins all its shards again.
 //!
-//! That would stall the shards of a dead node, whose rebuild may be what brings the process to a former peer. So former peers
+//! After a partition, different peers may have admitted different processes, and each process then claims the node. A claim
+//! may already have stopped the other process, so a claimant stops only for the claim of a higher process, and the highest
+//! claimant never does (journal/bugs/B498-both-processes-superseded.md).
+//!
+//! A takeover would stall the shards of a dead node, whose rebuild may be what brings the process to a former peer. So former peers
 //! announce the process that they know, and the takeover happens while all current peers are alive. If one has died first, the takeover
 //! waits for its rebuild, which the other voters carry out.
 
@@ -25,6 +29,9 @@ const TAKEOVER_TIMEOUT_FACTOR: u32 = 2;
 const TAKEOVER_GENERATION_INCREMENT: u64 = 2;
 /// Refusals repeat with each heartbeat, so a dispute has ended after this long without one.
 const DISPUTE_TIMEOUT: Duration = Duration::from_secs(1);
+/// For how long a process that some peer has admitted ignores the claim of a lower one. It is probably the replacement,
+/// and claims the node as soon as that peer hears the old machine.
+const LOWER_CLAIM_DELAY: Duration = Duration::from_secs(3);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Two processes of one peer.
@@ -49,6 +56,10 @@ pub(super) struct Admission {
     /// The peers that have admitted this process in its current generation, and those that have refused it.
     admitting_peers: BTreeSet<NodeId>,
     refusing_peers: BTreeSet<NodeId>,
+    /// Whether this process has told another one to stop, in any generation.
+    has_claimed: bool,
+    /// The latest lower process whose claim has arrived, and when its first one did.
+    lower_claim: Option<(ProcessId, Timestamp)>,
     next_announcement: Timestamp,
     /// When a former peer first announced a process that outranks this one.
     first_announcement: Option<Timestamp>,
@@ -109,9 +120,13 @@ impl Node {
 
     pub(super) fn handle_admission_message(&mut self, peer: NodeId, message: AdmissionMessage) -> Result<()> {
         match message {
-            AdmissionMessage::Claim { refused } => {
+            AdmissionMessage::Claim { claimant, refused } if refused == self.context.get_process(peer) => {
+                let refusal = AdmissionMessage::Refusal { refused, admitted: claimant, state: AdmittedState::Running };
+                self.context.send(peer, Body::Admission(refusal));
+            }
+            AdmissionMessage::Claim { claimant, refused } => {
                 if let Some(conflict) = self.admission.conflicts.get_mut(&peer)
-                    && conflict.refused == refused
+                    && (conflict.admitted, conflict.refused) == (claimant, refused)
                     && !std::mem::replace(&mut conflict.is_claimed, true)
                 {
                     tracing::warn!("two processes run as node {peer}; telling the superseded one to stop");
@@ -125,11 +140,31 @@ impl Node {
                 let may_claim =
                     admitted > refused || self.replicas.values().any(|replica| !replica.group.is_rejoining());
                 if admitted == self.context.process && refused.boot_id != admitted.boot_id && may_claim {
-                    self.context.send(peer, Body::Admission(AdmissionMessage::Claim { refused }));
+                    self.send_claim(peer, refused);
                 }
             }
         }
         Ok(())
+    }
+
+    fn send_claim(&mut self, peer: NodeId, refused: ProcessId) {
+        self.admission.has_claimed = true;
+        self.context.send(peer, Body::Admission(AdmissionMessage::Claim { claimant: self.context.process, refused }));
+    }
+
+    /// Returns whether this process goes on, although `peer` reports that `claimant` has claimed the node.
+    fn contest_claim(&mut self, peer: NodeId, claimant: ProcessId) -> bool {
+        if claimant > self.context.process {
+            return false;
+        }
+        if self.admission.has_claimed {
+            self.send_claim(peer, claimant);
+            return true;
+        }
+        let (admission, now) = (&mut self.admission, self.context.now);
+        admission.lower_claim.take_if(|(process, _)| *process != claimant);
+        let (_, first_arrival) = *admission.lower_claim.get_or_insert((claimant, now));
+        !admission.admitting_peers.is_empty() && now - first_arrival < LOWER_CLAIM_DELAY
     }
 
     fn handle_refusal(&mut self, peer: NodeId, admitted: ProcessId, state: AdmittedState) -> Result<()> {
@@ -138,13 +173,15 @@ impl Node {
         let error = FatalError::Superseded(Supersession { peer, was_admitted });
         let was_heard = match state {
             AdmittedState::Unknown => return Ok(()),
+            AdmittedState::Running if self.contest_claim(peer, admitted) => return Ok(()),
             AdmittedState::Running => return Err(error),
             AdmittedState::Silent { was_heard } => was_heard,
         };
         let Admission { admitting_peers, refusing_peers, .. } = &self.admission;
         let groups = || self.replicas.values().map(|replica| &replica.group).filter(|group| group.has_peer(peer));
         if admitting_peers.contains(&peer) && groups().any(|group| !group.is_rejoining()) {
-            if was_heard && groups().any(|group| group.iter_peers().all(|node| refusing_peers.contains(&node))) {
+            let may_stop = was_heard && admitted > self.context.process && !self.admission.has_claimed;
+            if may_stop && groups().any(|group| group.iter_peers().all(|node| refusing_peers.contains(&node))) {
                 return Err(error);
             }
             // The admitted process may serve with the peers that this one cannot reach.

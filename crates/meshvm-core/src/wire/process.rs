@@ -17,8 +17,8 @@ pub(crate) type ProcessList = Vec<(NodeId, ProcessId)>;
 pub(crate) enum AdmissionMessage {
     /// For both processes of the recipient's node.
     Refusal { refused: ProcessId, admitted: ProcessId, state: AdmittedState },
-    /// The answer of the admitted process, which proves that both have run at the same time.
-    Claim { refused: ProcessId },
+    /// The answer to a refusal, which proves that both have run at the same time, and tells `refused` to stop.
+    Claim { claimant: ProcessId, refused: ProcessId },
 }
 
 /// What a peer has observed of the admitted process since it began to refuse another.

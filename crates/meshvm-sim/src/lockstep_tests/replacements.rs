@@ -21,30 +21,45 @@ fn replace_voter(cluster: &mut Cluster, is_copy: bool) -> Member {
 /// voter, the old machine gets and sends those that `is_passed` selects.
 fn run_with_old_member(
     cluster: &mut Cluster,
-    Member { node, disk, .. }: &mut Member,
+    old_member: &mut Member,
     peers: &[NodeId],
     is_passed: impl Fn(&PeerMessage) -> bool,
     is_connected: impl Fn(NodeId, NodeId) -> bool,
 ) -> Result<(), FatalError> {
-    let (node, end_time) = (node.as_mut().unwrap(), cluster.now + SETTLING_DURATION);
+    let end_time = cluster.now + SETTLING_DURATION;
     while cluster.now < end_time {
         cluster.step_nodes(|_, _, _| false);
-        let (now, mut effects) = (Timestamp(cluster.now), Effects::default());
-        for (sender, recipient, message) in std::mem::take(&mut cluster.undelivered) {
-            if recipient == VOTER && peers.contains(&sender) && is_passed(&message) {
-                node.handle(now, Input::Message { sender, message: message.clone() })?;
-            }
+        let messages = std::mem::take(&mut cluster.undelivered);
+        for (sender, recipient, message) in messages.iter().cloned() {
             if is_connected(sender, recipient) {
                 cluster.pass_input(recipient, Input::Message { sender, message });
             }
         }
-        node.step(now, &mut effects)?;
-        disk.sync_log(disk.end(), true);
-        node.handle(now, Input::LogSynced(disk.end()))?;
-        for (recipient, message) in effects.messages {
-            if peers.contains(&recipient) && is_passed(&message) {
-                cluster.pass_input(recipient, Input::Message { sender: VOTER, message });
-            }
+        let is_passed = |peer, message: &PeerMessage| peers.contains(&peer) && is_passed(message);
+        let messages =
+            messages.iter().filter(|(sender, recipient, message)| *recipient == VOTER && is_passed(*sender, message));
+        step_detached_member(cluster, old_member, messages, is_passed)?;
+    }
+    Ok(())
+}
+
+/// Runs one step of a process of the voter that `cluster` does not hold. `is_passed` selects the messages that it sends.
+fn step_detached_member<'a>(
+    cluster: &mut Cluster,
+    Member { node, disk, .. }: &mut Member,
+    messages: impl Iterator<Item = &'a (NodeId, NodeId, PeerMessage)>,
+    is_passed: impl Fn(NodeId, &PeerMessage) -> bool,
+) -> Result<(), FatalError> {
+    let (node, now, mut effects) = (node.as_mut().unwrap(), Timestamp(cluster.now), Effects::default());
+    for (sender, _, message) in messages.cloned() {
+        node.handle(now, Input::Message { sender, message })?;
+    }
+    node.step(now, &mut effects)?;
+    disk.sync_log(disk.end(), true);
+    node.handle(now, Input::LogSynced(disk.end()))?;
+    for (recipient, message) in effects.messages {
+        if is_passed(recipient, &message) {
+            cluster.pass_input(recipient, Input::Message { sender: VOTER, message });
         }
     }
     Ok(())
@@ -91,6 +106,93 @@ fn old_machine_stops_also_after_its_own_restarts_or_while_the_new_one_is_cut_off
             std::mem::swap(cluster.get_member(VOTER), &mut old_member);
         }
     }
+}
+
+/// The two machines of the voter. The new one runs outside `Cluster` too, so that either may stop.
+struct Rivals {
+    cluster: Cluster,
+    /// The old machine, and then the new one.
+    machines: [Member; 2],
+}
+
+impl Rivals {
+    /// The first leader has admitted only the old machine, and the candidate the new one.
+    fn replace_during_partition() -> Self {
+        let mut cluster = Cluster::elect_first_leader();
+        let old_machine = std::mem::take(cluster.get_member(VOTER));
+        cluster.config.clock_origin = Duration::from_secs(1000);
+        cluster.start_node(VOTER);
+        cluster.cut_link = Some([FIRST_LEADER, CANDIDATE]);
+        let mut rivals = Self { machines: [old_machine, std::mem::take(cluster.get_member(VOTER))], cluster };
+        rivals.run_for(SETTLING_DURATION, [&[FIRST_LEADER], &[CANDIDATE]]);
+        rivals
+    }
+
+    /// Each machine exchanges messages with its `peers`.
+    fn run_for(&mut self, duration: Duration, peers: [&[NodeId]; 2]) {
+        let end_time = self.cluster.now + duration;
+        while self.cluster.now < end_time {
+            self.cluster.step_nodes(|_, recipient, _| recipient != VOTER);
+            let messages = std::mem::take(&mut self.cluster.undelivered);
+            for (machine, peers) in self.machines.iter_mut().zip(peers) {
+                let messages = messages.iter().filter(|(sender, ..)| peers.contains(sender));
+                let is_passed = |recipient, _: &PeerMessage| peers.contains(&recipient);
+                if machine.node.is_some()
+                    && let Err(error) = step_detached_member(&mut self.cluster, machine, messages, is_passed)
+                {
+                    assert!(matches!(error, FatalError::Superseded(_)), "{error:?}");
+                    machine.node = None;
+                }
+            }
+        }
+    }
+
+    fn list_running_machines(&self) -> [bool; 2] {
+        self.machines.each_ref().map(|machine| machine.node.is_some())
+    }
+}
+
+#[test]
+fn only_the_old_machine_stops_when_each_peer_has_admitted_another_one() {
+    let (first, second, both): (&[_], &[_], &[_]) = (&[FIRST_LEADER], &[CANDIDATE], &[FIRST_LEADER, CANDIDATE]);
+    for (milliseconds, early_peers) in [(0, [both, both]), (1000, [first, both]), (1000, [both, second])] {
+        let mut rivals = Rivals::replace_during_partition();
+        rivals.run_for(Duration::from_millis(milliseconds), early_peers);
+        rivals.cluster.cut_link = None;
+        rivals.run_for(2 * SETTLING_DURATION, [both, both]);
+        assert_eq!(rivals.list_running_machines(), [false, true], "early_peers is {early_peers:?}");
+        let replicas = rivals.machines[1].node.as_ref().unwrap().get_status().replicas;
+        assert!(replicas.iter().all(|replica| replica.problem.is_none()), "{replicas:?}");
+    }
+}
+
+/// The links of the old machine to the candidate are up for a few messages only.
+#[test]
+fn exactly_one_machine_stops_whenever_the_partition_returns() {
+    let (first, second, both): (&[_], &[_], &[_]) = (&[FIRST_LEADER], &[CANDIDATE], &[FIRST_LEADER, CANDIDATE]);
+    for milliseconds in (0..700).step_by(50) {
+        let mut rivals = Rivals::replace_during_partition();
+        rivals.run_for(Duration::from_millis(milliseconds), [both, second]);
+        rivals.run_for(2 * SETTLING_DURATION, [first, both]);
+        let [is_old_running, is_new_running] = rivals.list_running_machines();
+        assert_ne!(is_old_running, is_new_running, "the link was up for {milliseconds} ms");
+    }
+}
+
+/// Both peers then refuse the old machine for a process that has stopped because of it.
+#[test]
+fn machine_that_has_stopped_the_other_one_does_not_stop_for_its_silence() {
+    let (first, second, both): (&[_], &[_], &[_]) = (&[FIRST_LEADER], &[CANDIDATE], &[FIRST_LEADER, CANDIDATE]);
+    let mut rivals = Rivals::replace_during_partition();
+    rivals.run_for(2 * SETTLING_DURATION, [first, both]);
+    assert_eq!(rivals.list_running_machines(), [true, false]);
+    // The first leader learns the stopped process from the candidate's rejoin answer.
+    rivals.cluster.cut_link = None;
+    rivals.cluster.start_node(FIRST_LEADER);
+    rivals.run_for(SETTLING_DURATION, [&[], &[]]);
+    rivals.run_for(Duration::from_millis(350), [first, &[]]);
+    rivals.run_for(SETTLING_DURATION, [second, &[]]);
+    assert_eq!(rivals.list_running_machines(), [true, false]);
 }
 
 #[test]
