@@ -24,6 +24,7 @@ mod metrics;
 mod options;
 mod peers;
 mod quota;
+mod stop_signals;
 mod store_thread;
 mod workers;
 
@@ -31,3 +32,4 @@ pub use lifecycle::{NodeError, NodeHandle, run_node};
 pub use meshvm_core::{Config, install_panic_hook};
 pub use metric_descriptions::describe_metric;
 pub use options::NodeOptions;
+pub use stop_signals::StopSignals;

@@ -19,7 +19,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::driver::Driver;
 use crate::inbox::{Event, Inbox};
 use crate::io_runtime::IoRuntime;
-use crate::{NodeOptions, listener};
+use crate::{NodeOptions, StopSignals, listener};
 
 /// Keeps a service manager from restarting a replaced node until it meets a silence of its replacement.
 const SUPERSEDED_FILE: &str = "superseded";
@@ -66,6 +66,13 @@ pub enum NodeError {
     ForeignFounding(FoundingConflict),
 }
 
+impl NodeError {
+    /// Whether the data directory is marked as superseded, so that every later start fails until an operator acts.
+    pub fn prevents_restart(&self) -> bool {
+        matches!(self, Self::Superseded(Supersession { was_admitted: true, .. }) | Self::SupersededEarlier(_))
+    }
+}
+
 impl From<DataDirectoryError> for NodeError {
     fn from(error: DataDirectoryError) -> Self {
         match error {
@@ -100,9 +107,14 @@ impl From<FatalError> for NodeError {
 /// Runs a node on the calling thread until SIGTERM, SIGINT or an error.
 ///
 /// If a damaged store crashes the process, the process executes its command line again, and the node rebuilds its data.
-pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
+pub fn run_node(options: NodeOptions, stop_signals: StopSignals) -> Result<(), NodeError> {
     handle_store_faults(FaultAction::Restart);
-    run_until_stopped(&options, None)
+    run_until_stopped(&options, &StopSource::Signals(stop_signals))
+}
+
+enum StopSource {
+    Signals(StopSignals),
+    Handle(Arc<Notify>),
 }
 
 /// A node that runs on its own thread and ignores signals. Dropping the handle stops it.
@@ -115,8 +127,8 @@ impl NodeHandle {
     /// Returns at once. The node accepts connections when it has recovered.
     pub fn start(options: NodeOptions) -> Self {
         let stop_request = Arc::new(Notify::new());
-        let thread_stop_request = stop_request.clone();
-        let thread = thread::spawn(move || run_until_stopped(&options, Some(&thread_stop_request)));
+        let stop_source = StopSource::Handle(stop_request.clone());
+        let thread = thread::spawn(move || run_until_stopped(&options, &stop_source));
         Self { stop_request, thread: Some(thread) }
     }
 
@@ -135,7 +147,7 @@ impl Drop for NodeHandle {
     }
 }
 
-fn run_until_stopped(options: &NodeOptions, stop_request: Option<&Arc<Notify>>) -> Result<(), NodeError> {
+fn run_until_stopped(options: &NodeOptions, stop_source: &StopSource) -> Result<(), NodeError> {
     let own_address = &options.map.members.get(&options.node).ok_or(NodeError::UnknownNode(options.node))?.address;
     let address = options.resolve_listen_address(own_address)?;
     let metadata = NodeMetadata { format_version: DISK_FORMAT_VERSION, node: options.node, map: options.map.clone() };
@@ -146,8 +158,8 @@ fn run_until_stopped(options: &NodeOptions, stop_request: Option<&Arc<Notify>>) 
         return Err(NodeError::SupersededEarlier(marker_path));
     }
     let serve = || {
-        let result = serve(options, &directory, address, stop_request);
-        if let Err(NodeError::Superseded(Supersession { was_admitted: true, .. })) = result {
+        let result = serve(options, &directory, address, stop_source);
+        if result.as_ref().is_err_and(NodeError::prevents_restart) {
             std::fs::File::create(&marker_path)?.sync_all()?;
         }
         result
@@ -155,7 +167,10 @@ fn run_until_stopped(options: &NodeOptions, stop_request: Option<&Arc<Notify>>) 
     match serve() {
         // Only once: a disk that damages fresh data too needs an operator.
         Err(NodeError::Damaged(cause)) => {
-            if stop_request.is_none() {
+            if let StopSource::Signals(stop_signals) = stop_source {
+                if !stop_signals.begin_restart() {
+                    return Err(NodeError::Damaged(cause));
+                }
                 handle_store_faults(FaultAction::Exit);
             }
             directory.quarantine(&cause)?;
@@ -202,7 +217,7 @@ fn serve(
     options: &NodeOptions,
     directory: &DataDirectory,
     address: SocketAddr,
-    stop_request: Option<&Arc<Notify>>,
+    stop_source: &StopSource,
 ) -> Result<(), NodeError> {
     let runtime = IoRuntime::new(options.choose_offload_policy())?;
     let _runtime_guard = runtime.enter();
@@ -212,7 +227,7 @@ fn serve(
     let (inbox, mut events) = Inbox::new();
     let mut driver = Driver::recover(options, directory, &inbox)?;
     driver.publish_tokens();
-    forward_stop_request(stop_request.cloned(), inbox.clone())?;
+    forward_stop_request(stop_source, inbox.clone())?;
     // Until here connections were refused, so that clients and peers turned to other replicas without a timeout.
     let listener = socket.listen(LISTEN_BACKLOG).map_err(describe)?;
     let report_fallback = |error| tracing::info!("local connections use TCP, because a Unix socket failed: {error}");
@@ -242,16 +257,20 @@ async fn hand_over_leaderships(inbox: &Inbox) {
     }
 }
 
-fn forward_stop_request(stop_request: Option<Arc<Notify>>, inbox: Inbox) -> io::Result<()> {
-    if let Some(stop_request) = stop_request {
-        tokio::spawn(async move {
-            stop_request.notified().await;
-            // A restart after damage must see the request too.
-            stop_request.notify_one();
-            inbox.push(Event::Stop);
-        });
-        return Ok(());
-    }
+fn forward_stop_request(stop_source: &StopSource, inbox: Inbox) -> io::Result<()> {
+    let stop_signals = match stop_source {
+        StopSource::Signals(stop_signals) => stop_signals,
+        StopSource::Handle(stop_request) => {
+            let stop_request = stop_request.clone();
+            tokio::spawn(async move {
+                stop_request.notified().await;
+                // A restart after damage must see the request too.
+                stop_request.notify_one();
+                inbox.push(Event::Stop);
+            });
+            return Ok(());
+        }
+    };
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
         let (mut signals, inbox) = (signal(kind)?, inbox.clone());
         tokio::spawn(async move {
@@ -262,5 +281,6 @@ fn forward_stop_request(stop_request: Option<Arc<Notify>>, inbox: Inbox) -> io::
             inbox.push(Event::Stop);
         });
     }
+    stop_signals.finish_start();
     Ok(())
 }

@@ -12,6 +12,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use super::hangup::HangupListener;
+use crate::exit_code::SUPERSEDED;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -45,6 +46,7 @@ pub(super) fn run_nodes(
         children.push((node, scope.spawn_process(&mut command)?));
     }
     let (mut stop_deadline, mut exit_code) = (None, ExitCode::SUCCESS);
+    let mut are_all_superseded = true;
     while !children.is_empty() {
         std::thread::sleep(POLL_INTERVAL);
         if stop_deadline.is_none() && stop_signals.pending().next().is_some() {
@@ -54,6 +56,7 @@ pub(super) fn run_nodes(
         for index in (0..children.len()).rev() {
             let Some(status) = children[index].1.try_wait()? else { continue };
             let (node, _) = children.swap_remove(index);
+            are_all_superseded &= status.code() == Some(SUPERSEDED.into());
             if stop_deadline.is_none() || !status.success() {
                 tracing::warn!("node {node} has ended: {status}");
                 exit_code = ExitCode::FAILURE;
@@ -62,6 +65,9 @@ pub(super) fn run_nodes(
         if let Some((node, _)) = children.first().filter(|_| stop_deadline.is_some_and(|time| Instant::now() >= time)) {
             bail!("node {node} has not stopped within {STOP_TIMEOUT:?}, so it is killed");
         }
+    }
+    if are_all_superseded {
+        return Ok(SUPERSEDED.into());
     }
     ensure!(stop_deadline.is_some(), "all nodes of the host {host:?} have ended");
     Ok(exit_code)

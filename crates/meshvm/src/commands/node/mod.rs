@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use meshvm_client::{ClientOptions, enforce_retention};
 use meshvm_http::MetricSources;
-use meshvm_node::{NodeOptions, describe_metric, run_node};
+use meshvm_node::{NodeOptions, StopSignals, describe_metric, run_node};
 use meshvm_protocol::{ClusterMap, NodeId, NodeState};
 
 use self::changes::{ChangeArguments, JoinArguments, change_state};
@@ -106,6 +106,7 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
         };
         arguments.data_directory = host::locate_data_directory(&arguments.data_directory, NodeId(node_id));
     }
+    let stop_signals = StopSignals::install()?;
     let directory = &arguments.data_directory;
     let is_joining = !arguments.join.seed_addresses.is_empty();
     let is_restart = given_map.is_none() && !is_joining;
@@ -163,7 +164,7 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
     let credentials = node_options.credentials.clone();
     hangup_listener.spawn_handler(move || reload_credentials(credentials.as_ref()))?;
     settings.store(directory)?;
-    run_node(node_options)?;
+    run_node(node_options, stop_signals)?;
     Ok(ExitCode::SUCCESS)
 }
 
