@@ -69,6 +69,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Slices that overrun](decisions/slice-overruns.md)
 - [Storage: the log's write path, and LMDB](decisions/storage.md)
 - [Submissions](decisions/submissions.md)
+- [Where the time of the main job goes](decisions/time-account.md)
 - [Timeouts under load](decisions/timeouts.md)
 - [Where named tokens live](decisions/tokens.md)
 - [Running the top level once](decisions/top-level-snapshot.md)
