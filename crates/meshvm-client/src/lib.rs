@@ -20,7 +20,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `error`, `json` | What every layer uses |
+//! | `error`, `json`, `environment` | What every layer uses |
 //! | `page_gate`, `task_stream` | Streams of items from background tasks, with bounded read-ahead |
 //! | `connection` | The `Client`: reaching a shard's leader, retries, batches and their flow control |
 //! | `records` | Reading, exporting and importing records |
@@ -31,6 +31,7 @@
 mod admin;
 mod arguments;
 mod connection;
+mod environment;
 mod error;
 mod jobs;
 mod json;
@@ -46,6 +47,7 @@ pub use arguments::{
     add_url_checks,
 };
 pub use connection::{Client, ClientOptions, query_node_status};
+pub use environment::{Environment, run_in_environment};
 pub use error::{ClientError, OverlapReason, Result};
 pub use jobs::call::CallOptions;
 pub use jobs::definition::DefinitionArguments;

@@ -92,6 +92,9 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
     function: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     unwrap_task(
-        tokio::task::spawn_blocking(|| catch_conversion_panic(function).map_err(ClientError::InvalidArgument)?).await,
+        meshvm_formats::run_on_blocking_thread(|| {
+            catch_conversion_panic(function).map_err(ClientError::InvalidArgument)?
+        })
+        .await,
     )
 }

@@ -3,6 +3,7 @@
 use meshvm_document::panics::catch_conversion_panic;
 use serde::Serialize;
 
+use crate::blocking::wait_for_threads;
 use crate::{FormatError, Result};
 
 /// Appends the JSON text `prefix`, then `value` as JSON.
@@ -22,5 +23,5 @@ pub(crate) async fn spawn_conversion<T: Send + 'static>(
 ) -> Result<T> {
     let (sender, receiver) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || drop(sender.send(run_conversion(convert))));
-    receiver.await.expect("the thread catches its panics")
+    wait_for_threads(receiver).await.expect("the thread catches its panics")
 }

@@ -5,12 +5,15 @@
 //! |---|---|
 //! | A [`Source`] becomes rows of a [`RowShape`] | `input` |
 //! | JSON lines become an [`OutputFile`] or an Arrow table | `output` |
+//! | Waiting for the threads that do this | `blocking` |
 
+mod blocking;
 mod conversion;
 mod error;
 mod input;
 mod output;
 
+pub use blocking::{run_on_blocking_thread, set_synchronous_waits, wait_for_threads};
 pub use conversion::write_member;
 pub use error::{FormatError, Result};
 pub use input::{

@@ -8,7 +8,7 @@ use std::path::Path;
 pub(crate) type ItemPath = Vec<String>;
 
 /// Returns the text of each module below `directory`, without comment lines and tests.
-fn read_modules(directory: &Path, parent: &[String]) -> BTreeMap<ItemPath, String> {
+pub(crate) fn read_modules(directory: &Path, parent: &[String]) -> BTreeMap<ItemPath, String> {
     let mut modules = BTreeMap::new();
     for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
         let name = path.file_stem().unwrap().to_str().unwrap();

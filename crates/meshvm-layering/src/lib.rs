@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use self::imports::{ItemPath, read_imports};
+use self::imports::{ItemPath, read_imports, read_modules};
 
 /// The crates and modules whose documentation has a table of their submodules, lowest layer first.
 const LAYERED_MODULES: [(&str, &[&str]); 4] =
@@ -76,5 +76,14 @@ fn sibling_modules_form_no_cycle() {
         let edges = find_cyclic_edges(&read_imports(&get_source_directory(crate_name)));
         let edges: Vec<_> = edges.iter().map(|(source, target)| format!("{source} imports {target}")).collect();
         assert!(edges.is_empty(), "{crate_name} has an import cycle: {edges:#?}");
+    }
+}
+
+/// An unbiased `select!` draws from a generator that the simulator cannot seed.
+#[test]
+fn every_select_of_the_client_is_biased() {
+    for (module, code) in read_modules(&get_source_directory("meshvm-client"), &[]) {
+        let is_biased = |branches: &str| branches.trim_start().starts_with("biased;");
+        assert!(code.split("select! {").skip(1).all(is_biased), "{} has an unbiased select!", module.join("::"));
     }
 }

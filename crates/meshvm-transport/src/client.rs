@@ -78,6 +78,16 @@ impl Connection {
         Ok(Self { requests, calls, transfer_clock, token, token_map_version })
     }
 
+    /// Returns a connection without a socket, and the end that serves its calls.
+    pub fn open_in_memory() -> (Self, InMemoryServer) {
+        let ((requests, receiver), calls) = (mpsc::unbounded_channel(), Arc::<Mutex<Calls>>::default());
+        let server = InMemoryServer { requests: receiver, calls: calls.clone() };
+        (
+            Self { requests, calls, transfer_clock: TransferClock::default(), token: None, token_map_version: None },
+            server,
+        )
+    }
+
     /// Queues `request` immediately, so requests are sent in call order, whenever their futures are polled.
     ///
     /// The caller bounds the calls in flight and applies its own timeout. Dropping the future drops the request if it
@@ -117,6 +127,34 @@ impl Connection {
     }
 }
 
+/// The other end of [`Connection::open_in_memory`]. Dropping it fails the connection.
+pub struct InMemoryServer {
+    requests: mpsc::UnboundedReceiver<(CallId, Request)>,
+    calls: Arc<Mutex<Calls>>,
+}
+
+impl InMemoryServer {
+    /// Returns the next request that has been sent, without waiting.
+    pub fn take_request(&mut self) -> Option<(CallId, Request)> {
+        self.requests.try_recv().ok()
+    }
+
+    pub fn send_response(&self, id: CallId, response: Response) {
+        complete_call(&self.calls, id, response);
+    }
+
+    /// Whether the client has dropped the connection and all its calls.
+    pub fn is_closed(&self) -> bool {
+        self.requests.is_closed()
+    }
+}
+
+impl Drop for InMemoryServer {
+    fn drop(&mut self) {
+        fail_calls(&self.calls, TransportError::Closed);
+    }
+}
+
 async fn run_connection(
     reader: FrameReader,
     writer: FrameWriter,
@@ -129,8 +167,12 @@ async fn run_connection(
         result = send_requests(writer, requests, &calls, &clock, flush_interval) => result,
         result = receive_responses(reader, &calls, &clock) => result,
     };
-    let mut calls = lock_calls(&calls);
-    calls.failure = Some(result.err().unwrap_or(TransportError::Closed));
+    fail_calls(&calls, result.err().unwrap_or(TransportError::Closed));
+}
+
+fn fail_calls(calls: &Mutex<Calls>, failure: TransportError) {
+    let mut calls = lock_calls(calls);
+    calls.failure = Some(failure);
     calls.waiting.clear();
 }
 

@@ -15,7 +15,7 @@ mod sessions;
 mod transfer;
 mod versions;
 
-pub use client::{CallId, Connection};
+pub use client::{CallId, Connection, InMemoryServer};
 pub use credentials::{Credentials, CredentialsError, create_credentials};
 pub use error::TransportError;
 pub use frame::{FRAME_BYTES_MAX, FrameReader, FrameWriter, ReadHalf, WriteHalf};
@@ -25,4 +25,4 @@ pub use handshake::{
 pub use local::listen_locally;
 pub use read_wait::ReadWaitClock;
 pub use resolver::resolve_address;
-pub use sessions::{Authenticator, REVOKED_TOKEN_REFUSAL, Session, generate_token, hash_token};
+pub use sessions::{Authenticator, REVOKED_TOKEN_REFUSAL, Session, format_token, generate_token, hash_token};

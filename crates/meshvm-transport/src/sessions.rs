@@ -10,7 +10,11 @@ pub const REVOKED_TOKEN_REFUSAL: &str = "the token is revoked";
 
 pub fn generate_token() -> String {
     // The thread's generator is cryptographically secure and seeded by the operating system.
-    hex::encode(rand::random::<[u8; 32]>())
+    format_token(rand::random())
+}
+
+pub fn format_token(secret: [u8; 32]) -> String {
+    hex::encode(secret)
 }
 
 pub fn hash_token(token: &str) -> TokenHash {

@@ -23,6 +23,7 @@ impl Client {
             }
         };
         let response = tokio::select! {
+            biased;
             response = self.call_member(node, &Request::CompactStore, COMPACTION_TIMEOUT) => response,
             failure = wait_for_failure => failure,
         };

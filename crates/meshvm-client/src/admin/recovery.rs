@@ -1,10 +1,11 @@
 //! The client as the transport of a `RecoveryPlan`.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use meshvm_protocol::{ClusterMap, NodeId, RecoveryTransport, Request, Response, ShardId, ShardRequest};
+use tokio::time::Instant;
 
 use crate::Client;
 

@@ -7,10 +7,12 @@ use meshvm_protocol::{
     AccessRole, CLUSTER_TOKEN_NAME, ClusterRequest, ClusterResponse, NamedToken, NodeId, Request, RequestError,
     Response, ShardId, ShardRequest, TokenRequest, TokenTable,
 };
-use meshvm_transport::{generate_token, hash_token};
+use meshvm_transport::{format_token, hash_token};
+use rand::Rng;
 use serde::Serialize;
 
-use crate::jobs::catalog::get_unix_time_ms;
+use crate::environment::Random;
+use crate::environment::get_unix_time_ms;
 use crate::{Client, ClientError, Result};
 
 /// How long a node may take to confirm a change.
@@ -43,7 +45,7 @@ pub struct TokenChange {
 
 impl Client {
     pub async fn create_token(&self, name: String, role: AccessRole) -> Result<TokenChange> {
-        let (token, created_at_ms) = (generate_token(), get_unix_time_ms());
+        let (token, created_at_ms) = (format_token(Random.random()), get_unix_time_ms());
         let named_token = NamedToken { name: name.clone(), role, hash: hash_token(&token), created_at_ms };
         let pending_nodes = self.change_tokens(TokenRequest::Create(named_token)).await?;
         Ok(TokenChange { name, role, token: Some(token), pending_nodes })

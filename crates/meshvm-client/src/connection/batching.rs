@@ -1,6 +1,6 @@
 //! Per-shard queues of launches or records, with one bound on the bytes that are not yet acknowledged.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meshvm_protocol::{BATCH_BYTES, ShardId};
@@ -125,7 +125,7 @@ impl SendLimit {
 /// Runs one task for each shard that receives items. Dropping it aborts them.
 pub(crate) struct ShardQueues<T, F> {
     create_task: F,
-    senders: HashMap<ShardId, mpsc::UnboundedSender<Batch<T>>>,
+    senders: BTreeMap<ShardId, mpsc::UnboundedSender<Batch<T>>>,
     share: Arc<Share>,
     tasks: JoinSet<Result<()>>,
 }
@@ -136,7 +136,7 @@ where
     Task: Future<Output = Result<()>> + Send + 'static,
 {
     pub(crate) fn new(window: &Arc<Window>, create_task: F) -> Self {
-        Self { create_task, senders: HashMap::new(), share: window.create_share(), tasks: JoinSet::new() }
+        Self { create_task, senders: BTreeMap::new(), share: window.create_share(), tasks: JoinSet::new() }
     }
 
     /// Waits for room, or returns the error of a task that has failed.

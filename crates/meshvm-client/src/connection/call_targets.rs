@@ -5,9 +5,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use meshvm_protocol::{JobDefinition, JobNumber};
+use rand::Rng;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 use twox_hash::XxHash3_128;
+
+use crate::environment::Random;
 
 /// The number of jobs whose definition a client keeps.
 const TARGET_COUNT_MAX: usize = 64;
@@ -42,7 +45,7 @@ impl CallTargets {
         let key = XxHash3_128::oneshot(&postcard::to_stdvec(options).expect("the options are serializable"));
         let mut cells = self.0.lock().unwrap();
         if cells.len() >= TARGET_COUNT_MAX && !cells.contains_key(&key) {
-            let evicted_key = *cells.keys().nth(rand::random_range(0..cells.len())).expect("the index is in range");
+            let evicted_key = *cells.keys().nth(Random.random_range(0..cells.len())).expect("the index is in range");
             cells.remove(&evicted_key);
         }
         cells.entry(key).or_default().clone()

@@ -10,10 +10,12 @@ use std::time::Duration;
 
 use meshvm_protocol::{ClusterId, ClusterMap, NodeId, Request, RequestError, Response};
 use meshvm_transport::Credentials;
+use rand::Rng;
 use tokio::time::Instant;
 
 use super::ClientOptions;
 use super::link::Link;
+use crate::environment::Random;
 
 /// With fewer hosts, direct connections cost the client less than forwarding costs the gateways.
 const HOST_COUNT_MIN: usize = 80;
@@ -128,7 +130,7 @@ impl Gateways {
         let default_count = if map.count_hosts() >= HOST_COUNT_MIN { DEFAULT_GATEWAY_COUNT } else { 0 };
         let group_count = options.gateway_count.unwrap_or(default_count).min(members.len());
         // Clients have different gateways, and those of one client are in different columns of the grid.
-        let offset = rand::random_range(0..members.len());
+        let offset = Random.random_range(0..members.len());
         for index in 0..group_count {
             let members = &members[index * members.len() / group_count..(index + 1) * members.len() / group_count];
             let mut candidates = (0..members.len()).map(|step| (offset + index + step) % members.len());

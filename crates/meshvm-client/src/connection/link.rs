@@ -10,6 +10,7 @@ use meshvm_transport::{Connection, Credentials, REVOKED_TOKEN_REFUSAL, Transport
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::stopwatch::Stopwatch;
+use crate::environment;
 
 /// The minimum time between two probes of a node, however many requests wait for one.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -161,7 +162,7 @@ impl Link {
         let flush_interval = self.flush_interval;
         // A task, so that the attempt ends and frees its handshake permit even if no request waits for it any more.
         let task = tokio::spawn(async move {
-            Connection::connect_to_cluster(&address, cluster_id, flush_interval, credentials.as_ref()).await
+            environment::connect(&address, cluster_id, flush_interval, credentials.as_ref()).await
         });
         task.map(|outcome| outcome.unwrap_or(Err(TransportError::Closed))).boxed().shared()
     }

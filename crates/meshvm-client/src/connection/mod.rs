@@ -82,6 +82,7 @@ pub struct Client {
 
 struct Shared {
     map: ClusterMap,
+    connect_time: Instant,
     seed_addresses: Vec<String>,
     topology: Mutex<Arc<Topology>>,
     last_refresh_at: Mutex<Option<Instant>>,
@@ -113,6 +114,7 @@ impl Client {
         let shared = Arc::new(Shared {
             topology: Mutex::new(Topology::new(map.clone(), &BTreeMap::new(), &options)),
             last_refresh_at: Mutex::default(),
+            connect_time: Instant::now(),
             seed_addresses: addresses.to_vec(),
             routes: map.all_shards().map(|_| Route::default()).collect(),
             launch_window: Window::new(map.members.len(), map.count_hosts(), options.unacknowledged_bytes_max as usize),
@@ -179,6 +181,10 @@ impl Client {
 
     pub fn options(&self) -> &ClientOptions {
         &self.shared.options
+    }
+
+    pub(crate) fn get_connect_time(&self) -> Instant {
+        self.shared.connect_time
     }
 
     pub(crate) fn get_call_targets(&self) -> &CallTargets {

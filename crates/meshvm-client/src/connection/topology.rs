@@ -16,6 +16,7 @@ use super::gateways::Gateways;
 use super::link::Link;
 use super::{Client, ClientOptions};
 use crate::Result;
+use crate::environment::Random;
 
 /// The minimum time between two refreshes, however many requests fail.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(300);
@@ -97,11 +98,10 @@ impl Client {
         }
         *last_refresh_at = Some(Instant::now());
         let topology = self.get_topology();
-        let seed_address = self.shared.seed_addresses.iter().choose(&mut rand::rng());
+        let seed_address = self.shared.seed_addresses.iter().choose(&mut Random);
         let seed_links = seed_address.filter(|address| topology.map.find_node(address).is_none());
         let seed_links = seed_links.map(|address| NodeLinks::new(address, topology.map.cluster_id, self.options()));
-        let member_links =
-            topology.nodes.get(&node).into_iter().chain(topology.nodes.values().choose(&mut rand::rng()));
+        let member_links = topology.nodes.get(&node).into_iter().chain(topology.nodes.values().choose(&mut Random));
         for links in member_links.cloned().chain(seed_links) {
             let client = self.clone();
             tokio::spawn(async move {

@@ -1,6 +1,6 @@
 //! The job catalog on the metadata shard, and the recognition of interrupted jobs.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
@@ -11,6 +11,8 @@ use meshvm_protocol::{
 use rand::Rng;
 use tokio::time::sleep;
 
+use crate::environment::Random;
+use crate::environment::get_unix_time_ms;
 use crate::{Client, ClientError, Result};
 
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
@@ -180,10 +182,6 @@ pub(crate) fn check_owner(job: JobRecord, owner: Option<u64>) -> Result<()> {
     if job.accepts_owner(owner) { Ok(()) } else { Err(ClientError::JobTakenOver(job.name)) }
 }
 
-pub(crate) fn get_unix_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
-}
-
 pub(crate) fn generate_job_id() -> String {
-    format!("job-{:016x}", rand::rng().random::<u64>())
+    format!("job-{:016x}", Random.random::<u64>())
 }

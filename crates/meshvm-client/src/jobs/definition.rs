@@ -43,7 +43,8 @@ impl DefinitionArguments {
         let arguments = self.clone();
         let texts = source.modules.values().chain([&source.source]).chain(&self.parameters).chain(&source.parameters);
         let is_small = texts.map(String::len).sum::<usize>() <= SMALL_PROGRAM_BYTES_MAX;
-        let permit = if is_small { &SMALL_PROGRAM_COMPILERS } else { &LARGE_PROGRAM_COMPILERS }.acquire().await;
+        let compilers = if is_small { &SMALL_PROGRAM_COMPILERS } else { &LARGE_PROGRAM_COMPILERS };
+        let permit = meshvm_formats::wait_for_threads(compilers.acquire()).await;
         run_blocking(move || {
             // The compiler continues if the caller is dropped.
             let _permit = permit;

@@ -6,13 +6,14 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use indexmap::IndexSet;
 use meshvm_formats::{FileOptions, JsonLinesFile, RowShape, Source, THREAD_COUNT_MAX, check_length};
 use meshvm_protocol::{INPUT_BYTES_MAX, JobNumber, JobRecord, Launch, NAME_BYTES_MAX, RequestError, SubmissionKey};
 use rustc_hash::FxBuildHasher;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 use twox_hash::XxHash3_128;
 
 use crate::jobs::partitions::PartitionLister;

@@ -13,7 +13,7 @@ use meshvm_protocol::{JobCounts, JobEvent, JobNumber, JobPhase, JobRecord, Reque
 use serde::{Deserialize, Serialize};
 
 use crate::connection::Stopwatch;
-use crate::jobs::catalog::get_unix_time_ms;
+use crate::environment::get_unix_time_ms;
 use crate::{Client, ClientError, Result, parse_duration, parse_variant};
 
 /// Each may ask every shard.

@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use rand::Rng;
+
+use crate::environment::Random;
+
 /// A uniform random sample of bounded length.
 #[derive(Default)]
 pub(crate) struct LatencySample {
@@ -16,7 +20,7 @@ impl LatencySample {
         self.added_count += 1;
         if self.added_count <= Self::LENGTH_MAX {
             self.latencies.push(latency);
-        } else if let Some(slot) = self.latencies.get_mut(rand::random_range(0..self.added_count)) {
+        } else if let Some(slot) = self.latencies.get_mut(Random.random_range(0..self.added_count)) {
             *slot = latency;
         }
     }

@@ -10,7 +10,8 @@ use meshvm_protocol::{
 };
 use serde::Serialize;
 
-use crate::jobs::catalog::{get_unix_time_ms, refuse_deleted};
+use crate::environment::get_unix_time_ms;
+use crate::jobs::catalog::refuse_deleted;
 use crate::records::EXPORT_CONCURRENCY;
 use crate::{Client, ClientError, Position, ProgramTrace, Result, TracedStop};
 

@@ -1,7 +1,6 @@
 //! Reads the results of one job from one home shard, in order.
 
 use std::collections::VecDeque;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use meshvm_protocol::{
@@ -21,13 +20,11 @@ const POLL_DELAY_MAX: Duration = Duration::from_secs(2);
 /// A shard is polled at full speed when the job has fewer unfinished programs than this per poll in a round.
 const RESULTS_PER_POLL: u64 = 4;
 
-static FIRST_ROUND: LazyLock<Instant> = LazyLock::new(Instant::now);
-
 /// Returns a time within `delay_max`, which is at least 1 ms, at which other cursors poll too, so that their requests
 /// and responses share packets.
-fn find_next_round(now: Instant, delay_max: Duration) -> Instant {
+fn find_next_round(first_round: Instant, now: Instant, delay_max: Duration) -> Instant {
     let period_ms = 1 << delay_max.as_millis().ilog2();
-    *FIRST_ROUND + Duration::from_millis(((now - *FIRST_ROUND).as_millis() as u64 + 1).next_multiple_of(period_ms))
+    first_round + Duration::from_millis(((now - first_round).as_millis() as u64 + 1).next_multiple_of(period_ms))
 }
 
 pub(crate) struct ResultCursor {
@@ -48,10 +45,11 @@ impl ResultCursor {
     pub(crate) fn wait_for_round(&self, unfinished_count: u64) -> impl Future<Output = ()> + use<> {
         let poll_count = (unfinished_count / RESULTS_PER_POLL).min(self.client.map().data_shard_count().into());
         let (delay, next_index) = ((POLL_COST * poll_count as u32).min(POLL_DELAY_MAX), self.next_index);
+        let first_round = self.client.get_connect_time();
         async move {
             // The timer's resolution is 1 ms.
             if next_index > 0 && delay >= Duration::from_millis(1) {
-                sleep_until(find_next_round(Instant::now(), delay)).await;
+                sleep_until(find_next_round(first_round, Instant::now(), delay)).await;
             }
         }
     }
@@ -135,9 +133,13 @@ mod tests {
 
     #[test]
     fn polls_with_different_times_and_delays_meet_in_one_round() {
-        let get_time = |milliseconds| *FIRST_ROUND + Duration::from_millis(milliseconds);
+        let first_round = Instant::now();
+        let get_time = |milliseconds| first_round + Duration::from_millis(milliseconds);
         for (now_ms, delay_ms, expected_ms) in [(128, 160, 256), (200, 130, 256), (255, 40, 256), (256, 1, 257)] {
-            assert_eq!(find_next_round(get_time(now_ms), Duration::from_millis(delay_ms)), get_time(expected_ms));
+            assert_eq!(
+                find_next_round(first_round, get_time(now_ms), Duration::from_millis(delay_ms)),
+                get_time(expected_ms)
+            );
         }
     }
 }

@@ -10,9 +10,11 @@ use meshvm_protocol::{
     CutId, CutOpener, CutRequest, CutScope, CutStatus, OperationRequest, OperationResponse, Response, ShardId,
     ShardRequest,
 };
+use rand::Rng;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
+use crate::environment::Random;
 use crate::records::{EXPORT_CONCURRENCY, format_records};
 use crate::{Client, ClientError, Result, TaskStream};
 
@@ -55,7 +57,7 @@ impl Cut {
         let open_shards = Mutex::new(scope.iter_shards(client.map()).collect());
         let activity = Mutex::new(Activity { pending_count: 0, last_response_time: Instant::now() });
         let (mut cut, mut delay) =
-            (Self { client: client.clone(), id: CutId(rand::random()), open_shards, activity }, Duration::ZERO);
+            (Self { client: client.clone(), id: CutId(Random.random()), open_shards, activity }, Duration::ZERO);
         let mut opener = CutOpener::new(cut.id, scope, client.options().cut_timeout);
         let deadline = Instant::now() + client.options().request_timeout;
         loop {
@@ -117,6 +119,7 @@ impl Cut {
     pub(crate) async fn renew_during(&self, reads: impl Future<Output = Result<()>>) -> Result<()> {
         let renewals = self.list_open_shards().into_iter().map(|shard| self.renew_periodically(shard));
         tokio::select! {
+            biased;
             outcome = reads => outcome,
             _ = join_all(renewals) => unreachable!("renewals do not end"),
         }

@@ -3,7 +3,7 @@
 use std::io::Cursor;
 use std::num::NonZeroU32;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use meshvm_client::{Client, ClientError, ClientOptions, FileOptions, Inputs, JobRun, RunOptions, Source};
 use meshvm_protocol::{BATCH_BYTES, Budget, JobDefinition, JobEvent, JobPhase, NodeId, RequestError};
@@ -155,7 +155,7 @@ async fn rate_spaces_the_launches_and_only_the_first_two_per_shard_may_carry_the
     let cluster = MockCluster::start().await;
     let client = cluster.connect().await;
     let options = RunOptions { rate: NonZeroU32::new(200), is_detached: true, ..Default::default() };
-    let started_at = Instant::now();
+    let started_at = tokio::time::Instant::now();
     let run = client.start_run(create_definition(), create_inputs(0..61), options).await.unwrap();
     assert_eq!(run.finish().await.unwrap().new_count, 61);
     assert!(started_at.elapsed() >= Duration::from_millis(300));

@@ -17,6 +17,7 @@ use super::{
     BYTE_ORDER_MARK, LINE_BYTES_MAX, PARSER_STACK_BYTES, RowShape, convert_read_error, convert_spool_error,
     run_on_parser_stack,
 };
+use crate::blocking::wait_for_threads;
 use crate::conversion::{run_conversion, spawn_conversion};
 use crate::{FormatError, Result};
 
@@ -310,10 +311,10 @@ impl<Output> ChunkStream<Output> {
         if let Some(error) = self.error.take() {
             return Err(error);
         }
-        let Some(receiver) = self.order_receiver.recv().await else {
+        let Some(receiver) = wait_for_threads(self.order_receiver.recv()).await else {
             return Ok(None);
         };
-        let parsed = receiver.await.expect("a parser thread catches its panics")?;
+        let parsed = wait_for_threads(receiver).await.expect("a parser thread catches its panics")?;
         let first_line_number = self.next_line_number;
         self.next_line_number += parsed.line_count;
         self.error = match parsed.line_outcome {

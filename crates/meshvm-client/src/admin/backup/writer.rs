@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use fs_err::os::unix::fs::OpenOptionsExt;
 use futures_util::TryStreamExt;
 use meshvm_protocol::{BackupId, Incarnation, JobEntry, JobPhase, JobSummary, ProgramState};
+use rand::Rng;
 use twox_hash::XxHash3_64;
 
 use super::format::{
@@ -18,6 +19,7 @@ use super::format::{
     RECORDS_FILE, compute_manifest_checksum, format_checksum,
 };
 use super::stream::BackupBlock;
+use crate::environment::Random;
 use crate::{Client, ClientError, TaskStream, sync_directory_entry};
 
 /// The number of blocks that are compressed at a time.
@@ -131,10 +133,9 @@ impl BackupWriter {
         blocks: TaskStream<BackupBlock>,
         on_progress: impl Fn(u64),
     ) -> Result<Manifest> {
-        let frames = blocks
-            .into_stream()
-            .err_into::<anyhow::Error>()
-            .map_ok(async |block| tokio::task::spawn_blocking(|| Ok((compress_block(&block)?, block))).await?);
+        let frames = blocks.into_stream().err_into::<anyhow::Error>().map_ok(async |block| {
+            meshvm_formats::run_on_blocking_thread(|| Ok((compress_block(&block)?, block))).await?
+        });
         let mut frames = pin!(frames.try_buffered(COMPRESSION_CONCURRENCY));
         let mut incarnation = Incarnation::default();
         while let Some((frame, block)) = frames.try_next().await? {
@@ -153,7 +154,7 @@ impl BackupWriter {
         }
         Ok(Manifest {
             format_version: FORMAT_VERSION,
-            id: BackupId(rand::random()),
+            id: BackupId(Random.random()),
             incarnation,
             counts: self.counts,
             last_job: self.last_job.take(),

@@ -151,6 +151,7 @@ impl Client {
             }
         };
         tokio::select! {
+            biased;
             outcome = wait => outcome,
             error = warn => error,
         }
@@ -344,7 +345,7 @@ impl Client {
     async fn launch_queued_programs(&self, backup: &impl StoredBackup) -> Result<()> {
         let mut definitions = HashMap::new();
         let mut split_block = |block: Vec<JobEntry>| {
-            let mut batches: HashMap<(ShardId, JobNumber), Vec<Launch>> = HashMap::new();
+            let mut batches: BTreeMap<(ShardId, JobNumber), Vec<Launch>> = BTreeMap::new();
             for entry in block {
                 match entry {
                     JobEntry::Definition(job, definition) => drop(definitions.insert(job, definition)),

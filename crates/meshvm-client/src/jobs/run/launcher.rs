@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::{FuturesUnordered, unfold};
@@ -14,6 +14,7 @@ use meshvm_protocol::{
 };
 use rustc_hash::FxHashMap;
 use tokio::sync::{SemaphorePermit, mpsc, watch};
+use tokio::time::Instant;
 
 use crate::connection::batching::{Batch, BatchReceiver, LAUNCH_BATCH_LENGTH_MAX, PIPELINE_DEPTH, SendLimit};
 use crate::jobs::job_control::count_launches;
@@ -139,6 +140,7 @@ pub(crate) async fn run_shard(
         }
         let is_backlogged = output.is_some() && backlog.is_full(matcher.count_unfinished());
         tokio::select! {
+            biased;
             () = backlog.wait_and_grow(), if is_queue_open && is_backlogged => {}
             batch = batches.next(), if is_queue_open && !is_backlogged && launches.len() < PIPELINE_DEPTH => match batch {
                 Some((batch, send_permit)) => {

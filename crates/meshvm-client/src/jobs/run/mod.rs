@@ -8,15 +8,17 @@ mod throttle;
 use std::num::NonZeroU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
 use meshvm_protocol::{
     JobDefinition, JobEvent, JobRecord, JobRequest, Launch, RequestError, RunPhase, ShardRequest, SubmissionKey,
 };
+use rand::Rng;
 use serde::Serialize;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use crate::connection::batching::{SendLimit, ShardQueues, group_by_shard};
+use crate::environment::Random;
 use crate::jobs::catalog::check_owner;
 use crate::jobs::latency::{LatencySample, find_percentile_ms};
 use crate::jobs::retry::RetrySelection;
@@ -147,7 +149,7 @@ impl Client {
             RetrySelection { inputs, unknown_count, may_lack_calls, .. } = selection;
             options.retry_claim = Some(selection.claim).filter(|_| inputs.count_programs() != Some(0));
         }
-        let (started_at, run_id) = (Instant::now() - inputs.read_duration, rand::random());
+        let (started_at, run_id) = (Instant::now() - inputs.read_duration, Random.random());
         let launch_client = self.prepare_fan_out(inputs.count_programs().unwrap_or(u64::MAX));
         let RecordedSubmission { job, definition, key, ids, is_resumed, is_partial } =
             Box::pin(self.record_submission(run_id, definition, &inputs, &options)).await?;
@@ -305,6 +307,7 @@ impl JobRun {
     /// a failure, or an `interruption` that is ready first, only logs a warning.
     pub async fn release(&self, interruption: impl Future<Output = ()>) {
         let is_released = tokio::select! {
+            biased;
             job = self.ending.advance_phase(self.ending.final_phase) => job.is_ok(),
             () = interruption => false,
         };

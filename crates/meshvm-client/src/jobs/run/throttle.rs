@@ -1,7 +1,9 @@
 //! The launch rate of `--rate`.
 
 use std::num::NonZeroU32;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use tokio::time::Instant;
 
 /// Spaces launches evenly. Time lost in a stall is not made up by a burst.
 pub(crate) struct Throttle {
@@ -19,7 +21,7 @@ impl Throttle {
 
     /// Waits until a launch is due, and returns how many are, up to `count_max`.
     pub(crate) async fn admit_launches(&mut self, count_max: usize) -> usize {
-        tokio::time::sleep_until(self.next_launch_at.into()).await;
+        tokio::time::sleep_until(self.next_launch_at).await;
         let lateness = self.next_launch_at.elapsed();
         let credit = lateness.min(Self::BURST_DURATION_MAX);
         let count = count_max.min(1 + credit.div_duration_f64(self.interval) as usize);

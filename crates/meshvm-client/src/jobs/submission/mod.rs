@@ -15,7 +15,8 @@ use meshvm_protocol::{
 
 use self::id_lists::IdUploader;
 use self::overlap::Comparison;
-use crate::jobs::catalog::{generate_job_id, get_unix_time_ms};
+use crate::environment::get_unix_time_ms;
+use crate::jobs::catalog::generate_job_id;
 use crate::jobs::code_hash::compute_code_hash;
 use crate::jobs::partitions::PartitionLister;
 use crate::{Client, ClientError, Inputs, OverlapReason, Result, RunOptions};
@@ -87,6 +88,7 @@ impl Client {
         // has launched other programs, and then neither conversion could resume the job.
         if job.precedes_format_version_3() && options.job_id.is_some() && inputs.partition_prefix().is_none() {
             let differing_id = tokio::select! {
+                biased;
                 id = comparison.find_differing_input(&job) => id?,
                 error = self.send_launch_heartbeats(&job.name) => return Err(error),
             };
@@ -97,6 +99,7 @@ impl Client {
         }
         let is_partial = has_other_owner
             && tokio::select! {
+                biased;
                 is_covered = comparison.covers_owner_submission(&job) => !is_covered?,
                 error = self.send_launch_heartbeats(&job.name) => return Err(error),
             };

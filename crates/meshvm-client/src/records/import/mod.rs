@@ -8,13 +8,14 @@ mod session;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_formats::{ChunkStream, FileOptions, RowShape, Source, THREAD_COUNT_MAX};
 use meshvm_protocol::{BackupId, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, ShardId};
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
 
 use self::duplicates::{DuplicateCounter, hash_name};
 use self::pending_block::PendingBlock;
@@ -125,6 +126,7 @@ impl Client {
         let hash_quota = progress.quota.as_ref().map(|quota| quota.hashes.clone());
         let mut duplicates = DuplicateCounter::new(self.options().unacknowledged_bytes_max as usize, hash_quota);
         let outcome = tokio::select! {
+            biased;
             outcome = self.store_rows(source, options, progress, &guard.0, skipped_shards, &mut duplicates) => outcome,
             () = progress.wait_for_stop_timeout() => Err(ClientError::ImportInterrupted),
         };
@@ -165,7 +167,7 @@ impl Client {
         duplicates: &mut DuplicateCounter,
     ) -> Result<Result<u64>> {
         // A feed cannot be read again, so it stops itself after the rows that it has consumed.
-        let is_feed = source.enable_feed(progress.stop_signal.subscribe());
+        let is_feed = session.restored_backup.is_none() && source.enable_feed(progress.stop_signal.subscribe());
         let bytes_max = self.options().unacknowledged_bytes_max as usize;
         let create_window = || Window::new(self.map().members.len(), self.map().count_hosts(), bytes_max);
         let window =
@@ -179,6 +181,7 @@ impl Client {
         let mut record_count = 0;
         let outcome = loop {
             let chunk = tokio::select! {
+                biased;
                 chunk = chunks.next() => chunk,
                 error = queues.wait_for_failure() => return Err(error),
             };

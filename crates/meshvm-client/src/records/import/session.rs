@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::{join, join_all, try_join};
@@ -12,11 +12,14 @@ use meshvm_protocol::{
     BackupId, ClusterRequest, ClusterResponse, OperationRequest, Receipt, Record, RecordRequest, RecordResponse,
     RequestError, Response, RestoreRequest, ShardId, ShardRequest,
 };
-use tokio::sync::watch;
+use rand::Rng;
+use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::ImportProgress;
 use crate::connection::Stopwatch;
 use crate::connection::batching::{Batch, BatchReceiver, IMPORT_BATCH_LENGTH_MAX, PIPELINE_DEPTH};
+use crate::environment::Random;
 use crate::{Client, ClientError, Result};
 
 /// How long a failed import tries to close itself. An unavailable shard has already had the whole request timeout.
@@ -38,9 +41,31 @@ struct OpenImport {
 pub(super) struct ImportSession {
     client: Client,
     progress: ImportProgress,
-    restored_backup: Option<BackupId>,
+    pub(super) restored_backup: Option<BackupId>,
     /// `None` once the import is being fenced, after which no batch is sent.
     open_imports: Arc<Mutex<Option<BTreeMap<ShardId, OpenImport>>>>,
+}
+
+/// The index of the last outdated batch, until it is imported. A `watch` channel would wake the batches in a random order.
+#[derive(Default)]
+struct OutdatedIndex {
+    index: Mutex<Option<u64>>,
+    changes: Notify,
+}
+
+impl OutdatedIndex {
+    fn update(&self, compute_index: impl FnOnce(Option<u64>) -> Option<u64>) {
+        let mut index = self.index.lock().unwrap();
+        *index = compute_index(*index);
+        self.changes.notify_waiters();
+    }
+
+    /// All batches of a shard run in one task, so no update comes between the test and the wait.
+    async fn wait_until(&self, condition: impl Fn(Option<u64>) -> bool) {
+        while !condition(*self.index.lock().unwrap()) {
+            self.changes.notified().await;
+        }
+    }
 }
 
 impl ImportSession {
@@ -55,7 +80,7 @@ impl ImportSession {
 
     pub(super) async fn import_shard(self, shard: ShardId, queue: BatchReceiver<Record>, is_merge: bool) -> Result<()> {
         let (client, mut queue) = (&self.client, queue.limit_batch_length(IMPORT_BATCH_LENGTH_MAX));
-        let nonce = rand::random();
+        let nonce = Random.random();
         let request = match self.restored_backup {
             Some(backup) => {
                 ShardRequest::Operations(OperationRequest::Restore(backup, RestoreRequest::OpenImport { nonce }))
@@ -71,15 +96,13 @@ impl ImportSession {
             self.update_imports(|imports| imports.insert(shard, import))
         };
         let (last_index, progress) = (&AtomicU64::new(0), &self.progress);
-        // The index of the last outdated batch, until it is imported.
-        let outdated_index = &watch::Sender::new(None);
+        let outdated_index = &OutdatedIndex::default();
         let send_batch = |batch_index: u64, batch: Batch<Record>| async move {
-            let follows_outdated_batch = |index: &Option<u64>| index.is_some_and(|index| index < batch_index);
-            let (mut receiver, mut is_retained) = (outdated_index.subscribe(), false);
+            let mut is_retained = false;
             let (started_at, mut refusal_count, timeout) = (Instant::now(), 0, client.options().request_timeout);
             loop {
                 // The retries of this batch would delay the confirmation of its predecessor on a slow link.
-                let _ = receiver.wait_for(|index| !follows_outdated_batch(index)).await;
+                outdated_index.wait_until(|index| index.is_none_or(|index| index >= batch_index)).await;
                 let (known_index, records) = (last_index.load(Relaxed), batch.items.clone());
                 // The batch claims that its source has outlived `known_index`.
                 progress.check_source().await?;
@@ -95,8 +118,9 @@ impl ImportSession {
                     }
                 };
                 let response = tokio::select! {
+                    biased;
                     response = client.send_request(shard, request) => response?,
-                    _ = receiver.wait_for(follows_outdated_batch) => continue,
+                    () = outdated_index.wait_until(|index| index.is_some_and(|index| index < batch_index)) => continue,
                 };
                 match response {
                     Response::Records(RecordResponse::BatchMissing) if is_retained => is_retained = false,
@@ -109,12 +133,12 @@ impl ImportSession {
                     Response::Records(RecordResponse::BatchOutdated { applied_index }) => {
                         refusal_count += 1;
                         last_index.store(applied_index, Relaxed);
-                        outdated_index.send_replace(Some(batch_index));
+                        outdated_index.update(|_| Some(batch_index));
                         is_retained = true;
                     }
                     Response::Records(RecordResponse::BatchImported { applied_index, receipt }) => {
                         last_index.store(applied_index, Relaxed);
-                        outdated_index.send_if_modified(|index| index.take_if(|index| *index == batch_index).is_some());
+                        outdated_index.update(|index| index.filter(|&index| index != batch_index));
                         drop(batch.permit);
                         return Ok((batch.items.len() as u64, receipt));
                     }
@@ -128,6 +152,7 @@ impl ImportSession {
         let mut is_queue_open = true;
         loop {
             tokio::select! {
+                biased;
                 batch = queue.receive_batch(), if is_queue_open && requests.len() < PIPELINE_DEPTH => match batch {
                     Some(batch) => {
                         record_state(requests.len() + 1, last_receipt)?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
@@ -45,7 +45,7 @@ impl fmt::Display for Report {
 
 pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
     block_on(async {
-        let deadline = Instant::now() + Duration::from_secs(arguments.timeout.into());
+        let deadline = tokio::time::Instant::now() + Duration::from_secs(arguments.timeout.into());
         let transport = RecoveryClient { client: options.connect().await?, deadline };
         let map = transport.client.map().clone();
         let absent_node = arguments.without_node.map(NodeId);

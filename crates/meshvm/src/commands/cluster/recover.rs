@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
@@ -10,7 +10,7 @@ use meshvm_client::{Client, ClientError, RecoveryClient};
 use meshvm_protocol::{JobPhase, NodeId, RecoveryError, RecoveryPlan, RequestError, ShardId};
 use meshvm_transport::hash_token;
 use serde::Serialize;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::commands::block_on;
 use crate::options::GlobalOptions;
