@@ -52,14 +52,12 @@ cycles of three modules, 138 had a wrong result before. None has now, and the 42
 Cost: a copied method takes 12 to 14 more gas per call, so `__getattr__ = dict.__getitem__` takes 74 instead of 60. A call of a library
 function that a circular file imports after its own modules takes about 5 more.
 
-## Still open
-- A special method of a computed type, as in `type(text).__len__`, accepts another builtin type. Copies for all types would charge every
-  `super().__getitem__` for the check. A method of `object` that is passed as a value uses the builtin value that its receiver wraps:
-  with a copy, `error.__class__.__hash__ is object.__hash__` would become false. Expected failure:
-  `special_method_of_a_computed_type_rejects_another_type`.
-- A submodule with `import shop` can read `shop.RATE` before its assignment. Counting that import as a cycle was
-  [B297](B297-package-counts-as-circular.md). Expected failure: `submodule_cannot_read_a_constant_of_its_package_before_its_assignment`.
-- A nonempty memo of `deepcopy` has other keys. No fix is possible: CPython's are addresses, and its manual calls the memo opaque. It is the
-  program's own dict, so reading it cannot be refused either. Expected failure: `memo_of_deepcopy_has_a_key_for_each_copied_list`.
+## The last remainder
 
-The case in bytes formatting is [a bug of CPython](../decisions/library-modules.md#testing).
+- A special method that a program reads from anything but `self`, `super()` or a builtin type's name, or names in a str beside `getattr`, gets a checked
+  copy for every builtin type. That had been rejected because it charges each `super().__getitem__`; now only programs with such a read pay.
+  `object` gets a copy too, which `BaseException` shares, so `error.__class__.__hash__ is object.__hash__` stays true. A name that is computed at run time gets no copy, which the manual says.
+- A submodule that reads a name of its package closes a cycle of imports; see [unbound names](../decisions/unbound-names.md).
+- The keys of the memo of `deepcopy` are unspecified: CPython's are addresses, and its manual calls the memo opaque.
+
+Tests: `slots.py`, and three former expected failures in `unsupported.rs`. The case in bytes formatting is [a bug of CPython](../decisions/library-modules.md#testing).

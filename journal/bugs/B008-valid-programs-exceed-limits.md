@@ -14,8 +14,8 @@ Tests: `ordered_dict_changes_its_first_entry_in_constant_time`, `lru_cache_evict
 
 Cost: if such an import prevents the snapshot, the program is compiled a second time, as before.
 
-Still open: a later or conditional import. Running it early would reorder its effects, and charge programs for tables that they
-never import. `table_that_another_function_imports_does_not_travel` shows that.
+A limit, which the manual states: a later or conditional import. Running it early would reorder its effects, and charge programs for tables that they
+never import. `table_that_another_function_imports_counts_toward_the_state` shows that.
 
 **Failed attempt (B289, B296).** c3eb7a4 put a late module into the snapshot if it imported no other file and no parameters. The
 independent test of that fix found wrong results: a module that catches the error of an early `get` kept its default and lost

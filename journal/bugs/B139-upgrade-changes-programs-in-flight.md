@@ -1,4 +1,4 @@
-# B139: an upgrade changes the semantics and gas of programs in flight (open)
+# B139: an upgrade changes the semantics and gas of programs in flight
 
 - **Found by:** the project (K9).
 - **Symptom:** A program that writes back a stale list completes under 0.1.0. If it is in flight during the upgrade, it ends with
@@ -19,5 +19,5 @@ No stop is lost or repeated; the format fixtures check that. To have one release
 needs the earlier VM. The reader named a partial fix: select the rules of `ConflictError` by the revision of a program's compiler. It is not
 built, because a job with calls keeps its bytecode for ever, and would keep the lost updates of B3.
 
-**Expected failure:** `program_in_flight_has_the_result_of_the_release_that_launched_it`. It has an archive of its own, because the
-programs of the format fixtures return the same values in every release.
+**Resolution:** a contract in the manual's page on deployment. `program_in_flight_continues_under_the_rules_of_the_new_release` tests it, with an archive of its own,
+because the programs of the format fixtures return the same values in every release.

@@ -17,5 +17,7 @@
 - **Not built:** An exact fix repeats an attempt that comes near a limit with exclusive locks for its adds, also those of its earlier
   stops. That needs a new reason for an abort, and a flag and a second size in the attempt's stored state.
 - **Test:** `gas_of_add_does_not_depend_on_the_ints_of_its_record`.
-  `write_limit_does_not_depend_on_the_ints_of_a_record` is expected to fail.
 - **Cost:** Such an `add` takes a little less gas than before.
+- **Fix of the remainder:** In an atomic program, each int field of a record with an `add` counts as 9 bytes, in both limits and in the threshold of 512 KiB. That is an upper
+  bound, so `ENTRY_BYTES_MAX` holds. It refuses programs within 8 bytes per int and `add` of 16 MiB. Tests:
+  `write_limit_of_an_atomic_program_does_not_depend_on_the_ints_of_a_record` and `size_of_an_attempt_does_not_depend_on_the_ints_that_it_adds_to`.

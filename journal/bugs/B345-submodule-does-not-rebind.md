@@ -14,5 +14,6 @@
   the submodule now assigns a marker to such a variable, and reading the marker ends the program with `UnsupportedError`. Test:
   `variable_of_a_package_is_not_read_after_a_submodule_has_replaced_it`. Of 1,000 generated packages, 59 had a wrong result before, and none has now.
   Each read of such a variable takes one more comparison.
-- **Open:** `import shop.util.text as text` binds the module although `shop.util` is a variable, where CPython raises `ImportError`. Checking each
-  package of the name for the marker removed the 6 such results of 1,500 generated packages, but ended 2 more that match CPython, so it was not kept. Expected failure: `alias_cannot_pass_through_a_package_that_a_variable_has_replaced`.
+- **Packages within an alias:** `import shop.util.text as text` bound the module although `shop.util` was a variable, where CPython raises `ImportError`. Each
+  package of the name is now checked, and the program ends with `UnsupportedError`. That had been tried and dropped, because it removed the 6 wrong results
+  of 1,500 generated packages but ended 2 that matched CPython. A wrong result is worse. Test: `alias_cannot_pass_through_a_package_that_a_variable_has_replaced`.

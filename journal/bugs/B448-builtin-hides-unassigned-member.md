@@ -7,5 +7,5 @@
 - **Tests:** `unassigned_member_with_the_name_of_a_builtin_is_not_that_builtin` and
   `alias_is_the_module_while_that_runs_although_it_has_the_name_of_a_builtin`.
 - **Cost:** A function that a circular import calls before that assignment gets `NameError`, where CPython uses the builtin.
-- **Open:** A name that is assigned in a branch, or several times, still holds the builtin for other files, as in 0.2.0. No attempt was made: comparing
-  with the builtin would refuse `range = range`. Expected failure: `member_that_a_branch_assigns_is_not_the_builtin_of_its_name`.
+- **Remainder:** A name that was assigned in a branch, or several times, still held the builtin for other files. Now no global holds a builtin: a read in its own
+  file falls back to it, which also removes the cost above. See [unbound names](../decisions/unbound-names.md). Test: `member_that_a_branch_assigns_is_not_the_builtin_of_its_name`.

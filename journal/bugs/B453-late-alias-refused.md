@@ -5,4 +5,4 @@
 - **Cause:** The package imports the function's file before the assignment, so the function may run at either time.
 - **Failed attempt:** Choosing the variable for every import in a function was [B418](B418-alias-before-reassignment.md), which broke programs
   that work in 0.2.0. The manual lists the refusal, and `from shop import settings` works.
-- **Expected failure:** `alias_in_a_function_that_runs_after_the_assignment_is_the_variable`.
+- **Test of the refusal:** `alias_in_a_function_that_may_run_before_the_assignment_is_refused`.

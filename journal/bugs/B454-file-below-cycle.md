@@ -5,5 +5,5 @@
 - **Cause:** Every file that a cycle reaches counted as circular if it imported another file.
 - **Fix:** It must also reach a cycle. It costs nothing.
 - **Test:** `module_below_a_cycle_keeps_its_constants`.
-- **Open:** Within a cycle, such a default is still a variable, so the program ends with `UnsupportedError` if it leaves the loop early. No attempt was made.
-  Expected failure: `loop_closes_a_generator_whose_default_is_a_constant_of_its_cycle`.
+- **Remainder:** Within a cycle, such a default was still a variable. A loop now closes the generator of any top-level function that has one definition and no decorator,
+  whatever its defaults. Test: `loop_closes_a_generator_whose_default_is_a_constant_of_its_cycle`.

@@ -4,6 +4,6 @@
 - **Symptom:** `shop/__init__.py` imports `api`, and then has `from .settings import settings`. In `api.py`, CPython binds the module, and
   meshvm the class or function.
 - **Cause:** The import refers to the class or constant at compile time, so no read finds the variable unassigned.
-- **Open:** No attempt was made. Keeping such a name a variable caused [B447](B447-alias-stops-closing-generator.md), and counting the import as a
-  cycle caused [B297](B297-package-counts-as-circular.md).
-- **Expected failure:** `early_import_from_a_package_is_not_the_class_that_replaces_its_submodule`.
+- **Fix:** The import closes a cycle, so it reads the package's variable, and ends with `UnsupportedError` while that is unassigned. A cycle no longer costs what
+  [B297](B297-package-counts-as-circular.md) and [B447](B447-alias-stops-closing-generator.md) found; see [unbound names](../decisions/unbound-names.md).
+- **Test:** `early_import_from_a_package_is_not_the_class_that_replaces_its_submodule`.

@@ -6,20 +6,28 @@ One function of `_methods.py` is that method of several types, so it cannot chec
 from typing import Any
 
 from _methods import format_identity
-from _native import find_own_member, get_attribute, get_builtin_base, get_identity_hash, store_attribute, unwrap
+from _native import (
+    find_own_member,
+    get_attribute,
+    get_builtin_base,
+    get_identity_hash,
+    is_object,
+    store_attribute,
+    unwrap,
+)
 
 
 def call_borrowed_method(owner: type, name: str, receiver: Any, /, *arguments: Any, **keywords: Any) -> Any:
     if not isinstance(receiver, owner):
         received = type(receiver).__name__
         raise TypeError(f"descriptor '{name}' requires a '{owner.__name__}' object but received a '{received}'")
-    if owner is object and unwrap(receiver) is not receiver:
+    if owner is object and not is_object(unwrap(receiver)):
         return call_object_method(name, receiver, *arguments, **keywords)
     return get_attribute(owner, name)(receiver, *arguments, **keywords)
 
 
 def call_object_method(name: str, receiver: Any, other: Any = None, /) -> Any:
-    """Call the method `name` of `object`, which ignores the builtin value that `receiver` wraps."""
+    """Call the method `name` of `object`, which ignores the builtin value that `receiver` is or wraps."""
     if name == "__hash__":
         return get_identity_hash(receiver)
     if name == "__repr__":

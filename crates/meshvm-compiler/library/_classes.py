@@ -4,6 +4,8 @@ from collections.abc import Callable
 from typing import Any
 
 from _native import (
+    MISSING,
+    SLOT,
     bind_method,
     drain,
     find_own_member,
@@ -13,12 +15,13 @@ from _native import (
     refuse,
     register,
     repeat_instruction,
+    store_attribute,
 )
 
 SUBCLASSABLE_NAMES = ("object", "type", "dict", "list", "set", "frozenset", "tuple", "str", "int", "float")
 
 
-@register("hook:Reply", "revision:2")
+@register("hook:Reply", "revision:2", "revision:3")
 def reply(replies: list[Any], calls: tuple[Any, ...], generator: Any) -> None:
     for function, arguments in calls:
         replies.append(arguments[0])
@@ -74,17 +77,31 @@ def select_builtin_base(bases: tuple[type, ...]) -> type:
 
 
 def collect_slots(name: str, namespace: dict[str, Any], bases: tuple[type, ...]) -> tuple[str, ...] | None:
-    """Return the only attributes that an instance can have, or `None` if it has a `__dict__`."""
+    """Return the only attributes that an instance can have, or `None` if it has a `__dict__`.
+
+    The slots that the class itself declares become `<own slots>` of `namespace`.
+    """
     declared = namespace.get("__slots__", "__dict__")
     slots = []
     for slot in (declared,) if isinstance(declared, str) else declared:
         if slot in namespace:
             raise ValueError(f"{slot!r} in __slots__ conflicts with class variable")
         slots.append(f"_{name.lstrip('_')}{slot}" if slot.startswith("__") and not slot.endswith("__") else slot)
+    if "__slots__" in namespace and (own_slots := [slot for slot in slots if not slot.endswith("__")]):
+        namespace["<own slots>"] = tuple(own_slots)
     for base in bases:
         inherited = None if issubclass(base, BaseException) else find_own_member(base, "<slots>", ())
         slots += ("__dict__",) if inherited is None else inherited
     return None if "__dict__" in slots else tuple(slots)
+
+
+def separate_slots(cls: type) -> None:
+    """Keep the slots of an instance of `cls`, which has a `__dict__`, out of that."""
+    for index, owner in enumerate(ancestors := cls.__mro__):
+        for slot in find_own_member(owner, "<own slots>", ()):
+            if all(find_own_member(subclass, slot, MISSING) is MISSING for subclass in ancestors[:index]):
+                store_attribute(cls, slot, SLOT)
+                store_attribute(cls, "<separate slots>", True)
 
 
 def create_class(name: str, bases: tuple[type, ...], options: dict[str, Any], namespace: dict[str, Any]) -> Any:
@@ -109,7 +126,10 @@ def create_class(name: str, bases: tuple[type, ...], options: dict[str, Any], na
         if is_function(namespace.get(key)):
             namespace[key] = classmethod(namespace[key])
     members = [part for member in namespace.items() for part in member]
-    return new_class(metaclass, name, linearize_bases(bases), members, builtin_base)
+    cls = new_class(metaclass, name, linearize_bases(bases), members, builtin_base)
+    if namespace["<slots>"] is None and (bases != (object,) or "__slots__" in namespace):
+        separate_slots(cls)
+    return cls
 
 
 def initialize_class(cls: Any, options: dict[str, Any]) -> Any:

@@ -11,8 +11,9 @@ from _native import (
     bind_arguments,
     clear_origins,
     merge_operand_origins,
-    move_to_front,
+    move_entry,
     new_instance,
+    new_ordered_dict,
     refuse,
     store_attribute,
     unwrap,
@@ -88,6 +89,9 @@ class defaultdict(_DerivedDict):
 class OrderedDict(_DerivedDict):
     _is_read_by_key = True
 
+    def __new__(cls, /, *arguments: Any, **entries: Any) -> Any:
+        return new_instance(cls, new_ordered_dict())
+
     def __init__(self, source: Any = (), /, **entries: Any) -> None:
         update_dict(self, source, **entries)
 
@@ -101,14 +105,7 @@ class OrderedDict(_DerivedDict):
         return default
 
     def move_to_end(self, key: Any, last: bool = True) -> None:
-        entries = unwrap(self)
-        # Removing the only entry would drop the origins.
-        if len(entries) == 1 and key in entries:
-            return
-        if last:
-            entries[key] = entries.pop(key)
-        else:
-            move_to_front(entries, key)
+        move_entry(unwrap(self), key, bool(last))
 
     def popitem(self, last: bool = True) -> tuple[Any, Any]:
         entries = unwrap(self)
@@ -253,15 +250,27 @@ class Counter(dict):
 
 
 class deque:
-    """The items are those of `_front` in reverse, then those of `_back`. A list pops at both ends in constant time."""
+    """The items are those of `_front` in reverse, then those of `_back`. A list pops at both ends in constant time.
+
+    `store_attribute` assigns the slots, so that the `__setattr__` of a subclass does not see them.
+    """
 
     __slots__ = ("_back", "_front", "_limit", "_version")
     _is_sequence = True
 
+    def __new__(cls, /, *arguments: Any, **keywords: Any) -> Any:
+        instance = new_instance(cls)
+        store_attribute(instance, "_back", [])
+        store_attribute(instance, "_front", [])
+        store_attribute(instance, "_limit", None)
+        store_attribute(instance, "_version", 0)
+        return instance
+
     def __init__(self, iterable: Iterable[Any] = (), maxlen: int | None = None) -> None:
         if maxlen is not None and convert_to_index(maxlen) < 0:
             raise ValueError("maxlen must be non-negative")
-        self._back, self._front, self._version, self._limit = [], [], 0, maxlen
+        store_attribute(self, "_limit", maxlen)
+        deque.clear(self)
         deque.extend(self, iterable)
 
     @property
@@ -275,13 +284,14 @@ class deque:
         return self._front[::-1] + self._back
 
     def _replace_items(self, items: list[Any]) -> None:
-        self._front, self._back = [], items
-        self._version += 1
+        store_attribute(self, "_front", [])
+        store_attribute(self, "_back", items)
+        store_attribute(self, "_version", self._version + 1)
 
     def _pull(self, near: list[Any], far: list[Any]) -> Any:
         if not near and not far:
             raise IndexError("pop from an empty deque")
-        self._version += 1
+        store_attribute(self, "_version", self._version + 1)
         item = near.pop() if near else far.pop(0)
         if not far and not near:
             clear_origins(self)
@@ -289,13 +299,13 @@ class deque:
 
     def append(self, item: Any, /) -> None:
         self._back.append(item)
-        self._version += 1
+        store_attribute(self, "_version", self._version + 1)
         if self._limit is not None and len(self._back) + len(self._front) > self._limit:
             self._pull(self._front, self._back)
 
     def appendleft(self, item: Any, /) -> None:
         self._front.append(item)
-        self._version += 1
+        store_attribute(self, "_version", self._version + 1)
         if self._limit is not None and len(self._back) + len(self._front) > self._limit:
             self._pull(self._back, self._front)
 
@@ -311,9 +321,9 @@ class deque:
             self._limit is None or len(self._front) + len(self._back) + len(iterable) <= self._limit
         ):
             # An empty list shares the unused items of a record, which defers their reread.
-            self._back += iterable
+            self._back.extend(iterable)
             clear_origins(self._back)
-            self._version += 1 if iterable else 0
+            store_attribute(self, "_version", self._version + bool(iterable))
             return
         append = deque.append
         for item in self._list_items() if iterable is self else iterable:
@@ -326,7 +336,8 @@ class deque:
             append(self, item)
 
     def clear(self) -> None:
-        self._replace_items([])
+        if self._front or self._back:
+            self._replace_items([])
         clear_origins(self)
 
     def copy(self) -> Any:
@@ -352,11 +363,13 @@ class deque:
         del self[self.index(item)]
 
     def reverse(self) -> None:
-        self._front, self._back = self._back, self._front
-        self._version += 1
+        # Iterators continue at their index, so both lists keep their identity and length.
+        items, back_length = self._list_items(), len(self._back)
+        self._front[:], self._back[:] = items[back_length:], items[:back_length][::-1]
 
     def rotate(self, n: int = 1, /) -> None:
         source, destination = (self._back, self._front) if n > 0 else (self._front, self._back)
+        store_attribute(self, "_version", self._version + (len(self._front) + len(self._back) > 1))
         for _ in range(abs(n) % max(len(self._front) + len(self._back), 1)):
             destination.append(self._pull(source, destination))
 
@@ -378,7 +391,7 @@ class deque:
     def __delitem__(self, index: Any) -> None:
         items, position = self._locate(index)
         del items[position]
-        self._version += 1
+        store_attribute(self, "_version", self._version + 1)
         if not self._back and not self._front:
             clear_origins(self)
 
@@ -395,7 +408,9 @@ class deque:
         return self._generate_items(self._front, self._back, self._version)
 
     def __reversed__(self) -> Iterator[Any]:
-        return self._generate_items(self._back, self._front, self._version)
+        # Unlike `__iter__`, CPython's ends after its last item whatever has changed.
+        items = self._generate_items(self._back, self._front, self._version)
+        return (item for _, item in zip(range(len(self._front) + len(self._back)), items, strict=False))
 
     def __contains__(self, item: Any) -> bool:
         return search_items(deque.__iter__(self), item) is not None
@@ -424,6 +439,8 @@ class deque:
     __rmul__ = __mul__
 
     def __imul__(self, count: int) -> Any:
+        if convert_to_index(count) == 1 or not (self._front or self._back):
+            return self
         items = self._list_items() * count
         self._replace_items([])
         return self.__iadd__(items)

@@ -48,7 +48,9 @@ pub(crate) struct SourceFile {
     /// If there are any, `statements` is empty.
     pub(crate) syntax_errors: Vec<Refusal>,
     /// The dotted names that may be modules which this file imports.
-    imported_names: IndexSet<String>,
+    pub(crate) imported_names: IndexSet<String>,
+    /// Those of them that the top level imports unconditionally, with the end of the first such statement.
+    pub(crate) import_ends: BTreeMap<String, TextSize>,
 }
 
 impl SourceFile {
@@ -68,7 +70,27 @@ impl SourceFile {
             Ok(statements) => (statements, Vec::new()),
             Err(refusals) => (Suite::default(), refusals),
         };
-        Self { path, name, source, statements, syntax_errors, imported_names: IndexSet::new() }
+        Self {
+            path,
+            name,
+            source,
+            statements,
+            syntax_errors,
+            imported_names: IndexSet::new(),
+            import_ends: BTreeMap::new(),
+        }
+    }
+
+    fn find_import_ends(&self) -> BTreeMap<String, TextSize> {
+        let imports =
+            self.statements.iter().filter(|statement| matches!(statement, Stmt::Import(_) | Stmt::ImportFrom(_)));
+        // The map keeps the last end of each name.
+        let list_ends = |import: &Stmt| {
+            let (mut collector, end) = (ImportCollector { file: self, names: IndexSet::new() }, import.end());
+            collector.visit_stmt(import);
+            collector.names.into_iter().map(move |name| (name, end))
+        };
+        imports.rev().flat_map(list_ends).collect()
     }
 
     pub(crate) fn is_package(&self) -> bool {
@@ -137,6 +159,7 @@ pub(crate) fn parse_files(source: &str, read_file: &mut dyn FnMut(&str) -> Optio
         let mut names = collector.names;
         names.retain(|name| !name.split('.').next().is_some_and(|package| PRELOADED_MODULES.contains(&package)));
         files[index].imported_names.clone_from(&names);
+        files[index].import_ends = files[index].find_import_ends();
         for name in names {
             if total_bytes > SOURCE_BYTES_MAX || !visited_names.insert(name.clone()) {
                 continue;
@@ -229,44 +252,6 @@ fn list_reassigned_submodules<'a>(
         }
     }
     names
-}
-
-/// Returns whether each file may be part of a cycle of imports: a cycle reaches it, and it reaches a cycle.
-pub(crate) fn find_circular_files(files: &[SourceFile]) -> Vec<bool> {
-    let indexes: BTreeMap<_, _> = files.iter().enumerate().map(|(index, file)| (&file.name, index)).collect();
-    let list_imports = |index: usize| {
-        let SourceFile { name: own_name, imported_names, .. } = &files[index];
-        // A file's own packages have begun before it, so they count only if it imports one of their variables.
-        let mut started_names = BTreeSet::from_iter(list_module_chain(own_name));
-        for (package, _) in
-            imported_names.iter().filter(|name| !indexes.contains_key(name)).filter_map(|name| name.rsplit_once('.'))
-        {
-            started_names.remove(package);
-        }
-        let names = imported_names.iter().filter(move |name| !started_names.contains(name.as_str()));
-        names.filter_map(|name| indexes.get(name).copied()).filter(move |imported| *imported != index)
-    };
-    let imports: Vec<Vec<_>> = (0..files.len()).map(|index| list_imports(index).collect()).collect();
-    let mut importers = vec![Vec::new(); files.len()];
-    for (importer, indexes) in imports.iter().enumerate() {
-        indexes.iter().for_each(|index| importers[*index].push(importer));
-    }
-    let [is_reached, reaches_cycle] = [imports, importers].map(|edges| find_nodes_below_cycles(&edges));
-    is_reached.into_iter().zip(reaches_cycle).map(|(is_reached, reaches_cycle)| is_reached && reaches_cycle).collect()
-}
-
-/// Returns whether a cycle reaches each node of the graph that has the successors `edges[node]`.
-fn find_nodes_below_cycles(edges: &[Vec<usize>]) -> Vec<bool> {
-    let mut predecessor_counts = vec![0_usize; edges.len()];
-    edges.iter().flatten().for_each(|node| predecessor_counts[*node] += 1);
-    let mut pending: Vec<_> = (0..edges.len()).filter(|node| predecessor_counts[*node] == 0).collect();
-    while let Some(predecessor) = pending.pop() {
-        for &node in &edges[predecessor] {
-            predecessor_counts[node] -= 1;
-            pending.extend((predecessor_counts[node] == 0).then_some(node));
-        }
-    }
-    predecessor_counts.into_iter().map(|count| count > 0).collect()
 }
 
 /// Returns the modules that `source` imports, directly or indirectly. `read_file` returns the text at a relative path,

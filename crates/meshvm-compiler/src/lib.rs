@@ -10,6 +10,7 @@ mod error;
 mod expansion_limits;
 mod files;
 mod fold;
+mod import_graph;
 mod ir;
 mod lower;
 mod parse;

@@ -6,6 +6,7 @@ use ruff_text_size::{Ranged, TextRange};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::bindings::{Bindings, is_script_guard};
+use crate::files::list_module_chain;
 use crate::lower::get_simple_assignment;
 
 /// With one of these, any attribute name can be valid or intended.
@@ -40,8 +41,10 @@ pub(crate) struct Survey<'a> {
     defined_attributes: FxHashSet<&'a str>,
     /// The attributes that are assigned or deleted on an object other than `self`.
     pub(crate) foreign_attributes: FxHashSet<&'a str>,
-    /// The names that an import binds with `as`.
+    /// The names that an import binds with `as`, and their packages.
     pub(crate) aliased_names: FxHashSet<&'a str>,
+    /// The str literals that may name a special method.
+    pub(crate) special_name_literals: Vec<&'a str>,
     calls_class_factory: bool,
     /// The callees of the calls whose result is dropped, or compared for equality with that of another call.
     pub(crate) unobserved_callees: FxHashSet<TextRange>,
@@ -113,6 +116,9 @@ impl<'a> Visitor<'a> for Survey<'a> {
                     }
                 }
             }
+            Expr::StringLiteral(text) if text.value.to_str().starts_with("__") => {
+                self.special_name_literals.push(text.value.to_str());
+            }
             Expr::Compare(comparison)
                 if let (Expr::Call(left), [CmpOp::Eq | CmpOp::NotEq], [Expr::Call(right)]) =
                     (&*comparison.left, &*comparison.ops, &*comparison.comparators) =>
@@ -137,7 +143,7 @@ impl<'a> Visitor<'a> for Survey<'a> {
 
     fn visit_alias(&mut self, alias: &'a Alias) {
         self.mentioned_names.insert(&alias.name);
-        self.aliased_names.extend(alias.asname.as_ref().map(|_| alias.name.as_str()));
+        self.aliased_names.extend(alias.asname.iter().flat_map(|_| list_module_chain(&alias.name)));
         alias.asname.iter().for_each(|name| self.record_alias(name, &alias.name));
         self.calls_class_factory |= alias.asname.is_some() && CLASS_FACTORIES.contains(&alias.name.as_str());
     }

@@ -350,3 +350,15 @@ fn source_that_would_multiply_in_memory_is_refused() {
         assert!(error.message.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn hints_know_every_name_of_meshvm() {
+    let get_help = |source: &str| meshvm_compiler::compile(source).unwrap_err().help.unwrap();
+    for name in ["atomic", "get_parameters", "hop"] {
+        assert!(
+            get_help("from meshvm import job_settings\ndef main(_): pass").contains(&format!("`{name}`")),
+            "{name}"
+        );
+        assert_eq!(get_help(&format!("def main(_): {name}()")), format!("add `from meshvm import {name}`"));
+    }
+}

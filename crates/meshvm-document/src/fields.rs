@@ -1,7 +1,7 @@
 //! Finding the fields of a map that has been validated, without reading the others.
 
 use crate::reader::FIXED_LENGTHS;
-use crate::{Reader, are_bytes_equal};
+use crate::{Item, Reader, are_bytes_equal, read_item, read_map};
 
 /// The offsets of the first keys of a map, followed by zeros. [`locate_field`] finds each of these keys too.
 ///
@@ -54,4 +54,13 @@ fn find_entry(document: &[u8], mut is_expected: impl FnMut(usize, usize) -> bool
 #[cold]
 fn find_value_end(document: &[u8], offset: usize) -> Option<usize> {
     Some(offset + Reader::at_offset(document, offset).read_value().ok()?.len())
+}
+
+/// The length that `document` would have if each of its int fields had the widest encoding. No `add` changes it.
+pub fn measure_with_wide_ints(document: &[u8]) -> usize {
+    const INT_BYTES_MAX: usize = 9;
+    let Ok(entries) = read_map(document) else { return document.len() };
+    let encodings = entries.assume_valid().map_while(Result::ok).map(|(_, encoding)| encoding);
+    let ints = encodings.filter(|encoding| matches!(read_item(encoding), Ok(Item::Int(_))));
+    document.len() + ints.map(|encoding| INT_BYTES_MAX - encoding.len()).sum::<usize>()
 }

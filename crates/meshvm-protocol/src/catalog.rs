@@ -182,7 +182,7 @@ pub struct ProgramIdentity {
 
 impl ProgramIdentity {
     /// Rises with each release in which the same source may have another `code_hash`.
-    pub const HASH_VERSION: u8 = 1;
+    pub const HASH_VERSION: u8 = 2;
 
     pub fn has_current_hash(&self) -> bool {
         self.hash_version == Self::HASH_VERSION

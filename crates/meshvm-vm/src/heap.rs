@@ -24,6 +24,7 @@ pub(crate) struct Symbols {
     pub function_names: Vec<String>,
     /// The name and the base of each exception class.
     pub exception_classes: Vec<(String, Value)>,
+    pub is_atomic: bool,
     pub runtime: crate::classes::Runtime,
     /// Whether the module refers to `put` or `put_many`, the only functions that check the origins of a value.
     pub can_put: bool,

@@ -119,6 +119,23 @@ fn status_shows_who_waits_for_whom_and_cancel_rolls_back() {
 }
 
 #[test]
+fn size_of_an_attempt_does_not_depend_on_the_ints_that_it_adds_to() {
+    let cluster = start_cluster();
+    let source = "from meshvm import add, atomic, hop\n@atomic\ndef main(key):\n for _ in range(120):\n  hop('p')\n  \
+                  add(key, '00000', 1)";
+    cluster.sandbox.write_file("adder.py", source);
+    // The records have 70 KB and 150 KB.
+    for (key, count) in [("narrow", 0), ("wide", 1_i64 << 40)] {
+        let value: serde_json::Map<_, _> = (0..10_000).map(|index| (format!("{index:05}"), json!(count))).collect();
+        cluster.sandbox.write_file("counter.jsonl", json!({"partition": "p", "key": key, "value": value}).to_string());
+        run_command(&cluster, "import counter.jsonl").assert_success();
+        write_inputs(&cluster, "adds.jsonl", [json!(key)].into_iter());
+        let result = run_command(&cluster, "run adder.py --inputs adds.jsonl --new-job").parse_json();
+        assert_eq!(result["error"]["type"], "TransactionTooLarge", "{key}");
+    }
+}
+
+#[test]
 fn adds_share_a_lock_unless_they_could_overflow() {
     let cluster = start_cluster();
     let source = "from meshvm import add, atomic, hop\n@atomic\ndef main(is_endless):\n hop('p')\n add('k', 'n', 1)\n \

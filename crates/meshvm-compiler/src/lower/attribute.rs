@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use ruff_python_ast::Identifier;
+use ruff_python_ast::{Expr, ExprAttribute, Identifier};
 
 use super::library::is_runtime_method;
 use super::{Lowerer, hints};
@@ -57,6 +57,17 @@ impl<'a> Lowerer<'a> {
             }
         }
         self.mangle_name(name)
+    }
+
+    /// Makes `method` check its receiver if it is a special method of a builtin type, as in `type(text).__len__`.
+    pub(super) fn link_method_of_unknown_type(&mut self, method: &ExprAttribute) {
+        let is_name =
+            |expression: &Expr, expected: &str| expression.as_name_expr().is_some_and(|name| name.id == expected);
+        if !is_name(&method.value, "self")
+            && !method.value.as_call_expr().is_some_and(|call| is_name(&call.func, "super"))
+        {
+            self.link_checked_methods(&method.attr);
+        }
     }
 
     /// Within `class Parcel`, `__weight` stands for `_Parcel__weight`.

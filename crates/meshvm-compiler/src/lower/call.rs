@@ -1,6 +1,5 @@
 //! Calls, and the choice of those whose generator argument is inlined.
 
-use meshvm_vm::bytecode::CompareOperator;
 use meshvm_vm::find_unsupported_pattern_feature;
 use ruff_python_ast::{self as ast, Expr, ExprCall, ExprGenerator, Operator};
 use rustc_hash::FxHashSet;
@@ -79,6 +78,7 @@ impl<'a> Lowerer<'a> {
                 return self.lower_borrowed_call(owner, method, arguments, line);
             }
             (None, Expr::Attribute(method)) => {
+                self.link_method_of_unknown_type(method);
                 let receiver = self.lower_boxed(&method.value)?;
                 let name = self.link_attribute(&method.attr);
                 let is_join = &*name == "join" && matches!(receiver.as_constant(), Some(Constant::Str(_)));
@@ -130,10 +130,9 @@ impl<'a> Lowerer<'a> {
         let call = if owner == Constant::Builtin("object".into()) {
             checked_arguments.values.extend(values.iter().filter_map(copy_operand));
             checked_arguments.keywords.clone_from(&keywords);
-            let unwrapped =
-                Constant::Builtin("_native.unwrap".into()).at_line(line).call_with(read_receiver().collect());
-            let comparisons = read_receiver().map(|receiver| (CompareOperator::Is, receiver)).collect();
-            let is_plain = ExpressionKind::Compare(unwrapped.into(), comparisons).at_line(line);
+            let call_native = |name: &str, arguments| Constant::Builtin(name.into()).at_line(line).call_with(arguments);
+            let is_plain =
+                call_native("_native.is_object", vec![call_native("_native.unwrap", read_receiver().collect())]);
             select(is_plain, call_method(values, keywords), checked_call)
         } else {
             checked_arguments.values.extend(read_receiver());

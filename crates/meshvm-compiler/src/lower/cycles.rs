@@ -7,10 +7,8 @@ use ruff_text_size::Ranged;
 
 use super::Lowerer;
 use super::scope::{ScopeKind, Symbol};
-use super::submodules::build_refusal;
-use super::unit::Origin;
-use crate::ir::{Constant, Expression, ExpressionKind, Statement, StatementKind};
-use crate::source::Result;
+use super::unbound::evaluate_after;
+use crate::ir::{Constant, Expression, Statement};
 
 impl<'a> Lowerer<'a> {
     /// Whether `statement` is a docstring or an import from the library.
@@ -45,6 +43,14 @@ impl<'a> Lowerer<'a> {
         Some(Statement::assign(*flag, Constant::Bool(true).at_line(line)))
     }
 
+    /// Returns what `symbol` refers to once its file has bound it, which differs only for an exported variable.
+    pub(super) fn get_final_symbol(&self, symbol: Symbol) -> Symbol {
+        match symbol {
+            Symbol::Variable(id) if let Some(final_symbol) = self.exported_symbols.get(&id) => final_symbol.clone(),
+            _ => symbol,
+        }
+    }
+
     /// Whether `symbol` is a generator function with cleanup code, or a variable that can hold only that.
     pub(super) fn is_cleanup_generator(&self, symbol: &Symbol) -> bool {
         match symbol {
@@ -54,57 +60,9 @@ impl<'a> Lowerer<'a> {
         }
     }
 
-    /// Returns `value`, the read of the variable `name` of `module`. If that is unassigned, the result raises `class`, unless
-    /// CPython may find the name elsewhere.
-    fn replace_name_error(&mut self, module: &str, name: &str, value: Expression, class: &str) -> Expression {
-        let (line, [result, exception]) = (value.line, ["value", "exception"].map(|name| self.create_temporary(name)));
-        let has_fallback = self.find_file(module).is_some_and(|index| {
-            self.enter_unit(Origin::File(index), |lowerer| lowerer.find_symbol("__getattr__").is_some())
-        });
-        let failure = if has_fallback || self.is_own_module(&format!("{module}.{name}")) {
-            let message =
-                format!("`{module}.{name}` is unassigned, and hides a submodule or `__getattr__`; assign it first");
-            Statement::evaluate(build_refusal(message, line))
-        } else {
-            let message = match class {
-                "ImportError" => format!("cannot import name '{name}' from '{module}'"),
-                _ => format!("module '{module}' has no attribute '{name}'"),
-            };
-            Statement::raise_builtin(class, vec![Constant::Str(message.into()).at_line(line)], line)
-        };
-        let (body, handler) = (vec![Statement::assign(result, value)], vec![failure]);
-        let body = vec![StatementKind::Try { body, exception, handler, otherwise: Vec::new() }.at_line(line)];
-        ExpressionKind::Block { locals: vec![result], body, result }.at_line(line)
-    }
-
-    /// Returns `value`, which `from module import name` reads. An unassigned variable then raises `ImportError`.
-    pub(super) fn check_imported_value(&mut self, module: &str, name: &str, value: Expression) -> Expression {
-        if !matches!(value.kind, ExpressionKind::Variable(_)) || !self.is_own_module(module) {
-            return value;
-        }
-        self.replace_name_error(module, name, self.check_submodule_read(value), "ImportError")
-    }
-
-    /// Returns the value of the name or module member `path`, which refers to `symbol`.
-    pub(super) fn lower_path(&mut self, path: &'a Expr, symbol: Symbol) -> Result<Expression> {
-        let line = self.find_line(path);
-        let may_be_unassigned = matches!(symbol, Symbol::Variable(_)) && !self.is_cleanup_generator(&symbol);
-        let mut value = self.check_submodule_read(Self::convert_symbol(symbol, path.range())?.at_line(line));
-        // This takes gas at every read, so other programs keep the `NameError`.
-        if may_be_unassigned
-            && self.survey.mentions_any(&["AttributeError"])
-            && let Expr::Attribute(attribute) = path
-            && let Some(Symbol::Module(module)) = self.resolve_path(&attribute.value)?
-            && self.is_own_module(&module)
-        {
-            value = self.replace_name_error(&module, &attribute.attr, value, "AttributeError");
-        }
-        Ok(self.check_early_read(path, value))
-    }
-
     /// Returns `value`, which is that of the name or module member `path`. In a function that may run before the first name
     /// of `path` is bound, it then raises `NameError`.
-    fn check_early_read(&self, mut path: &Expr, value: Expression) -> Expression {
+    pub(super) fn check_early_read(&self, mut path: &Expr, value: Expression) -> Expression {
         while let Expr::Attribute(attribute) = path {
             path = &attribute.value;
         }
@@ -116,10 +74,7 @@ impl<'a> Lowerer<'a> {
             return value;
         }
         match (unit.import_flags.get(name), unit.exported_variables.get(name)) {
-            (Some(flag), _) => {
-                let (condition, if_false) = (flag.read_at(line).into(), Constant::None.at_line(line).into());
-                ExpressionKind::Conditional { condition, if_true: value.into(), if_false }.at_line(line)
-            }
+            (Some(flag), _) => evaluate_after(flag.read_at(line), value),
             (_, Some((variable, statement))) if self.is_interruptible(index, statement) => variable.read_at(line),
             _ => value,
         }

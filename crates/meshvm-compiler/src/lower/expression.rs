@@ -120,10 +120,9 @@ impl<'a> Lowerer<'a> {
             Expr::Dict(dict) => self.lower_dict(dict)?,
             Expr::Subscript(subscript) => ExpressionKind::Subscript(self.lower_subscript(subscript)?),
             Expr::Attribute(attribute) => {
-                if let Some(Constant::Builtin(owner)) = self.find_method_owner(attribute)
-                    && &*owner != "object"
-                {
-                    self.link_checked_method(&owner, &attribute.attr);
+                match self.find_method_owner(attribute) {
+                    Some(Constant::Builtin(owner)) => self.link_checked_method(&owner, &attribute.attr),
+                    _ => self.link_method_of_unknown_type(attribute),
                 }
                 ExpressionKind::Attribute(self.lower_boxed(&attribute.value)?, self.link_attribute(&attribute.attr))
             }

@@ -160,7 +160,7 @@ impl<'a> Lowerer<'a> {
         match &callee.kind {
             ExpressionKind::Constant(constant) => self.is_cleanup_generator(&Symbol::Constant(constant.clone())),
             ExpressionKind::Variable(variable) => self.is_cleanup_generator(&Symbol::Variable(*variable)),
-            // The result of `check_early_read`.
+            // The result of `evaluate_after`.
             ExpressionKind::Conditional { if_true, if_false, .. } => {
                 if_false.as_constant() == Some(&Constant::None) && self.creates_cleanup_generator(if_true)
             }

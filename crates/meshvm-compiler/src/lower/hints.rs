@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ruff_python_ast::Identifier;
 use ruff_text_size::TextRange;
 
-use super::imports::list_modules;
+use super::imports::{COMPILED_MEMBERS, list_modules};
 use super::library::list_public_members;
 use crate::source::Refusal;
 
@@ -43,7 +43,7 @@ pub(super) fn refuse_undefined_name<'a>(
                 .filter(|builtin| !builtin.starts_with('_'))
                 .chain(list_public_members("builtins"))
                 .map(|builtin| -> &str { builtin });
-            let help = if meshvm_vm::is_builtin(&format!("meshvm.{name}")) {
+            let help = if list_members("meshvm").contains(name) {
                 format!("add `from meshvm import {name}`")
             } else if list_modules().contains(&name) {
                 format!("add `import {name}`")
@@ -68,12 +68,15 @@ pub(super) fn refuse_attribute<'a>(name: &Identifier, defined_names: impl Iterat
     )
 }
 
+/// Returns the names that a program can import from the library module `module`.
+fn list_members(module: &str) -> BTreeSet<&'static str> {
+    let natives = meshvm_vm::builtin_names().filter_map(|builtin| builtin.strip_prefix(module)?.strip_prefix('.'));
+    let compiled = COMPILED_MEMBERS.into_iter().filter(|(owner, _)| *owner == module).map(|(_, name)| name);
+    natives.chain(list_public_members(module)).chain(compiled).collect()
+}
+
 pub(super) fn refuse_module_member(module: &str, name: &Identifier) -> Refusal {
-    let members = meshvm_vm::builtin_names().filter_map(|builtin| builtin.strip_prefix(module)?.strip_prefix('.'));
-    let alternative = format!(
-        "`{module}` has `{}`",
-        Vec::from_iter(members.chain(list_public_members(module)).collect::<BTreeSet<_>>()).join("`, `")
-    );
+    let alternative = format!("`{module}` has `{}`", Vec::from_iter(list_members(module)).join("`, `"));
     Refusal::unsupported(name, &format!("`{module}.{name}`"), alternative)
 }
 

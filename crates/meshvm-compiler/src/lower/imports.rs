@@ -12,11 +12,15 @@ use super::unit::{Origin, Phase};
 use super::{Lowerer, hints};
 use crate::bindings::{Bindings, find_first_reads, get_bound_name};
 use crate::files::{Reassignments, list_module_chain};
-use crate::ir::{Constant, FunctionId, Statement, StatementKind};
+use crate::ir::{Constant, ExpressionKind, FunctionId, Statement, StatementKind};
 use crate::source::{Refusal, Result};
 
 /// The modules whose members have no value at run time.
 const ANNOTATION_MODULES: [&str; 2] = ["collections.abc", "__future__"];
+
+/// The module and the name of each member that only `resolve_member` knows.
+pub(super) const COMPILED_MEMBERS: [(&str, &str); 4] =
+    [("__future__", "annotations"), ("collections", "abc"), ("meshvm", "atomic"), ("meshvm", "get_parameters")];
 
 /// Returns the names of the library modules that a program can import.
 pub(super) fn list_modules() -> Vec<&'static str> {
@@ -108,7 +112,7 @@ impl<'a> Lowerer<'a> {
             .get_or_insert_with(|| Reassignments::new(self.files, &self.files[index]))
     }
 
-    fn resolve_member(&mut self, module: &str, name: &Identifier) -> Result<Symbol> {
+    pub(super) fn resolve_member(&mut self, module: &str, name: &Identifier) -> Result<Symbol> {
         match (module, name.as_str()) {
             (_, "*") => Err(Refusal::unsupported(name, "`import *`", "list the names to import")),
             (_, "__name__") => Ok(Symbol::Constant(Constant::Str(module.into()))),
@@ -246,16 +250,27 @@ impl<'a> Lowerer<'a> {
         let line = self.find_line(statement);
         for (alias, symbol) in self.resolve_import(statement) {
             self.run_imported_modules(statement, alias, &symbol, output)?;
-            output.extend(self.check_submodule_alias(alias, &symbol, line));
+            output.extend(self.check_submodule_alias(alias, &symbol, line)?);
+            if let (Stmt::ImportFrom(import), Symbol::Module(imported)) = (statement, &symbol)
+                && let module = self.resolve_source_module(import)?
+                && **imported != format!("{module}.{}", alias.name)
+            {
+                output
+                    .extend(self.check_import_flag(&module, &alias.name, "ImportError", line).map(Statement::evaluate));
+            }
             let name = get_bound_name(alias);
-            let is_copied =
-                matches!(symbol, Symbol::Constant(_) | Symbol::Variable(_)) && self.find_symbol(name) != Some(&symbol);
+            let is_copied = matches!(symbol, Symbol::Constant(_) | Symbol::Variable(_))
+                && self
+                    .find_symbol(name)
+                    .is_none_or(|own| *own != symbol && *own != self.get_final_symbol(symbol.clone()));
             let target = if is_copied {
                 Some(self.resolve_target(name, alias)?)
             } else {
                 self.find_exported_variable(name, statement)
             };
-            if let Some(target) = target {
+            // A name that shares the variable of a class or a generator needs only the check.
+            let is_shared = matches!(symbol, Symbol::Variable(_)) && statement.is_import_from_stmt();
+            if target.is_some() || is_shared {
                 let value = Self::convert_symbol(symbol, alias.range)?.at_line(line);
                 let value = match statement {
                     Stmt::ImportFrom(import) => {
@@ -263,7 +278,13 @@ impl<'a> Lowerer<'a> {
                     }
                     _ => self.check_submodule_read(value),
                 };
-                output.push(Statement::assign(target, value));
+                match target {
+                    Some(target) => output.push(Statement::assign(target, value)),
+                    None if !matches!(value.kind, ExpressionKind::Variable(_)) => {
+                        output.push(Statement::evaluate(value))
+                    }
+                    None => {}
+                }
             }
             output.extend(self.set_import_flag(name, line));
         }

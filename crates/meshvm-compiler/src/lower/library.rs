@@ -14,7 +14,7 @@ use super::module::get_simple_assignment;
 use super::scope::Symbol;
 use super::unit::Origin;
 use crate::bindings::{Bindings, get_bound_name};
-use crate::ir::{Constant, Expression, Statement};
+use crate::ir::{Constant, Expression, Statement, StatementKind};
 use crate::survey::Survey;
 
 macro_rules! include_modules {
@@ -54,6 +54,9 @@ static MODULES: [(&str, LazyLock<LibraryModule>); 25] = include_modules![
 /// The modules whose `@register` functions every program with classes needs.
 const CLASS_RUNTIME_MODULES: [&str; 6] =
     ["_generators", "_classes", "_operators", "_conversions", "_containers", "_methods"];
+/// The types whose comparisons, hash and `repr` a program can take as values.
+const VALUE_TYPES: [&str; 11] =
+    ["object", "int", "float", "str", "bytes", "list", "tuple", "range", "dict", "set", "frozenset"];
 /// The types that have methods with fallbacks in the prelude.
 const RECEIVER_TYPES: [&str; 5] = ["list", "set", "frozenset", "dict", "re.Pattern"];
 
@@ -138,7 +141,7 @@ pub(super) struct Linker {
     /// The statements that create the linked classes and variables, with the keys of `symbols`.
     pub(super) initializers: BTreeMap<(usize, usize), Statement>,
     pub(super) has_class_runtime: bool,
-    /// The registered names of the methods that `link_checked_method` has copied.
+    /// The registered names of the methods that `link_checked_method` has copied, and the names that all types have a copy of.
     checked_methods: FxHashSet<String>,
     /// Of the classes and functions that were lowered.
     pub(super) survey: Survey<'static>,
@@ -217,6 +220,20 @@ impl Lowerer<'_> {
         }
     }
 
+    /// Gives every builtin type its own copy of the special method `name`, which the program reads from an unknown type.
+    pub(super) fn link_checked_methods(&mut self, name: &str) {
+        if !self.is_in_library() && name.starts_with("__") && !self.linker.checked_methods.contains(name) {
+            self.linker.checked_methods.insert(name.to_owned());
+            let registered_owners = REGISTRATIONS.iter().filter_map(|(registered, ..)| registered.rsplit_once('.'));
+            let owners =
+                registered_owners.filter(|(owner, method)| *method == name && !["any", "bool"].contains(owner));
+            for owner in owners.map(|(owner, _)| owner).chain(VALUE_TYPES).filter(|owner| meshvm_vm::is_builtin(owner))
+            {
+                self.link_checked_method(owner, name);
+            }
+        }
+    }
+
     /// Gives the builtin type `owner` its own copy of the shared method `name`, which checks the type of its receiver.
     /// Every lookup finds that copy, so `cls.__hash__ is str.__hash__` stays true for a subclass.
     pub(super) fn link_checked_method(&mut self, owner: &str, name: &str) {
@@ -229,12 +246,21 @@ impl Lowerer<'_> {
         let id = self.reserve_function();
         self.enter_unit(Origin::Library("_methods"), |lowerer| lowerer.lower_definition(id, definition))
             .expect("_methods.py is valid");
-        if owner == "int" && name != "__repr__" {
-            self.module.fallbacks.shift_insert(0, format!("bool.{name}"), id);
+        let heir = [("int", "bool"), ("object", "BaseException")].into_iter().find(|(base, _)| *base == owner);
+        if let Some((_, heir)) = heir.filter(|_| name != "__repr__") {
+            self.module.fallbacks.shift_insert(0, format!("{heir}.{name}"), id);
         }
         // The VM takes the first match, which must not be `any.name`.
         self.module.fallbacks.shift_insert(0, registered_name, id);
         let receiver = self.module.functions[id.0].locals[0];
+        if owner == "object" {
+            let parameters = self.module.functions[id.0].locals[..definition.parameters.len()].iter();
+            let arguments =
+                [Constant::Str(name.into()).at_line(0)].into_iter().chain(parameters.map(|id| id.read_at(0)));
+            let call = self.call_library("_borrowed_methods", "call_object_method", arguments.collect(), 0);
+            self.module.functions[id.0].body = vec![StatementKind::Return(call).at_line(0)];
+            return;
+        }
         let [owner, name] = [Constant::Builtin(owner.into()), Constant::Str(name.into())];
         let operands = vec![receiver.read_at(0), owner.clone().at_line(0)];
         let is_instance = Constant::Builtin("isinstance".into()).at_line(0).call_with(operands);

@@ -19,6 +19,7 @@ mod pattern;
 mod scope;
 mod statement;
 mod submodules;
+mod unbound;
 mod unit;
 
 use indexmap::IndexMap;
@@ -33,7 +34,7 @@ use crate::source::{REFUSAL_COUNT_MAX, Refusal, Result};
 use crate::survey::Survey;
 use library::Linker;
 pub(crate) use module::get_simple_assignment;
-use scope::{Scope, ScopeKind};
+use scope::{Scope, ScopeKind, Symbol};
 use unit::{MAIN_FILE, Origin, Unit};
 
 /// Lowers the parsed `files` of a program together with the parts of the library that they need.
@@ -60,6 +61,7 @@ pub(crate) fn lower_program(
         cleanup_generators: FxHashSet::default(),
         submodule_variables: IndexMap::new(),
         aliased_variables: IndexMap::new(),
+        exported_symbols: IndexMap::new(),
         unknown_attributes: Vec::new(),
         refusals: Vec::new(),
     };
@@ -95,6 +97,8 @@ struct Lowerer<'a> {
     submodule_variables: IndexMap<VariableId, String>,
     /// Likewise for those that replace a submodule which has an alias, and are unassigned until then.
     aliased_variables: IndexMap<VariableId, String>,
+    /// What each variable of a `Unit::exported_variables` holds once it is assigned.
+    exported_symbols: IndexMap<VariableId, Symbol>,
     /// The uses of attributes that no builtin type has, with the index of their file.
     unknown_attributes: Vec<(usize, &'a Identifier)>,
     refusals: Vec<Refusal>,

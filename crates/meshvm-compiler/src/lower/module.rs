@@ -53,7 +53,7 @@ fn get_defined_name(statement: &Stmt) -> Option<&str> {
 impl<'a> Lowerer<'a> {
     /// Lowers the whole program. The entry point runs the top level of the main file and returns `main(request)`.
     pub(super) fn lower_entry_point(&mut self, hoists_imports: bool) {
-        for (unit, is_circular) in self.units.iter_mut().zip(crate::files::find_circular_files(self.files)) {
+        for (unit, is_circular) in self.units.iter_mut().zip(crate::import_graph::find_circular_files(self.files)) {
             unit.is_circular = is_circular;
         }
         self.declare_file(MAIN_FILE);
@@ -68,10 +68,11 @@ impl<'a> Lowerer<'a> {
         if let Some(main) = self.recover_from(Self::resolve_main) {
             body.push(StatementKind::Return(main.at_line(0).call_with(vec![request.read_at(0)])).at_line(0));
         }
-        let mut flag_initializers = Vec::new();
-        while let Some(index) = self.units.iter().position(|unit| unit.phase == Phase::Declared) {
-            flag_initializers
-                .extend(self.enter_unit(Origin::File(index), |lowerer| lowerer.lower_imported_file(index)));
+        let flag_initializers = self.lower_imported_files();
+        if self.survey.mentions_any(&["getattr", "attrgetter", "methodcaller"]) {
+            for name in std::mem::take(&mut self.survey.special_name_literals) {
+                self.link_checked_methods(name);
+            }
         }
         if !self.cleanup_generators.is_empty()
             && let Some(Statement { kind: StatementKind::Return(result), .. }) = body.pop()
@@ -110,11 +111,28 @@ impl<'a> Lowerer<'a> {
         }
     }
 
-    /// Lowers the current file to a function that does nothing from its second call on. Returns the statement that
+    /// Lowers all files but the main one, and returns the statements that initialize their flags.
+    fn lower_imported_files(&mut self) -> Vec<Statement> {
+        let mut bodies = Vec::new();
+        while let Some(index) = self.units.iter().position(|unit| unit.phase == Phase::Declared) {
+            bodies.push(self.enter_unit(Origin::File(index), |lowerer| {
+                let mut body = lowerer.lower_top_level(index);
+                body.extend(lowerer.bind_submodule());
+                (index, body)
+            }));
+        }
+        // Only now is it known which files need a `completion_flag`.
+        let define_function =
+            |(index, body)| self.enter_unit(Origin::File(index), |lowerer| lowerer.define_top_level(index, body));
+        bodies.into_iter().filter_map(define_function).collect()
+    }
+
+    /// Makes `body` of the current file a function that does nothing from its second call on. Returns the statement that
     /// initializes the flag for that, if there is one.
-    fn lower_imported_file(&mut self, index: usize) -> Option<Statement> {
-        let mut body = self.lower_top_level(index);
-        body.extend(self.bind_submodule());
+    fn define_top_level(&mut self, index: usize, mut body: Vec<Statement>) -> Option<Statement> {
+        body.extend(
+            self.units[index].completion_flag.map(|flag| Statement::assign(flag, Constant::Bool(true).at_line(0))),
+        );
         self.module.functions[index] =
             Function { name: self.qualify_name("<module>"), file: index, line: 1, ..Function::default() };
         if body.is_empty() {
@@ -132,7 +150,7 @@ impl<'a> Lowerer<'a> {
 
     fn lower_top_level(&mut self, index: usize) -> Vec<Statement> {
         self.units[index].phase = Phase::Lowered;
-        let mut body = self.initialize_shadowed_builtins(index);
+        let mut body = Vec::new();
         for (statement, definition) in std::mem::take(&mut self.units[index].statements) {
             match (statement, definition) {
                 (Stmt::FunctionDef(function), Some(Symbol::Constant(Constant::Function(id)))) => {
@@ -178,22 +196,18 @@ impl<'a> Lowerer<'a> {
             self.main_range = self.find_main().filter(|_| binding_counts["main"] == 1).map(Ranged::range);
         }
         let (first_reads, unit) = (find_first_reads(&statements), &self.units[file_index]);
-        // A `for` loop closes only the generator of a constant function.
-        let mut functions = statements.iter().filter_map(|statement| statement.as_function_def_stmt());
-        let keeps_definitions = unit.is_circular && !functions.any(|function| has_cleanup_around_yield(&function.body));
-        let is_read_early = unit.is_read_early;
+        let (is_circular, is_read_early) = (unit.is_circular, unit.is_read_early);
         for (index, statement) in statements.into_iter().enumerate() {
             let is_constant = |name: &str| {
                 binding_counts.get(name) == Some(&1) && first_reads.get(name).is_none_or(|&first| first > index)
             };
             let is_import = matches!(statement, Stmt::Import(_) | Stmt::ImportFrom(_));
-            if file_index != MAIN_FILE && (is_import || get_defined_name(statement).is_some()) {
+            if !is_circular && (is_import || get_defined_name(statement).is_some()) {
                 let names = Bindings::of_statements([statement]).binding_counts.into_keys();
                 let is_defined = |name: &&str| is_import || get_defined_name(statement) == Some(name);
                 self.units[file_index].final_names.extend(names.filter(is_defined).filter(|name| is_constant(name)));
             }
-            let keeps_variables = is_read_early || (keeps_definitions && !is_import);
-            let definition = self.declare_constants(statement, is_constant, keeps_variables);
+            let definition = self.declare_constants(statement, is_constant, is_read_early);
             self.units[file_index].statements.push((statement, definition));
         }
     }
@@ -230,7 +244,7 @@ impl<'a> Lowerer<'a> {
         keeps_variables: bool,
     ) -> Option<Symbol> {
         for (alias, symbol) in self.resolve_import(statement) {
-            let name = get_bound_name(alias);
+            let (name, symbol) = (get_bound_name(alias), self.get_final_symbol(symbol));
             let is_stable = match symbol {
                 Symbol::Variable(id) => {
                     self.get_variable(id).is_stable() && !self.submodule_variables.contains_key(&id)
@@ -245,6 +259,7 @@ impl<'a> Lowerer<'a> {
         if !is_constant(name) || !self.is_replaceable_variable(name) {
             return None;
         }
+        self.mark_cleanup_generator(statement);
         let symbol = match (statement, value) {
             (_, Some(value)) if self.is_type_alias(value) => Symbol::Annotation,
             _ if keeps_variables => return None,
@@ -262,6 +277,18 @@ impl<'a> Lowerer<'a> {
         Some(symbol)
     }
 
+    /// Lets loops close the generators of the function that `statement` defines, even if it stays a variable. That is its
+    /// name's only assignment.
+    fn mark_cleanup_generator(&mut self, statement: &'a Stmt) {
+        if let Stmt::FunctionDef(function) = statement
+            && has_cleanup_around_yield(&function.body)
+            && self.select_runtime_decorators(function).is_empty()
+            && let Some(&Symbol::Variable(variable)) = self.find_symbol(&function.name)
+        {
+            self.get_variable(variable).is_cleanup_generator = true;
+        }
+    }
+
     fn is_replaceable_variable(&self, name: &str) -> bool {
         matches!(self.find_symbol(name), Some(Symbol::Variable(id)) if !self.submodule_variables.contains_key(id))
     }
@@ -271,12 +298,13 @@ impl<'a> Lowerer<'a> {
     fn define_constant(&mut self, name: &'a str, symbol: Symbol, statement: &'a Stmt) {
         let is_exported = matches!(symbol, Symbol::Constant(_) | Symbol::Variable(_));
         let is_cleanup_generator = self.is_cleanup_generator(&symbol);
-        if let Some(Symbol::Variable(variable)) = self.get_scope().symbols.insert(name, symbol)
+        if let Some(Symbol::Variable(variable)) = self.get_scope().symbols.insert(name, symbol.clone())
             && let Some(index) = self.get_file_index().filter(|_| is_exported)
             && (self.units[index].is_circular || self.aliased_variables.contains_key(&variable))
         {
             self.get_variable(variable).is_cleanup_generator = is_cleanup_generator;
             self.units[index].exported_variables.insert(name, (variable, statement));
+            self.exported_symbols.insert(variable, symbol);
         }
     }
 
@@ -317,25 +345,6 @@ impl<'a> Lowerer<'a> {
             return None;
         }
         self.lower_expression(expression).ok()?.as_constant().cloned()
-    }
-
-    /// An unassigned global falls back to the builtin of the same name, as in `max = max(limits)`.
-    fn initialize_shadowed_builtins(&mut self, index: usize) -> Vec<Statement> {
-        let mut symbols = self.get_scope().symbols.clone();
-        symbols.retain(|name, _| !self.units[index].final_names.contains(name));
-        let initializations = symbols.into_iter().filter_map(|(name, symbol)| match symbol {
-            Symbol::Variable(variable) if !self.get_variable(variable).is_stable() => {
-                self.assign_builtin(variable, name)
-            }
-            _ => None,
-        });
-        initializations.collect()
-    }
-
-    /// Returns the statement that assigns the builtin `name`, if there is one, to `variable`.
-    pub(super) fn assign_builtin(&mut self, variable: VariableId, name: &str) -> Option<Statement> {
-        let builtin = Self::convert_symbol(self.link_builtin(name)?, TextRange::default()).ok()?;
-        Some(Statement::assign(variable, builtin.at_line(0)))
     }
 
     fn find_main(&self) -> Option<&'a StmtFunctionDef> {

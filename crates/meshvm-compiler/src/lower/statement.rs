@@ -64,11 +64,14 @@ impl<'a> Lowerer<'a> {
                 output.push(Statement::assign(self.resolve_target(&name.id, name)?, outer_value));
                 return self.try_lower_statement(statement, output);
             }
-            Stmt::AugAssign(assignment) => StatementKind::Augment {
-                target: self.lower_target(&assignment.target)?,
-                operator: convert_operator(assignment.op, assignment)?,
-                value: self.lower_expression(&assignment.value)?,
-            },
+            Stmt::AugAssign(assignment) => {
+                let target = self.lower_target(&assignment.target)?;
+                if let Target::Variable(variable) = target {
+                    output.extend(self.check_augmented_global(&assignment.target, variable)?);
+                }
+                let operator = convert_operator(assignment.op, assignment)?;
+                StatementKind::Augment { target, operator, value: self.lower_expression(&assignment.value)? }
+            }
             Stmt::If(block) if is_type_checking_block(statement) => {
                 self.check_type_checking_flag(&block.test)?;
                 Statement::run_if(Constant::Bool(false).at_line(line), Vec::new()).kind
@@ -140,7 +143,8 @@ impl<'a> Lowerer<'a> {
     }
 
     fn check_type_checking_flag(&mut self, flag: &'a Expr) -> Result<()> {
-        if matches!(self.resolve_path(flag)?, Some(Symbol::Constant(Constant::Bool(false)) | Symbol::Invalid)) {
+        let symbol = self.resolve_path(flag)?.map(|symbol| self.get_final_symbol(symbol));
+        if matches!(symbol, Some(Symbol::Constant(Constant::Bool(false)) | Symbol::Invalid)) {
             return Ok(());
         }
         Err(Refusal::unsupported(
@@ -182,16 +186,10 @@ impl<'a> Lowerer<'a> {
             }
             let line = self.find_line(expression);
             let target = self.lower_target(expression)?;
-            let mut restoration = None;
             if let Target::Variable(id) = target {
-                let variable = self.get_variable(id);
-                variable.is_deleted = true;
-                // Deleting a global uncovers the builtin of the same name.
-                let global_name = variable.owner.is_none().then(|| variable.name.clone());
-                restoration = global_name.and_then(|name| self.assign_builtin(id, &name));
+                self.get_variable(id).is_deleted = true;
             }
             output.push(StatementKind::Delete(target).at_line(line));
-            output.extend(restoration);
         }
         Ok(())
     }

@@ -8,8 +8,10 @@ use ruff_python_ast::Alias;
 
 use super::Lowerer;
 use super::scope::Symbol;
-use crate::files::Reassignments;
+use super::unit::Origin;
+use crate::files::{Reassignments, list_module_chain};
 use crate::ir::{Constant, Expression, ExpressionKind, Statement, StatementKind, VariableId};
+use crate::source::{Refusal, Result};
 
 /// A value that no program can name.
 fn get_marker(line: u32) -> Expression {
@@ -65,19 +67,46 @@ impl Lowerer<'_> {
         .at_line(line)
     }
 
-    /// Returns the check that follows `import package.module as alias`, if the compiler has chosen the module.
-    pub(super) fn check_submodule_alias(&mut self, alias: &Alias, symbol: &Symbol, line: u32) -> Option<Statement> {
-        let (Symbol::Module(_), Some(_)) = (symbol, &alias.asname) else { return None };
-        let variable = self.find_submodule_variable(&alias.name)?;
-        let (package, name) = alias.name.rsplit_once('.')?;
-        let message =
-            format!("`{}` is a variable here, not the module; write `from {package} import {name}`", alias.name);
-        let mut body = vec![Statement::evaluate(build_refusal(message, line))];
-        // Until its first assignment, a global can hold the builtin of its name.
-        let builtin = self.link_builtin(name).and_then(|symbol| Self::convert_symbol(symbol, alias.range).ok());
-        for value in builtin.map(|builtin| builtin.at_line(line)).into_iter().chain([get_marker(line)]) {
-            body = vec![Statement::run_if(variable.read_at(line).compare_with(CompareOperator::IsNot, value), body)];
+    /// Returns the checks that follow `import package.module as alias`, for each part of that name for which the compiler has
+    /// chosen the module.
+    pub(super) fn check_submodule_alias(
+        &mut self,
+        alias: &Alias,
+        symbol: &Symbol,
+        line: u32,
+    ) -> Result<Vec<Statement>> {
+        let Some((package, name)) = alias.name.rsplit_once('.').filter(|_| alias.asname.is_some()) else {
+            return Ok(Vec::new());
+        };
+        let mut checks = Vec::new();
+        for module in list_module_chain(package) {
+            let message = format!("`{module}` is not that package here; write `from {package} import {name}`");
+            if self.is_bound_to_other_module(module) {
+                return Err(Refusal::new(alias, message));
+            }
+            checks.extend(self.check_submodule_variable(module, message, line));
         }
+        if let Symbol::Module(_) = symbol {
+            let message =
+                format!("`{}` is a variable here, not the module; write `from {package} import {name}`", alias.name);
+            checks.extend(self.check_submodule_variable(&alias.name, message, line));
+        }
+        Ok(checks)
+    }
+
+    /// Whether the package of `module` imports another module under its name.
+    fn is_bound_to_other_module(&mut self, module: &str) -> bool {
+        let Some((package, name)) = module.rsplit_once('.') else { return false };
+        let symbol = (self.find_file(package))
+            .and_then(|index| self.enter_unit(Origin::File(index), |lowerer| lowerer.find_symbol(name).cloned()));
+        matches!(symbol, Some(Symbol::Module(other)) if *other != *module)
+    }
+
+    /// Returns the statement that refuses with `message` if a variable has replaced `module` in its package.
+    fn check_submodule_variable(&mut self, module: &str, message: String, line: u32) -> Option<Statement> {
+        let variable = self.find_submodule_variable(module)?;
+        let is_replaced = variable.read_at(line).compare_with(CompareOperator::IsNot, get_marker(line));
+        let body = vec![Statement::run_if(is_replaced, vec![Statement::evaluate(build_refusal(message, line))])];
         // The variable can be unassigned during the import of the module, which CPython then binds too.
         let exception = self.create_temporary("exception");
         Some(StatementKind::Try { body, exception, handler: Vec::new(), otherwise: Vec::new() }.at_line(line))

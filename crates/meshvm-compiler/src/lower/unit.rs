@@ -35,7 +35,9 @@ pub(super) struct Unit<'a> {
     pub(super) interruptible_offset: Option<TextSize>,
     /// For each module that a function may use before the top level has bound it, a variable that is unassigned until then.
     pub(super) import_flags: IndexMap<&'a str, VariableId>,
-    /// The names with one assignment, which precedes every read of this file. They never hold the builtin of their name.
+    /// If a program may read this module as an attribute of its package, a variable that is unassigned until it has run.
+    pub(super) completion_flag: Option<VariableId>,
+    /// The names with one assignment, which precedes every read.
     pub(super) final_names: FxHashSet<&'a str>,
     /// The result of `get_reassignments`, once it is needed.
     pub(super) reassigned_submodules: Option<Reassignments<'a>>,
@@ -63,6 +65,7 @@ impl Unit<'_> {
             exported_variables: IndexMap::new(),
             interruptible_offset: None,
             import_flags: IndexMap::new(),
+            completion_flag: None,
             final_names: FxHashSet::default(),
             reassigned_submodules: None,
             evaluates_annotations: true,

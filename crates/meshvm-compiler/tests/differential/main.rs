@@ -136,6 +136,20 @@ fn random_module_calls_match_cpython() {
 }
 
 #[test]
+fn random_imports_match_cpython_or_are_refused() {
+    let mut cases = reference::generate_cases("generate_imports.py");
+    let generated_count = cases.len();
+    cases.retain(|case| meshvm_compiler::compile_with_modules(&case.source, &case.modules).is_ok());
+    assert!(cases.len() * 2 > generated_count, "only {} of {generated_count} cases compile", cases.len());
+    check_cases_with_refusals(cases, 10);
+}
+
+#[test]
+fn mutation_during_iteration_matches_cpython() {
+    check_cases(reference::generate_cases("generate_mutated_iterations.py"));
+}
+
+#[test]
 fn random_uses_of_the_request_match_cpython() {
     check_cases(reference::generate_cases("generate_request_uses.py"));
 }

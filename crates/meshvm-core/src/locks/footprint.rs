@@ -24,7 +24,7 @@ pub(crate) struct PendingAdds {
     amounts: BTreeMap<String, i64>,
     /// The sum of the absolute amounts. The host keeps it below 2^63.
     pub magnitude: u64,
-    /// The length of the record, which the commit will write.
+    /// An upper bound on the length of the record that the commit will write. Pending adds do not change it.
     pub record_bytes: usize,
 }
 

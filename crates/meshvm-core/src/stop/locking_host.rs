@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 
-use meshvm_document::{find_field, read_int};
+use meshvm_document::{find_field, measure_with_wide_ints, read_int};
 use meshvm_vm::{Host, RECORD_BYTES_MAX, RecordVisitor};
 use rangemap::RangeSet;
 
@@ -15,7 +15,7 @@ use super::panics::enter_vm;
 use crate::locks::{Access, FOOTPRINT_BYTES_MAX, Footprint, KeyRange, LockTable, Owner};
 use crate::store::{Key, keys};
 
-/// A larger record takes the exclusive lock for `add`, because longer ints could push it past its limit.
+/// A larger record takes the exclusive lock for `add`. Its ints count at their widest, since pending adds change them.
 const SHARED_RECORD_BYTES_MAX: usize = RECORD_BYTES_MAX / 8;
 
 /// Beyond this, a plain stop on a worker counts as having read its whole partition.
@@ -140,8 +140,8 @@ impl LockingHost<'_, '_> {
         }
         let mut committed = None;
         self.records.get(key, &mut |document| {
-            let value =
-                find_field(document, field).ok().flatten().filter(|_| document.len() <= SHARED_RECORD_BYTES_MAX);
+            let is_small = |_: &_| measure_with_wide_ints(document) <= SHARED_RECORD_BYTES_MAX;
+            let value = find_field(document, field).ok().flatten().filter(is_small);
             committed = value.and_then(|value| read_int(value).ok());
         });
         let Some(committed) = committed else { return false };
@@ -220,7 +220,7 @@ impl Host for LockingHost<'_, '_> {
         let table_key = self.create_key(key.as_bytes());
         let adds = self.tracker.footprint.adds.entry(table_key).or_default();
         adds.add(field, amount);
-        adds.record_bytes = value.len();
+        adds.record_bytes = measure_with_wide_ints(value);
     }
 }
 

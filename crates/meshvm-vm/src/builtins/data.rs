@@ -1,6 +1,6 @@
 //! The functions that access the records of the current partition, and `print`.
 
-use meshvm_document::KeyOffsets;
+use meshvm_document::{KeyOffsets, measure_with_wide_ints};
 
 use super::counter::add_to_counter;
 use crate::bytecode::Conversion;
@@ -343,7 +343,9 @@ fn add_to_field(
 }
 
 fn finish_add(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, amount: i64) -> Result<Value> {
-    stop.count_writes(1, stop.key_buffer.len() + stop.document_buffer.len())?;
+    let document = &stop.document_buffer;
+    let document_bytes = if heap.symbols.is_atomic { measure_with_wide_ints(document) } else { document.len() };
+    stop.count_writes(1, stop.key_buffer.len() + document_bytes)?;
     heap.invalidate_write_back(&stop.key_buffer);
     host.finish_add(&stop.key_buffer, &stop.field_buffer, amount, &stop.document_buffer);
     Ok(Value::NONE)

@@ -1,6 +1,7 @@
 //! Reading, assigning and deleting the attributes of any value, in a module with the class runtime.
 
 use super::lookup::Member;
+use super::slots::SLOT;
 use super::{Call, Hook, INSTANCE_ATTRIBUTES_FIELD};
 use crate::fault::{Fault, Result, exception, new_corruption_error, unsupported};
 use crate::heap::Heap;
@@ -99,6 +100,7 @@ fn find_instance_attribute(heap: &mut Heap, object: Value, name: Value) -> Resul
     let class = REGISTRY.get_type(heap, object);
     let member = heap.find_member(class, Value::NONE, name)?;
     let is_data_descriptor = match member {
+        Some(Member::Defined(SLOT)) => true,
         Some(Member::Defined(value)) if value.has_tag(Kind::Instance) => {
             heap.find_special(value, "__get__")?.is_some() && heap.has_any_special(value, &["__set__", "__delete__"])?
         }
@@ -141,6 +143,10 @@ fn bind_member(
     class: Value,
 ) -> Result<Option<Binding>> {
     let function = match member {
+        Member::Defined(SLOT) => {
+            let value = instance.map_or(Ok(None), |instance| heap.find_slot(instance, name))?;
+            return Ok(value.map(|value| (value, None)));
+        }
         Member::Builtin(native) if native.has_tag(Kind::Builtin) => return bind_native(heap, native, instance, class),
         Member::Defined(value) if !heap.symbols.runtime.is_method(value) => {
             return match heap.find_special(value, "__get__")? {
@@ -185,7 +191,7 @@ fn compute_class_attribute(heap: &mut Heap, class: Value, name: Value) -> Result
         b"__dict__" if is_defined => {
             let namespace = heap.new_table(Kind::Dict, 0)?;
             for &[key, value] in heap.collect_items(heap.read_class(class)?.members)?.as_chunks().0 {
-                if !heap.get_bytes(key)?.starts_with(b"<") {
+                if !heap.get_bytes(key)?.starts_with(b"<") && value != SLOT {
                     heap.set_dict_item(namespace, key, value)?;
                 }
             }
@@ -239,7 +245,8 @@ pub(crate) fn set_attribute(heap: &mut Heap, object: Value, name: Value, value: 
 /// What `object.__setattr__` and `object.__delattr__` do.
 pub(super) fn store_attribute(heap: &mut Heap, object: Value, name: Value, value: Option<Value>) -> Result<()> {
     heap.charge(4)?;
-    if let Some(Member::Defined(descriptor)) = heap.find_member(REGISTRY.get_type(heap, object), Value::NONE, name)?
+    let member = heap.find_member(REGISTRY.get_type(heap, object), Value::NONE, name)?;
+    if let Some(Member::Defined(descriptor)) = member
         && heap.has_any_special(descriptor, &["__set__", "__delete__"])?
     {
         let method_name = if value.is_some() { "__set__" } else { "__delete__" };
@@ -269,7 +276,9 @@ pub(super) fn store_attribute(heap: &mut Heap, object: Value, name: Value, value
     }
     let slots = heap.find_special(object, "<slots>")?.filter(|slots| *slots != Value::NONE);
     let is_allowed = slots.map_or(Ok(true), |slots| heap.contains(slots, name))?;
-    match (heap.open_attributes(object)?.filter(|_| is_allowed), value) {
+    let is_separate = matches!(member, Some(Member::Defined(SLOT)));
+    let attributes = if is_separate { heap.open_slots(object)? } else { heap.open_attributes(object)? };
+    match (attributes.filter(|_| is_allowed), value) {
         (Some(attributes), Some(value)) => heap.set_dict_item(attributes, name, value),
         (Some(attributes), None) if heap.remove_dict_item(attributes, name)?.is_some() => Ok(()),
         (None, _) if matches!(object.kind(), Kind::Function | Kind::Closure | Kind::ExceptionClass) => {

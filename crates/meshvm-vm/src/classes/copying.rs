@@ -10,6 +10,10 @@ use crate::value::{Block, Kind, Value};
 fn duplicate_value(heap: &mut Heap, value: Value) -> Result<Option<Value>> {
     Ok(Some(match value.kind() {
         Kind::List => crate::builtins::copy_sequence(heap, Kind::List, value)?,
+        Kind::Dict if heap.is_ordered_dict(value)? => {
+            let copy = heap.copy_table(Kind::Dict, value)?;
+            heap.mark_ordered(copy).map(|()| copy)?
+        }
         Kind::Dict | Kind::Set | Kind::FrozenSet => heap.copy_table(value.kind(), value)?,
         Kind::Instance if heap.find_special(value, "<immutable>")?.is_some() => return Ok(None),
         // Of the library's objects, only `object()` has an identity.

@@ -5,6 +5,7 @@
 //!
 //! An instance is `[class, hash, attributes]`, where `attributes` is a dict. If the class derives from a builtin type
 //! such as `dict` or `str`, a value of that type follows. An instance of an exception class is an ordinary exception.
+//! Either can have a further field for its slots; see `slots.rs`.
 //!
 //! An *object* is a value whose type is such a class. The VM decides when an operation on one needs a special method.
 //! The rules for calling these are Python code in the compiler's library, the *class runtime*.
@@ -17,6 +18,7 @@ mod natives;
 mod protocols;
 mod runtime;
 mod shortcuts;
+mod slots;
 
 pub(crate) use attributes::{find_attribute, get_attribute, set_attribute};
 pub(crate) use callback::{Call, Replies};
@@ -80,8 +82,12 @@ impl Heap {
     #[inline]
     pub(crate) fn unwrap_instance(&self, value: Value) -> Value {
         let fields =
-            (value.has_tag(Kind::Instance) && value.to_block().length == 4).then(|| self.try_read_fields(value));
-        fields.flatten().map(|[_, _, _, wrapped]| wrapped).filter(|wrapped| !self.is_object(*wrapped)).unwrap_or(value)
+            (value.has_tag(Kind::Instance) && value.to_block().length >= 4).then(|| self.try_read_fields(value));
+        fields
+            .flatten()
+            .and_then(|[_, _, _, wrapped]| wrapped.to_option())
+            .filter(|wrapped| !self.is_object(*wrapped))
+            .unwrap_or(value)
     }
 
     /// A hash for a new class or instance. It need not be unique, only the same in every run.
@@ -94,7 +100,7 @@ impl Heap {
         let capacity = if wrapped.is_some() { 0 } else { ATTRIBUTE_CAPACITY };
         let fields =
             [class, self.choose_identity_hash(), self.new_table(Kind::Dict, capacity)?, wrapped.unwrap_or(Value::NONE)];
-        self.new_object(Kind::Instance, &fields[..3 + usize::from(wrapped.is_some())])
+        self.new_object_with_slots(Kind::Instance, &fields[..3 + usize::from(wrapped.is_some())])
     }
 
     /// Whether a class, an instance, or the receiver of `super()` derives from a builtin type other than `object`.

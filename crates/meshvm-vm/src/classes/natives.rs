@@ -3,6 +3,7 @@
 use super::attributes::store_attribute;
 use super::copying::{copy_graph, copy_value};
 use super::lookup::Member;
+use super::slots::SLOT;
 use super::{HASH_FIELD, get_attribute, set_attribute};
 use crate::bytecode::BinaryOperator;
 use crate::fault::{Fault, Result, exception, new_corruption_error, unsupported};
@@ -34,6 +35,16 @@ pub(crate) const NATIVES: &[Native] = &[
     Native::new("_native.is_method", "member, /", |heap, &[member, ..]| {
         Ok(Value::from_bool(heap.symbols.runtime.is_method(member)))
     }),
+    Native::new("_native.SLOT", "", |_, _| Ok(SLOT)),
+    Native::new("_native.new_ordered_dict", "", |heap, _| {
+        let dict = heap.new_table(Kind::Dict, 0)?;
+        heap.mark_ordered(dict).map(|()| dict)
+    }),
+    Native::new("_native.move_entry", "dict, key, is_last, /", |heap, &[dict, key, is_last, ..]| {
+        let is_found = heap.move_entry(dict, key, is_last == Value::TRUE)?;
+        if is_found { Ok(Value::NONE) } else { Err(heap.raise(ExceptionClass::KeyError, &[key])) }
+    }),
+    // Only stored modules before revision 3 of the class runtime call it.
     Native::new("_native.move_to_front", "dict, key, /", |heap, &[dict, key, ..]| {
         let value = heap.remove_dict_item(dict, key)?.ok_or_else(|| heap.raise(ExceptionClass::KeyError, &[key]))?;
         heap.prepend_entry(dict, key, value).map(|()| Value::NONE)

@@ -60,6 +60,8 @@ pub(crate) struct Runtime {
     /// Whether the runtime registers `revision:2`. Programs that were compiled without it keep their hashes, which their
     /// states hold, and are converted to JSON without their overridden methods.
     pub has_revision_2: bool,
+    /// Whether it registers `revision:3`, which marks the dict of an `OrderedDict` and keeps slots out of `__dict__`.
+    pub has_revision_3: bool,
     /// The function of each hook; empty if the module has no class runtime.
     hooks: Vec<Value>,
     /// What replaces a builtin that fails on an object, or would call its special methods. Registered as `overload:name`.
@@ -88,6 +90,7 @@ impl Runtime {
         };
         let mut runtime = Self {
             has_revision_2,
+            has_revision_3: find_hook(&"revision:3").is_some(),
             hooks,
             builtin_flags: program.functions.iter().map(is_builtin).collect(),
             ..Self::default()

@@ -2,6 +2,7 @@
 //! returns `None`, without an effect, in any other case.
 
 use super::lookup::Member;
+use super::slots::SLOT;
 use crate::fault::Result;
 use crate::heap::Heap;
 use crate::value::{Kind, Value};
@@ -23,7 +24,7 @@ impl Heap {
     pub(crate) fn try_get_attribute(&mut self, instance: Value, name: Value) -> Result<Option<Value>> {
         let Some((class, attributes)) = self.split_instance(instance) else { return Ok(None) };
         match self.find_member(class, Value::NONE, name)? {
-            Some(Member::Defined(member)) if member.has_tag(Kind::Instance) => Ok(None),
+            Some(Member::Defined(member)) if member.has_tag(Kind::Instance) || member == SLOT => Ok(None),
             _ if let Some(Some(offset)) = self.locate_field(attributes, name) => {
                 self.charge(2).and_then(|()| self.load(offset)).map(Some)
             }
@@ -60,7 +61,7 @@ impl Heap {
     #[cold]
     fn is_plain_assignment(&self, class: Value, name: Value) -> Result<bool> {
         Ok(!self.get_bytes(name)?.starts_with(b"__")
-            && !matches!(self.find_member(class, Value::NONE, name)?, Some(Member::Defined(member)) if self.is_object(member))
+            && !matches!(self.find_member(class, Value::NONE, name)?, Some(Member::Defined(member)) if self.is_object(member) || member == SLOT)
             && self.find_defined_member(class, "__setattr__")?.is_none()
             && self.find_defined_member(class, "<slots>")?.is_none_or(|slots| slots == Value::NONE))
     }

@@ -58,7 +58,6 @@ const CODE_EXPANSION_FACTOR: usize = 8;
 pub struct Module {
     hash: [u8; 32],
     code_bytes: usize,
-    is_atomic: bool,
     pub(crate) functions: Vec<Function>,
     pub(crate) constants: Vec<Value>,
     /// The objects that `constants` and `snapshot` refer to: the first words of every heap.
@@ -188,7 +187,6 @@ impl Module {
         Ok(Self {
             hash: Self::compute_hash(bytes),
             code_bytes: CODE_EXPANSION_FACTOR * (bytes.len() - snapshot_bytes.len()),
-            is_atomic: program.is_atomic,
             functions,
             attributes: program.constants.iter().map(get_attributes).collect(),
             texts: program.constants.iter().map(|constant| ConstantText::new(constant).unwrap_or_default()).collect(),
@@ -201,6 +199,7 @@ impl Module {
             fallbacks: program.fallbacks.iter().filter_map(find_fallback).collect(),
             symbols: Arc::new(Symbols {
                 function_names,
+                is_atomic: program.is_atomic,
                 exception_classes: pool.exception_classes,
                 runtime,
                 can_put,
@@ -255,7 +254,7 @@ impl Module {
 
     /// Whether `main` is decorated with `@atomic`.
     pub fn is_atomic(&self) -> bool {
-        self.is_atomic
+        self.symbols.is_atomic
     }
 }
 

@@ -18,7 +18,10 @@ pub(crate) const LINEAR_SEARCH_CAPACITY_MAX: usize = 12;
 /// The width of each of the two counts, and of the entry number in a bucket. A bucket's other 8 bits are hash bits.
 const COUNT_BITS: u32 = 24;
 const COUNT_MASK: usize = (1 << COUNT_BITS) - 1;
-const MODIFICATION_COUNT_MASK: usize = (1 << 14) - 1;
+const MODIFICATION_COUNT_MASK: usize = (1 << 13) - 1;
+/// The bit above the modification count. It marks the dict of an `OrderedDict`, whose last used entry is never a removed
+/// one. In a module before revision 3 of the class runtime it has no meaning.
+const ORDERED_FLAG: usize = (MODIFICATION_COUNT_MASK + 1) << (2 * COUNT_BITS);
 pub(crate) const FIELD_NAME_BYTES_MAX: usize = 64;
 const BUCKET_BYTES: usize = 4;
 const SEARCH_GAS: usize = 2;
@@ -171,7 +174,19 @@ impl Heap {
         let previous = self.read_fields::<1>(dict)?[COUNTS_FIELD].to_small_int().unwrap_or_default() as usize;
         let modification_count = ((previous >> (2 * COUNT_BITS)) + 1) & MODIFICATION_COUNT_MASK;
         let counts = (modification_count << COUNT_BITS | used_count) << COUNT_BITS | length;
-        self.store_field(dict, COUNTS_FIELD, Value::from_usize(counts))
+        self.store_field(dict, COUNTS_FIELD, Value::from_usize(counts | (previous & ORDERED_FLAG)))
+    }
+
+    /// Marks `dict`, which has no removed entry, as that of an `OrderedDict`.
+    pub(crate) fn mark_ordered(&mut self, dict: Value) -> Result<()> {
+        let counts = self.get_dict_version(dict)?.to_small_int().unwrap_or_default() as usize;
+        self.store_field(dict, COUNTS_FIELD, Value::from_usize(counts | ORDERED_FLAG))
+    }
+
+    /// Whether `dict`, or the dict of that view, belongs to an `OrderedDict`.
+    pub(crate) fn is_ordered_dict(&self, dict: Value) -> Result<bool> {
+        let counts = self.read_fields::<1>(dict)?[COUNTS_FIELD].to_small_int().unwrap_or_default() as usize;
+        Ok(counts & ORDERED_FLAG != 0 && self.symbols.runtime.has_revision_3)
     }
 
     pub(crate) fn get_dict_length(&self, dict: Value) -> Result<usize> {
@@ -534,16 +549,26 @@ impl Heap {
     /// Removes `key`, and returns its value.
     pub(crate) fn remove_dict_item(&mut self, dict: Value, key: Value) -> Result<Option<Value>> {
         let table = self.get_table(dict)?;
-        let Some(offset) = self.find_entry(table, key, 0)? else { return Ok(None) };
+        self.find_entry(table, key, 0)?.map(|offset| self.remove_entry(dict, table, offset)).transpose()
+    }
+
+    /// Removes the entry at the heap offset `offset`, and returns its value.
+    fn remove_entry(&mut self, dict: Value, table: Table, offset: usize) -> Result<Value> {
         let value = self.load(offset + 1)?;
         self.store(offset, Value::UNBOUND)?;
         self.store(offset + 1, Value::ZERO)?;
         self.count_removal(dict, table, table.used_count)?;
         self.count_leading_removals(table)?;
-        Ok(Some(value))
+        Ok(value)
     }
 
-    fn count_removal(&mut self, dict: Value, table: Table, used_count: usize) -> Result<()> {
+    fn count_removal(&mut self, dict: Value, table: Table, mut used_count: usize) -> Result<()> {
+        if self.is_ordered_dict(dict)? {
+            let entries = self.read(Block { length: 2 * used_count, ..table.entries })?.as_chunks().0;
+            let trailing_count = entries.iter().rev().take_while(|[key, _]| *key == Value::UNBOUND).count();
+            self.charge(trailing_count)?;
+            used_count -= trailing_count;
+        }
         if table.length == 1 {
             self.remove_indirect_origins(dict)?;
         }
@@ -560,6 +585,18 @@ impl Heap {
         self.charge(added_count)?;
         let count = known_count.to_usize() + added_count;
         self.store(table.entries.offset + 1, Value::from_usize(count)).map(|()| count)
+    }
+
+    /// Makes `key` the last or the first key of the ordered `dict`. Returns false if it is missing.
+    pub(crate) fn move_entry(&mut self, dict: Value, key: Value, is_last: bool) -> Result<bool> {
+        let table = self.get_table(dict)?;
+        let Some(offset) = self.find_entry(table, key, 0)? else { return Ok(false) };
+        let end_index = if is_last { table.used_count - 1 } else { self.count_leading_removals(table)? };
+        if offset != table.entries.offset + 2 * end_index {
+            let (key, value) = (self.load(offset)?, self.remove_entry(dict, table, offset)?);
+            if is_last { self.insert_entry(dict, key, value, true) } else { self.prepend_entry(dict, key, value) }?;
+        }
+        Ok(true)
     }
 
     /// Inserts `key`, which has just been removed, before all other keys, in amortized constant time.

@@ -136,7 +136,7 @@ impl Heap {
 
     pub(crate) fn new_exception(&mut self, class: Value, arguments: &[Value]) -> Result<Value> {
         let arguments = self.new_tuple(arguments)?;
-        self.new_object(
+        self.new_object_with_slots(
             Kind::Exception,
             &[class, arguments, Value::NONE, Value::NONE][..3 + usize::from(self.has_classes())],
         )

@@ -1,7 +1,7 @@
 use meshvm_vm::{Budget, Status, Step};
 
 use crate::new_runner;
-use crate::support::{format_result, parse_json};
+use crate::support::{Runner, format_result, parse_json};
 
 #[test]
 fn gas_exhaustion_is_not_caught_and_runs_no_finally() {
@@ -159,9 +159,10 @@ fn gas_of_add_does_not_depend_on_the_ints_of_its_record() {
 }
 
 #[test]
-#[should_panic(expected = "the ints decide whether the stop exceeds its limit")]
-fn write_limit_does_not_depend_on_the_ints_of_a_record() {
-    let mut runner = new_runner("hop('a')\n    for _ in range(64): add('key', 'count', 1)");
+fn write_limit_of_an_atomic_program_does_not_depend_on_the_ints_of_a_record() {
+    let mut runner = Runner::new(
+        "from meshvm import add, atomic, hop\n@atomic\ndef main(_):\n hop('a')\n for _ in range(64): add('key', 'count', 1)",
+    );
     let statuses = [0_i64, 1 << 32].map(|value| {
         let record = parse_json(&format!(r#"{{"count": {value}, "text": "{}"}}"#, "x".repeat((256 << 10) - 56)));
         runner.partitions.entry("a".to_owned()).or_default().insert("key".to_owned(), record.to_vec());

@@ -96,7 +96,6 @@ fn unassigned_variable_that_hides_a_submodule_raises_no_import_error() {
 }
 
 #[test]
-#[should_panic(expected = "the module was bound")]
 fn alias_cannot_pass_through_a_package_that_a_variable_has_replaced() {
     let modules = [
         ("shop/__init__.py", "from .util import util"),
@@ -104,7 +103,7 @@ fn alias_cannot_pass_through_a_package_that_a_variable_has_replaced() {
         ("shop/util/text.py", ""),
     ];
     let outcome = Runner::with_modules("import shop.util.text as text\ndef main(request): pass", &modules).run("null");
-    assert!(outcome.error.is_some(), "the module was bound");
+    assert!(format_result(&outcome).starts_with("UnsupportedError: `shop.util` is not that package here"));
 }
 
 #[test]
@@ -127,7 +126,6 @@ fn loop_closes_the_generator_of_a_package_whose_module_has_an_alias() {
 }
 
 #[test]
-#[should_panic(expected = "the class was bound")]
 fn early_import_from_a_package_is_not_the_class_that_replaces_its_submodule() {
     let modules = [
         ("shop/__init__.py", "import shop.api\nfrom .settings import settings"),
@@ -135,17 +133,21 @@ fn early_import_from_a_package_is_not_the_class_that_replaces_its_submodule() {
         ("shop/api.py", "from . import settings\ndef get_timeout(): return settings.timeout"),
     ];
     let outcome = Runner::with_modules("import shop\ndef main(_): return shop.api.get_timeout()", &modules).run("null");
-    assert_ne!(format_result(&outcome), "30", "the class was bound");
+    assert!(format_result(&outcome).starts_with("UnsupportedError: `shop.settings` is unassigned"));
 }
 
 #[test]
-#[should_panic(expected = "has no member")]
-fn alias_in_a_function_that_runs_after_the_assignment_is_the_variable() {
+fn alias_in_a_function_that_may_run_before_the_assignment_is_refused() {
     let modules = [
         ("shop/__init__.py", "from .api import get_timeout\nfrom .settings import settings"),
         ("shop/settings.py", "class settings:\n    timeout = 30"),
         ("shop/api.py", "def get_timeout():\n    import shop.settings as settings\n    return settings.timeout"),
     ];
-    let outcome = Runner::with_modules("import shop\ndef main(_): return shop.get_timeout()", &modules).run("null");
+    let source = "import shop\ndef main(_): return shop.get_timeout()";
+    let files = modules.map(|(path, text)| (path.to_owned(), text.to_owned())).into();
+    let errors = meshvm_compiler::compile_with_modules(source, &files).unwrap_err();
+    assert_eq!(errors.get_first().message, "the module `shop.settings` has no member `timeout`");
+    let api = modules[2].1.replace("import shop.settings as settings", "from shop import settings");
+    let outcome = Runner::with_modules(source, &[modules[0], modules[1], ("shop/api.py", &api)]).run("null");
     assert_eq!(format_result(&outcome), "30");
 }

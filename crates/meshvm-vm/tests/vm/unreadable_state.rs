@@ -108,8 +108,7 @@ fn table_that_main_imports_does_not_travel() {
 }
 
 #[test]
-#[should_panic(expected = "the state holds the table")]
-fn table_that_another_function_imports_does_not_travel() {
+fn table_that_another_function_imports_counts_toward_the_state() {
     let source = "
 def get_zone(code):
     from zones import ZONES
@@ -117,7 +116,7 @@ def get_zone(code):
 def main(request):
     hop(str(get_zone(1)))
     return get_zone(9)";
-    assert!(measure_state_with_imported_table(source) < 10_000, "the state holds the table");
+    assert!(measure_state_with_imported_table(source) > 10_000);
 }
 
 #[test]

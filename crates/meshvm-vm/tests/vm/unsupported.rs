@@ -73,9 +73,8 @@ fn special_method_that_is_passed_as_a_value_rejects_another_type() {
 }
 
 #[test]
-#[should_panic(expected = "the receiver was accepted")]
 fn special_method_of_a_computed_type_rejects_another_type() {
-    assert!(evaluate("return type('').__len__([1])").contains("Error"), "the receiver was accepted");
+    assert!(evaluate("return type('').__len__([1])").starts_with("TypeError"), "the receiver was accepted");
 }
 
 #[test]
@@ -101,7 +100,6 @@ fn defaultdict_stores_its_factory_without_the_setattr_of_a_subclass() {
 }
 
 #[test]
-#[should_panic(expected = "the slot was visible")]
 fn vars_omits_the_slots_of_a_base_class() {
     let result = evaluate(&join_statements(&[
         "class Entity: __slots__ = 'is_dirty'",
@@ -110,7 +108,7 @@ fn vars_omits_the_slots_of_a_base_class() {
         "parcel.is_dirty = True",
         "return vars(parcel)",
     ]));
-    assert!(result == "{}" || result.starts_with("UnsupportedError"), "the slot was visible");
+    assert_eq!(result, "{}");
 }
 
 #[test]
@@ -120,12 +118,15 @@ fn memo_of_deepcopy_stays_empty_for_an_immutable_value() {
     assert!(result == "0" || result.starts_with("UnsupportedError"), "the memo has other keys: {result}");
 }
 
+/// Its keys are unspecified.
 #[test]
-#[should_panic(expected = "the memo has other keys")]
-fn memo_of_deepcopy_has_a_key_for_each_copied_list() {
-    let result =
-        evaluate(&join_statements(&["import copy", "memo = {}", "copy.deepcopy([[]], memo)", "return len(memo)"]));
-    assert!(result == "3" || result.starts_with("UnsupportedError"), "the memo has other keys: {result}");
+fn memo_of_deepcopy_keeps_the_copies_of_an_earlier_call() {
+    let result = evaluate(&join_statements(&[
+        "import copy",
+        "memo, row = {}, []",
+        "return copy.deepcopy([row], memo)[0] is copy.deepcopy(row, memo) is not row",
+    ]));
+    assert_eq!(result, "true");
 }
 
 #[test]
@@ -195,11 +196,10 @@ fn function_that_a_circular_import_calls_cannot_read_a_later_name() {
 }
 
 #[test]
-#[should_panic(expected = "the constant was visible")]
 fn submodule_cannot_read_a_constant_of_its_package_before_its_assignment() {
     let modules = [("shop/__init__.py", "import shop.api\nRATE = 1"), ("shop/api.py", "import shop\nCOPY = shop.RATE")];
     let outcome = Runner::with_modules("import shop\ndef main(request): pass", &modules).run("null");
-    assert!(outcome.error.is_some(), "the constant was visible");
+    assert_eq!(format_result(&outcome), "AttributeError: module 'shop' has no attribute 'RATE'");
 }
 
 #[test]
@@ -207,9 +207,7 @@ fn circular_import_catches_the_error_of_an_unassigned_name() {
     let generator = format!("def RATE{CLEANUP_GENERATOR}");
     for definition in ["RATE = 1", "def RATE(): pass", "class RATE: pass", "from math import pi as RATE", &generator] {
         let source = format!("import b\n{definition}");
-        let mut reads = vec![("from a import RATE", "ImportError")];
-        reads.extend((definition != generator).then_some(("RATE = a.RATE", "AttributeError")));
-        for (read, class) in reads {
+        for (read, class) in [("from a import RATE", "ImportError"), ("RATE = a.RATE", "AttributeError")] {
             let reader = format!("import a\ntry:\n    {read}\nexcept {class}:\n    RATE = 3");
             let modules = [("a.py", source.as_str()), ("b.py", &reader)];
             let outcome = Runner::with_modules("import a, b\ndef main(_): return b.RATE", &modules).run("null");
@@ -319,11 +317,10 @@ fn unassigned_member_with_the_name_of_a_builtin_is_not_that_builtin() {
 }
 
 #[test]
-#[should_panic(expected = "the builtin was imported")]
 fn member_that_a_branch_assigns_is_not_the_builtin_of_its_name() {
     let modules = [("a.py", "if not __name__:\n    round = 3")];
     let outcome = Runner::with_modules("from a import round\ndef main(_): pass", &modules).run("null");
-    assert!(outcome.error.is_some(), "the builtin was imported");
+    assert_eq!(format_result(&outcome), "ImportError: cannot import name 'round' from 'a'");
 }
 
 #[test]
@@ -357,7 +354,6 @@ fn module_below_a_cycle_keeps_its_constants() {
 }
 
 #[test]
-#[should_panic(expected = "a generator was left")]
 fn loop_closes_a_generator_whose_default_is_a_constant_of_its_cycle() {
     let reader = "from config import LIMIT\ndef read_rows(limit=LIMIT):\n    try:\n        yield limit\n    finally:\n        pass";
     let modules = [("reader.py", reader), ("config.py", "LIMIT = 7\ndef load():\n    import reader")];
@@ -374,4 +370,23 @@ fn method_that_is_passed_as_a_value_keeps_its_identity_in_enums_and_bool() {
         "return Tariff.EXPRESS.value, bool.__hash__ is int.__hash__, bool.__repr__ is int.__repr__",
     ]));
     assert_eq!(result, r#"[{"rate":3},true,false]"#);
+}
+
+#[test]
+fn cycle_of_imports_keeps_type_aliases_and_type_checking() {
+    let exporter = "from collections import Counter as Tally\nfrom typing import TYPE_CHECKING\nimport b";
+    let reader = "import a\nfrom a import TYPE_CHECKING, Tally\nCounts = Tally[str]\n\
+                  if TYPE_CHECKING:\n    import pandas\nif a.TYPE_CHECKING:\n    import polars\n\
+                  def count(text: str) -> Counts: return Tally(text)";
+    let modules = [("a.py", exporter), ("b.py", reader)];
+    let outcome = Runner::with_modules("import a, b\ndef main(_): return b.count('aa')", &modules).run("null");
+    assert_eq!(format_result(&outcome), r#"{"a":2}"#);
+}
+
+#[test]
+fn submodule_is_no_attribute_of_its_package_before_its_import() {
+    let source = "import shop\ndef load():\n    import shop.api\ndef main(is_loaded):\n    is_loaded and load()\n    return shop.api.RATE";
+    let mut runner = Runner::with_modules(source, &[("shop/__init__.py", ""), ("shop/api.py", "RATE = 1")]);
+    assert_eq!(format_result(&runner.run("true")), "1");
+    assert_eq!(format_result(&runner.run("false")), "AttributeError: module 'shop' has no attribute 'api'");
 }

@@ -258,13 +258,15 @@ fn check_repeated_commands(run_client: impl Fn(&str) -> Finished) {
 
 /// In `changed_semantics.tar.zst`, release 0.1.0 has finished one job of `program.py`, and the other waits for a record.
 #[test]
-#[should_panic(expected = "the upgrade changed the result: \"ConflictError\"")]
-fn program_in_flight_has_the_result_of_the_release_that_launched_it() {
+fn program_in_flight_continues_under_the_rules_of_the_new_release() {
     let archive_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/changed_semantics.tar.zst");
     let cluster = RestoredCluster::start(&archive_path);
-    let expected = cluster.run_client("job results uninterrupted").assert_success().parse_json();
     cluster.sandbox.write_file("gate.jsonl", r#"{"partition": "gate", "key": "open", "value": true}"#);
     cluster.run_client("import gate.jsonl").assert_success();
     let actual = cluster.run_client("job results in-flight").parse_json();
-    assert!(actual["value"] == expected["value"], "the upgrade changed the result: {}", actual["error"]["type"]);
+    let expected = cluster.run_client("run program.py --input null --job-id upgraded").parse_json();
+    for pointer in ["/status", "/value", "/error/type", "/hop_count"] {
+        assert_eq!(actual.pointer(pointer), expected.pointer(pointer), "{pointer}");
+    }
+    assert_eq!(actual["hop_count"], 3);
 }

@@ -2,7 +2,7 @@
 
 mod shortcuts;
 
-use super::IntRange;
+use super::{IntRange, get_used_entry_words};
 use crate::fault::{Fault, Result, exception, new_big_int_error, new_corruption_error};
 use crate::heap::{Heap, WORD_BYTES};
 use crate::limits::NESTING_MAX;
@@ -179,6 +179,10 @@ impl Heap {
                 Some(with_index((source, index - 1)))
             }
             IteratorMode::Text => self.advance_in_text(source, index)?.map(with_index),
+            mode @ (IteratorMode::Table | IteratorMode::ReversedTable) if self.is_ordered_dict(source)? => {
+                let is_reversed = mode == IteratorMode::ReversedTable;
+                self.advance_in_ordered_table(iterator, source, index, extra, is_reversed)?.map(with_index)
+            }
             IteratorMode::Table => self.advance_in_table(source, index, extra, false)?.map(with_index),
             IteratorMode::ReversedTable => self.advance_in_table(source, index, extra, true)?.map(with_index),
             IteratorMode::Enumerate => {
@@ -191,12 +195,14 @@ impl Heap {
         };
         match step {
             Some((_, position)) => self.store_field(iterator, POSITION_FIELD, position)?,
-            None => {
-                self.store_field(iterator, MODE_FIELD, IteratorMode::Exhausted.to_value())?;
-                self.store_field(iterator, SOURCE_FIELD, Value::ZERO)?;
-            }
+            None => self.exhaust_iterator(iterator)?,
         }
         Ok(step.map(|(item, _)| item))
+    }
+
+    fn exhaust_iterator(&mut self, iterator: Value) -> Result<()> {
+        self.store_field(iterator, MODE_FIELD, IteratorMode::Exhausted.to_value())?;
+        self.store_field(iterator, SOURCE_FIELD, Value::ZERO)
     }
 
     fn get_optional_item(&mut self, sequence: Value, index: usize) -> Result<Option<Value>> {
@@ -238,6 +244,34 @@ impl Heap {
             };
             return Ok(Some((item, position)));
         }
+    }
+
+    /// CPython's iterator of an `OrderedDict` finds each key one step early. So it ends, whatever has changed, after it has
+    /// returned the last key of `version`.
+    fn advance_in_ordered_table(
+        &mut self,
+        iterator: Value,
+        table: Value,
+        position: usize,
+        version: Value,
+        is_reversed: bool,
+    ) -> Result<Option<(Value, usize)>> {
+        if position == if is_reversed { 0 } else { get_used_entry_words(version) / 2 } {
+            return Ok(None);
+        }
+        if self.get_dict_version(table)? != version {
+            self.exhaust_iterator(iterator)?;
+            return Err(exception!(RuntimeError, "OrderedDict mutated during iteration"));
+        }
+        let step = self.advance_in_table(table, position, version, is_reversed)?;
+        Ok(match (step, self.get_entry(self.read_fields(table)?, 0)) {
+            (Some((item, position)), Some([Value::UNBOUND, leading_count]))
+                if is_reversed && position == leading_count.to_usize() =>
+            {
+                Some((item, 0))
+            }
+            _ => step,
+        })
     }
 
     fn advance_zip(&mut self, iterators: Value, is_strict: bool, depth: usize) -> Result<Option<Value>> {

@@ -1,0 +1,138 @@
+import copy
+from collections import defaultdict, deque
+from dataclasses import asdict, dataclass
+from functools import cached_property
+
+
+class Entity:
+    __slots__ = ("__secret", "is_dirty")
+
+    def hide(self):
+        self.__secret = 7
+        return self.__secret
+
+
+class Parcel(Entity):
+    @cached_property
+    def volume(self):
+        return 3
+
+
+def describe_error(function):
+    try:
+        return function()
+    except (AttributeError, TypeError) as error:
+        return type(error).__name__
+
+
+def test_vars_omits_slots_and_stays_live():
+    parcel = Parcel()
+    attributes = vars(parcel)
+    parcel.is_dirty, parcel.zone = True, 2
+    attributes.update(weight=5)
+    return parcel.hide(), parcel.volume, parcel.weight, parcel.is_dirty, attributes
+
+
+def test_dict_does_not_reach_a_slot():
+    parcel = Parcel()
+    parcel.__dict__["is_dirty"] = 1
+    unassigned = describe_error(lambda: parcel.is_dirty)
+    parcel.is_dirty = 2
+    entries = dict(vars(parcel))
+    parcel.__dict__ = {}
+    value = parcel.is_dirty
+    del parcel.is_dirty
+    return unassigned, entries, value, hasattr(parcel, "is_dirty"), describe_error(lambda: delattr(parcel, "is_dirty"))
+
+
+def test_subclass_hides_a_slot():
+    class Clean(Parcel):
+        is_dirty = False
+
+    class Both:
+        __slots__ = ("__dict__", "grams")
+
+    clean, both = Clean(), Both()
+    default = clean.is_dirty
+    clean.is_dirty = both.grams = both.zone = 1
+    return default, vars(clean), vars(both), "is_dirty" in vars(Parcel)
+
+
+def test_copies_have_their_own_slots():
+    parcel = Parcel()
+    parcel.is_dirty = [1]
+    shallow, deep = copy.copy(parcel), copy.deepcopy(parcel)
+    parcel.is_dirty.append(2)
+    parcel.is_dirty = None
+    return shallow.is_dirty, deep.is_dirty, vars(shallow), vars(deep)
+
+
+def test_exception_with_slots():
+    class DeliveryError(Exception):
+        __slots__ = ("code",)
+
+    try:
+        error = DeliveryError("late")
+        error.code, error.zone = 3, 4
+        raise error
+    except DeliveryError as caught:
+        return caught.code, vars(caught), str(caught)
+
+
+def test_data_class_with_slots_and_a_dict():
+    class Base:
+        pass
+
+    @dataclass(slots=True)
+    class Box(Base):
+        grams: int
+        zone: int = 2
+
+    @dataclass
+    class Crate(Box):
+        count: int = 1
+
+    return vars(Box(1)), vars(Crate(1, 3)), asdict(Crate(4)), Box(1) == Box(1)
+
+
+def test_library_classes_keep_their_slots_out_of_vars():
+    class Report(defaultdict):
+        pass
+
+    class Queue(deque):
+        def __setattr__(self, name, value):
+            print(name)
+            super().__setattr__(name, value)
+
+    class Stack(deque):
+        def __init__(self):
+            pass
+
+    report, queue, stack = Report(int, late=1), Queue([1, 2, 3], 3), Stack()
+    report["lost"] += 1
+    queue.append(4)
+    queue.rotate()
+    queue.reverse()
+    queue.label = "a"
+    stack.append(queue.pop())
+    queue.clear()
+    return vars(report), dict(report), report.default_factory(), vars(queue), list(stack), copy.copy(report)["new"]
+
+
+def test_special_methods_of_computed_types_check_their_receiver():
+    class Code(int):
+        pass
+
+    text_type, is_same, name = type(""), object.__eq__, "__contains__"
+    return [
+        describe_error(lambda: text_type.__len__([1])),
+        describe_error(lambda: list(map(type(()).__getitem__, [[1]], [0]))),
+        describe_error(lambda: Code.__add__(1.5, 1)),
+        describe_error(lambda: getattr(text_type, name)([1], 1)),
+        describe_error(lambda: type(1).__eq__("a", "a")),
+        text_type.__len__("ab"),
+        is_same(Code(1), Code(1)),
+        is_same([], []),
+        object.__eq__([], []),
+        ValueError.__eq__ is object.__eq__,
+    ]

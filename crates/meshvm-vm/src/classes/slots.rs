@@ -1,0 +1,40 @@
+//! The slots of an object that also has a `__dict__`, which must not show them.
+//!
+//! Its class has the member `<separate slots>`, and [`SLOT`] as the member of each slot's name. The object has a fifth
+//! field, the dict of its slots. An object without a `__dict__` keeps its slots in its attributes instead.
+
+use crate::fault::Result;
+use crate::heap::Heap;
+use crate::native::get_builtin_value;
+use crate::value::{Kind, Value};
+
+pub(super) const SLOT: Value = get_builtin_value("_native.SLOT");
+const SLOTS_FIELD: usize = 4;
+
+impl Heap {
+    /// A new instance or exception with `fields`, the first of which is its class.
+    pub(crate) fn new_object_with_slots(&mut self, kind: Kind, fields: &[Value]) -> Result<Value> {
+        let may_have_slots = self.symbols.runtime.has_revision_3 && fields[0].has_tag(Kind::Class);
+        if !may_have_slots || self.find_defined_member(fields[0], "<separate slots>")?.is_none() {
+            return self.new_object(kind, fields);
+        }
+        let mut all_fields = [Value::UNBOUND; SLOTS_FIELD + 1];
+        all_fields[..fields.len()].copy_from_slice(fields);
+        all_fields[SLOTS_FIELD] = self.new_table(Kind::Dict, 0)?;
+        self.new_object(kind, &all_fields)
+    }
+
+    /// The dict that holds the slots of `object`.
+    pub(super) fn open_slots(&mut self, object: Value) -> Result<Option<Value>> {
+        let block = object.to_block();
+        if matches!(object.kind(), Kind::Instance | Kind::Exception) && block.length > SLOTS_FIELD {
+            return self.load(block.offset + SLOTS_FIELD).map(Some);
+        }
+        self.open_attributes(object)
+    }
+
+    /// The value of the slot `name` of `object`, if it is assigned.
+    pub(super) fn find_slot(&mut self, object: Value, name: Value) -> Result<Option<Value>> {
+        self.open_slots(object)?.map_or(Ok(None), |slots| self.get_dict_item(slots, name))
+    }
+}
