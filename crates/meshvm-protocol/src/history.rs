@@ -37,12 +37,22 @@ impl ProgramIdBlock {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Author {
     Program(ProgramReference),
-    /// The undo of this job and its retries.
+    /// Like `Revert`, in format versions 2 and 3, which did not record what it cancels.
     Undo(JobNumber),
     /// An import, or a program of a deleted job.
     Other,
     /// A restore of only the records.
     Restore,
+    /// The undo of this job and its retries.
+    Revert(JobNumber, Cancellation),
+}
+
+/// The earlier writes to a record that a revert takes back, so that they are no conflict for the undo of an older job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cancellation {
+    pub write_count: u64,
+    /// Whether they were the last writes, and the record has its value from before them. Otherwise they were subtracted.
+    pub is_exact: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

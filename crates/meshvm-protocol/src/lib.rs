@@ -45,7 +45,7 @@ pub use disk_acceptance::{AcceptanceError, AuditState, DiskAcceptance, accept_di
 pub use founding::{FoundingConflict, FoundingId, FoundingState, select_founding};
 pub use histogram::Histogram;
 pub use history::{
-    Author, HistoryBlock, HistoryPosition, HistoryRequest, HistoryResponse, ProgramIdBlock, ProgramReference,
+ Cancellation,     Author, HistoryBlock, HistoryPosition, HistoryRequest, HistoryResponse, ProgramIdBlock, ProgramReference,
     REPLACED_BYTES_MAX, RecordWrite, UndoMode, UndoPage, UndoRequest, WriteEffect,
 };
 pub use ids::{ClusterId, Epoch, JobNumber, NodeId, ShardId};

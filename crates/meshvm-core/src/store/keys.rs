@@ -506,5 +506,7 @@ pub(crate) fn encode_undo_plan_prefix(job: JobNumber) -> Key {
 
 /// `jobs` is a job followed by its retries. A retry after a dry run begins another plan.
 pub(crate) fn encode_undo_plan(jobs: &[JobNumber]) -> Key {
-    extend(&encode_undo_plan_prefix(jobs[0]), &(jobs.len() as u16 - 1).to_be_bytes())
+    /// Plans of format versions 2 and 3 have another encoding. They are ignored, and purged with their job.
+    const VERSION_4_FLAG: u16 = 1 << 15;
+    extend(&encode_undo_plan_prefix(jobs[0]), &(VERSION_4_FLAG | (jobs.len() as u16 - 1)).to_be_bytes())
 }

@@ -6,7 +6,9 @@
 mod incomplete_jobs;
 mod pages;
 mod plan;
+mod plan_entry;
 mod purge;
+mod record_plan;
 mod restore;
 mod scan;
 mod undo;

@@ -11,11 +11,12 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use meshvm_protocol::{
-    BATCH_BYTES, HistoryResponse, JobResponse, KEY_BYTES_MAX, PARTITION_BYTES_MAX, REPLACED_BYTES_MAX, RecordCursor,
+    Author, BATCH_BYTES, HistoryResponse, JobResponse, KEY_BYTES_MAX, PARTITION_BYTES_MAX, REPLACED_BYTES_MAX, RecordCursor,
     RequestError, Response, ShardId, UndoMode, UndoPage, UndoRequest,
 };
 
-use super::plan::{PlanUpdate, RecordPlan, Revert, advance_plan};
+use super::plan::{PlanUpdate, advance_plan};
+use super::plan_entry::{Decision, PlanEntry};
 use super::scan::{check_decisions_arrived, find_key_range};
 use crate::codec::decode;
 use crate::context::Context;
@@ -227,7 +228,7 @@ fn propose_page(
         wait = (!is_current && context.now < plan_deadline).then_some(Wait::Plan);
     }
 
-    let PageBuilder { page, mut writes, byte_count, lock } = builder;
+    let PageBuilder { page, mut writes, authors, byte_count, lock } = builder;
     if let Some(wait) = wait.or(lock.filter(|_| byte_count == 0).map(Wait::Lock)) {
         let reservation = Some(context.memory.uncommitted_requests.reserve(2 * plan_writes.memory_bytes()));
         tail.propose_writes(Proposal { writes: plan_writes, reservation, ..Proposal::default() }, shard, context)?;
@@ -247,7 +248,7 @@ fn propose_page(
     let reservation = Some(context.memory.uncommitted_requests.reserve(held_bytes));
     let completion = Completion::Respond(id, Response::Jobs(JobResponse::History(HistoryResponse::Undo(page))));
     let proposal = Proposal { writes, completion, reservation, decision_clock: None };
-    tail.propose_as(Writer::Undo(jobs[0]), proposal, shard, context, |_, writes| Command::Write(writes))?;
+    tail.propose_as(Writer::Undo(&authors), proposal, shard, context, |_, writes| Command::Write(writes))?;
     Ok(None)
 }
 
@@ -255,6 +256,8 @@ fn propose_page(
 struct PageBuilder {
     page: UndoPage,
     writes: Memtable,
+    /// One for each of `writes`, in key order.
+    authors: Vec<Author>,
     byte_count: usize,
     /// The lock before whose record the page ends.
     lock: Option<Lock>,
@@ -280,9 +283,11 @@ impl PageBuilder {
             let (key, plan) = (&plan_key[prefix.len()..], value.expect_inline());
             let (names, current) = (keys::decode_record(key)?, reader.get_inline(key)?);
             let record = RecordCursor { partition: names.0.to_owned(), key: names.1.to_owned() };
-            match decode::<RecordPlan>(plan)?.decide_revert(current) {
-                Revert::Conflict => self.page.conflicts.push(record.clone()),
-                Revert::Write { document, is_sum } => {
+            match decode::<PlanEntry>(plan)?.decide_revert(current) {
+                Decision::Skip => {}
+Decision::Write { is_change: false, .. } if request.mode != UndoMode::Revert => {}
+Decision::Conflict => self.page.conflicts.push(record.clone()),
+                Decision::Write { document, is_sum, cancellation, is_change } => {
                     let (partition, is_dry_run) =
                         (QueueKey::hash(record.partition.as_bytes()), request.mode != UndoMode::Revert);
                     // A dry run is a read, and a writer with a lock may have committed.
@@ -298,9 +303,10 @@ impl PageBuilder {
                         Some(document) if is_sum => self.writes.put_sum(key.into(), document[..].into()),
                         document => self.writes.write(key, document.as_deref()),
                     }
-                    self.page.reverted_count += 1;
+                    self.authors.extend((!is_dry_run).then_some(Author::Revert(request.jobs[0], cancellation)));
+                    self.page.reverted_count += u64::from(is_change);
                 }
-                Revert::Done => self.page.reverted_count += 1,
+                Decision::Reverted => self.page.reverted_count += 1,
             }
             self.byte_count += RECORD_OVERHEAD_BYTES + key.len() + plan.len() + current.map_or(0, <[u8]>::len);
             (self.page.last_record, self.page.has_more) = (Some(record), false);

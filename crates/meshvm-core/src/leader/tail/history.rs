@@ -24,9 +24,10 @@ const ITEM_BYTES: usize = 256 << 10;
 
 /// Who makes the writes of a command.
 #[derive(Clone, Copy)]
-pub(crate) enum Writer {
+pub(crate) enum Writer<'a> {
     Program(ProgramKey),
-    Undo(JobNumber),
+    /// The author of each written record, in key order.
+    Undo(&'a [Author]),
     Other,
 }
 
@@ -118,7 +119,7 @@ impl Tail {
     /// Must precede the command of `proposal`. Returns no item if the history does not need it.
     pub(super) fn build_history_items(
         &mut self,
-        writer: Writer,
+        writer: Writer<'_>,
         proposal: &Proposal,
         shard: &Shard,
         context: &mut Context,
@@ -131,7 +132,7 @@ impl Tail {
             Writer::Program(ProgramKey { job, home, serial }) => {
                 (Author::Program(ProgramReference { restore_count: 0, home, serial }), Some(job))
             }
-            Writer::Undo(job) => (Author::Undo(job), None),
+            Writer::Undo(authors) => (authors[0], None),
             Writer::Other if has_earlier_changes(self.proposals.has_open_history(), &self.read(shard))? => {
                 let is_restore = StoredRestore::read(&self.read(shard))?.is_some_and(StoredRestore::is_loading);
                 (if is_restore { Author::Restore } else { Author::Other }, None)
@@ -141,8 +142,13 @@ impl Tail {
         let mut position = self.allocate_position(job, shard, context)?;
         let clock = proposal.decision_clock.unwrap_or(self.cuts.clock);
         if job.is_none() {
-            let (writes, mut encoded) = (iter_writes().map(|(key, value)| (key, value.is_sum())), Vec::new());
-            encode_untracked_command(author, clock, writes, &mut encoded);
+            let (mut writes, mut encoded) = (iter_writes().map(|(key, value)| (key, value.is_sum())), Vec::new());
+            match writer {
+                Writer::Undo(authors) => authors.chunk_by(PartialEq::eq).for_each(|authors| {
+                    encode_untracked_command(authors[0], clock, writes.by_ref().take(authors.len()), &mut encoded)
+                }),
+                _ => encode_untracked_command(author, clock, writes, &mut encoded),
+            }
             items.push(HistoryItem { position, job, encoded });
             return Ok(items);
         }

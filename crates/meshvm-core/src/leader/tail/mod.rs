@@ -148,7 +148,7 @@ impl Tail {
     #[inline]
     pub(crate) fn propose_as<'a>(
         &'a mut self,
-        writer: Writer,
+        writer: Writer<'_>,
         proposal: Proposal,
         shard: &Shard,
         context: &mut Context,
