@@ -1,8 +1,10 @@
 //! Errors that stop a node, and the error that makes a client repeat its request.
 
+use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
 use meshvm_protocol::{FoundingConflict, NodeId, RequestError};
+use rustc_hash::FxBuildHasher;
 
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(20);
 
@@ -36,5 +38,11 @@ pub struct Supersession {
 pub(crate) type Result<T, E = FatalError> = std::result::Result<T, E>;
 
 pub(crate) fn create_busy_error(reason: impl Into<String>) -> RequestError {
-    RequestError::Busy { reason: reason.into(), retry_after_ms: BUSY_RETRY_DELAY.as_millis() as u32 }
+    RequestError::Busy { reason: reason.into(), retry_after_ms: BUSY_RETRY_DELAY.as_millis() as u32, progress: None }
+}
+
+/// Like `create_busy_error`. `position` is how far the work is for which the request waits.
+pub(crate) fn create_progress_error(reason: String, position: impl Hash) -> RequestError {
+    let (retry_after_ms, progress) = (BUSY_RETRY_DELAY.as_millis() as u32, Some(FxBuildHasher.hash_one(position)));
+    RequestError::Busy { reason, retry_after_ms, progress }
 }

@@ -16,7 +16,7 @@ pub(crate) fn authorize_request(request: &mut Request, session: Option<&Session>
     let (Request::Shard(_, request) | Request::Forward(.., request)) = request else { return Ok(()) };
     if session.is_some_and(Session::has_outdated_tokens) {
         let reason = "the node of the HTTP API lacks the latest change of the tokens".to_owned();
-        return Err(RequestError::Busy { reason, retry_after_ms: OUTDATED_TOKENS_RETRY_DELAY_MS });
+        return Err(RequestError::Busy { reason, retry_after_ms: OUTDATED_TOKENS_RETRY_DELAY_MS, progress: None });
     }
     match (request.strip_fence_mut(), session) {
         (

@@ -56,7 +56,8 @@ impl Responder {
         let mut reserved_bytes = response.estimate_page_bytes();
         if reserved_bytes > 0 && !self.response_quota.try_reserve(reserved_bytes) {
             let reason = "the node's queue of unread responses is full".to_owned();
-            response = Response::Error(RequestError::Busy { reason, retry_after_ms: BUSY_RETRY_DELAY_MS });
+            response =
+                Response::Error(RequestError::Busy { reason, retry_after_ms: BUSY_RETRY_DELAY_MS, progress: None });
             reserved_bytes = 0;
         }
         let frame = (self.call_id, response);

@@ -45,8 +45,8 @@ pub use disk_acceptance::{AcceptanceError, AuditState, DiskAcceptance, accept_di
 pub use founding::{FoundingConflict, FoundingId, FoundingState, select_founding};
 pub use histogram::Histogram;
 pub use history::{
- Cancellation,     Author, HistoryBlock, HistoryPosition, HistoryRequest, HistoryResponse, ProgramIdBlock, ProgramReference,
-    REPLACED_BYTES_MAX, RecordWrite, UndoMode, UndoPage, UndoRequest, WriteEffect,
+    Author, Cancellation, HistoryBlock, HistoryPosition, HistoryRequest, HistoryResponse, ProgramIdBlock,
+    ProgramReference, REPLACED_BYTES_MAX, RecordWrite, UndoMode, UndoPage, UndoRequest, WriteEffect,
 };
 pub use ids::{ClusterId, Epoch, JobNumber, NodeId, ShardId};
 pub use job::{

@@ -27,6 +27,7 @@ pub(super) enum Retry {
     Busy {
         reason: String,
         delay: Duration,
+        progress: Option<u64>,
     },
     /// The client has no working connection to the node.
     Disconnected(String),
@@ -81,8 +82,8 @@ impl Attempt<'_> {
         match response {
             Response::Error(RequestError::NotLeader { leader, .. }) => Err(Retry::NotLeader(leader)),
             Response::Error(RequestError::Unreachable(_)) => Err(Retry::Unreachable),
-            Response::Error(RequestError::Busy { reason, retry_after_ms }) => {
-                Err(Retry::Busy { reason, delay: Duration::from_millis(retry_after_ms.max(1).into()) })
+            Response::Error(RequestError::Busy { reason, retry_after_ms, progress }) => {
+                Err(Retry::Busy { reason, delay: Duration::from_millis(retry_after_ms.max(1).into()), progress })
             }
             response => Ok(response),
         }

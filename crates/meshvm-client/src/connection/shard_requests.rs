@@ -52,7 +52,7 @@ impl Client {
         let route = route.ok_or_else(|| ClientError::InvalidArgument(format!("there is no shard {shard}")))?;
         let mut stopwatch = Stopwatch::start();
         let mut attempt_timeout = INITIAL_ATTEMPT_TIMEOUT;
-        let mut causes = BTreeMap::new();
+        let (mut causes, mut progress_by_node) = (BTreeMap::new(), BTreeMap::new());
         let (mut failure_count, mut gateway_failure_count) = (0, 0);
         let mut disconnected_nodes = BTreeSet::new();
         loop {
@@ -119,8 +119,9 @@ impl Client {
                     (None, None)
                 }
             };
-            // A busy leader whose reason changes, such as the length of its backlog, is making progress.
-            if busy_delay.is_some() && causes.get(&node).is_some_and(|cause| cause != retry.describe_cause()) {
+            if let Retry::Busy { progress: Some(progress), .. } = retry
+                && progress_by_node.insert(node, progress).is_some_and(|previous| previous != progress)
+            {
                 stopwatch = Stopwatch::start();
             }
             causes.insert(node, retry.describe_cause().to_owned());

@@ -46,6 +46,8 @@ pub(crate) struct State {
     pub(crate) commit_delay: Duration,
     /// This many further shard requests get `Busy`.
     pub(crate) busy_count: u32,
+    /// Replaces that response. Its argument is `busy_count`.
+    pub(crate) create_busy_error: Option<fn(u32) -> RequestError>,
     /// The launches that arrived at any node, with repeats.
     pub(crate) received_launch_count: usize,
     pub(crate) received_definition_count: usize,
@@ -205,7 +207,8 @@ impl State {
             }
             Request::Shard(..) if self.busy_count > 0 => {
                 self.busy_count -= 1;
-                create_busy_response()
+                self.create_busy_error
+                    .map_or_else(create_busy_response, |create| Response::Error(create(self.busy_count)))
             }
             Request::Shard(shard, request) => {
                 if matches!(
@@ -387,7 +390,7 @@ impl State {
 }
 
 fn create_busy_response() -> Response {
-    Response::Error(RequestError::Busy { reason: "the backlog is full".to_owned(), retry_after_ms: 1 })
+    Response::Error(RequestError::Busy { reason: "the backlog is full".to_owned(), retry_after_ms: 1, progress: None })
 }
 
 /// Imports `content` as a file and as a stream, which must agree, and returns the stored records and the error.

@@ -31,6 +31,24 @@ async fn request_follows_redirects_and_waits_out_busy() {
 }
 
 #[tokio::test]
+async fn only_progress_restarts_the_timeout_of_a_busy_request() {
+    fn create_error(reason: u32, progress: Option<u32>) -> meshvm_protocol::RequestError {
+        let (reason, progress) = (format!("reason {reason}"), progress.map(u64::from));
+        meshvm_protocol::RequestError::Busy { reason, retry_after_ms: 200, progress }
+    }
+    let cluster = MockCluster::start().await;
+    let client = connect_with_timeout(&cluster, Duration::from_secs(2)).await;
+    launch_program(&client, "a").await.unwrap();
+    let stalled: fn(_) -> _ = |count| create_error(count, (count % 2 == 0).then_some(7));
+    for (create_busy_error, is_success) in [(stalled, false), (|count| create_error(0, Some(count)), true)] {
+        // These responses take 3 s.
+        cluster.lock_state().busy_count = 15;
+        cluster.lock_state().create_busy_error = Some(create_busy_error);
+        assert_eq!(launch_program(&client, "a").await.is_ok(), is_success);
+    }
+}
+
+#[tokio::test]
 async fn paused_leader_is_abandoned_before_the_attempt_times_out() {
     let cluster = MockCluster::start().await;
     // Shorter than the attempt timeout, so only a probe can find the new leader.

@@ -13,7 +13,7 @@ use meshvm_protocol::{
 use super::outages::OutageDetector;
 use super::{encode_map, placement};
 use crate::context::Context;
-use crate::error::create_busy_error;
+use crate::error::create_progress_error;
 use crate::io::Timestamp;
 use crate::replica::Replica;
 use crate::state::ControlEntry;
@@ -197,7 +197,8 @@ fn has_even_first_placement(map: &ClusterMap) -> bool {
 }
 
 fn create_busy_response(context: &Context) -> Response {
-    Response::Error(create_busy_error(format!("version {} of the cluster map is changing", context.map.version)))
+    let version = context.map.version;
+    Response::Error(create_progress_error(format!("version {version} of the cluster map is changing"), version))
 }
 
 fn apply_change(change: MembershipChange, map: &mut ClusterMap) -> Result<(), String> {

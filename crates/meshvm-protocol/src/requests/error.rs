@@ -11,7 +11,13 @@ pub enum RequestError {
     NotLeader { shard: ShardId, leader: Option<NodeId> },
     /// Retry later. The request had no effect.
     #[error("{reason}; retry after {retry_after_ms} ms")]
-    Busy { reason: String, retry_after_ms: u32 },
+    Busy {
+        reason: String,
+        retry_after_ms: u32,
+        /// Changes whenever the node has done some of the work for which the request waits. The client then restarts its
+        /// timeout.
+        progress: Option<u64>,
+    },
     /// The client's token is revoked, or lacks the role.
     #[error("{0}")]
     Forbidden(String),

@@ -12,7 +12,7 @@ use meshvm_protocol::{
 use super::job_pages::JOB_KEY_BYTES_MAX;
 use crate::codec::{decode, encode};
 use crate::context::Context;
-use crate::error::{Result, create_busy_error};
+use crate::error::{Result, create_progress_error};
 use crate::io::RequestId;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
 use crate::leader::history::{load_history, mark_incomplete_jobs};
@@ -130,7 +130,7 @@ pub(crate) fn handle_restore_request(
                 let last_key =
                     if backup == BackupId::EMPTY { delete_catalog_page(&mut writes, &tail.read(shard))? } else { None };
                 if let Some(key) = last_key {
-                    let error = create_busy_error(format!("the partial catalog is deleted up to key {key:02x?}"));
+                    let error = create_progress_error("the partial catalog is being deleted".to_owned(), key);
                     return Ok(tail.write_and_respond(writes, request_id, Response::Error(error), shard, context)?);
                 }
                 writes.delete(keys::encode_partial_catalog());

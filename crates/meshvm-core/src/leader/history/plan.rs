@@ -78,4 +78,3 @@ pub(super) fn advance_plan(
     }
     Ok(PlanUpdate { writes, is_current: !has_more, incomplete_key: header.incomplete_key })
 }
-

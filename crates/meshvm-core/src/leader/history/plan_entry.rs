@@ -83,7 +83,11 @@ impl PlanEntry {
         self
     }
 
-    pub(super) fn add_foreign_revert(mut self, Cancellation { write_count, is_exact }: Cancellation, is_sum: bool) -> Self {
+    pub(super) fn add_foreign_revert(
+        mut self,
+        Cancellation { write_count, is_exact }: Cancellation,
+        is_sum: bool,
+    ) -> Self {
         // A subtraction reverts writes that follow the last write other than `add`, but may precede an `add` of the jobs.
         let are_all_later = is_exact
             || self.later_writes.blocking_count > 0

@@ -37,7 +37,10 @@ pub(super) enum RecordPlan {
 
 pub(super) enum Revert {
     /// To the value before the first change of the jobs.
-    Restore { document: Option<Bytes>, is_sum: bool },
+    Restore {
+        document: Option<Bytes>,
+        is_sum: bool,
+    },
     Subtract(Bytes),
     Conflict,
     Done,
@@ -179,12 +182,14 @@ impl RecordPlan {
     /// `current` is the record after all writes that the plan includes.
     pub(super) fn decide_revert(self, current: Option<&[u8]>) -> Revert {
         match self.compare_document(current) {
-            Self::Restore { original, amounts, .. } => Revert::Restore { document: original, is_sum: amounts.is_some() },
+            Self::Restore { original, amounts, .. } => {
+                Revert::Restore { document: original, is_sum: amounts.is_some() }
+            }
             Self::RestoreAfterSum { original } => Revert::Restore { document: original, is_sum: false },
             Self::RestoreAfterNewField { original, .. } => Revert::Restore { document: original, is_sum: true },
-            Self::Subtract(amounts) | Self::SubtractOwn(amounts) => {
-current.and_then(|document| subtract_amounts(amounts, document)).map_or(Revert::Conflict, Revert::Subtract)
-            }
+            Self::Subtract(amounts) | Self::SubtractOwn(amounts) => current
+                .and_then(|document| subtract_amounts(amounts, document))
+                .map_or(Revert::Conflict, Revert::Subtract),
             Self::Conflict => Revert::Conflict,
             Self::Reverted => Revert::Done,
         }
@@ -193,10 +198,10 @@ current.and_then(|document| subtract_amounts(amounts, document)).map_or(Revert::
 
 #[cfg(test)]
 pub(super) fn encode_counter(value: Option<i64>) -> Option<Bytes> {
-        let mut document = b"\x81\xa1n".to_vec();
-        write_int(value?, &mut document);
-        Some(document.into())
-    }
+    let mut document = b"\x81\xa1n".to_vec();
+    write_int(value?, &mut document);
+    Some(document.into())
+}
 
 #[cfg(test)]
 mod tests {
@@ -210,7 +215,7 @@ mod tests {
         });
         match plan.unwrap().decide_revert(encode_counter(Some(current)).as_deref()) {
             Revert::Restore { document, .. } => Some(document),
-Revert::Subtract(document) => Some(Some(document)),
+            Revert::Subtract(document) => Some(Some(document)),
             Revert::Conflict | Revert::Done => None,
         }
     }

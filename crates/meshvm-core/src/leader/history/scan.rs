@@ -6,7 +6,7 @@ use meshvm_protocol::{HistoryPosition, JobNumber, RETRY_COUNT_MAX, RequestError}
 use serde::{Deserialize, Serialize};
 
 use super::incomplete_jobs::refuse_incomplete_jobs;
-use crate::error::{Result, create_busy_error};
+use crate::error::{Result, create_progress_error};
 use crate::leader::failure::{Failure, create_invalid_failure};
 use crate::leader::tail::read_span;
 use crate::locks::LockTable;
@@ -98,6 +98,9 @@ pub(super) fn find_key_range(
 pub(crate) fn check_decisions_arrived(jobs: &[JobNumber], locks: &LockTable) -> Result<(), Failure> {
     match locks.iter_holders().filter(|holder| jobs.contains(&holder.job)).count() {
         0 => Ok(()),
-        count => Err(Failure::Immediate(create_busy_error(format!("{count} programs of the job still hold locks")))),
+        count => Err(Failure::Immediate(create_progress_error(
+            format!("{count} programs of the job still hold locks"),
+            count,
+        ))),
     }
 }

@@ -11,8 +11,8 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use meshvm_protocol::{
-    Author, BATCH_BYTES, HistoryResponse, JobResponse, KEY_BYTES_MAX, PARTITION_BYTES_MAX, REPLACED_BYTES_MAX, RecordCursor,
-    RequestError, Response, ShardId, UndoMode, UndoPage, UndoRequest,
+    Author, BATCH_BYTES, HistoryResponse, JobResponse, KEY_BYTES_MAX, PARTITION_BYTES_MAX, REPLACED_BYTES_MAX,
+    RecordCursor, RequestError, Response, ShardId, UndoMode, UndoPage, UndoRequest,
 };
 
 use super::plan::{PlanUpdate, advance_plan};
@@ -20,7 +20,7 @@ use super::plan_entry::{Decision, PlanEntry};
 use super::scan::{check_decisions_arrived, find_key_range};
 use crate::codec::decode;
 use crate::context::Context;
-use crate::error::{Result, create_busy_error};
+use crate::error::{Result, create_busy_error, create_progress_error};
 use crate::io::{NEXT_TICK, RequestId, Timestamp};
 use crate::leader::atomic::Participant;
 use crate::leader::custody::Inbox;
@@ -241,7 +241,7 @@ fn propose_page(
     if !tail.preserve_written_records(&writes, shard, context)? {
         let image_count = context.counters.before_images_logged;
         let reason = format!("node {} has copied {image_count} records for exports so far", context.node);
-        return Err(Failure::Immediate(create_busy_error(reason)));
+        return Err(Failure::Immediate(create_progress_error(reason, image_count)));
     }
     writes.absorb(plan_writes);
     let held_bytes = REQUEST_OVERHEAD_BYTES + byte_count + 2 * writes.memory_bytes();
@@ -285,8 +285,8 @@ impl PageBuilder {
             let record = RecordCursor { partition: names.0.to_owned(), key: names.1.to_owned() };
             match decode::<PlanEntry>(plan)?.decide_revert(current) {
                 Decision::Skip => {}
-Decision::Write { is_change: false, .. } if request.mode != UndoMode::Revert => {}
-Decision::Conflict => self.page.conflicts.push(record.clone()),
+                Decision::Write { is_change: false, .. } if request.mode != UndoMode::Revert => {}
+                Decision::Conflict => self.page.conflicts.push(record.clone()),
                 Decision::Write { document, is_sum, cancellation, is_change } => {
                     let (partition, is_dry_run) =
                         (QueueKey::hash(record.partition.as_bytes()), request.mode != UndoMode::Revert);

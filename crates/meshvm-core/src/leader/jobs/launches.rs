@@ -116,6 +116,7 @@ impl Launcher {
             return Err(Failure::Immediate(RequestError::Busy {
                 reason,
                 retry_after_ms: BACKLOG_RETRY_DELAY.as_millis() as u32,
+                progress: Some(self.queued_count()),
             }));
         }
 

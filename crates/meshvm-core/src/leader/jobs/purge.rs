@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::codec::decode;
 use crate::context::Context;
-use crate::error::create_busy_error;
+use crate::error::{create_busy_error, create_progress_error};
 use crate::io::RequestId;
 use crate::leader::failure::{Failure, create_quota_failure};
 use crate::leader::history::{check_decisions_arrived, purge_history};
@@ -38,7 +38,7 @@ pub(crate) struct Purger {
 }
 
 fn report_progress(deleted_count: usize) -> Response {
-    Response::Error(create_busy_error(format!("{deleted_count} keys of the job are deleted so far")))
+    Response::Error(create_progress_error(format!("{deleted_count} keys of the job are deleted so far"), deleted_count))
 }
 
 impl Purger {

@@ -18,7 +18,7 @@ use meshvm_protocol::{
 use super::reads::measure_record;
 use crate::codec::{decode, decode_next, encode};
 use crate::context::Context;
-use crate::error::{Result, create_busy_error};
+use crate::error::{Result, create_busy_error, create_progress_error};
 use crate::flow::Reservation;
 use crate::io::{RequestId, Timestamp};
 use crate::leader::atomic::Participant;
@@ -64,9 +64,12 @@ impl ImportBatch {
     }
 
     /// Refuses a batch that would find no room again soon. Its client sends all its bytes with each repeat.
-    fn create_paced_error(&self, reason: String) -> RequestError {
+    fn pace_error(&self, mut error: RequestError) -> RequestError {
         let byte_count: usize = self.records.iter().map(measure_record).sum();
-        RequestError::Busy { reason, retry_after_ms: (byte_count >> 10).clamp(20, 1000) as u32 }
+        if let RequestError::Busy { retry_after_ms, .. } = &mut error {
+            *retry_after_ms = (byte_count >> 10).clamp(20, 1000) as u32;
+        }
+        error
     }
 
     fn iter_keys(&self) -> impl Iterator<Item = Key> {
@@ -269,7 +272,7 @@ impl Imports {
         }
         context.counters.writers_deferred += 1;
         if !context.memory.has_room_for_waiting_request() {
-            context.refuse(batch.request, batch.create_paced_error(PROTECTION_REASON.to_owned()));
+            context.refuse(batch.request, batch.pace_error(create_busy_error(PROTECTION_REASON)));
             return Ok(());
         }
         let reservation = context.memory.uncommitted_requests.reserve(batch.records.iter().map(measure_record).sum());
@@ -315,8 +318,8 @@ impl Imports {
                 format!("import batch {} arrived before batch {next_index}, row {row_index}", batch.batch_index);
             let waits_for_lock = self.blocked.iter().any(|import| import.batch.import_id == batch.import_id)
                 || self.refused.iter().any(|refused| refused.import_id == batch.import_id && refused.owner.is_some());
-            let error = if waits_for_lock { batch.create_paced_error(reason) } else { create_busy_error(reason) };
-            return Err(Failure::Immediate(error));
+            let error = create_progress_error(reason, (next_index, row_index));
+            return Err(Failure::Immediate(if waits_for_lock { batch.pace_error(error) } else { error }));
         }
         let byte_count = batch.records.iter().map(|record| SLOT_OVERHEAD_BYTES + measure_record(record)).sum();
         if !context.memory.checkpoint_lag.try_record_import(batch.import_id, byte_count) {
@@ -438,11 +441,8 @@ impl Imports {
                 continue;
             }
             if let Some((_, index)) = blocker {
-                let reason = describe_lock(&batch.records[index]);
-                context.refuse(
-                    batch.request,
-                    if may_wait { create_busy_error(reason) } else { batch.create_paced_error(reason) },
-                );
+                let error = create_progress_error(describe_lock(&batch.records[index]), index);
+                context.refuse(batch.request, if may_wait { error } else { batch.pace_error(error) });
                 if read_next_batch_index(batch.import_id, tail, shard)? == Some(batch.batch_index) {
                     let is_locked = |record: &Record| locks.find_youngest_holder(&get_access(record)).is_some();
                     let was_contended = |record: &Record| contended_keys.contains(&get_key(record));
@@ -594,13 +594,16 @@ fn propose_import(batch: ImportBatch, tail: &mut Tail, shard: &Shard, context: &
         if !tail.preserve_written_records(&writes, shard, context)? {
             let image_count = context.counters.before_images_logged;
             let reason = format!("node {} has copied {image_count} records for exports so far", context.node);
-            context.refuse(batch.request, create_busy_error(reason));
+            context.refuse(batch.request, create_progress_error(reason, image_count));
             return Ok(());
         }
         let mut position = encode(&(batch.batch_index + 1));
         if applied_count < batch.records.len() {
             position = encode(&(batch.batch_index, applied_count));
-            response = Response::Error(create_busy_error(format!("{applied_count} rows of a batch are merged")));
+            response = Response::Error(create_progress_error(
+                format!("{applied_count} rows of a batch are merged"),
+                applied_count,
+            ));
         }
         writes.put(keys::encode_import(batch.import_id), position[..].into());
     }

@@ -13,7 +13,7 @@ use super::Tail;
 use super::cuts::get_copy_limit;
 use crate::codec::encode;
 use crate::context::Context;
-use crate::error::{FatalError, Result, create_busy_error};
+use crate::error::{FatalError, Result, create_progress_error};
 use crate::leader::failure::Failure;
 use crate::state::Shard;
 use crate::store::{Memtable, Slice, keys};
@@ -89,7 +89,7 @@ impl Tail {
         }
         let image_count = context.counters.before_images_logged;
         let reason = format!("node {} has copied {image_count} values for backups so far", context.node);
-        Err(Failure::Immediate(create_busy_error(reason)))
+        Err(Failure::Immediate(create_progress_error(reason, image_count)))
     }
 
     pub(super) fn log_catalog_images(

@@ -11,7 +11,7 @@ use meshvm_protocol::{
 
 use super::{Catalog, PAGE_LENGTH, limit_page};
 use crate::codec::{decode, encode};
-use crate::error::{FatalError, create_busy_error};
+use crate::error::{FatalError, create_progress_error};
 use crate::leader::failure::{Failure, check_length, create_invalid_failure};
 use crate::store::keys;
 
@@ -221,7 +221,7 @@ impl Catalog<'_> {
                 Ok(ControlFlow::Continue(()))
             })?;
         }
-        Ok(next_key.map(|key| create_busy_error(format!("the job's submissions are deleted up to key {key:02x?}"))))
+        Ok(next_key.map(|key| create_progress_error("the job's submissions are being deleted".to_owned(), key)))
     }
 }
 

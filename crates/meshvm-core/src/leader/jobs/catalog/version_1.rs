@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Catalog, PAGE_LENGTH, RECORD_MARKER, limit_page};
 use crate::codec::{decode, encode};
-use crate::error::{Result, create_busy_error};
+use crate::error::{Result, create_progress_error};
 use crate::store::keys;
 
 #[derive(Deserialize)]
@@ -83,7 +83,8 @@ impl Catalog<'_> {
         migration.is_complete = page.len() < PAGE_LENGTH;
         let must_retry = !(migration.is_complete && self.writes.is_empty());
         self.writes.put(migration_key, encode(&migration)[..].into());
-        Ok(must_retry.then(|| create_busy_error(format!("{} jobs are indexed so far", migration.scanned_count))))
+        let job_count = migration.scanned_count;
+        Ok(must_retry.then(|| create_progress_error(format!("{job_count} jobs are indexed so far"), job_count)))
     }
 }
 
