@@ -16,6 +16,8 @@ pub(crate) struct History {
     pub bad_jobs: Vec<BadJob>,
     pub repeated_commands: Vec<RepeatedCommand>,
     pub undo_rounds: Vec<(UndoRound, UndoOutcome)>,
+    /// An error describes a violation.
+    pub pipeline_undos: Vec<Result<(), String>>,
     pub commands: Vec<CommandRun>,
     pub reads: Vec<HeadRead>,
     pub faults: Vec<FaultRun>,

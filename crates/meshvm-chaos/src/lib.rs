@@ -98,7 +98,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     report
         .verdicts
         .push(bad_programs::check_bad_jobs(&history.bad_jobs, history.final_records.as_deref().unwrap_or_default()));
-    report.verdicts.push(undo::check_undo_rounds(&history.undo_rounds));
+    report.verdicts.push(undo::check_undo_rounds(&history.undo_rounds, &history.pipeline_undos));
     report.passed = report.problems.is_empty() && report.verdicts.iter().all(|verdict| verdict.violation_count == 0);
     report.log_directory = options.log_directory.clone();
     if !report.passed && report.log_directory.is_none() {

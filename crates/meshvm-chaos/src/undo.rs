@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use meshvm_serializability::undo::{RecordName, UndoJob, UndoOutcome, UndoRound, build_source};
+use meshvm_serializability::undo_pipeline::{Records, UndoPipeline};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use serde::de::DeserializeOwned;
@@ -46,6 +47,20 @@ fn run_job(clients: &Clients<'_>, job: &UndoJob, placement: &str) -> Result<()> 
     read_output::<Value>(clients, &command_line, 0).map(drop)
 }
 
+/// Returns the conflicts.
+fn undo_job(clients: &Clients<'_>, job_id: &str, rng: &mut SmallRng) -> Result<Vec<RecordName>> {
+    for _ in (0..KILL_COUNT).filter(|_| clients.is_killing_enabled) {
+        let kill_delay = rng.random_range(Duration::ZERO..KILL_DELAY_MAX);
+        clients.execute::<Value>(&["job", "undo", "--yes", job_id], Some(kill_delay))?;
+    }
+    read_output(clients, &format!("job undo --yes {job_id}"), 1)
+}
+
+fn export_values<T: FromIterator<(RecordName, Value)>>(clients: &Clients<'_>, prefix: &str) -> Result<T> {
+    let records = read_output(clients, &format!("export --partitions {prefix}"), 0)?.into_iter();
+    Ok(records.map(|Record { partition, key, value }| (RecordName { partition, key }, value)).collect())
+}
+
 /// Runs one round, whose partitions, jobs and files start with `prefix`, and adds it to the history.
 pub(crate) fn run_undo_round(prefix: &str, clients: &Clients<'_>, mut rng: SmallRng) -> Result<()> {
     let round = UndoRound::generate(prefix, PROGRAM_COUNT, SPIN_COUNT, &mut rng);
@@ -63,26 +78,45 @@ pub(crate) fn run_undo_round(prefix: &str, clients: &Clients<'_>, mut rng: Small
             thread::sleep(racing_delay);
             run_job(clients, &round.racing_job, placement)
         });
-        for _ in (0..KILL_COUNT).filter(|_| clients.is_killing_enabled) {
-            let kill_delay = rng.random_range(Duration::ZERO..KILL_DELAY_MAX);
-            clients.execute::<Value>(&["job", "undo", "--yes", faulty_name], Some(kill_delay))?;
-        }
-        let conflicts = read_output(clients, &format!("job undo --yes {faulty_name}"), 1)?;
+        let conflicts = undo_job(clients, faulty_name, &mut rng)?;
         [concurrent_thread, racing_thread]
             .into_iter()
             .try_for_each(|thread| thread.join().expect("no thread panics"))?;
         anyhow::Ok(conflicts)
     })?;
     let changes = read_output(clients, &format!("job changes {faulty_name}"), 0)?;
-    let records = read_output(clients, &format!("export --partitions {prefix}"), 0)?.into_iter();
-    let final_records =
-        records.map(|Record { partition, key, value }| (RecordName { partition, key }, value)).collect();
+    let final_records = export_values(clients, prefix)?;
     clients.lock_history().undo_rounds.push((round, UndoOutcome { changes, conflicts, final_records }));
+    run_undo_pipeline(&format!("{prefix}pipeline-"), clients, &mut rng)
+}
+
+/// Runs and undoes a pipeline, and adds the verdict on each of its undos to the history.
+fn run_undo_pipeline(prefix: &str, clients: &Clients<'_>, rng: &mut SmallRng) -> Result<()> {
+    let (pipeline, mut earlier_records) = (UndoPipeline::generate(prefix, rng), Vec::new());
+    for (index, job) in pipeline.stages.iter().enumerate() {
+        if index == pipeline.import_index {
+            import_values(clients, &format!("{prefix}records.jsonl"), pipeline.list_imported_records())?;
+        }
+        earlier_records.push(export_values::<Records>(clients, prefix)?);
+        run_job(clients, job, "auto")?;
+    }
+    for (index, (job, before)) in pipeline.stages.iter().zip(earlier_records).enumerate().rev() {
+        let conflicts = undo_job(clients, &job.name, rng)?;
+        let outcome = pipeline.check_undo(index, conflicts, &before, &export_values(clients, prefix)?);
+        clients
+            .lock_history()
+            .pipeline_undos
+            .push(outcome.map_err(|description| format!("{}: {description}", job.name)));
+    }
     Ok(())
 }
 
-pub(crate) fn check_undo_rounds(rounds: &[(UndoRound, UndoOutcome)]) -> Verdict {
+pub(crate) fn check_undo_rounds(rounds: &[(UndoRound, UndoOutcome)], pipeline_undos: &[Result<(), String>]) -> Verdict {
     let mut verdict = Verdict::new(Promise::UndoIsExact);
+    pipeline_undos
+        .iter()
+        .filter_map(|outcome| outcome.clone().err())
+        .for_each(|description| verdict.report(description));
     for (round, outcome) in rounds {
         if let Err(description) = round.check_outcome(outcome) {
             verdict.report(format!("{}: {description}", round.faulty_job.name));
@@ -90,6 +124,10 @@ pub(crate) fn check_undo_rounds(rounds: &[(UndoRound, UndoOutcome)]) -> Verdict 
     }
     let change_count: usize = rounds.iter().map(|(_, outcome)| outcome.changes.len()).sum();
     let conflict_count: usize = rounds.iter().map(|(_, outcome)| outcome.conflicts.len()).sum();
-    verdict.evidence = format!("{} jobs, {change_count} changes, {conflict_count} conflicts", rounds.len());
+    verdict.evidence = format!(
+        "{} jobs, {change_count} changes, {conflict_count} conflicts, {} stages of pipelines",
+        rounds.len(),
+        pipeline_undos.len()
+    );
     verdict
 }

@@ -14,6 +14,7 @@ mod replay;
 mod tests;
 mod transaction;
 pub mod undo;
+pub mod undo_pipeline;
 mod visibility;
 mod workload;
 

@@ -25,7 +25,7 @@ const INITIAL_VALUE: i64 = 1_000_000_000;
 const FAULTY_VALUE: i64 = -1_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-enum Operation {
+pub(crate) enum Operation {
     Put,
     Add,
     /// `get`, and then `put`.
@@ -40,12 +40,12 @@ pub struct RecordName {
 }
 
 #[derive(Clone, Debug, Serialize)]
-struct Stop {
+pub(crate) struct Stop {
     #[serde(flatten)]
-    record: RecordName,
-    operation: Operation,
-    amount: i64,
-    spin_count: u32,
+    pub(crate) record: RecordName,
+    pub(crate) operation: Operation,
+    pub(crate) amount: i64,
+    pub(crate) spin_count: u32,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -53,7 +53,7 @@ pub struct UndoJob {
     pub name: String,
     pub is_atomic: bool,
     /// No program writes a record twice.
-    programs: Vec<Vec<Stop>>,
+    pub(crate) programs: Vec<Vec<Stop>>,
 }
 
 impl UndoJob {
@@ -102,13 +102,13 @@ pub struct UndoRound {
     pub racing_job: UndoJob,
 }
 
-fn list_records(partitions: &[String], keys: &[&str]) -> Vec<RecordName> {
+pub(crate) fn list_records(partitions: &[String], keys: &[&str]) -> Vec<RecordName> {
     let pairs =
         partitions.iter().flat_map(|partition| keys.iter().map(move |&key| (partition.clone(), key.to_owned())));
     pairs.map(|(partition, key)| RecordName { partition, key }).collect()
 }
 
-fn build_value(number: i64) -> Value {
+pub(crate) fn build_value(number: i64) -> Value {
     json!({"n": number})
 }
 

@@ -9,6 +9,7 @@ mod records;
 mod recovery;
 mod transactions;
 mod undo;
+mod undo_pipelines;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;

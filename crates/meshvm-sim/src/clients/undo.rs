@@ -50,7 +50,7 @@ impl Context {
                 let random = &mut self.get_scheduler().random;
                 UndoRound::generate(&format!("undo{round_index}-"), random.random_range(1..8), SPIN_COUNT, random)
             };
-            self.run_undo_round(&round).await?;
+            try_join(self.run_undo_round(&round), self.run_undo_pipeline(&format!("pipeline{round_index}-"))).await?;
             self.history.borrow_mut().undo_count += 1;
         }
         Ok(())
@@ -86,23 +86,29 @@ impl Context {
             Ok(UndoOutcome { changes, conflicts: first.1, final_records: Vec::new() })
         };
         let (mut outcome, ()) = try_join(steps, self.run_undo_job(concurrent)).await?;
-        for partition in &round.partitions {
-            let query = RecordQuery::for_partition(partition, "", None, None);
-            for Record { partition, key, value } in
-                self.read_records(self.map.locate_partition(partition), query).await?
-            {
-                outcome.final_records.push((RecordName { partition, key }, decode_document(value)));
-            }
-        }
+        outcome.final_records = self.read_values(&round.partitions).await?;
         round.check_outcome(&outcome).map_err(|description| violation!(UndoIsExact, "{description}"))?;
         try_join_all(jobs.iter().map(|job| self.delete_undo_job(job))).await.map(drop)
     }
 
-    fn choose_item<T: Copy>(&self, items: &[T]) -> T {
+    pub(super) async fn read_values(&self, partitions: &[String]) -> Result<Vec<(RecordName, Value)>, Violation> {
+        let mut values = Vec::new();
+        for partition in partitions {
+            let query = RecordQuery::for_partition(partition, "", None, None);
+            for Record { partition, key, value } in
+                self.read_records(self.map.locate_partition(partition), query).await?
+            {
+                values.push((RecordName { partition, key }, decode_document(value)));
+            }
+        }
+        Ok(values)
+    }
+
+    pub(super) fn choose_item<T: Copy>(&self, items: &[T]) -> T {
         *items.choose(&mut self.get_scheduler().random).expect("there are items")
     }
 
-    async fn import_values(&self, values: Vec<(RecordName, Value)>) -> Result<(), Violation> {
+    pub(super) async fn import_values(&self, values: Vec<(RecordName, Value)>) -> Result<(), Violation> {
         let encode_record =
             |(RecordName { partition, key }, value)| Record { partition, key, value: encode_document(&value) };
         let records: Vec<_> = values.into_iter().map(encode_record).collect();
@@ -110,7 +116,7 @@ impl Context {
         try_join_all(partitions.map(|records| self.import_records(records.to_vec()))).await.map(drop)
     }
 
-    async fn create_undo_job<'a>(&self, plan: &'a UndoJob) -> Result<CreatedJob<'a>, Violation> {
+    pub(super) async fn create_undo_job<'a>(&self, plan: &'a UndoJob) -> Result<CreatedJob<'a>, Violation> {
         let definition = JobDefinition {
             module: MODULES[usize::from(plan.is_atomic)].clone(),
             budget: Budget::default(),
@@ -130,7 +136,7 @@ impl Context {
         }
     }
 
-    async fn run_undo_job(&self, job: &CreatedJob<'_>) -> Result<(), Violation> {
+    pub(super) async fn run_undo_job(&self, job: &CreatedJob<'_>) -> Result<(), Violation> {
         let launches = job.plan.iter_inputs().map(async |(id, input)| {
             let home = self.map.locate_program(job.number, &id);
             let (definition, launches) =
@@ -152,7 +158,7 @@ impl Context {
     }
 
     /// Repeats `request` on each shard until all programs with that home have finished.
-    async fn await_results(&self, request: ShardRequest) -> Result<(), Violation> {
+    pub(super) async fn await_results(&self, request: ShardRequest) -> Result<(), Violation> {
         let waits = self.map.data_shards().map(async |shard| {
             loop {
                 let progress = self.get_progress(shard, request.clone()).await?;
@@ -165,7 +171,7 @@ impl Context {
         try_join_all(waits).await.map(drop)
     }
 
-    async fn delete_undo_job(&self, job: &CreatedJob<'_>) -> Result<(), Violation> {
+    pub(super) async fn delete_undo_job(&self, job: &CreatedJob<'_>) -> Result<(), Violation> {
         self.await_results(ShardRequest::Jobs(JobRequest::CloseJob { job: job.number })).await?;
         let purges = self.map.data_shards().map(async |shard| {
             match self.call_shard(shard, ShardRequest::Jobs(JobRequest::PurgeJob { job: job.number })).await {
@@ -185,7 +191,7 @@ impl Context {
     }
 
     /// Returns the number of reverted records, and the conflicts.
-    async fn undo_job(&self, job: JobNumber, mode: UndoMode) -> Result<(u64, Vec<RecordName>), Violation> {
+    pub(super) async fn undo_job(&self, job: JobNumber, mode: UndoMode) -> Result<(u64, Vec<RecordName>), Violation> {
         let undos = self.map.data_shards().map(async |shard| {
             let (mut pages, mut start_after) = (Vec::new(), None);
             loop {
@@ -244,8 +250,8 @@ impl Context {
     }
 }
 
-struct CreatedJob<'a> {
+pub(super) struct CreatedJob<'a> {
     plan: &'a UndoJob,
-    number: JobNumber,
+    pub number: JobNumber,
     definition: JobDefinition,
 }

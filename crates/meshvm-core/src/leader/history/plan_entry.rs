@@ -213,6 +213,16 @@ mod tests {
         assert_eq!(results, [(None, 13), (Some(true), 11), (None, 11), (Some(true), 10), (Some(true), 0)]);
     }
 
+    #[test]
+    fn subtraction_of_earlier_adds_does_not_cancel_later_ones() {
+        let mut record = Record::new();
+        [0, 1, 2].into_iter().for_each(|job| record.write(job, Operation::Add(1)));
+        record.undo(0);
+        // The record has the value that job 1 wrote, but job 2 has written since, so a `put` makes a conflict.
+        record.write(1, Operation::Put(Some(7)));
+        assert_eq!(record.undo(1), None);
+    }
+
     fn draw_operation() -> impl Strategy<Value = Operation> {
         prop_oneof![1 => proptest::option::of(0..2i64).prop_map(Operation::Put), 2 => (0..3i64).prop_map(Operation::Add)]
     }
