@@ -65,7 +65,9 @@ impl From<ClientError> for ApiError {
             | ClientError::ProgramNotFound { .. }
             | ClientError::SourceNotFound(_) => Self::new(StatusCode::NOT_FOUND, "not_found", message),
             ClientError::Refused(RequestError::JobDeleted) => Self::new(StatusCode::GONE, "job_deleted", message),
-            ClientError::Refused(RequestError::JobUndone) => Self::new(StatusCode::GONE, "job_undone", message),
+            ClientError::Refused(RequestError::JobUndone | RequestError::InputJobUndone(_)) => {
+                Self::new(StatusCode::GONE, "job_undone", message)
+            }
             ClientError::Refused(RequestError::JobAbandoned) => Self::new(StatusCode::GONE, "job_abandoned", message),
             ClientError::Refused(RequestError::JobConflict(_) | RequestError::LaunchConflict(_))
             | ClientError::JobOverlap { .. }

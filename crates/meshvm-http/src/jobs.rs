@@ -82,6 +82,10 @@ pub(crate) async fn profile_job(State(api): ApiState, id: JobId) -> Result<Json<
     Ok(Json(api.get_client().await?.profile_job(&id?).await?))
 }
 
+pub(crate) async fn list_running_programs(State(api): ApiState, id: JobId) -> Result<Json<Value>, ApiError> {
+    Ok(Json(json!({"programs": api.get_client().await?.list_running_programs(&id?).await?})))
+}
+
 pub(crate) async fn group_results(State(api): ApiState, id: JobId) -> Result<Json<ResultGroups>, ApiError> {
     let (client, _permit) = api.create_stream_client().await?;
     Ok(Json(client.group_results(&id?).await?))
@@ -153,7 +157,7 @@ pub(crate) async fn read_results(
     let headers = [
         ("meshvm-program-count", results.program_count.to_string()),
         ("meshvm-unknown-count", results.unknown_count.to_string()),
-        ("meshvm-launch-complete", results.is_launch_complete.to_string()),
+        ("meshvm-launch-complete", results.interruption.is_none().to_string()),
     ];
     let blocks = stream::try_unfold((results, statuses), async |(mut results, statuses)| {
         Ok(results.next_batch().await?.map(|batch| (batch.select_lines(&statuses), (results, statuses))))

@@ -121,6 +121,7 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .route("/v1/jobs/{id}/undo", post(jobs::undo_job))
         .route("/v1/jobs/{id}/result-groups", get(jobs::group_results))
         .route("/v1/jobs/{id}/profile", get(jobs::profile_job))
+        .route("/v1/jobs/{id}/running-programs", get(jobs::list_running_programs))
         .route("/v1/jobs/{id}/results", get(jobs::read_results))
         .route("/v1/jobs/{id}/trace", get(jobs::trace_program))
         .route_layer(middleware::from_fn(operations::check_request))

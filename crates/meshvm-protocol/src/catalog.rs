@@ -78,6 +78,9 @@ pub struct JobRecord {
     /// The format version of the release that created the job. An earlier job without a `program` counts as version 1.
     #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
     pub created_format_version: u32,
+    /// Those of the latest complete undo. Earlier format versions did not record them.
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub undo_counts: Option<UndoCounts>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +101,13 @@ pub enum HistoryState {
     /// An undo has begun, so the job accepts no submission, retry or call.
     Undoing,
     Undone,
+}
+
+/// Counts the records that a job has changed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UndoCounts {
+    pub reverted_count: u64,
+    pub conflict_count: u64,
 }
 
 /// The maximum length of `JobRecord::retries`.
@@ -246,8 +256,12 @@ pub enum JobEvent {
         /// That of the `RetentionSetting` by which the job has expired, which must still be in effect.
         retention_version: Option<u64>,
     },
-    /// Raises `history`, unless it is `Missing`.
-    AdvanceHistory(HistoryState),
+    /// Raises `history` to `Undone`, and sets `undo_counts`. If those are no longer `earlier_counts`, a
+    /// concurrent undo has ended, and the one that has seen more reverted records counts.
+    FinishUndo {
+        earlier_counts: Option<UndoCounts>,
+        counts: UndoCounts,
+    },
     /// Raises `history` to `Undoing`, unless a recovery has followed this `JobRecord::incarnation`.
     BeginUndo(Incarnation),
 }
@@ -285,10 +299,19 @@ impl JobRecord {
                 self.run_phase = RunPhase::Released
             }
             JobEvent::AdvanceRun { .. } | JobEvent::RevokeDelivery { .. } | JobEvent::Finished(_) => {}
-            JobEvent::AdvanceHistory(_) if self.history == HistoryState::Missing => {}
-            JobEvent::AdvanceHistory(state) => self.history = self.history.max(state),
-            JobEvent::BeginUndo(incarnation) if incarnation < self.incarnation => {}
-            JobEvent::BeginUndo(_) => self.apply_event(JobEvent::AdvanceHistory(HistoryState::Undoing)),
+            JobEvent::BeginUndo(incarnation)
+                if incarnation < self.incarnation || self.history == HistoryState::Missing => {}
+            JobEvent::BeginUndo(_) => self.history = self.history.max(HistoryState::Undoing),
+            JobEvent::FinishUndo { .. } if self.history == HistoryState::Missing => {}
+            JobEvent::FinishUndo { earlier_counts, counts } => {
+                self.history = HistoryState::Undone;
+                let is_outdated = |stored: &UndoCounts| {
+                    Some(*stored) == earlier_counts || stored.reverted_count < counts.reverted_count
+                };
+                if self.undo_counts.as_ref().is_none_or(is_outdated) {
+                    self.undo_counts = Some(counts);
+                }
+            }
             JobEvent::Advance(phase) => {
                 self.cancellation_count += u64::from(phase == JobPhase::Cancelled);
                 self.phase = self.phase.max(phase)

@@ -33,7 +33,7 @@ pub use backup::{
 pub use catalog::{
     HistoryState, ID_BLOCK_BYTES_MAX, IdBlock, IdList, IdUpload, JobClaim, JobCounts, JobEvent, JobPhase, JobRecord,
     JobSource, JobVersion, LAUNCH_PAGE_LENGTH, LaunchSelection, ProgramIdentity, RETRY_COUNT_MAX, RetentionSetting,
-    RetryClaim, RetryLink, RunPhase, Submission, SubmissionKey, SubmissionOpening, SubmissionRequest,
+    RetryClaim, RetryLink, RunPhase, Submission, SubmissionKey, SubmissionOpening, SubmissionRequest, UndoCounts,
 };
 pub use catalog_fence::{CatalogId, FencedRequest};
 pub use cluster_map::{ClusterMap, ClusterMapError, Member, NodeState, REPLICA_COUNT, extract_host};

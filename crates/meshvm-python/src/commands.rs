@@ -212,7 +212,9 @@ pub(crate) async fn send_results(
         sink.send_rows(batch.select_lines(statuses)).await?;
     }
     sink.finish()?;
-    ensure!(results.is_launch_complete, "the launch of job {job_id:?} was interrupted: repeat it to run every program");
+    if let Some(interruption) = results.interruption {
+        anyhow::bail!(interruption.describe_cause(job_id));
+    }
     let unknown_count = results.unknown_count;
     ensure!(unknown_count == 0, "a recovery has abandoned {unknown_count} programs of job {job_id:?} without a result");
     output.send_summary(results.counts).await

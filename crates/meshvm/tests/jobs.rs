@@ -19,6 +19,8 @@ mod retries;
 mod support;
 #[path = "jobs/undo.rs"]
 mod undo;
+#[path = "jobs/undo_pipelines.rs"]
+mod undo_pipelines;
 
 use std::process::Child;
 

@@ -6,7 +6,7 @@ mod support;
 use std::io::{BufRead, BufReader, Read};
 
 use meshvm_admin::{ClusterOptions, wait_until};
-use meshvm_client::{Client, DefinitionArguments, Inputs};
+use meshvm_client::{Client, DefinitionArguments, Inputs, RunOptions};
 use meshvm_protocol::JobSource;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -113,14 +113,14 @@ fn run_that_loses_its_quorum_after_the_last_result_fails_and_is_not_repeated() {
 }
 
 /// Leaves the cluster as a client does that dies after the first of its two final commits, or after both. Returns the job id.
-fn run_until_commit(test: &TestCluster, is_released: bool) -> String {
+fn run_until_commit(test: &TestCluster, job_id: Option<String>, is_released: bool) -> String {
     let addresses: Vec<_> = test.cluster.nodes().iter().map(|node| node.address.clone()).collect();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::connect(&addresses, Default::default()).await.unwrap();
         let source = JobSource { source: PROGRAM.to_owned(), ..Default::default() };
         let (definition, _) = DefinitionArguments::default().compile_job(source, None).await.unwrap();
         let inputs = Inputs::from_single("0".to_owned(), "0").unwrap();
-        let mut run = client.start_run(definition, inputs, Default::default()).await.unwrap();
+        let mut run = client.start_run(definition, inputs, RunOptions { job_id, ..Default::default() }).await.unwrap();
         let summary = run.summarize().await.unwrap();
         run.confirm_delivery().await.unwrap();
         if is_released {
@@ -133,28 +133,28 @@ fn run_until_commit(test: &TestCluster, is_released: bool) -> String {
 #[test]
 fn successful_run_whose_release_is_lost_is_not_resumed() {
     let test = start_cluster();
-    let job_id = run_until_commit(&test, false);
+    let job_id = run_until_commit(&test, None, false);
     test.run_client(&RUN).assert_error(&format!("--job-id {job_id}"));
     test.run_client(&[&RUN[..], &["--new-job"]].concat()).assert_success();
     assert_eq!(test.run_client(&["get", "p", "total"]).assert_success().parse_json()["count"], 2);
 }
 
 #[test]
-#[should_panic(expected = "may or may not have reported success")]
-fn run_that_dies_between_its_final_commits_is_resumed() {
+fn repeat_of_a_run_that_dies_after_its_release_starts_a_new_job() {
     let test = start_cluster();
-    run_until_commit(&test, false);
+    run_until_commit(&test, None, true);
     test.run_client(&RUN).assert_success();
+    assert_eq!(test.run_client(&["get", "p", "total"]).assert_success().parse_json()["count"], 2);
 }
 
 #[test]
-#[should_panic(expected = "the repeat has executed the program again")]
-fn run_that_dies_between_its_release_and_its_exit_is_not_executed_again() {
+fn repeat_with_a_job_id_succeeds_and_writes_nothing_whichever_commit_was_the_last() {
     let test = start_cluster();
-    run_until_commit(&test, true);
-    test.run_client(&RUN);
-    let record = test.run_client(&["get", "p", "total"]).assert_success().parse_json();
-    assert_eq!(record["count"], 1, "the repeat has executed the program again");
+    for (run_count, is_released) in [(1, false), (2, true)] {
+        let job_id = run_until_commit(&test, Some(format!("job-{run_count}")), is_released);
+        test.run_client(&[&RUN[..], &["--job-id", &job_id]].concat()).assert_success();
+        assert_eq!(test.run_client(&["get", "p", "total"]).assert_success().parse_json()["count"], run_count);
+    }
 }
 
 #[test]

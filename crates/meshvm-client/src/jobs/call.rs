@@ -82,14 +82,6 @@ impl Client {
         }
     }
 
-    /// A home does not know why a job is closed.
-    async fn explain_closed_job<T>(&self, job_id: &str, outcome: Result<T>) -> Result<T> {
-        if let Err(ClientError::Refused(RequestError::JobDeleted)) = outcome {
-            refuse_undone(&refuse_deleted(Box::pin(self.get_job(job_id)).await?)?)?;
-        }
-        outcome
-    }
-
     /// Returns the result of `call`, or of the latest retry that has launched its program again.
     async fn poll_latest_result(
         self,

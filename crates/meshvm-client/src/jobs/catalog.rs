@@ -56,6 +56,22 @@ impl Client {
         }
     }
 
+    /// A home does not know why a job is closed.
+    pub(crate) async fn explain_closed_job<T>(&self, job_id: &str, outcome: Result<T>) -> Result<T> {
+        if let Err(ClientError::Refused(RequestError::JobDeleted)) = outcome {
+            refuse_undone(&refuse_deleted(Box::pin(self.get_job(job_id)).await?)?)?;
+        }
+        outcome
+    }
+
+    /// Returns `job`, or the job whose results it replaces if it is a retry.
+    pub(crate) async fn get_retried_job(&self, job: JobRecord) -> Result<JobRecord> {
+        match &job.retried_job {
+            Some(job_id) => self.get_job(job_id).await,
+            None => Ok(job),
+        }
+    }
+
     /// Returns the records of the retries of `job`, oldest first.
     pub(crate) async fn get_retries(&self, job: &JobRecord) -> Result<Vec<JobRecord>> {
         let retries = try_join_all(job.retries.iter().map(|link| self.get_job(&link.name))).await?;

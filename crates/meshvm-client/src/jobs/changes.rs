@@ -1,6 +1,7 @@
 //! Reads what a job and its retries have changed.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -22,19 +23,20 @@ struct ProgramIds {
     abandoned_jobs: Vec<JobNumber>,
 }
 
-/// Appends a line of JSON if `write` has changed its record. It skips a program that was launched after `ids` were read.
+/// Appends a line of JSON if `write` has changed its record. Breaks at a program that was launched after `ids` were read:
+/// all later writes of the shard follow that launch, so ending there leaves a prefix of the changes of each record.
 fn write_change_line(
     write: &RecordWrite,
     job: Option<JobNumber>,
     ids: &ProgramIds,
     output: &mut Vec<u8>,
-) -> Result<()> {
+) -> Result<ControlFlow<()>> {
     let (Author::Program(program), WriteEffect::Changed { before, after }) = (write.author, &write.effect) else {
-        return Ok(());
+        return Ok(ControlFlow::Continue(()));
     };
     let id = ProgramIdBlock::find_id(&ids.blocks, program);
-    if id.is_none() && !job.is_some_and(|job| ids.abandoned_jobs.contains(&job)) {
-        return Ok(());
+    if id.is_none() && program.restore_count == 0 && !job.is_some_and(|job| ids.abandoned_jobs.contains(&job)) {
+        return Ok(ControlFlow::Break(()));
     }
     write_member(br#"{"id":"#, &id, output);
     write_member(br#","partition":"#, &write.record.partition, output);
@@ -46,7 +48,7 @@ fn write_change_line(
         }
     }
     output.extend_from_slice(b"}\n");
-    Ok(())
+    Ok(ControlFlow::Continue(()))
 }
 
 impl Client {
@@ -54,6 +56,9 @@ impl Client {
     pub async fn read_changes(&self, job_id: &str) -> Result<TaskStream<Vec<u8>>> {
         let job = self.get_job(job_id).await?;
         let jobs = self.list_recorded_jobs(&job).await?;
+        if let Some(retry_id) = &job.separate_retry {
+            tracing::warn!("`run --retry-failed` has continued this job as job {retry_id}, which has its own changes");
+        }
         let may_lack_retry = job.retried_job.is_none() && self.may_have_forgotten_retry(&job).await?;
         let is_finished = self.count_unfinished_programs(&jobs).await? == 0;
         let homes: Vec<_> = self.map().data_shards().collect();
@@ -70,7 +75,7 @@ impl Client {
         let (client, job_id) = (self.clone(), job_id.to_owned());
         blocks.spawn(async move {
             let shards: Vec<_> = client.map().data_shards().collect();
-            let reads = stream::iter(shards).map(|shard| client.send_changes(shard, &jobs, is_finished, &ids, &output));
+            let reads = stream::iter(shards).map(|shard| client.send_changes(shard, &job_id, jobs.clone(), is_finished, &ids, &output));
             let omitted_counts: Vec<_> = reads.buffer_unordered(EXPORT_CONCURRENCY).try_collect().await?;
             // A shard that has purged the job reports no changes.
             refuse_deleted(client.get_job(&job_id).await?)?;
@@ -152,7 +157,8 @@ impl Client {
     async fn send_changes(
         &self,
         shard: ShardId,
-        jobs: &[JobNumber],
+        job_id: &str,
+        mut jobs: Vec<JobNumber>,
         is_finished: bool,
         ids: &ProgramIds,
         output: &mpsc::Sender<Vec<u8>>,
@@ -160,18 +166,27 @@ impl Client {
         let (mut cursor, mut omitted_count) = (Bytes::new(), 0);
         loop {
             let Some(mut slot) = self.reserve_page(output).await else { return Ok(omitted_count) };
-            let request = HistoryRequest::ReadWrites { jobs: jobs.to_vec(), cursor, is_finished };
+            let request = HistoryRequest::ReadWrites { jobs: jobs.clone(), cursor: cursor.clone(), is_finished };
             let response = slot
                 .read_page(|| self.send_request(shard, ShardRequest::Jobs(JobRequest::History(request.clone()))))
                 .await?;
             let Response::Jobs(JobResponse::History(HistoryResponse::Writes { blocks, next_cursor })) = response else {
                 return Err(ClientError::unexpected_response("the writes of a job"));
             };
-            let mut lines = Vec::new();
-            for block in &blocks {
-                for write in &block.writes {
-                    omitted_count += u64::from(write.effect == WriteEffect::TooLarge);
-                    write_change_line(write, block.job, ids, &mut lines)?;
+            // The page would lack the writes of a retry that has begun since `jobs` was read.
+            if !blocks.is_empty()
+                && let job = self.get_job(job_id).await?
+                && job.retries.len() >= jobs.len()
+            {
+                jobs = self.list_recorded_jobs(&job).await?;
+                continue;
+            }
+            let (mut lines, mut next_cursor) = (Vec::new(), next_cursor);
+            for (job, write) in blocks.iter().flat_map(|block| block.writes.iter().map(|write| (block.job, write))) {
+                omitted_count += u64::from(write.effect == WriteEffect::TooLarge);
+                if write_change_line(write, job, ids, &mut lines)?.is_break() {
+                    next_cursor = None;
+                    break;
                 }
             }
             if !lines.is_empty() {

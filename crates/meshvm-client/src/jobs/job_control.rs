@@ -6,7 +6,7 @@ use futures_util::TryStreamExt;
 use meshvm_protocol::{
     HistoryState, JobCounts, JobEvent, JobNumber, JobPhase, JobProgress, JobRecord, JobRequest, JobResponse,
     LOCK_WAIT_COUNT_MAX, LockWait, RequestError, Response, ShardId, ShardRequest, Status, Submission, TraceRequest,
-    TraceResponse,
+    TraceResponse, UndoCounts,
 };
 use serde::Serialize;
 use tokio::time::sleep;
@@ -18,7 +18,9 @@ use crate::{Client, ClientError, Result};
 pub struct JobStatus {
     pub id: String,
     pub phase: JobPhase,
-    pub history: HistoryState,
+    pub history: HistoryStatus,
+    /// Those of the latest complete undo.
+    pub undo: Option<UndoCounts>,
     pub created_at_ms: u64,
     /// Of the latest program of each id.
     #[serde(flatten)]
@@ -27,6 +29,32 @@ pub struct JobStatus {
     pub retries: Vec<String>,
     /// The locks for which most of the job's programs are waiting.
     pub lock_waits: Vec<LockWaitStatus>,
+}
+
+/// A `HistoryState`, and whether the undo has reverted everything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HistoryStatus {
+    Missing,
+    Recorded,
+    Undoing,
+    Undone,
+    /// The undo has ended, and has left some or all changes because of later writes.
+    UndoConflict,
+}
+
+impl HistoryStatus {
+    pub(crate) fn from_record(job: &JobRecord) -> Self {
+        match job.history {
+            HistoryState::Missing => Self::Missing,
+            HistoryState::Recorded => Self::Recorded,
+            HistoryState::Undoing => Self::Undoing,
+            HistoryState::Undone if job.undo_counts.is_some_and(|counts| counts.conflict_count > 0) => {
+                Self::UndoConflict
+            }
+            HistoryState::Undone => Self::Undone,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -74,11 +102,13 @@ impl Client {
         }
         let counts = self.combine_counts(&job, counts, &retries, &retry_counts).await?;
         let lock_waits = self.describe_lock_waits(&job, &snapshot.shards).await?;
+        let history = HistoryStatus::from_record(&job);
         let retries = job.retries.into_iter().map(|link| link.name).collect();
         Ok(JobStatus {
             id: job.name,
             phase: job.phase,
-            history: job.history,
+            history,
+            undo: job.undo_counts,
             created_at_ms: job.created_at_ms,
             counts,
             retries,

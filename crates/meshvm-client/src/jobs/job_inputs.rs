@@ -5,7 +5,8 @@ use std::io::Write;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
-    JobNumber, JobRecord, JobRequest, JobResponse, LAUNCH_PAGE_LENGTH, Launch, Response, ShardId, ShardRequest, Status,
+    JobNumber, JobRecord, JobRequest, JobResponse, LAUNCH_PAGE_LENGTH, Launch, RequestError, Response, ShardId,
+    ShardRequest, Status,
 };
 use tokio::sync::mpsc;
 
@@ -96,8 +97,12 @@ impl Client {
         let refuse = |reason: String| Err(ClientError::InvalidArgument(format!("{name} cannot be inputs: {reason}")));
         let convert_error = |cause| ClientError::Read { file_name: "results into a temporary file".to_owned(), cause };
         let mut results = self.open_results(job_id).await?;
-        if !results.is_launch_complete {
-            return refuse("its launch was interrupted; repeat that command first".to_owned());
+        // The catalog checks this again when it records the run.
+        let job = self.get_retried_job(self.get_job(job_id).await?).await?;
+        if job.is_closed_by_undo() {
+            return Err(RequestError::InputJobUndone(job.name).into());
+        } else if let Some(interruption) = results.interruption {
+            return refuse(interruption.describe_cause(job_id));
         }
         let mut file = tempfile::tempfile().map_err(convert_error)?;
         while let Some(batch) = results.next_batch().await? {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::connection::Stopwatch;
 use crate::environment::get_unix_time_ms;
-use crate::{Client, ClientError, Result, parse_duration, parse_variant};
+use crate::{Client, ClientError, HistoryStatus, Result, parse_duration, parse_variant};
 
 /// Each may ask every shard.
 const CONCURRENT_JOB_COUNT: usize = 16;
@@ -31,6 +31,10 @@ pub enum JobOutcome {
     Cancelled,
     /// Some programs are not launched, and no client is launching them.
     Interrupted,
+    /// These three are those of `HistoryStatus`.
+    Undoing,
+    Undone,
+    UndoConflict,
     Deleting,
     /// A shard has not answered, so the counts are missing.
     Unavailable,
@@ -45,7 +49,7 @@ pub struct JobListing {
     pub program: Option<String>,
     pub submitter: Option<String>,
     pub created_at_ms: u64,
-    /// Present if the outcome is `Completed`, `Failed` or `Cancelled`.
+    /// Present if no program is running or can be resumed.
     pub finished_at_ms: Option<u64>,
     /// `None` until the launches of every submission are acknowledged.
     pub program_count: Option<u64>,
@@ -66,7 +70,8 @@ pub struct JobList {
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct JobFilter {
-    /// Only jobs with these outcomes: running, completed, failed, cancelled, interrupted, deleting, unavailable
+    /// Only jobs with these outcomes: running, completed, failed, cancelled, interrupted, undoing, undone,
+    /// undo_conflict, deleting, unavailable
     #[arg(long, value_delimiter = ',', value_parser = parse_variant::<JobOutcome>)]
     pub outcome: Vec<JobOutcome>,
     /// Only jobs whose id starts with this text
@@ -173,7 +178,8 @@ impl Lister<'_> {
             }
             Err(error) => return Err(error),
         };
-        let is_finished = matches!(outcome, JobOutcome::Completed | JobOutcome::Failed | JobOutcome::Cancelled);
+        let is_finished =
+            !matches!(outcome, JobOutcome::Running | JobOutcome::Interrupted | JobOutcome::Undoing) && counts.is_some();
         let last_result_at_ms = counts.as_ref().and_then(|counts| counts.last_result_at_ms);
         Ok(JobListing {
             id: job.name.clone(),
@@ -205,7 +211,15 @@ impl Lister<'_> {
         let is_cancelled = retries.last().unwrap_or(job).phase == JobPhase::Cancelled;
         let has_failures =
             counts.unknown_count > 0 || counts.status_counts.keys().any(|&status| status != Status::Completed);
-        let outcome = if !(counts.is_launch_complete || is_launching || is_cancelled) {
+        let undo_outcome = match HistoryStatus::from_record(job) {
+            HistoryStatus::Missing | HistoryStatus::Recorded => None,
+            HistoryStatus::Undoing => Some(JobOutcome::Undoing),
+            HistoryStatus::Undone => Some(JobOutcome::Undone),
+            HistoryStatus::UndoConflict => Some(JobOutcome::UndoConflict),
+        };
+        let outcome = if let Some(outcome) = undo_outcome {
+            outcome
+        } else if !(counts.is_launch_complete || is_launching || is_cancelled) {
             JobOutcome::Interrupted
         } else if is_launching || counts.has_unfinished_programs() {
             JobOutcome::Running

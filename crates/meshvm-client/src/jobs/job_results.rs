@@ -22,8 +22,8 @@ const PAGE_BATCH_BYTES: usize = 4 << 20;
 /// Yields the result of each program that was launched when it was opened, once. It may also yield results of later
 /// launches.
 pub struct JobResults {
-    /// False if a submission has programs that no run has launched.
-    pub is_launch_complete: bool,
+    /// Present if a submission has programs that no run has launched.
+    pub interruption: Option<LaunchInterruption>,
     /// Excludes later launches.
     pub program_count: u64,
     /// The programs that a recovery has abandoned. They have no result, and `program_count` excludes them.
@@ -52,10 +52,32 @@ impl JobResults {
     }
 }
 
+/// What can launch the remaining programs of a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LaunchInterruption {
+    Run,
+    Retry,
+    /// Nothing can, as after `Abandoned`.
+    Undone,
+    Abandoned,
+}
+
+impl LaunchInterruption {
+    pub fn describe_cause(self, job_id: &str) -> String {
+        let advice = match self {
+            Self::Run => format!("repeat `meshvm run` with --job-id {job_id}"),
+            Self::Retry => format!("resume its retry with `meshvm job retry {job_id}`"),
+            Self::Undone => "`meshvm job undo` has closed the job, so they never run".to_owned(),
+            Self::Abandoned => "`meshvm cluster recover` has abandoned the job, so it launches no more".to_owned(),
+        };
+        format!("launching was interrupted, so job {job_id:?} lacks the results of some programs; {advice}")
+    }
+}
+
 /// The programs of a job that have no result, and will get none unless a user acts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MissingResults {
-    pub is_launch_interrupted: bool,
+    pub interruption: Option<LaunchInterruption>,
     pub abandoned_count: u64,
     /// The inputs are the failures of a job whose calls a recovery may have lost.
     pub may_lack_calls: bool,
@@ -69,8 +91,7 @@ impl MissingResults {
         } else if self.may_lack_calls {
             return Some(format!("a recovery may have lost calls of the retried job, which job {job_id:?} then lacks"));
         }
-        self.is_launch_interrupted
-            .then(|| format!("the launch of job {job_id:?} was interrupted: repeat it to run every program"))
+        self.interruption.map(|interruption| interruption.describe_cause(job_id))
     }
 }
 
@@ -82,11 +103,11 @@ impl Client {
     /// Waits until no client is launching programs of `job_id`, then starts to read the latest result of each id.
     pub async fn open_results(&self, job_id: &str) -> Result<JobResults> {
         let job = self.wait_until_launched(job_id).await?;
-        let (mut retries, mut is_launch_complete, mut unknown_count) = (Vec::new(), true, 0);
+        let (mut retries, mut interruption, mut unknown_count) = (Vec::new(), None, 0);
         for link in job.retries.iter().rev() {
             let retry = self.wait_until_launched(&link.name).await?;
             let snapshot = self.read_job_snapshot(&retry).await?;
-            is_launch_complete &= snapshot.is_launch_complete;
+            interruption = interruption.or(self.find_interruption(&retry, &snapshot).await?);
             unknown_count += snapshot.unknown_count;
             retries.push((retry, snapshot));
         }
@@ -104,7 +125,7 @@ impl Client {
                  result may have run again"
             )
         });
-        is_launch_complete &= snapshot.is_launch_complete;
+        interruption = self.find_interruption(&job, &snapshot).await?.or(interruption);
         let retry_records = Vec::from_iter(retries.iter().rev().map(|(retry, _)| retry.clone()));
         unknown_count = self.count_abandoned_ids(&job, &retry_records, unknown_count + snapshot.unknown_count).await?;
         let program_count =
@@ -115,7 +136,22 @@ impl Client {
             self.stream_latest_results(retries.into_iter().chain([(job, snapshot)]).collect())
         };
         let counts = ResultCounts::default();
-        Ok(JobResults { is_launch_complete, program_count, unknown_count, counts, batches, failure_warning })
+        Ok(JobResults { interruption, program_count, unknown_count, counts, batches, failure_warning })
+    }
+
+    /// `job` may be a retry. The caller has established that no client is launching it.
+    async fn find_interruption(&self, job: &JobRecord, snapshot: &JobSnapshot) -> Result<Option<LaunchInterruption>> {
+        Ok(if snapshot.is_launch_complete {
+            None
+        } else if self.get_retried_job(job.clone()).await?.is_closed_by_undo() {
+            Some(LaunchInterruption::Undone)
+        } else if snapshot.is_abandoned() {
+            Some(LaunchInterruption::Abandoned)
+        } else if job.retried_job.is_some() {
+            Some(LaunchInterruption::Retry)
+        } else {
+            Some(LaunchInterruption::Run)
+        })
     }
 
     /// Does not wait for running programs, nor for the launches of a live client.
@@ -125,9 +161,11 @@ impl Client {
         for record in retries.iter().chain([&job]) {
             let snapshot = self.read_job_snapshot(record).await?;
             missing.abandoned_count += snapshot.unknown_count;
-            if !snapshot.is_launch_complete && snapshot.unknown_count == 0 {
-                missing.is_launch_interrupted |=
-                    record.phase != JobPhase::Open || !self.has_live_launcher(record).await?;
+            if !snapshot.is_launch_complete
+                && snapshot.unknown_count == 0
+                && (record.phase != JobPhase::Open || !self.has_live_launcher(record).await?)
+            {
+                missing.interruption = self.find_interruption(record, &snapshot).await?;
             }
         }
         missing.abandoned_count = self.count_abandoned_ids(&job, &retries, missing.abandoned_count).await?;
@@ -165,7 +203,7 @@ impl Client {
                         is_latest && !(may_replace_any_id && is_failure(&outcome.status))
                     });
                     if !batch.programs.is_empty() {
-                        slot.send(batch);
+                        slot.send(ResultBatch { job_id: Some(job.name.clone()), ..batch });
                     }
                 }
                 if is_retry && is_abandoned {
@@ -199,8 +237,8 @@ impl Client {
         }
         let mut results = self.open_results(job.retried_job.as_ref().unwrap_or(&job.name)).await?;
         if job.retried_job.is_some() {
-            let (is_launch_interrupted, abandoned_count) = (!results.is_launch_complete, results.unknown_count);
-            missing.get_or_init(|| MissingResults { is_launch_interrupted, abandoned_count, may_lack_calls: false });
+            let (interruption, abandoned_count) = (results.interruption, results.unknown_count);
+            missing.get_or_init(|| MissingResults { interruption, abandoned_count, may_lack_calls: false });
         }
         while let Some(batch) = results.next_batch().await? {
             let batch = batch.select_programs(|program| job.retried_job.is_some() || ids.contains(&program.program_id));

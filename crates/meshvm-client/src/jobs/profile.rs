@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use crate::environment::get_unix_time_ms;
 use crate::jobs::catalog::refuse_deleted;
+use crate::jobs::trace::TraceGap;
 use crate::records::EXPORT_CONCURRENCY;
 use crate::{Client, ClientError, Position, ProgramTrace, Result, TracedStop};
 
@@ -34,13 +35,19 @@ pub struct JobProfile {
     /// Of the finished programs, and of the running ones that were located.
     #[serde(flatten)]
     pub times: StopTimes,
+    /// The part of `times` whose partitions are unknown, because a long trace loses its middle.
+    pub unrecorded: StopTimes,
+    /// The running programs that `times` omits.
+    pub omitted_running_count: u64,
+    /// The attempts of atomic programs that were rolled back, which `times` omits too.
+    pub omitted_attempt_count: u64,
     /// Those with the most time.
     pub partitions: Vec<PartitionProfile>,
     pub slowest_programs: Vec<ProgramProfile>,
     pub oldest_running_programs: Vec<ProgramProfile>,
 }
 
-/// Sums over the stops that the traces have.
+/// Sums over stops.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct StopTimes {
     pub stop_count: u64,
@@ -100,8 +107,15 @@ impl Profiler {
         partitions.into_iter().take(count)
     }
 
-    fn add_trace(&mut self, ProgramTrace { program_id: id, stops, finished_at_us, position, .. }: ProgramTrace) {
-        let (Some(first), Some(last)) = (stops.first(), stops.last()) else { return };
+    fn add_trace(&mut self, ProgramTrace { program_id: id, stops, finished_at_us, position, gaps, .. }: ProgramTrace) {
+        let (Some(first), Some(last)) = (stops.first(), stops.last()) else {
+            // A program that is still in stop 0 has no start time.
+            let programs = &mut self.profile.oldest_running_programs;
+            if position.is_some() && programs.len() < LISTED_COUNT {
+                programs.push(ProgramProfile { id, elapsed_us: 0, hop_count: 0, slowest_stop: None, position });
+            }
+            return;
+        };
         let end_us = finished_at_us.unwrap_or_else(|| 1000 * get_unix_time_ms());
         if let Some(position) = &position {
             let mut times = StopTimes { stop_count: 1, ..Default::default() };
@@ -117,6 +131,12 @@ impl Profiler {
             let slowest_stop = stops.iter().max_by_key(|stop| stop.elapsed_us).cloned();
             programs.insert(rank, ProgramProfile { id, elapsed_us, hop_count: last.index, slowest_stop, position });
             programs.truncate(LISTED_COUNT);
+        }
+        for TraceGap { stop_count, gas_used, elapsed_us, running_us } in gaps {
+            let times =
+                StopTimes { stop_count: stop_count.into(), queueing_us: elapsed_us - running_us, running_us, gas_used };
+            self.profile.unrecorded.add_times(times);
+            self.add_stop(None, times);
         }
         for TracedStop { partition, elapsed_us, running_us, gas_used, .. } in stops {
             self.add_stop(
@@ -140,22 +160,18 @@ impl Client {
                 let profile = &mut profiler.lock().unwrap().profile;
                 profile.finished_count += finished_count;
                 profile.running_count += running_count;
+                profile.omitted_running_count += running_count;
+                profile.omitted_attempt_count += progress.retry_count;
                 profile.queued_count += progress.queued_count;
                 finished_homes.push(self.profile_results(record, shard, finished_count, &profiler));
                 running_homes.extend((running_count > 0).then_some(shard));
             }
-            let searches: Vec<_> = self
-                .list_oldest_running(record, running_homes)
-                .await?
-                .into_iter()
-                .map(|id| async move { self.trace_launch(record.clone(), &id).await })
-                .collect();
-            let traces: Vec<_> = stream::iter(searches).buffer_unordered(CONCURRENT_SEARCH_COUNT).try_collect().await?;
-            // A program that has finished meanwhile is beyond `finished_count`.
-            traces
-                .into_iter()
-                .filter(|trace| trace.position.is_some())
-                .for_each(|trace| profiler.lock().unwrap().add_trace(trace));
+            for trace in self.trace_oldest_running(record, running_homes).await? {
+                let profiler = &mut profiler.lock().unwrap();
+                let count = &mut profiler.profile.omitted_running_count;
+                *count = count.saturating_sub(1);
+                profiler.add_trace(trace);
+            }
             stream::iter(finished_homes).buffer_unordered(EXPORT_CONCURRENCY).try_collect::<()>().await?;
         }
         self.refuse_new_deletion(&job).await?;
@@ -163,6 +179,26 @@ impl Client {
         let partitions = profiler.take_slowest_partitions(LISTED_COUNT);
         let partitions = partitions.map(|(partition, times)| PartitionProfile { partition, times }).collect();
         Ok(JobProfile { id: job.name, partitions, ..profiler.profile })
+    }
+
+    /// Returns `JobProfile::oldest_running_programs`, without reading the traces of finished programs.
+    pub async fn list_running_programs(&self, job_id: &str) -> Result<Vec<ProgramProfile>> {
+        let (job, mut profiler) = (refuse_deleted(self.get_job(job_id).await?)?, Profiler::default());
+        for record in self.get_retries(&job).await?.iter().chain([&job]) {
+            let traces = self.trace_oldest_running(record, self.map().data_shards().collect()).await?;
+            traces.into_iter().for_each(|trace| profiler.add_trace(trace));
+        }
+        Ok(profiler.profile.oldest_running_programs)
+    }
+
+    /// Omits a program that has finished meanwhile.
+    async fn trace_oldest_running(&self, job: &JobRecord, homes: Vec<ShardId>) -> Result<Vec<ProgramTrace>> {
+        let ids = self.list_oldest_running(job, homes).await?;
+        let searches: Vec<_> =
+            ids.into_iter().map(|id| async move { self.trace_launch(job.clone(), &id).await }).collect();
+        let mut traces: Vec<_> = stream::iter(searches).buffer_unordered(CONCURRENT_SEARCH_COUNT).try_collect().await?;
+        traces.retain(|trace| trace.position.is_some());
+        Ok(traces)
     }
 
     async fn profile_results(

@@ -20,12 +20,14 @@ pub struct ResultGroups {
     pub ungrouped_count: u64,
 }
 
-/// The programs with the same status, error type and traceback. Their messages may differ.
+/// The programs with the same status, error type, traceback and source. Their messages may differ.
 #[derive(Clone, Debug, Serialize)]
 pub struct ResultGroup {
     pub status: Status,
     /// The error of the first of `examples`.
     pub error: Option<ProgramError>,
+    /// With `error`, the job or the retry to whose source the traceback refers.
+    pub job_id: Option<String>,
     pub program_count: u64,
     /// The programs with the lowest ids, in order. Shorter ids are lower, so that 2 precedes 10.
     pub examples: Vec<ResultExample>,
@@ -39,16 +41,24 @@ pub struct ResultExample {
 }
 
 impl ResultGroups {
-    fn add_program(&mut self, program: FinishedProgram) -> Result<()> {
-        let status = program.outcome.status;
-        if let Some(group) = self.groups.iter_mut().find(|group| group.matches_program(&program)) {
+    fn add_program(&mut self, program: FinishedProgram, job_id: Option<&str>) -> Result<()> {
+        let (status, job_id) = (program.outcome.status, job_id.filter(|_| program.outcome.error.is_some()));
+        if let Some(group) =
+            self.groups.iter_mut().find(|group| group.job_id.as_deref() == job_id && group.matches_program(&program))
+        {
             return group.add_program(program);
         }
         if self.groups.len() >= GROUP_COUNT_MAX && self.groups.iter().any(|group| group.status == status) {
             self.ungrouped_count += 1;
             return Ok(());
         }
-        let mut group = ResultGroup { status, error: None, program_count: 0, examples: Vec::new() };
+        let mut group = ResultGroup {
+            status,
+            error: None,
+            job_id: job_id.map(str::to_owned),
+            program_count: 0,
+            examples: Vec::new(),
+        };
         group.add_program(program)?;
         self.groups.push(group);
         Ok(())
@@ -98,7 +108,7 @@ impl Client {
     pub async fn group_results(&self, job_id: &str) -> Result<ResultGroups> {
         let (mut batches, mut results) = (self.stream_stored_results(job_id).await?, ResultGroups::default());
         while let Some(batch) = batches.next().await? {
-            batch.programs.into_iter().try_for_each(|program| results.add_program(program))?;
+            batch.programs.into_iter().try_for_each(|program| results.add_program(program, batch.job_id.as_deref()))?;
         }
         results.groups.sort_by_cached_key(|group| {
             (group.status == Status::Completed, Reverse(group.program_count), group.examples[0].id.clone())

@@ -33,6 +33,8 @@ pub struct ResultBatch {
     pub programs: Vec<FinishedProgram>,
     /// One line of JSON for each of `programs`, in the same order.
     pub json_lines: Vec<u8>,
+    /// In a stream of the latest results, the job or the retry that has run `programs`.
+    pub(crate) job_id: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -89,7 +91,7 @@ impl ResultBatch {
     pub(crate) fn select_programs(self, mut is_selected: impl FnMut(&FinishedProgram) -> bool) -> Self {
         let lines = self.programs.into_iter().zip(self.json_lines.split_inclusive(|&byte| byte == b'\n'));
         let (programs, lines): (_, Vec<_>) = lines.filter(|(program, _)| is_selected(program)).unzip();
-        Self { programs, json_lines: lines.concat() }
+        Self { programs, json_lines: lines.concat(), job_id: self.job_id }
     }
 
     /// Takes results, each with its latency, until the batch is full. They are compressed, so the results of one

@@ -1,7 +1,6 @@
 //! Selects the programs of a job whose latest result is final and unsuccessful, and plans the run that launches them.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::path::PathBuf;
 
 use futures_util::TryStreamExt;
 use meshvm_protocol::{
@@ -10,7 +9,7 @@ use meshvm_protocol::{
 };
 
 use crate::jobs::catalog::{generate_job_id, refuse_deleted, refuse_retry};
-use crate::{Client, ClientError, DefinitionArguments, Inputs, Result, RetryOptions, RunOptions, RunPlan};
+use crate::{Client, ClientError, Inputs, JobRetry, Result, RetryOptions, RunOptions, RunPlan};
 
 pub(crate) struct RetrySelection {
     pub(crate) inputs: Inputs,
@@ -34,21 +33,6 @@ impl RetryOptions {
             job_id => Ok(job_id.unwrap_or_else(|| format_default_retry_id(&self.job_id))),
         }
     }
-}
-
-/// A retry whose results replace those of its job. What it does not set is that of the job's latest retry, or of the job.
-#[derive(Clone, Debug, Default)]
-pub struct JobRetry {
-    pub job_id: String,
-    pub source: Option<JobSource>,
-    /// Names `source` in compile errors.
-    pub source_path: Option<PathBuf>,
-    pub definition: DefinitionArguments,
-    pub may_repeat_writes: bool,
-    /// Counts the job's retries from 1. If that retry exists, it is resumed and no other begins.
-    pub number: Option<std::num::NonZeroUsize>,
-    /// Its `is_detached`, `rate` and `submitter` apply.
-    pub options: RunOptions,
 }
 
 #[derive(Default)]
@@ -340,6 +324,14 @@ impl Client {
     /// Plans the run that resumes the job's interrupted retry, or else begins the next. Returns `None` if no program
     /// needs one.
     pub async fn plan_retry(&self, request: &JobRetry) -> Result<Option<RunPlan>> {
+        let mut plan = self.select_retry(request).await?;
+        if let Some(plan) = &mut plan {
+            plan.options.numbered_retry = request.number.map(|_| Box::new(request.clone()));
+        }
+        Ok(plan)
+    }
+
+    async fn select_retry(&self, request: &JobRetry) -> Result<Option<RunPlan>> {
         let mut job = refuse_deleted(self.get_job(&request.job_id).await?)?;
         refuse_retry(&job)?;
         let mut cancellation_counts = self.count_cancellations(&job).await?;

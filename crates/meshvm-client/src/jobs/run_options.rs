@@ -1,9 +1,11 @@
 //! The arguments of a run.
 
 use std::num::NonZeroU32;
+use std::path::PathBuf;
 
 use meshvm_protocol::{JobDefinition, JobSource, RetryClaim};
 
+use crate::DefinitionArguments;
 use crate::Inputs;
 
 /// For a retry as an independent job.
@@ -32,6 +34,8 @@ pub struct RunOptions {
     pub input_job: Option<String>,
     /// Set by `Client::plan_retry`.
     pub retry_claim: Option<RetryClaim>,
+    /// Set by `Client::plan_retry` for a request with a number, which is planned again if another client is faster.
+    pub numbered_retry: Option<Box<JobRetry>>,
     /// Launches only the inputs that failed in an earlier job. `job_id` then defaults to that job's id and `-retry`.
     pub retry: Option<RetryOptions>,
     /// Ends the run when every launch is acknowledged, without reading results.
@@ -51,4 +55,19 @@ impl RunOptions {
     pub(crate) fn get_file_name(&self) -> Option<&str> {
         self.source.as_ref()?.file_name.as_deref()
     }
+}
+
+/// A retry whose results replace those of its job. What it does not set is that of the job's latest retry, or of the job.
+#[derive(Clone, Debug, Default)]
+pub struct JobRetry {
+    pub job_id: String,
+    pub source: Option<JobSource>,
+    /// Names `source` in compile errors.
+    pub source_path: Option<PathBuf>,
+    pub definition: DefinitionArguments,
+    pub may_repeat_writes: bool,
+    /// Counts the job's retries from 1. If that retry exists, it is resumed and no other begins.
+    pub number: Option<std::num::NonZeroUsize>,
+    /// Its `is_detached`, `rate` and `submitter` apply.
+    pub options: RunOptions,
 }

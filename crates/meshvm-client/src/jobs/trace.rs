@@ -37,6 +37,19 @@ pub struct ProgramTrace {
     pub finished_at_us: Option<u64>,
     /// Present until the home shard has the result.
     pub position: Option<Position>,
+    /// The stops that `stops` lacks.
+    #[serde(skip)]
+    pub(crate) gaps: Vec<TraceGap>,
+}
+
+/// Sums over consecutive stops.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TraceGap {
+    pub stop_count: u32,
+    pub gas_used: u64,
+    pub elapsed_us: u64,
+    /// Estimated from `gas_used`.
+    pub running_us: u64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -72,11 +85,22 @@ pub struct Position {
 
 impl ProgramTrace {
     pub(crate) fn new(job_id: String, program_id: String, home_shard: ShardId) -> Self {
-        let (status, error, attempt, finished_at_us, position) = Default::default();
-        Self { job_id, program_id, home_shard, status, error, attempt, stops: Vec::new(), finished_at_us, position }
+        let (status, error, attempt, finished_at_us, position, gaps) = Default::default();
+        Self {
+            job_id,
+            program_id,
+            home_shard,
+            status,
+            error,
+            attempt,
+            stops: Vec::new(),
+            finished_at_us,
+            position,
+            gaps,
+        }
     }
 
-    /// Sets `stops` and `finished_at_us`.
+    /// Sets `stops`, `gaps` and `finished_at_us`.
     pub(crate) fn add_stops(&mut self, trace: &[u8], map: &ClusterMap) {
         let entries: Vec<_> = read_trace(trace).collect();
         for (position, &(time_us, entry)) in entries.iter().enumerate() {
@@ -93,7 +117,20 @@ impl ProgramTrace {
                 Some(StopExit::Hop(partition)) => Some(partition),
                 None if entry.stop_index == 0 => None,
                 // The first entry after a gap only tells where the next stop began.
-                _ => continue,
+                _ => {
+                    self.gaps.extend(entries[..position].last().map(|&(start_us, start)| {
+                        let (gas_used, elapsed_us) =
+                            (entry.gas_used.saturating_sub(start.gas_used), time_us.saturating_sub(start_us));
+                        let stop_count = entry.stop_index.saturating_sub(start.stop_index);
+                        TraceGap {
+                            stop_count,
+                            gas_used,
+                            elapsed_us,
+                            running_us: (gas_used / GAS_PER_MICROSECOND).min(elapsed_us),
+                        }
+                    }));
+                    continue;
+                }
             };
             let gas_used = entry.gas_used.saturating_sub(previous.map_or(0, |previous| previous.gas_used));
             let elapsed_us =

@@ -1,12 +1,13 @@
 //! Reverts the changes of a job and its retries. The shards keep all progress, so any client can repeat or continue it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures_util::{TryStreamExt, stream};
 use meshvm_protocol::{
-    BATCH_BYTES, HistoryRequest, HistoryResponse, HistoryState, JobEvent, JobNumber, JobRecord, JobRequest,
-    JobResponse, Response, ShardId, ShardRequest, UndoMode, UndoRequest,
+    BATCH_BYTES, HistoryRequest, HistoryResponse, HistoryState, JobEvent, JobNumber, JobPhase, JobRecord, JobRequest,
+    JobResponse, Response, ShardId, ShardRequest, UndoCounts, UndoMode, UndoRequest,
 };
 use serde::Serialize;
 use tokio::sync::mpsc;
@@ -39,11 +40,8 @@ impl JobUndo {
 
     /// Returns the counts so far.
     pub fn get_summary(&self) -> UndoSummary {
-        UndoSummary {
-            reverted_count: self.task.reverted_count.load(Ordering::Relaxed),
-            conflict_count: self.task.conflict_count.load(Ordering::Relaxed),
-            is_dry_run: self.task.mode == UndoMode::DryRun,
-        }
+        let UndoCounts { reverted_count, conflict_count } = self.task.get_counts();
+        UndoSummary { reverted_count, conflict_count, is_dry_run: self.task.mode == UndoMode::DryRun }
     }
 }
 
@@ -54,6 +52,7 @@ impl Client {
         refuse_retry(&job)?;
         let mut jobs = self.list_recorded_jobs(&job).await?;
         self.refuse_unfinished(&job, &jobs).await?;
+        self.refuse_remaining_retry(&job).await?;
         if !job.is_closed_by_undo() && self.may_have_forgotten_retry(&job).await? {
             return Err(ClientError::InvalidArgument(format!(
                 "job {job_id:?} cannot be undone, because a recovery has lost a job that has written and may have been a \
@@ -61,9 +60,9 @@ impl Client {
             )));
         }
         // If any shard lacks an old value, no shard reverts anything, and the job stays open.
-        self.spawn_undo(job_id, jobs.clone(), UndoMode::Prepare).next_conflicts().await?;
+        self.spawn_undo(&job, jobs.clone(), UndoMode::Prepare).next_conflicts().await?;
         if is_dry_run {
-            return Ok(self.spawn_undo(job_id, jobs, UndoMode::DryRun));
+            return Ok(self.spawn_undo(&job, jobs, UndoMode::DryRun));
         }
         let checked_incarnation = job.incarnation;
         // The check above can take long, and closing the job would cancel the programs launched meanwhile.
@@ -76,13 +75,14 @@ impl Client {
                 "a recovery may have lost a retry of job {job_id:?} meanwhile; repeat the command"
             )));
         }
+        self.refuse_remaining_retry(&job).await?;
         jobs = self.list_recorded_jobs(&job).await?;
         for &job in &jobs {
             self.close_job(job).await?;
         }
         // Only now are the writes of the jobs final.
-        self.spawn_undo(job_id, jobs.clone(), UndoMode::Prepare).next_conflicts().await?;
-        Ok(self.spawn_undo(job_id, jobs, UndoMode::Revert))
+        self.spawn_undo(&job, jobs.clone(), UndoMode::Prepare).next_conflicts().await?;
+        Ok(self.spawn_undo(&job, jobs, UndoMode::Revert))
     }
 
     /// `jobs` has the numbers of `job` and of its retries.
@@ -98,11 +98,42 @@ impl Client {
         Ok(())
     }
 
-    fn spawn_undo(&self, job_id: &str, jobs: Vec<JobNumber>, mode: UndoMode) -> JobUndo {
+    /// A separate retry may have programs from other runs too, so it is not reverted implicitly.
+    async fn refuse_remaining_retry(&self, job: &JobRecord) -> Result<()> {
+        let Some(retry_id) = &job.separate_retry else { return Ok(()) };
+        let retry = self.get_job(retry_id).await?;
+        if retry.history == HistoryState::Undone || self.is_latest_of_retry_cycle(job).await? {
+            return Ok(());
+        }
+        let advice = if retry.phase >= JobPhase::Deleting {
+            "that job is deleted, so this one cannot be undone"
+        } else {
+            "undo that job first"
+        };
+        Err(ClientError::InvalidArgument(format!(
+            "`run --retry-failed` has continued job {:?} as job {retry_id:?}, whose writes would remain; {advice}",
+            job.name
+        )))
+    }
+
+    /// `--retry-failed` accepts an existing job, so jobs can be separate retries of each other. One must be undone first.
+    async fn is_latest_of_retry_cycle(&self, job: &JobRecord) -> Result<bool> {
+        let (mut next_id, mut visited_ids) = (job.separate_retry.clone(), BTreeSet::new());
+        while let Some(job_id) = next_id.filter(|job_id| visited_ids.insert(job_id.clone())) {
+            let retry = self.get_job(&job_id).await?;
+            if retry.number >= job.number {
+                return Ok(retry.number == job.number);
+            }
+            next_id = retry.separate_retry;
+        }
+        Ok(false)
+    }
+
+    fn spawn_undo(&self, job: &JobRecord, jobs: Vec<JobNumber>, mode: UndoMode) -> JobUndo {
         let (reverted_count, conflict_count) = Default::default();
         let task = Arc::new(UndoTask { client: self.clone(), jobs, mode, reverted_count, conflict_count });
         let (output, mut conflicts) = self.create_page_stream();
-        conflicts.spawn(task.clone().undo_shards(job_id.to_owned(), output));
+        conflicts.spawn(task.clone().undo_shards(job.clone(), output));
         JobUndo { task, conflicts }
     }
 }
@@ -116,14 +147,23 @@ struct UndoTask {
 }
 
 impl UndoTask {
-    async fn undo_shards(self: Arc<Self>, job_id: String, output: mpsc::Sender<Vec<u8>>) -> Result<()> {
+    fn get_counts(&self) -> UndoCounts {
+        let [reverted_count, conflict_count] =
+            [&self.reverted_count, &self.conflict_count].map(|count| count.load(Ordering::Relaxed));
+        UndoCounts { reverted_count, conflict_count }
+    }
+
+    async fn undo_shards(self: Arc<Self>, job: JobRecord, output: mpsc::Sender<Vec<u8>>) -> Result<()> {
         let shards: Vec<_> = self.client.map().data_shards().map(Ok).collect();
         stream::iter(shards)
             .try_for_each_concurrent(EXPORT_CONCURRENCY, |shard| self.undo_shard(shard, &output))
             .await?;
         let job = match self.mode {
-            UndoMode::Revert => self.client.update_job(&job_id, JobEvent::AdvanceHistory(HistoryState::Undone)).await?,
-            UndoMode::Prepare | UndoMode::DryRun => self.client.get_job(&job_id).await?,
+            UndoMode::Revert => {
+                let event = JobEvent::FinishUndo { earlier_counts: job.undo_counts, counts: self.get_counts() };
+                self.client.update_job(&job.name, event).await?
+            }
+            UndoMode::Prepare | UndoMode::DryRun => self.client.get_job(&job.name).await?,
         };
         // A shard that has purged the job reports no changes.
         refuse_deleted(job).map(drop)

@@ -90,7 +90,7 @@ impl JobEvent {
             | Self::RevokeDelivery { .. }
             | Self::Finished(_)
             | Self::AcceptCalls
-            | Self::AdvanceHistory(_)
+            | Self::FinishUndo { .. }
             | Self::BeginUndo(_)
             | Self::CacheCounts { .. }
             | Self::Advance(JobPhase::Open | JobPhase::Cancelled) => AccessRole::Writer,

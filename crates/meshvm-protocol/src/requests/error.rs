@@ -57,6 +57,8 @@ pub enum RequestError {
     Unreachable(NodeId),
     #[error("`meshvm job undo` has closed the job, so it launches no more programs; use another job id")]
     JobUndone,
+    #[error("the results of job {0:?} cannot be inputs, because `meshvm job undo` has closed it to revert its writes")]
+    InputJobUndone(String),
     /// See `FencedRequest`. The request had no effect.
     #[error("the shard does not know the client's job catalog")]
     UnknownCatalog { nonce: u64 },

@@ -267,7 +267,6 @@ fn history_of_a_large_stop_has_bounded_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "the job is reported as deleted")]
 fn run_that_is_launching_during_an_undo_names_the_undo() {
     let bank = Bank::start_with_shards(1);
     let inputs = (0..1000).map(|id| format!("{}\n", serde_json::json!({"id": id, "input": "ada"})));
@@ -275,5 +274,5 @@ fn run_that_is_launching_during_an_undo_names_the_undo() {
     let run = bank.test.spawn_client(&["run", "credit.py", "--job-id=fees", "--inputs=inputs.jsonl", "--rate=1"]);
     let is_undone = || Ok(bank.get_cents().is_some() && bank.run_command("job undo fees --yes").code == Some(0));
     meshvm_admin::wait_until("the job is undone", crate::support::TIMEOUT, is_undone).unwrap();
-    assert!(!crate::support::wait_for_exit(run).stderr.contains("was deleted"), "the job is reported as deleted");
+    crate::support::wait_for_exit(run).assert_error("`meshvm job undo` has closed the job");
 }

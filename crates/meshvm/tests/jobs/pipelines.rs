@@ -106,3 +106,17 @@ def main(request):
     assert_eq!((&busiest["partition"], &busiest["stop_count"]), (&json!("slow"), &json!(1)));
     assert!(run_command(&cluster, "job profile a").assert_success().stdout.contains("QUEUEING_MS"));
 }
+
+#[test]
+fn profile_counts_the_stops_that_a_long_trace_has_lost() {
+    let cluster = crate::undo::start_cluster(2);
+    cluster
+        .sandbox
+        .write_file("walk.py", "from meshvm import hop\ndef main(count):\n for index in range(count): hop(str(index))");
+    let result = run_command(&cluster, "run walk.py --job-id walk --input 1000").assert_success().parse_json();
+    let profile = run_command(&cluster, "job profile walk --json").assert_success().parse_json();
+    assert_eq!((&profile["stop_count"], &profile["gas_used"]), (&json!(1001), &result["gas_used"]));
+    let trace = run_command(&cluster, "program trace walk 0 --json").assert_success().parse_json();
+    assert_eq!(profile["unrecorded"]["stop_count"], 1001 - trace["stops"].as_array().unwrap().len());
+    assert!(run_command(&cluster, "job profile walk").stdout.contains("(not recorded"));
+}

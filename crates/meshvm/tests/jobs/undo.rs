@@ -32,14 +32,14 @@ def main(stops):
                 raise ValueError(operation)
 ";
 
-fn start_cluster(shard_count: u32) -> TestCluster {
+pub(crate) fn start_cluster(shard_count: u32) -> TestCluster {
     let cluster = TestCluster::start(ClusterOptions { shard_count: Some(shard_count), ..ClusterOptions::new(3) });
     cluster.sandbox.write_file("plain.py", EDIT_SOURCE);
     cluster.sandbox.write_file("atomic.py", EDIT_SOURCE.replace("def main", "@atomic\ndef main"));
     cluster
 }
 
-fn import_records(cluster: &TestCluster, records: &Value) {
+pub(crate) fn import_records(cluster: &TestCluster, records: &Value) {
     let format_line =
         |(key, value): (&String, _)| json!({"partition": key[..1], "key": key, "value": value}).to_string();
     let lines: Vec<_> = records.as_object().unwrap().iter().map(format_line).collect();
@@ -47,27 +47,27 @@ fn import_records(cluster: &TestCluster, records: &Value) {
     run_command(cluster, "import records.jsonl").assert_success();
 }
 
-fn export_records(cluster: &TestCluster) -> Value {
+pub(crate) fn export_records(cluster: &TestCluster) -> Value {
     let rows = run_command(cluster, "export").assert_success().parse_json_lines();
     rows.iter().map(|row| (row["key"].as_str().unwrap(), row["value"].clone())).collect()
 }
 
 /// Runs the programs `p0`, `p1` and so on, and returns the exit status.
-fn run_programs(cluster: &TestCluster, arguments: &str, inputs: &[Value]) -> Option<i32> {
+pub(crate) fn run_programs(cluster: &TestCluster, arguments: &str, inputs: &[Value]) -> Option<i32> {
     let lines = inputs.iter().enumerate().map(|(index, input)| json!({"id": format!("p{index}"), "input": input}));
     cluster.sandbox.write_file("inputs.jsonl", lines.map(|line| line.to_string()).collect::<Vec<_>>().join("\n"));
     run_command(cluster, &format!("run {arguments} --inputs inputs.jsonl")).code
 }
 
 /// Sorted by key, and in their printed order for each key.
-fn list_changes(cluster: &TestCluster, job_id: &str) -> Vec<Value> {
+pub(crate) fn list_changes(cluster: &TestCluster, job_id: &str) -> Vec<Value> {
     let mut changes = run_command(cluster, &format!("job changes {job_id}")).assert_success().parse_json_lines();
     changes.sort_by_key(|change| change["key"].to_string());
     changes
 }
 
 /// Returns the number of reverted records, and the keys of the conflicts.
-fn undo_job(cluster: &TestCluster, arguments: &str) -> (u64, String) {
+pub(crate) fn undo_job(cluster: &TestCluster, arguments: &str) -> (u64, String) {
     let finished = run_command(cluster, &format!("job undo {arguments} --json"));
     let mut keys = Vec::new();
     for line in finished.parse_json_lines() {

@@ -26,10 +26,14 @@ use crate::jobs::rollback_check::RollbackChecks;
 use crate::jobs::run::launcher::{RunState, run_shard};
 use crate::jobs::run::throttle::Throttle;
 use crate::jobs::submission::RecordedSubmission;
-use crate::{Client, ClientError, Inputs, MissingResults, Result, ResultBatch, ResultCounts, RunOptions, TaskStream};
+use crate::{
+    Client, ClientError, Inputs, MissingResults, Result, ResultBatch, ResultCounts, RunOptions, RunPlan, TaskStream,
+};
 
 /// Any shard knows whether a job is abandoned. The first answer of this many counts.
 const ABANDONMENT_QUERY_COUNT: usize = 64;
+/// Another client can create a retry, and then replace its selection until it has recorded its ids.
+const REPLAN_COUNT_MAX: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RunProgress {
@@ -136,9 +140,22 @@ impl Client {
     pub async fn start_run(
         &self,
         definition: JobDefinition,
-        mut inputs: Inputs,
+        inputs: Inputs,
         mut options: RunOptions,
     ) -> Result<JobRun> {
+        let numbered_retry = options.numbered_retry.take();
+        let mut outcome = self.open_run(RunPlan { definition, inputs, options }).await;
+        for request in numbered_retry.iter().cycle().take(REPLAN_COUNT_MAX) {
+            let is_overtaken = matches!(outcome, Err(ClientError::Refused(_)))
+                && request.number.map(usize::from) <= Some(self.get_job(&request.job_id).await?.retries.len());
+            if is_overtaken && let Some(plan) = Box::pin(self.plan_retry(request)).await? {
+                outcome = Box::pin(self.open_run(plan)).await;
+            }
+        }
+        outcome
+    }
+
+    async fn open_run(&self, RunPlan { definition, mut inputs, mut options }: RunPlan) -> Result<JobRun> {
         if options.is_new_job && (options.job_id.is_some() || options.retry.is_some()) {
             return Err(ClientError::InvalidArgument("a new job can have neither a job id nor a job to retry".into()));
         }
@@ -205,13 +222,10 @@ impl Client {
                 Ok(())
             });
         }
-        batches.spawn(launch_inputs(
-            state.clone(),
-            launches,
-            type_causes,
-            options.rate,
-            (!options.is_detached || checks_results).then_some(sender),
-        ));
+        let output = (!options.is_detached || checks_results).then_some(sender);
+        let launching = launch_inputs(state.clone(), launches, type_causes, options.rate, output);
+        let (client, job_id) = (self.clone(), job.retried_job.as_ref().unwrap_or(&job.name).clone());
+        batches.spawn(async move { client.explain_closed_job(&job_id, launching.await).await });
         batches.spawn(close_when_launched(state.clone(), job.clone(), key, ids.program_count));
 
         let final_phase = match (is_partial, options.is_detached) {
@@ -275,7 +289,9 @@ impl JobRun {
     /// Says what was launched before `error` and how to continue, unless the error does. `None` is an error of the caller.
     pub fn describe_interruption(&self, error: Option<&ClientError>) -> Option<String> {
         let advice = match error {
-            Some(ClientError::Refused(RequestError::JobDeleted) | ClientError::JobTakenOver(_)) => return None,
+            Some(
+                ClientError::Refused(RequestError::JobDeleted | RequestError::JobUndone) | ClientError::JobTakenOver(_),
+            ) => return None,
             Some(ClientError::Refused(_) | ClientError::InvalidFile { .. }) => "see `meshvm job status`",
             _ => "run the same command again to resume",
         };

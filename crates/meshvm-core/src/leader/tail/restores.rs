@@ -67,7 +67,7 @@ impl StoredRestore {
             | CatalogRequest::GetJobSource { .. } => true,
             CatalogRequest::UpdateJob { event, .. } => !matches!(
                 event,
-                JobEvent::AcceptCalls | JobEvent::AdvanceHistory(_) | JobEvent::BeginUndo(_) | JobEvent::Expire { .. }
+                JobEvent::AcceptCalls | JobEvent::FinishUndo { .. } | JobEvent::BeginUndo(_) | JobEvent::Expire { .. }
             ),
             CatalogRequest::Submission { request, .. } => !matches!(request, SubmissionRequest::Open(_)),
             _ => false,

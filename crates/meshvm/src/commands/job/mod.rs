@@ -217,10 +217,8 @@ async fn write_results(
     } else {
         eprintln!("job {job_id}: {}", describe_results(&results.counts));
     }
-    if !results.is_launch_complete {
-        eprintln!(
-            "warning: launching was interrupted, so programs are missing; repeat `meshvm run` with --job-id {job_id}"
-        );
+    if let Some(interruption) = results.interruption {
+        eprintln!("warning: {}", interruption.describe_cause(job_id));
     }
     if results.unknown_count > 0 {
         eprintln!(
@@ -229,7 +227,7 @@ async fn write_results(
         );
     }
     Ok(exit_code::from_success(
-        results.is_launch_complete && results.unknown_count == 0 && results.counts.is_all_completed(),
+        results.interruption.is_none() && results.unknown_count == 0 && results.counts.is_all_completed(),
     ))
 }
 

@@ -59,6 +59,11 @@ impl fmt::Display for StatusReport {
         writeln!(formatter, "job       {}", status.id)?;
         writeln!(formatter, "phase     {}", format_variant(&status.phase))?;
         writeln!(formatter, "history   {}", format_variant(&status.history))?;
+        if let Some(undo) = status.undo {
+            let (records, conflicts) =
+                (format_count(undo.reverted_count, "record"), format_count(undo.conflict_count, "conflict"));
+            writeln!(formatter, "undo      {records} reverted, {conflicts}")?;
+        }
         writeln!(formatter, "created   {}", format_time(status.created_at_ms))?;
         writeln!(formatter, "launched  {}{launch_note}", counts.launched_count)?;
         writeln!(formatter, "queued    {}", counts.queued_count)?;
@@ -147,8 +152,17 @@ impl fmt::Display for ProfileReport {
             [times.stop_count.to_string(), queueing, running, times.gas_used.to_string(), name.to_owned()]
         };
         let partitions = self.0.partitions.iter().map(|partition| format_times(&partition.times, &partition.partition));
-        let rows = [format_times(&self.0.times, "(all)")].into_iter().chain(partitions);
+        let unrecorded = Some(&self.0.unrecorded).filter(|times| times.stop_count > 0);
+        let unrecorded = unrecorded.map(|times| format_times(times, "(not recorded: the middle of long traces)"));
+        let rows = [format_times(&self.0.times, "(all)")].into_iter().chain(unrecorded).chain(partitions);
         write_table(formatter, ["STOPS", "QUEUEING_MS", "RUNNING_MS", "GAS", "PARTITION"], rows)?;
+        for (count, noun) in
+            [(self.0.omitted_running_count, "running program"), (self.0.omitted_attempt_count, "rolled-back attempt")]
+        {
+            if count > 0 {
+                writeln!(formatter, "these sums omit the stops of {}", format_count(count, noun))?;
+            }
+        }
         for (title, column, programs) in [
             ("slowest finished programs", "SLOWEST STOP", &self.0.slowest_programs),
             ("oldest running programs", "POSITION", &self.0.oldest_running_programs),

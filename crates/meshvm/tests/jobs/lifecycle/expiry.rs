@@ -6,8 +6,8 @@ use futures_util::FutureExt;
 use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{JobFilter, JobOutcome, Retention};
 use meshvm_protocol::{
-    CatalogRequest, HistoryState, JobEvent, JobPhase, JobRequest, JobResponse, Launch, Response, RetentionSetting,
-    ShardId, ShardRequest,
+    CatalogRequest, JobEvent, JobPhase, JobRequest, JobResponse, Launch, Response, RetentionSetting, ShardId,
+    ShardRequest,
 };
 use serde_json::{Value, json};
 
@@ -34,7 +34,7 @@ fn job_is_kept_until_its_undo_has_ended() {
     runtime.block_on(async {
         let jobs = client.list_expired_jobs(&create_filter(&[])).await.unwrap();
         assert_eq!(jobs.len(), 1);
-        client.update_job("a", JobEvent::AdvanceHistory(HistoryState::Undoing)).await.unwrap();
+        client.update_job("a", JobEvent::BeginUndo(Default::default())).await.unwrap();
         assert_eq!(client.delete_expired_jobs(jobs, false).await.unwrap(), [""; 0]);
     });
     for options in ["", "--dry-run", "--outcome completed"] {

@@ -1,6 +1,6 @@
 //! The retention setting, and what keeps an old job from expiring.
 
-use meshvm_protocol::{JobPhase, JobRecord, RetentionSetting};
+use meshvm_protocol::{JobPhase, JobRecord, RequestError, RetentionSetting};
 
 use super::Catalog;
 use crate::codec::{decode, decode_next, encode};
@@ -42,6 +42,9 @@ impl Catalog<'_> {
         // A retry is deleted with its job.
         if let Some(name) = input_job.retried_job.clone() {
             input_job = self.get_job(name)?;
+        }
+        if input_job.is_closed_by_undo() {
+            return Err(Failure::Confirmed(RequestError::InputJobUndone(input_job.name)));
         }
         if input_job.phase >= JobPhase::Deleting || input_job.name == job.name {
             return Ok(());
