@@ -378,7 +378,7 @@ def test_secured_dashboard_needs_only_a_reader_token(page: Page, start_cluster: 
     page.get_by_role("button", name="Connect").click()
     expect(page.locator("#health")).to_contain_text("Healthy")
     expect_job_row(page, "secured", "failed", "1 of 1", ["1 failed"])
-    expect(page.locator("pre")).to_contain_text("raise ValueError(partition)")
+    expect(page.locator("pre")).to_contain_text(["raise ValueError(partition)"] * 2)
     expect(page.locator("#trace-summary")).to_contain_text("ValueError: <a")
     expect(page.locator("#token-form")).to_be_hidden()
 
@@ -391,7 +391,7 @@ def test_trace_and_tracebacks_follow_a_retry_and_a_deletion(page: Page, address:
     program.write_text(SOURCE.replace("{}[partition]", "0").replace("ValueError(partition)", "ValueError('again')"))
     list(job.retry(program, repeat_writes=True))
     expect(page.locator("#trace-summary")).to_contain_text("completed")
-    expect(page.locator("pre")).to_have_text([re.compile(r"raise ValueError\('again'\)")])
+    expect(page.locator("#job-results pre")).to_have_text([re.compile(r"raise ValueError\('again'\)")])
     job.delete()
     expect(page.locator("#job-note")).to_contain_text("deleted")
     expect(page.locator("#job-results *, #trace *")).to_have_count(0)
@@ -434,7 +434,7 @@ def test_dead_serving_node_gives_the_time_of_the_last_update(page: Page, start_c
     page.goto(f"http://{node['address']}/")
     expect(page.locator("#health")).to_contain_text("Healthy")
     os.kill(node["pid"], signal.SIGKILL)
-    expect(page.locator("#health")).to_have_text(re.compile(r"Not updated: .*last update at \d\d:\d\d:\d\d"))
+    expect(page.locator("#health")).to_have_text(re.compile(r"Not updated: the node at .* is unreachable .last update at \d\d:\d\d:\d\d"))
 
 
 def test_shared_trace_stays_in_view_while_the_panels_above_it_load(page: Page, address: str, program: Path) -> None:
@@ -458,3 +458,76 @@ def test_unusual_ids_can_be_opened(page: Page, address: str, program: Path, job_
     find_job_row(page, job_id).get_by_role("link").first.click()
     page.locator("#job-results a").click()
     expect(page.locator("#trace td:nth-child(2)")).to_have_text(["(launch)", "plain"])
+
+
+def test_outdated_groups_are_marked_and_the_end_of_the_job_refreshes_them(
+    page: Page, address: str, program: Path
+) -> None:
+    client = Client(address)
+    job = client.launch(program, create_inputs(["plain", "endless"]), job_id="regrouped", **UNLIMITED_BUDGETS)
+    wait_until(lambda: job.get_status()["finished_count"] == 1)
+    routes: list[Route] = []
+    page.route("**/result-groups", lambda route: routes.append(route), times=1)
+    page.clock.install()
+    page.goto(f"http://{address}/#job=regrouped")
+    wait_until(lambda: page.title() and routes)
+    # The next grouping is due after ten times this delay, which exceeds TIMEOUT_MS.
+    page.clock.fast_forward(30_000)
+    routes[0].continue_()
+    expect(page.locator("summary")).to_have_text(["1 completed"])
+    expect(page.locator("#job-running tbody tr")).to_have_text([re.compile("^endless.*the stop is executing")])
+    client.launch(program, create_inputs(["later"]), job_id="regrouped", **UNLIMITED_BUDGETS)
+    expect(page.locator("#results-note")).to_contain_text("lack later results")
+    job.cancel()
+    expect(page.locator("summary")).to_contain_text(["1 cancelled", "2 completed"])
+    expect(page.locator("#results-note")).to_be_hidden()
+    expect(page.locator("#job-running *")).to_have_count(0)
+
+
+def test_interrupted_retry_keeps_old_source_lines_and_has_a_download(page: Page, address: str, program: Path) -> None:
+    job = Client(address).launch(program, create_inputs(f"<{index}" for index in range(90)), job_id="half-retried")
+    list(job.stream_results())
+    program.write_text(SOURCE.replace("ValueError(partition)", "ValueError('again')"))
+    command = [find_executable(), "job", "retry", "half-retried", program, f"--address={address}"]
+    with subprocess.Popen([*command, "--repeat-writes", "--rate=1"], stdout=subprocess.DEVNULL) as process:
+        try:
+            wait_until(lambda: (status := job.get_status())["retries"] and status["finished_count"] in range(1, 45))
+        finally:
+            process.kill()
+    page.goto(f"http://{address}/#job=half-retried&program=<89")
+    expect(page.locator("#job-results pre")).to_contain_text(["raise ValueError(partition)", "ValueError('again')"])
+    expect(page.locator("#trace-error")).to_contain_text("line 12, in main raise ValueError(partition)")
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Download results").click()
+    assert len(download.value.path().read_text().splitlines()) == 90
+    expect(page.locator("#download-note")).to_contain_text("interrupted")
+    job.delete()
+
+
+def test_undo_with_conflicts_and_attempts_are_shown(page: Page, address: str, program: Path) -> None:
+    program.write_text(LOCK_SOURCE.replace('get("key")', "role"))
+    for name in ["early", "late"]:
+        list(Client(address).run(program, create_inputs([name]), job_id=name))
+    subprocess.run([find_executable(), "job", "undo", "early", "--yes", f"--address={address}"], check=False)
+    page.goto(f"http://{address}/#job=early&program=early")
+    expect(page.locator("#job-status")).to_contain_text("undo_conflictUndo0 records reverted, 1 conflict")
+    expect_job_row(page, "early", "undo_conflict", "1 of 1", ["1 completed"])
+    expect(page.locator("#trace-summary")).to_contain_text("completed in attempt 1")
+
+
+def test_overview_that_waits_for_another_node_does_not_dim_the_page(page: Page, address: str) -> None:
+    routes: list[Route] = []
+    page.clock.install(time=0)
+    page.clock.pause_at(3600)
+    page.goto(f"http://{address}/")
+    expect(page.locator("#health")).to_contain_text("Healthy")
+    page.route("**/v1/overview", lambda route: routes.append(route))
+    with page.expect_request_finished(lambda request: request.url.endswith("/healthz")):
+        page.clock.run_for(1600)
+    # This request ends after the page has handled the probe.
+    page.evaluate("fetch('/dashboard.css').then((response) => response.text())")
+    page.clock.run_for(2000)
+    assert "Healthy" in page.locator("#health").inner_text()
+    page.clock.run_for(1000)
+    expect(page.locator("#health")).to_contain_text("Not updated")
+    routes[0].continue_()

@@ -37,8 +37,10 @@ const SCRIPTS: &[(&str, &str, &str)] = include_scripts![
     "rates",
     "result-groups",
     "route",
+    "running-programs",
     "shards",
     "trace",
+    "traceback",
     "widgets"
 ];
 

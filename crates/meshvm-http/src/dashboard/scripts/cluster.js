@@ -76,5 +76,6 @@ function markStale(reason) {
 }
 
 export function startClusterPanels() {
-  new Poller({ refresh: refreshCluster, markStale }).restart();
+  // The overview waits 2 s for a paused node, which says nothing about the serving one.
+  new Poller({ refresh: refreshCluster, markStale, probePath: "/healthz" }).restart();
 }

@@ -7,10 +7,14 @@ import { createLockWait, createStatusLinks, formatProgress } from "./job-counts.
 import { Poller } from "./poller.js";
 import { createResultGroups } from "./result-groups.js";
 import { createLink, watchRoute } from "./route.js";
+import { createRunningPrograms } from "./running-programs.js";
+import { fetchSource } from "./traceback.js";
 import { createLabel, renderMessage } from "./widgets.js";
 
-/** Grouping reads every result, so it is followed by a pause of this many times its duration. */
-const GROUPING_BACKOFF_FACTOR = 10;
+/** Grouping reads every result, and locating programs asks every shard. A pause of this many durations follows each. */
+const BACKOFF_FACTOR = 10;
+const computeNextTime = (startTime) => performance.now() + BACKOFF_FACTOR * (performance.now() - startTime);
+const hasUnfinishedPrograms = (job) => job.queued_count + job.running_count > 0;
 
 /** The `jobId` and `expandedStatus` of the route, and what has been fetched for that job. */
 let selection = {};
@@ -22,6 +26,10 @@ function renderStatus(job) {
   const fields = {
     Phase: job.phase,
     History: job.history,
+    Undo:
+      job.undo &&
+      `${formatQuantity(job.undo.reverted_count, "record")} reverted, ` +
+        formatQuantity(job.undo.conflict_count, "conflict"),
     Created: formatTime(job.created_at_ms),
     Launched: formatCount(job.launched_count) + (job.is_launch_complete ? "" : " (launching is not complete)"),
     Queued: formatCount(job.queued_count),
@@ -42,9 +50,15 @@ function renderStatus(job) {
     job.unknown_count > 0 && createElement("p", { class: "warning" }, abandonment),
     job.lock_waits.map(createLockWait),
   );
-  // The download would wait for unfinished programs.
-  const isUnfinished = job.queued_count + job.running_count > 0 || (!job.is_launch_complete && job.phase === "open");
-  getElement("download").hidden = job.finished_count === 0 || isUnfinished;
+}
+
+/** The download would wait for unfinished programs, and for a client that is launching. */
+async function canDownload(job, signal) {
+  if (job.finished_count === 0 || hasUnfinishedPrograms(job)) return false;
+  if (job.is_launch_complete || job.phase !== "open") return true;
+  // Only the list tells whether a client is launching.
+  const { jobs } = await fetchJson(`/v1/jobs?${new URLSearchParams({ prefix: job.id })}`, signal);
+  return jobs.some(({ id, outcome }) => id === job.id && outcome !== "running");
 }
 
 function renderResults() {
@@ -55,56 +69,70 @@ function renderResults() {
   selection.needsScroll &&= !results;
 }
 
-/** A job of release 0.1.0 has no source. */
-async function fetchSource(jobId, signal) {
+/** Gives each group with an error the `source` of the job or the retry that has run its programs. */
+async function addSources(groups, signal) {
   const { sources } = selection;
-  if (!sources.get(jobId)) sources.set(jobId, await fetchJson(`${getJobPath(jobId)}/source`, signal).catch(() => null));
-  return sources.get(jobId);
-}
-
-/** Gives each group with an error the `source` of the last retry that has this error, or else that of the job. */
-async function addSources(groups, job, signal) {
-  const formatOrigin = ({ error }) => JSON.stringify([error?.type, error?.traceback]);
-  const unmatched = Map.groupBy(
-    groups.filter((group) => group.error),
-    formatOrigin,
-  );
-  for (const jobId of [...job.retries.toReversed(), job.id]) {
-    if (unmatched.size === 0) break;
-    const results = jobId === job.id ? { groups } : await fetchJson(`${getJobPath(jobId)}/result-groups`, signal);
-    const source = await fetchSource(jobId, signal);
-    for (const origin of results.groups.map(formatOrigin)) {
-      for (const group of unmatched.get(origin) ?? []) group.source = source;
-      unmatched.delete(origin);
-    }
+  for (const group of groups.filter((group) => group.error)) {
+    if (!sources.get(group.job_id)) sources.set(group.job_id, await fetchSource(group.job_id, signal));
+    group.source = sources.get(group.job_id);
   }
   signal.throwIfAborted();
 }
 
+function renderResultsAge(isOutdated) {
+  getElement("results-note").hidden = !isOutdated;
+  const note = isOutdated && `These groups are those of ${formatTime(selection.groupingTime)}, and lack later results.`;
+  renderMessage("results-note", "warning", note);
+}
+
+async function refreshResults(job, signal) {
+  const version = JSON.stringify([job.status_counts, job.unknown_count, job.last_result_at_ms, job.retries, job.phase]);
+  if (job.retries.length) selection.resultRevision = version;
+  if (version === selection.version) return;
+  renderResultsAge(selection.results != null);
+  // The end of the job skips the pause. A job with calls ends again and again, so no two pauses in a row are skipped.
+  const isEarly = performance.now() < selection.nextGroupingTime;
+  if (isEarly && (selection.wasEarly || hasUnfinishedPrograms(job) || !job.is_launch_complete)) return;
+  const [startTime, groupingTime] = [performance.now(), Date.now()];
+  const results = await fetchJson(`${getJobPath(job.id)}/result-groups`, signal);
+  await addSources(results.groups, signal);
+  const nextGroupingTime = computeNextTime(startTime);
+  Object.assign(selection, { version, results, groupingTime, nextGroupingTime, wasEarly: isEarly });
+  renderResults();
+  renderResultsAge(false);
+}
+
+async function refreshRunningPrograms(job, signal) {
+  if (job.running_count === 0) return renderChildren(getElement("job-running"));
+  if (performance.now() < selection.nextLocatingTime) return;
+  const startTime = performance.now();
+  const { programs } = await fetchJson(`${getJobPath(job.id)}/running-programs`, signal);
+  selection.nextLocatingTime = computeNextTime(startTime);
+  renderChildren(getElement("job-running"), createRunningPrograms(programs, job.id));
+}
+
 async function refreshJob(signal) {
   if (selection.jobId == null) return true;
-  const path = getJobPath(selection.jobId);
-  const job = await fetchJson(path, signal);
+  const job = await fetchJson(getJobPath(selection.jobId), signal);
   renderStatus(job);
   renderStaleness(null);
-  const version = JSON.stringify([job.status_counts, job.last_result_at_ms, job.retries, job.phase]);
-  if (job.retries.length) selection.resultRevision = version;
-  if (version === selection.version || performance.now() < selection.nextGroupingTime) return false;
-  const startTime = performance.now();
-  const results = await fetchJson(`${path}/result-groups`, signal);
-  await addSources(results.groups, job, signal);
-  const nextGroupingTime = performance.now() + GROUPING_BACKOFF_FACTOR * (performance.now() - startTime);
-  Object.assign(selection, { version, results, nextGroupingTime });
-  renderResults();
+  await refreshResults(job, signal);
+  await refreshRunningPrograms(job, signal);
+  getElement("download").hidden = !(await canDownload(job, signal));
   renderStaleness(null);
   return false;
+}
+
+function clearStatus() {
+  getElement("download").hidden = true;
+  for (const id of ["job-status", "job-running"]) renderChildren(getElement(id));
+  renderResultsAge(false);
 }
 
 function renderStaleness(reason, error) {
   if (error?.code === "job_deleted") {
     Object.assign(selection, { resultRevision: error.code, results: { groups: [] } });
-    getElement("download").hidden = true;
-    renderChildren(getElement("job-status"));
+    clearStatus();
     renderResults();
   }
   getElement("job-status").classList.toggle("muted", reason != null);
@@ -117,9 +145,13 @@ async function downloadResults({ target: button }) {
   button.disabled = true;
   renderMessage("download-note", "", "");
   try {
-    const href = URL.createObjectURL(await (await fetchResponse(`${getJobPath(jobId)}/results`)).blob());
+    const response = await fetchResponse(`${getJobPath(jobId)}/results`);
+    const href = URL.createObjectURL(await response.blob());
     Object.assign(document.createElement("a"), { href, download: `${jobId}.jsonl` }).click();
     URL.revokeObjectURL(href);
+    if (response.headers.get("meshvm-launch-complete") === "false") {
+      renderMessage("download-note", "warning", `Launching ${jobId} was interrupted, so the file lacks some results`);
+    }
   } catch (error) {
     renderMessage("download-note", "bad", `The download of ${jobId} failed: ${error.message}`);
   }
@@ -133,9 +165,9 @@ export function startJobDetails() {
     if (jobId !== selection.jobId) {
       selection = { jobId, nextGroupingTime: 0, sources: new Map() };
       getElement("job").hidden = jobId == null;
-      getElement("download").hidden = true;
       renderChildren(getElement("job-id"), jobId);
-      renderChildren(getElement("job-status"));
+      renderMessage("download-note", "", "");
+      clearStatus();
       renderStaleness(null);
       poller.restart();
     }

@@ -12,7 +12,14 @@ import { createLabel, createTable, renderMessage } from "./widgets.js";
 const PAGE_SIZE = 50;
 /** The status of a job costs one request per shard, so a refresh reads only so many. */
 const STATUS_REQUEST_COUNT_MAX = 5;
-const STATE_CLASSES = { running: "active", completed: "good", failed: "bad", cancelled: "muted", deleting: "muted" };
+const STATE_CLASSES = {
+  running: "active",
+  completed: "good",
+  failed: "bad",
+  cancelled: "muted",
+  undone: "muted",
+  deleting: "muted",
+};
 
 /** Each list has its `jobs`, newest first, and a `staleReason` and any `error` while it cannot be refreshed. */
 const page = { jobs: [] };

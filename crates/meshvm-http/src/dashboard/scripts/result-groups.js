@@ -3,23 +3,10 @@
 import { createElement } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
 import { createLink } from "./route.js";
+import { formatTraceback } from "./traceback.js";
 import { createLabel, createTable, getStatusClass } from "./widgets.js";
 
-/** Formats `error` as Python does. Without `source`, the frames lack their lines of code. */
-function formatTraceback({ type, message, traceback }, source) {
-  const frames = traceback.flatMap((frame) => {
-    const text = frame.file ? source?.modules[frame.file] : source?.source;
-    const code = text?.split(/\r\n?|\n/)[frame.line - 1]?.trim();
-    const fileName = frame.file ?? source?.file_name ?? "<program>";
-    const location = `  File "${fileName}", line ${frame.line}, in ${frame.function}`;
-    return code ? [location, `    ${code}`] : [location];
-  });
-  return [...(frames.length ? ["Traceback (most recent call last):"] : []), ...frames, `${type}: ${message}`].join(
-    "\n",
-  );
-}
-
-function createGroup({ status, error, program_count, examples, source }, { jobId, expandedStatus }) {
+function createGroup({ status, error, job_id, program_count, examples, source }, { jobId, expandedStatus }) {
   const frame = error?.traceback.at(-1);
   const cause = [error?.type, frame && `in ${frame.function}, line ${frame.line}`].filter(Boolean).join(" ");
   const count = createLabel(getStatusClass(status), `${formatCount(program_count)} ${status}`);
@@ -28,11 +15,12 @@ function createGroup({ status, error, program_count, examples, source }, { jobId
     { heading: error ? "Message" : "Value", className: "text code", createCell: ({ preview }) => preview },
   ];
   const omittedCount = program_count - examples.length;
-  const key = JSON.stringify([jobId, expandedStatus, status, error?.type, error?.traceback]);
+  const key = JSON.stringify([jobId, expandedStatus, status, job_id, error?.type, error?.traceback]);
   return createElement(
     "details",
     { key, open: expandedStatus == null || expandedStatus === status },
     createElement("summary", {}, count, cause && `: ${cause}`),
+    error && job_id !== jobId && createElement("p", {}, "From the retry ", createLink({ job: job_id }, job_id)),
     error && createElement("pre", {}, formatTraceback(error, source)),
     createElement(
       "div",

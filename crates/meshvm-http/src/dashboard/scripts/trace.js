@@ -6,6 +6,7 @@ import { formatCount } from "./format.js";
 import { getResultRevision } from "./job-details.js";
 import { Poller } from "./poller.js";
 import { formatRoute, readRoute, watchRoute } from "./route.js";
+import { fetchSource, formatTraceback } from "./traceback.js";
 import { addSubmitListener, createBar, createTable, getStatusClass, renderMessage } from "./widgets.js";
 
 function createStopTable(stops, startUs, durationUs) {
@@ -35,18 +36,24 @@ function createStopTable(stops, startUs, durationUs) {
   return createTable(columns, stops, () => null);
 }
 
-function renderTrace({ stops, status, error, position, finished_at_us }) {
+function renderError(error, source) {
+  getElement("trace-error").hidden = !error?.traceback.length;
+  renderChildren(getElement("trace-error"), error && formatTraceback(error, source));
+}
+
+function renderTrace({ stops, status, error, attempt, position, finished_at_us }) {
+  const attemptNote = attempt == null ? "" : ` in attempt ${attempt}`;
   const startUs = stops[0]?.time_us;
   const durationUs = Math.max((finished_at_us ?? stops.at(-1)?.time_us) - startUs, 1);
   renderChildren(getElement("trace"), createStopTable(stops, startUs, durationUs));
   if (position) {
     const partition = position.partition == null ? "" : `partition ${position.partition} on `;
     const location = `${partition}shard ${position.shard}`;
-    renderMessage("trace-summary", "warning", `Not finished, at ${location}: ${position.description}`);
+    renderMessage("trace-summary", "warning", `Not finished${attemptNote}, at ${location}: ${position.description}`);
   } else {
     const duration = stops.length ? ` after ${(durationUs / 1000).toFixed(1)} ms` : "";
     const cause = error ? `: ${error.type}: ${error.message}` : "";
-    renderMessage("trace-summary", getStatusClass(status), `${status}${duration}${cause}`);
+    renderMessage("trace-summary", getStatusClass(status), `${status}${attemptNote}${duration}${cause}`);
   }
 }
 
@@ -77,15 +84,23 @@ async function refreshTrace(signal) {
   if (finalTrace && finalTrace.revision === revision) return false;
   finalTrace = null;
   const trace = await fetchJson(`${getJobPath(job)}/trace?${new URLSearchParams({ program })}`, signal);
+  const source = trace.error && (await fetchSource(trace.job_id, signal));
+  signal.throwIfAborted();
   renderTrace(trace);
+  renderError(trace.error, source);
   if (needsScroll) revealTrace();
   needsScroll = false;
   finalTrace = trace.status && { revision };
   return false;
 }
 
+function clearTrace() {
+  renderChildren(getElement("trace"));
+  renderError(null);
+}
+
 function markStale(reason, error) {
-  if (error?.code === "job_deleted") renderChildren(getElement("trace"));
+  if (error?.code === "job_deleted") clearTrace();
   finalTrace = null;
   renderMessage("trace-summary", "bad", `Not updated: ${reason}`);
 }
@@ -99,7 +114,7 @@ export function startTracePanel() {
   });
   watchRoute((route) => {
     for (const name of ["job", "program"]) getElement("trace-form").elements[name].value = route[name] ?? "";
-    renderChildren(getElement("trace"));
+    clearTrace();
     renderMessage("trace-summary", "muted", "Searching…");
     [needsScroll, revealedScrollY, finalTrace] = [true, null, null];
     poller.restart();
