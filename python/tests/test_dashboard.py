@@ -434,7 +434,9 @@ def test_dead_serving_node_gives_the_time_of_the_last_update(page: Page, start_c
     page.goto(f"http://{node['address']}/")
     expect(page.locator("#health")).to_contain_text("Healthy")
     os.kill(node["pid"], signal.SIGKILL)
-    expect(page.locator("#health")).to_have_text(re.compile(r"Not updated: the node at .* is unreachable .last update at \d\d:\d\d:\d\d"))
+    expect(page.locator("#health")).to_have_text(
+        re.compile(r"Not updated: the node at .* is unreachable .last update at \d\d:\d\d:\d\d")
+    )
 
 
 def test_shared_trace_stays_in_view_while_the_panels_above_it_load(page: Page, address: str, program: Path) -> None:

@@ -21,7 +21,9 @@ BUGS = {
     "undo-ignores-locks": plant_in_undo("leader/history/undo.rs", "if locks.index_partition(partition)?", "if false"),
     "undo-precedes-decisions": plant_in_undo("leader/history/scan.rs", "0 => Ok(()),", "0..1000 => Ok(()),"),
     "undo-uses-an-outdated-plan": plant_in_undo("leader/history/undo.rs", "tail.seal_history();", ""),
-    "undo-repeats-a-revert": plant_in_undo("leader/history/plan.rs", "if job == jobs[0] =>", "if job == jobs[0] && false =>"),
+    "undo-repeats-a-revert": plant_in_undo(
+        "leader/history/plan.rs", "if job == jobs[0] =>", "if job == jobs[0] && false =>"
+    ),
     "history-omits-imports": plant_in_undo("leader/tail/history.rs", "has_span = true;", "has_span = false;"),
     "history-omits-atomic-commits": plant_in_undo(
         "leader/atomic/participant.rs", "tail.propose_as(writer,", "tail.propose_as(Writer::Other,"

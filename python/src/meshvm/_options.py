@@ -14,7 +14,18 @@ from meshvm._rows import FilePath
 
 Duration = str | timedelta
 """Text has a unit, as in `"90s"`, `"12h"` or `"30d"`."""
-JobOutcome = Literal["running", "completed", "failed", "cancelled", "interrupted", "undoing", "undone", "undo_conflict", "deleting", "unavailable"]
+JobOutcome = Literal[
+    "running",
+    "completed",
+    "failed",
+    "cancelled",
+    "interrupted",
+    "undoing",
+    "undone",
+    "undo_conflict",
+    "deleting",
+    "unavailable",
+]
 
 FILTER_OPTIONS = {"newer_than", "older_than", "outcome", "partitions", "prefix", "program", "status", "submitter"}
 RENAMED_OPTIONS = {"column_types": "column_type"}
