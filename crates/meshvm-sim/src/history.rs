@@ -8,7 +8,7 @@ use bytes::Bytes;
 use meshvm_protocol::{JobEntry, Outcome, Record};
 
 use crate::JobPlan;
-use crate::clients::Settings;
+use crate::clients::{JobRound, Settings};
 
 pub(crate) type PartitionRecords = BTreeMap<String, Bytes>;
 
@@ -31,6 +31,14 @@ pub(crate) struct History {
     /// The rounds of the undo workload that have passed their checks.
     pub(crate) undo_count: u64,
     pub(crate) settings: Settings,
+    /// The job rounds that have begun.
+    pub(crate) job_rounds: Vec<JobRound>,
+    /// By partition and key: what the import rounds have confirmed last.
+    pub(crate) imported_records: BTreeMap<(String, String), Bytes>,
+    /// See `Report::client_requests`.
+    pub(crate) client_requests: Vec<Vec<u8>>,
+    /// What has happened to the clients, for the report.
+    pub(crate) counters: BTreeMap<String, u64>,
     /// The requests that were delivered again after the workload.
     pub(crate) replayed_count: u64,
     /// The operator has passed `--forget-jobs`, and so repeats no earlier job.

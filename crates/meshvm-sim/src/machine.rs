@@ -124,6 +124,10 @@ impl Machine {
         self.process.as_ref().is_some_and(|process| process.boot_id == boot_id)
     }
 
+    pub(crate) fn get_boot_id(&self) -> Option<u64> {
+        self.process.as_ref().map(|process| process.boot_id)
+    }
+
     pub(crate) fn is_running(&self) -> bool {
         self.process.is_some()
     }

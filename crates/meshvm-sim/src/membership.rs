@@ -22,6 +22,10 @@ pub(crate) fn build_member(index: u32) -> Member {
     Member { address: format!("node{index}"), failure_domain: format!("host{index}") }
 }
 
+pub(crate) fn parse_address(address: &str) -> Option<NodeId> {
+    Some(NodeId(address.strip_prefix("node")?.parse().ok()?))
+}
+
 impl Simulation<'_> {
     /// In a scenario with operations, a node that crashes in the outage never returns.
     pub(crate) fn get_dead_node(&self) -> Option<NodeId> {

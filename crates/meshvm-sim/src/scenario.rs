@@ -40,6 +40,8 @@ pub struct Scenario {
     pub checkpoint_duration_max: Duration,
     /// Disks that report most syncs without doing them. No seed selects this: it tests the checkers.
     pub has_lying_disks: bool,
+    /// Further clients run rounds of commands, and all client processes are killed and paused at random.
+    pub has_client_rounds: bool,
     /// A further client runs and undoes jobs of its own. Only for `Mode::WithinPromise`.
     pub has_undo_rounds: bool,
     /// Further clients change settings and restore records, and every request arrives again later. Only for
@@ -99,6 +101,7 @@ impl Scenario {
             sync_duration_max: generator.draw_duration(100..=30_000),
             checkpoint_duration_max: generator.draw_duration(1_000..=500_000),
             has_lying_disks: false,
+            has_client_rounds: true,
             has_undo_rounds: false,
             has_late_requests: false,
             uses_gateways: false,

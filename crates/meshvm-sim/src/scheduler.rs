@@ -1,6 +1,6 @@
 //! Virtual time, the event queue, and the one source of randomness of a run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::faults::FaultKind;
+use crate::network::ConnectionEnd;
 
 const TRACE_LINE_CHARACTERS_MAX: usize = 600;
 
@@ -28,8 +29,10 @@ pub(crate) enum Event {
         recipient: NodeId,
         call_id: RequestId,
         encoded: Vec<u8>,
+        /// Present if a client process has sent it.
+        connection: Option<ConnectionEnd>,
     },
-    /// Ends a call of a client with the response, or with `None` for a timeout or the end of a sleep.
+    /// Ends a call of a client with the response, or with `None` for a timeout, a reset connection or the end of a sleep.
     Completion {
         call_id: RequestId,
         response: Option<Box<Response>>,
@@ -87,6 +90,8 @@ pub(crate) struct Scheduler {
     events: BTreeMap<(Duration, u64), Event>,
     event_count: u64,
     calls: BTreeMap<RequestId, oneshot::Sender<Option<Response>>>,
+    /// Those of `calls` that are on a connection.
+    connection_calls: BTreeSet<RequestId>,
     call_count: u64,
     is_tracing: bool,
 }
@@ -99,6 +104,7 @@ impl Scheduler {
             events: BTreeMap::new(),
             event_count: 0,
             calls: BTreeMap::new(),
+            connection_calls: BTreeSet::new(),
             call_count: 0,
             is_tracing,
         }
@@ -118,19 +124,33 @@ impl Scheduler {
 
     /// Opens a call that the first [`Event::Completion`] with its id ends, after `timeout` at the latest.
     pub(crate) fn open_call(&mut self, timeout: Duration) -> (RequestId, oneshot::Receiver<Option<Response>>) {
-        self.call_count += 1;
-        let call_id = RequestId(self.call_count);
-        let (sender, receiver) = oneshot::channel();
-        self.calls.insert(call_id, sender);
+        let (call_id, receiver) = self.register_call();
         self.schedule_event(timeout, Event::Completion { call_id, response: None });
         (call_id, receiver)
     }
 
-    pub(crate) fn complete_call(&mut self, call_id: RequestId, response: Option<Response>) {
-        if let Some(sender) = self.calls.remove(&call_id) {
-            // The receiver is gone if its client has crashed.
-            sender.send(response).ok();
-        }
+    /// Opens a call without a timeout.
+    pub(crate) fn open_connection_call(&mut self) -> (RequestId, oneshot::Receiver<Option<Response>>) {
+        let (call_id, receiver) = self.register_call();
+        self.connection_calls.insert(call_id);
+        (call_id, receiver)
+    }
+
+    fn register_call(&mut self) -> (RequestId, oneshot::Receiver<Option<Response>>) {
+        self.call_count += 1;
+        let (sender, receiver) = oneshot::channel();
+        self.calls.insert(RequestId(self.call_count), sender);
+        (RequestId(self.call_count), receiver)
+    }
+
+    pub(crate) fn is_connection_call(&self, call_id: RequestId) -> bool {
+        self.connection_calls.contains(&call_id)
+    }
+
+    /// Returns whether a client was waiting for the call.
+    pub(crate) fn complete_call(&mut self, call_id: RequestId, response: Option<Response>) -> bool {
+        self.connection_calls.remove(&call_id);
+        self.calls.remove(&call_id).is_some_and(|sender| sender.send(response).is_ok())
     }
 
     pub(crate) fn draw_duration(&mut self, duration_max: Duration) -> Duration {

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::task::{self, Poll, Waker};
 use std::time::Duration;
 
-use meshvm_core::{Effects, FatalError, Input, Lane, Node, PeerMessage};
+use meshvm_core::{Effects, FatalError, Input, Lane, Node, PeerMessage, RequestId};
 use meshvm_protocol::{ClusterId, ClusterMap, NodeId, NodeStatus, ReplicaRole};
 use rand::Rng;
 use twox_hash::XxHash3_64;
@@ -17,7 +17,7 @@ use crate::history::History;
 use crate::machine::Machine;
 use crate::membership::build_member;
 use crate::move_faults::MoveFaultStage;
-use crate::network::Partitions;
+use crate::network::{ConnectionEnd, Partitions};
 use crate::replacements::Replacement;
 use crate::rollbacks::Rollbacks;
 use crate::scheduler::{Event, Scheduler};
@@ -39,6 +39,7 @@ const RUN_DURATION_MAX: Duration = Duration::from_secs(900);
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(30);
 const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RESTART_DELAY: Duration = Duration::from_millis(300);
+const SILENCE_MAX: Duration = Duration::from_secs(2);
 const RECOVERY_CRASH_PROBABILITY: f64 = 0.2;
 const RECOVERY_CRASH_PERIOD: Duration = Duration::from_millis(1500);
 const LEAK_GAUGES: &[&str] = &[
@@ -60,6 +61,8 @@ const LEAK_GAUGES: &[&str] = &[
 pub struct Report {
     /// The counters of all node processes, the injected faults, the messages by kind and the results by status.
     pub counters: BTreeMap<String, u64>,
+    /// Every request of the production client, in its wire encoding.
+    pub client_requests: Vec<Vec<u8>>,
     /// A hash of the time and the content of every message and response.
     pub trace_hash: u64,
     pub virtual_duration: Duration,
@@ -102,10 +105,13 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Vio
     counters.insert("replayed requests".to_owned(), context.history.borrow().replayed_count);
     let statuses = checks::count_statuses(&context.history.borrow());
     counters.extend(statuses.into_iter().map(|(status, count)| (format!("result {status:?}"), count)));
+    counters.append(&mut context.history.borrow_mut().counters);
+    let client_requests = std::mem::take(&mut context.history.borrow_mut().client_requests);
     let History { programs, import_periods, .. } = &*context.history.borrow();
     let result_times = programs.iter().filter_map(|(id, program)| Some((id.clone(), program.results.first()?.time)));
     Ok(Report {
         counters,
+        client_requests,
         trace_hash: simulation.trace_hasher.finish(),
         virtual_duration: context.get_time(),
         peer_message_bytes: simulation.peer_message_bytes,
@@ -138,6 +144,7 @@ pub(crate) struct Simulation<'a> {
     pub(crate) rollbacks: Rollbacks,
     pub(crate) move_fault_stage: MoveFaultStage,
     counters: BTreeMap<String, u64>,
+    has_woken_client: bool,
     peer_message_bytes: u64,
     trace_hasher: XxHash3_64,
 }
@@ -167,6 +174,7 @@ impl<'a> Simulation<'a> {
             rollbacks: Rollbacks::default(),
             move_fault_stage: MoveFaultStage::AwaitingPromotion,
             counters: BTreeMap::new(),
+            has_woken_client: false,
             peer_message_bytes: 0,
             trace_hasher: XxHash3_64::new(),
         }
@@ -258,13 +266,9 @@ impl<'a> Simulation<'a> {
             if let Poll::Ready(output) = clients.as_mut().poll(&mut task::Context::from_waker(Waker::noop())) {
                 return Ok(Some(output));
             }
-            loop {
+            while !std::mem::take(&mut self.has_woken_client) {
                 let Some(event) = self.context.get_scheduler().pop_event(deadline) else { return Ok(None) };
-                let is_completion = matches!(event, Event::Completion { .. });
                 self.handle_event(event)?;
-                if is_completion {
-                    break;
-                }
             }
         }
     }
@@ -315,15 +319,12 @@ impl<'a> Simulation<'a> {
             Event::Message { sender, recipient, is_from_old_machine, encoded } => {
                 self.deliver_message(sender, recipient, is_from_old_machine, &encoded)
             }
-            Event::Request { recipient, .. } if !self.machines.contains_key(&recipient) => {}
-            Event::Request { recipient, call_id, encoded } => {
-                let request = postcard::from_bytes(&encoded).expect("a request survives its encoding");
-                let scheduler = &mut *context.get_scheduler();
-                scheduler.trace_event(format_args!("call {} -> {recipient}: {request:?}", call_id.0));
-                self.get_machine(recipient).enqueue_request(scheduler, call_id, request);
+            Event::Request { recipient, call_id, encoded, connection } => {
+                self.deliver_request(recipient, call_id, &encoded, connection)
             }
             Event::Completion { call_id, response } => {
-                context.get_scheduler().complete_call(call_id, response.map(|response| *response));
+                self.has_woken_client |=
+                    context.get_scheduler().complete_call(call_id, response.map(|response| *response));
             }
             Event::ConnectionRefused { node, peer } => {
                 self.get_machine(node).enqueue_input(&mut context.get_scheduler(), Input::PeerUnreachable(peer));
@@ -410,6 +411,29 @@ impl<'a> Simulation<'a> {
         }
     }
 
+    fn deliver_request(
+        &mut self,
+        recipient: NodeId,
+        call_id: RequestId,
+        encoded: &[u8],
+        connection: Option<ConnectionEnd>,
+    ) {
+        let scheduler = &mut *self.context.get_scheduler();
+        let boot_id = self.machines.get(&recipient).and_then(Machine::get_boot_id);
+        if boot_id.is_some_and(|boot_id| connection.as_ref().is_none_or(|connection| connection.bind_process(boot_id)))
+        {
+            let request = postcard::from_bytes(encoded).expect("a request survives its encoding");
+            scheduler.trace_event(format_args!("call {} -> {recipient}: {request:?}", call_id.0));
+            self.get_machine(recipient).enqueue_request(scheduler, call_id, request);
+        } else if connection.is_some() {
+            // A machine without power resets no connection until it is back.
+            let is_silent = boot_id.is_none() && scheduler.random.random();
+            let delay =
+                scheduler.draw_duration(if is_silent { SILENCE_MAX } else { self.scenario.network.latency_max });
+            scheduler.schedule_event(delay, Event::Completion { call_id, response: None });
+        }
+    }
+
     pub(crate) fn perform_effects(
         &mut self,
         sender: NodeId,
@@ -442,7 +466,11 @@ impl<'a> Simulation<'a> {
             self.encode_and_hash(&response);
             let scheduler = &mut *self.context.get_scheduler();
             scheduler.trace_event(format_args!("call {} <- {sender}: {response:?}", call_id.0));
-            if let Some(delay) = network.draw_delays(scheduler).next() {
+            let delay = match scheduler.is_connection_call(call_id) {
+                true => network.draw_connection_delays(scheduler, call_id).into_iter().min(),
+                false => network.draw_delays(scheduler).next(),
+            };
+            if let Some(delay) = delay {
                 scheduler.schedule_event(delay, Event::Completion { call_id, response: Some(Box::new(response)) });
             }
         }

@@ -19,6 +19,8 @@ pub enum Promise {
     UndoIsExact,
     /// A late copy of a request changes no setting, job or record that a later request has confirmed.
     LateRequestsAreHarmless,
+    /// A command of the production client succeeds or fails as its manual says, and reports what the cluster has.
+    CommandsKeepPromises,
     /// Nothing remains of a deleted job.
     NothingLeaks,
     /// Each response is one that the protocol allows for its request.

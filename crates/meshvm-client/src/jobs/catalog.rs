@@ -45,7 +45,11 @@ impl Client {
 
     /// Returns the files and parameters with which the job was created.
     pub async fn get_job_source(&self, job_id: &str) -> Result<JobSource> {
-        let source = self.find_source(refuse_deleted(self.get_job(job_id).await?)?.number).await?;
+        let job = refuse_deleted(self.get_job(job_id).await?)?;
+        let source = self.find_source(job.number).await?;
+        if source.is_none() {
+            self.refuse_new_deletion(&job).await?;
+        }
         source.ok_or_else(|| ClientError::SourceNotFound(job_id.to_owned()))
     }
 

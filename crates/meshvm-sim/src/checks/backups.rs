@@ -1,6 +1,6 @@
 //! Checks that the jobs of each backup agree with its records, so that a restore would apply no write twice.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use meshvm_protocol::{JobEntry, JobPhase, ProgramResult, ProgramState, Record};
@@ -32,11 +32,14 @@ fn count_stops<'a>(records: impl Iterator<Item = (&'a String, &'a Bytes)>) -> BT
 }
 
 /// Only programs write trail records, once each. So the history has those of the cut, unless a deletion has purged them.
-fn check_backup_history(entries: &[JobEntry], records: &[Record]) -> Result<(), Violation> {
+fn check_backup_history(scenario: &Scenario, entries: &[JobEntry], records: &[Record]) -> Result<(), Violation> {
     let (mut written, mut has_deleted_job) = (Vec::new(), false);
     for entry in entries {
         match entry {
-            JobEntry::Summary(job) => has_deleted_job |= job.phase >= JobPhase::Deleting,
+            JobEntry::Summary(job) => {
+                has_deleted_job |=
+                    job.phase >= JobPhase::Deleting && scenario.jobs.iter().any(|plan| plan.name == job.name)
+            }
             JobEntry::History(block) => {
                 written.extend(block.writes.iter().map(|write| (&write.record.partition, &write.record.key)))
             }
@@ -58,18 +61,19 @@ pub(super) fn check_backups(scenario: &Scenario, history: &History) -> Result<()
     for ExportHistory { sent_time, opened_time, records, job_entries, .. } in &history.exports {
         let Some(entries) = job_entries else { continue };
         let counts = count_stops(records.iter().map(|record| (&record.key, &record.value)));
-        let (mut phases, mut states) = (BTreeMap::new(), BTreeMap::new());
+        let (mut phases, mut states, mut programs) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
         for entry in entries {
             match entry {
                 JobEntry::Summary(job) => drop(phases.insert(&job.name, job.phase)),
                 JobEntry::Program(program, state) => {
-                    let is_new = states.insert(&program.program_id, state).is_none();
+                    states.insert(&program.program_id, state);
+                    let is_new = programs.insert((program.job, &program.program_id));
                     require!(is_new, OneCorrectResult, "the backup at {sent_time:?} has {program:?} twice");
                 }
                 _ => {}
             }
         }
-        check_backup_history(entries, records)?;
+        check_backup_history(scenario, entries, records)?;
         for job in scenario.jobs.iter().filter(|job| phases.get(&job.name) < Some(&JobPhase::Deleting)) {
             for input in job.list_programs() {
                 let Some(program) = history.programs.get(&input.id) else { continue };

@@ -13,13 +13,14 @@ use meshvm_protocol::Status;
 
 use crate::history::{History, ProgramHistory};
 use crate::violation::require;
-use crate::workload::{list_initial_records, list_partitions};
+use crate::workload::{encode_document, list_initial_records, list_partitions};
 use crate::{JobPlan, Scenario, Violation};
 
 /// Checks a run in which every client finished.
 pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Result<(), Violation> {
     check_no_duplicates(scenario, history)?;
     check_no_program_is_lost(scenario, history)?;
+    check_imported_records(history)?;
     transactions::check_transactions(scenario, history)?;
     backups::check_backups(scenario, history)?;
     let trails = trail::read_final_trails(history)?;
@@ -50,6 +51,7 @@ pub(crate) fn check_after_recovery(scenario: &Scenario, history: &History) -> Re
 /// Checks what must hold even in a run that stalled or lost data.
 pub(crate) fn check_no_duplicates(scenario: &Scenario, history: &History) -> Result<(), Violation> {
     trail::check_stops_ran_once(history)?;
+    check_run_counts(history)?;
     check_results_are_unique(history)?;
     check_budgets(scenario, history)
 }
@@ -59,6 +61,30 @@ pub(crate) fn check_no_program_is_lost(scenario: &Scenario, history: &History) -
         let is_lost =
             program.is_acknowledged && program.results.is_empty() && !history.deleted_jobs.contains(&job.name);
         require!(!is_lost, NoProgramIsLost, "the launch of {id} was acknowledged, but it has no result");
+    }
+    Ok(())
+}
+
+/// No program of a job round has run twice.
+fn check_run_counts(history: &History) -> Result<(), Violation> {
+    let one_run = encode_document(&serde_json::json!({"count": 1}));
+    let is_of_round = |partition: &str| history.job_rounds.iter().any(|round| partition.starts_with(&round.name));
+    for (partition, records) in history.final_records.iter().filter(|(partition, _)| is_of_round(partition)) {
+        for (key, value) in records.iter().filter(|&(key, _)| key != "seed") {
+            require!(*value == one_run, WritesApplyOnce, "{partition} has {key} = {value:?}");
+        }
+    }
+    Ok(())
+}
+
+fn check_imported_records(history: &History) -> Result<(), Violation> {
+    for ((partition, key), expected) in &history.imported_records {
+        let value = history.final_records.get(partition).and_then(|records| records.get(key));
+        require!(
+            value == Some(expected),
+            LateRequestsAreHarmless,
+            "{partition} has {key} = {value:?}, expected {expected:?}"
+        );
     }
     Ok(())
 }

@@ -50,7 +50,7 @@ impl Context {
             require!(counts == (expected, expected, 0), OneCorrectResult, "{expected} programs have {progress:?}");
             self.read_results(job, shard).await?;
         }
-        self.delete_job(job).await
+        self.purge_job(job).await
     }
 
     /// Launches all programs again, which must start none, reads the results that exist, and deletes the job.
@@ -86,7 +86,7 @@ impl Context {
             }
             self.read_results(job, shard).await?;
         }
-        self.delete_job(job).await
+        self.purge_job(job).await
     }
 
     async fn attempt_job(&self, plan: &JobPlan) -> Result<(), Violation> {
@@ -108,7 +108,7 @@ impl Context {
         self.history.borrow_mut().cancelled_jobs.insert(plan.name.clone());
         if ending == JobEnding::Delete {
             self.history.borrow_mut().deleted_jobs.insert(plan.name.clone());
-            return self.delete_job(job).await;
+            return self.purge_job(job).await;
         }
         self.advance_job(job, JobPhase::Cancelled).await?;
         let cancel_shard =
@@ -219,7 +219,7 @@ impl Context {
     }
 
     /// Closes the job on every shard, waits for its results, purges it, and checks that late launches are refused.
-    async fn delete_job(&self, job: Job<'_>) -> Result<(), Violation> {
+    async fn purge_job(&self, job: Job<'_>) -> Result<(), Violation> {
         self.advance_job(job, JobPhase::Deleting).await?;
         let closings = self.map.data_shards().map(async |shard| {
             let mut progress =

@@ -17,7 +17,7 @@ impl Context {
     pub(super) fn delay_request(&self, shard: ShardId, request: &ShardRequest) {
         if let Some(requests) = &self.late_requests
             && !matches!(
-                request,
+                request.strip_fence(),
                 ShardRequest::Jobs(JobRequest::GetJobProgress { .. } | JobRequest::ReadResults { .. })
                     | ShardRequest::Records(RecordRequest::ReadRecords(_))
             )

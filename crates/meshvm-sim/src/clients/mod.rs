@@ -1,10 +1,16 @@
 //! The simulated clients. They are futures that the simulation polls after each completed call.
 
 mod administration;
+mod command;
 mod exports;
+mod import_rounds;
+mod job_commands;
+mod job_inspection;
+mod job_rounds;
 mod jobs;
 mod late_requests;
 mod operator;
+mod process;
 mod records;
 mod recovery;
 mod transactions;
@@ -15,12 +21,15 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{try_join, try_join_all, try_join3, try_join5};
+use futures::TryStreamExt;
+use futures::future::{LocalBoxFuture, try_join_all};
+use futures::stream::FuturesUnordered;
 use meshvm_protocol::{ClusterMap, NodeId, Request, RequestError, Response, ShardId, ShardRequest};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 pub(crate) use self::administration::Settings;
+pub(crate) use self::job_rounds::JobRound;
 use crate::history::History;
 use crate::scheduler::{Event, Scheduler};
 use crate::violation::violation;
@@ -40,6 +49,7 @@ pub(crate) struct Context {
     pub(crate) latest_map: RefCell<ClusterMap>,
     /// How often a request goes to the known leader. A scenario without faults has no zombie to ask instead.
     hint_probability: f64,
+    has_client_faults: bool,
     uses_gateways: bool,
     /// The last one that did not answer. As in the real client, it is replaced, and says nothing about the leader.
     silent_gateway: Cell<Option<NodeId>>,
@@ -62,6 +72,7 @@ impl Context {
             map,
             planned_count: scenario.planned_count,
             silent_gateway: Cell::default(),
+            has_client_faults: scenario.has_client_rounds,
             uses_gateways: scenario.uses_gateways,
             leader_hints: RefCell::default(),
             last_errors: RefCell::default(),
@@ -81,18 +92,34 @@ impl Context {
     pub(crate) async fn run_workload(&self, scenario: &Scenario) -> Result<(), Violation> {
         self.import_partitions(list_partitions(scenario.partition_count)).await?;
         self.import_transaction_records(scenario).await?;
-        let jobs = try_join_all(scenario.jobs.iter().map(|plan| self.run_job(plan)));
-        let undo_rounds = try_join(self.run_undo_rounds(scenario), self.send_late_requests(scenario));
-        try_join5(
-            try_join3(jobs, undo_rounds, self.change_settings(scenario)),
-            self.change_membership(scenario),
-            self.read_partitions(scenario),
-            self.import_versions(scenario),
-            self.access_transaction_records(scenario),
-        )
-        .await?;
+        let mut workloads: Vec<LocalBoxFuture<'_, _>> = vec![
+            Box::pin(self.run_job_rounds(scenario)),
+            Box::pin(self.run_import_rounds(scenario)),
+            Box::pin(self.run_undo_rounds(scenario)),
+            Box::pin(self.send_late_requests(scenario)),
+            Box::pin(self.change_settings(scenario)),
+            Box::pin(self.change_membership(scenario)),
+            Box::pin(self.read_partitions(scenario)),
+            Box::pin(self.import_versions(scenario)),
+            Box::pin(self.access_transaction_records(scenario)),
+        ];
+        workloads.extend(scenario.jobs.iter().map(|plan| Box::pin(self.run_job(plan)) as _));
+        run_concurrently(workloads).await?;
         try_join_all(scenario.jobs.iter().map(|plan| self.retire_job(plan))).await?;
         Ok(())
+    }
+
+    /// Yields the indexes of the rounds of a workload: at least one if it `is_enabled`, and more until the faults end.
+    fn iter_rounds(&self, scenario: &Scenario, is_enabled: bool) -> impl Iterator<Item = u32> {
+        (0..).take_while(move |&index| is_enabled && (index == 0 || self.get_time() < scenario.heal_time))
+    }
+
+    fn count_event(&self, name: &str) {
+        *self.history.borrow_mut().counters.entry(name.to_owned()).or_default() += 1;
+    }
+
+    fn draw_bool(&self, probability: f64) -> bool {
+        self.get_scheduler().random.random_bool(probability)
     }
 
     async fn sleep_until(&self, time: Duration) {
@@ -158,12 +185,22 @@ impl Context {
             let scheduler = &mut *self.get_scheduler();
             let (call_id, completion) = scheduler.open_call(CALL_TIMEOUT);
             for delay in self.network.get().draw_delays(scheduler) {
-                scheduler.schedule_event(delay, Event::Request { recipient, call_id, encoded: encoded.to_vec() });
+                scheduler.schedule_event(
+                    delay,
+                    Event::Request { recipient, call_id, encoded: encoded.to_vec(), connection: None },
+                );
             }
             completion
         };
         completion.await.ok()?
     }
+}
+
+/// Like `try_join_all`, but polls only the futures that a completed call has woken, and fails with the first error.
+async fn run_concurrently(
+    futures: impl IntoIterator<Item = impl Future<Output = Result<(), Violation>>>,
+) -> Result<(), Violation> {
+    FuturesUnordered::from_iter(futures).try_collect().await
 }
 
 fn reject_response(request_name: &str, response: &Response) -> Violation {

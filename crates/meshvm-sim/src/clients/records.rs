@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use meshvm_client::{Client, ClientError, FileOptions, ImportProgress, ImportSummary, Source};
 use meshvm_protocol::{
     Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse, Response, ShardId, ShardRequest,
 };
 use rand::Rng;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use super::{Context, reject_response};
 use crate::history::{PartitionRead, PartitionRecords};
@@ -16,7 +19,33 @@ use crate::{Scenario, Violation};
 
 const READ_INTERVAL_MAX: Duration = Duration::from_millis(800);
 
+/// A line of an import or an export.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Line {
+    pub(super) partition: String,
+    pub(super) key: String,
+    pub(super) value: Value,
+}
+
+/// Imports `blocks`. The rows of each go into other batches than those of its predecessor, unless the client lags.
+pub(super) async fn import_blocks(
+    client: &Client,
+    blocks: impl Iterator<Item = &[Line]>,
+    is_merge: bool,
+) -> Result<ImportSummary, ClientError> {
+    let format_block =
+        |lines: &[Line]| Ok(lines.iter().flat_map(|line| format!("{}\n", json!(line)).into_bytes()).collect());
+    let source = Source::from_json_blocks("records", Vec::from_iter(blocks.map(format_block)).into_iter());
+    client.import_records(source, &FileOptions { is_merge, ..Default::default() }, &ImportProgress::default()).await
+}
+
 impl Context {
+    /// Repeats `meshvm import` until it succeeds.
+    pub(super) async fn import_lines(&self, lines: &[Line]) -> Result<(), Violation> {
+        let import = async |client: Client| import_blocks(&client, std::iter::once(lines), false).await;
+        Ok(self.prepare_command("import").repeat(import).await.map(drop)?)
+    }
+
     /// A duplicate of one of these batches that was applied would reset a ticket counter.
     pub(super) async fn import_partitions(&self, partitions: impl Iterator<Item = String>) -> Result<(), Violation> {
         let imports = partitions.map(|partition| self.import_records(list_initial_records(&partition)));

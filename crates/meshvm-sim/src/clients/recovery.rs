@@ -110,7 +110,9 @@ impl Context {
     pub(crate) async fn run_after_recovery(&self, scenario: &Scenario) -> Result<(), Violation> {
         if !self.history.borrow().has_forgotten_jobs {
             try_join_all(scenario.jobs.iter().map(|plan| self.retry_abandoned_job(plan))).await?;
+            self.repeat_rounds_after_recovery().await;
         }
+        self.delete_all_jobs().await?;
         let Some(template) = scenario.jobs.iter().find(|plan| plan.kind == ProgramKind::Walk) else { return Ok(()) };
         let mut plan =
             JobPlan { name: "after".to_owned(), client_crash_times: Vec::new(), ending: None, ..template.clone() };

@@ -65,7 +65,7 @@ impl Context {
             self.run_undo_job(faulty).await?;
             let changes = self.read_changes(faulty.number).await?;
             if self.choose_item(&[false, true]) {
-                self.undo_job(faulty.number, UndoMode::DryRun).await?;
+                self.send_undo(faulty.number, UndoMode::DryRun).await?;
             }
             try_join(self.run_undo_job(rewriting), self.import_values(round.list_imported_records())).await?;
             if self.choose_item(&[false, true]) {
@@ -74,7 +74,7 @@ impl Context {
             self.await_results(ShardRequest::Jobs(JobRequest::CloseJob { job: faulty.number })).await?;
             let undo_later = async || {
                 self.sleep_randomly(Duration::from_millis(self.choose_item(&[10, 100, 1000]))).await;
-                self.undo_job(faulty.number, UndoMode::Revert).await
+                self.send_undo(faulty.number, UndoMode::Revert).await
             };
             let (first, second, ()) = try_join3(undo_later(), undo_later(), self.run_undo_job(racing)).await?;
             let changed_count = BTreeSet::from_iter(changes.iter().map(|change| &change.record)).len();
@@ -191,7 +191,7 @@ impl Context {
     }
 
     /// Returns the number of reverted records, and the conflicts.
-    pub(super) async fn undo_job(&self, job: JobNumber, mode: UndoMode) -> Result<(u64, Vec<RecordName>), Violation> {
+    pub(super) async fn send_undo(&self, job: JobNumber, mode: UndoMode) -> Result<(u64, Vec<RecordName>), Violation> {
         let undos = self.map.data_shards().map(async |shard| {
             let (mut pages, mut start_after) = (Vec::new(), None);
             loop {

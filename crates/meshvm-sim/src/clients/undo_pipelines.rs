@@ -23,11 +23,11 @@ impl Context {
             stages.push((job, records));
         }
         // This stores a plan with conflicts, which the later undos must remove.
-        self.undo_job(stages[0].0.number, UndoMode::DryRun).await?;
+        self.send_undo(stages[0].0.number, UndoMode::DryRun).await?;
         let mut kept_jobs = Vec::new();
         for (index, (job, before)) in stages.iter().enumerate().rev() {
             self.await_results(ShardRequest::Jobs(JobRequest::CloseJob { job: job.number })).await?;
-            let undo = || self.undo_job(job.number, UndoMode::Revert);
+            let undo = || self.send_undo(job.number, UndoMode::Revert);
             let (first, second) = try_join(undo(), undo()).await?;
             require!(first == second, UndoIsExact, "two undos of stage {index} report {first:?} and {second:?}");
             let outcome = pipeline.check_undo(index, first.1, before, &read_records().await?);

@@ -219,7 +219,7 @@ fn disk_loss_during_the_restart_of_a_node_of_other_shards_needs_no_operator() {
             Scenario { mode, heal_time, node_count: 6, data_shard_count: 6, ..build_scenario(0, faults) };
         scenario.jobs[0].batches[0].1 = build_programs(20, ProgramInput { stop_count: 100, ..Default::default() });
         let report = run_scenario(&scenario, false).unwrap();
-        let is_in_time = |time: &&Duration| (faults[1].time..heal_time).contains(time);
+        let is_in_time = |time: &&Duration| (faults[1].time..heal_time).contains(*time);
         let counts = (report.counters["fault WipeDisk"], report.result_times.values().filter(is_in_time).count());
         assert_eq!(counts, (1, 20), "node {node}, delay {delay_ms} ms");
     }

@@ -1,0 +1,260 @@
+//! Commands of the production client. Each runs in a process of its own, which is paused and interrupted at random.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use meshvm_client::{Client, ClientError, ClientOptions, TaskStream};
+use meshvm_protocol::{JobRequest, Request, RequestError, Response, ShardRequest};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use serde::de::DeserializeOwned;
+
+use super::Context;
+use super::process::Process;
+use crate::Violation;
+use crate::network::ConnectionEnd;
+use crate::violation::violation;
+
+/// An idle process has a step after this time, which doubles up to the maximum. Its timers are late by as much.
+const IDLE_INTERVAL_MIN: Duration = Duration::from_millis(5);
+const IDLE_INTERVAL_MAX: Duration = Duration::from_millis(40);
+const PAUSE_PROBABILITY: f64 = 0.15;
+/// Longer than the silence after which a client is presumed dead.
+const PAUSE_DURATION_MAX: Duration = Duration::from_secs(4);
+const KILL_PROBABILITY: f64 = 0.4;
+const TIMEOUT_PROBABILITY: f64 = 0.1;
+const SHORT_REQUEST_TIMEOUT_MAX: Duration = Duration::from_secs(1);
+/// Of the attempts of one repeated command.
+const INTERRUPTION_COUNT_MAX: u32 = 3;
+/// The simulation reports a stall long before.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3600);
+const CUT_TIMEOUT: Duration = Duration::from_secs(6);
+const ADDRESS_COUNT_MAX: usize = 7;
+
+/// Gets each request to a shard when it is sent, and again with its response.
+pub(super) type Observer<'a> = &'a dyn Fn(&ShardRequest, Option<&Response>);
+
+#[derive(Clone)]
+pub(super) struct Command<'a> {
+    context: &'a Context,
+    /// For traces and violations.
+    name: String,
+    pub(super) options: ClientOptions,
+    observer: Option<Observer<'a>>,
+}
+
+/// A command that has failed. `?` turns it into a violation.
+#[derive(Debug)]
+pub(super) struct CommandError {
+    name: String,
+    pub(super) cause: ClientError,
+}
+
+impl From<CommandError> for Violation {
+    fn from(CommandError { name, cause }: CommandError) -> Self {
+        violation!(CommandsKeepPromises, "`{name}` failed: {cause}")
+    }
+}
+
+/// Whether `error` says only that the cluster or the client was silent for too long.
+pub(super) fn is_timeout(error: &ClientError) -> bool {
+    match error {
+        ClientError::Unreachable { .. } | ClientError::ShardUnavailable { .. } | ClientError::CutTimeout(_) => true,
+        ClientError::Refused(RequestError::CutClosed(_)) => true,
+        ClientError::ImportFailed { cause, .. } => is_timeout(cause),
+        _ => false,
+    }
+}
+
+/// Reads a stream of blocks of JSON lines to its end.
+pub(super) async fn collect_lines<T: DeserializeOwned>(mut blocks: TaskStream<Vec<u8>>) -> Result<Vec<T>, ClientError> {
+    let mut lines = Vec::new();
+    while let Some(block) = blocks.next().await? {
+        lines.extend(parse_lines(&block)?);
+    }
+    Ok(lines)
+}
+
+pub(super) fn parse_lines<T: DeserializeOwned>(block: &[u8]) -> Result<Vec<T>, ClientError> {
+    let lines = serde_json::Deserializer::from_slice(block).into_iter().collect::<Result<_, _>>();
+    lines.map_err(|error| ClientError::InvalidResponse(format!("the client has written an invalid line: {error}")))
+}
+
+fn find_shard_request(request: &mut Request) -> Option<&mut ShardRequest> {
+    match request {
+        Request::Shard(_, request) | Request::Forward(.., request) => Some(match request {
+            ShardRequest::Fenced(fenced) => &mut fenced.request,
+            ShardRequest::InFounding(_, request) => request,
+            request => request,
+        }),
+        _ => None,
+    }
+}
+
+impl Context {
+    pub(super) fn prepare_command(&self, name: impl Into<String>) -> Command<'_> {
+        let options = ClientOptions {
+            request_timeout: REQUEST_TIMEOUT,
+            cut_timeout: CUT_TIMEOUT,
+            gateway_count: self.uses_gateways.then_some(1 + self.map.members.len() / 16),
+            ..ClientOptions::default()
+        };
+        Command { context: self, name: name.into(), options, observer: None }
+    }
+
+    /// Returns the number of the request after which a client fault begins. Short commands are as likely to get one as
+    /// long ones.
+    fn draw_fault_position(&self, probability: f64) -> Option<u32> {
+        let random = &mut self.get_scheduler().random;
+        let position_max = 4 << random.random_range(0..6);
+        (self.has_client_faults && random.random_bool(probability)).then(|| random.random_range(2..=position_max))
+    }
+
+    /// Returns the addresses that a user would pass to a client.
+    pub(super) fn choose_addresses(&self) -> Vec<String> {
+        let (map, random) = (self.latest_map.borrow(), &mut self.get_scheduler().random);
+        let mut members = map.members.values().choose_multiple(random, ADDRESS_COUNT_MAX);
+        let first_index = random.random_range(0..members.len());
+        members.rotate_left(first_index);
+        members.into_iter().map(|member| member.address.clone()).collect()
+    }
+}
+
+impl<'a> Command<'a> {
+    #[expect(dead_code)]
+    pub(super) fn with_observer(self, observer: Observer<'a>) -> Self {
+        Self { observer: Some(observer), ..self }
+    }
+
+    /// Runs `main` to its end. Dropping the future kills the process.
+    pub(super) async fn run<T>(&self, main: impl AsyncFn(Client) -> Result<T, ClientError>) -> Result<T, CommandError> {
+        self.run_client(self.options.clone(), None, &main).await.expect("the process is not killed")
+    }
+
+    /// Returns `None` if the process is killed, or gives up after a timeout.
+    pub(super) async fn attempt<T>(
+        &self,
+        main: impl AsyncFn(Client) -> Result<T, ClientError>,
+    ) -> Result<Option<T>, CommandError> {
+        let mut options = self.options.clone();
+        if self.context.draw_fault_position(TIMEOUT_PROBABILITY).is_some() {
+            options.request_timeout = self.context.get_scheduler().draw_duration(SHORT_REQUEST_TIMEOUT_MAX);
+        }
+        match self.run_client(options, self.context.draw_fault_position(KILL_PROBABILITY), &main).await {
+            Some(Err(error)) if is_timeout(&error.cause) => {
+                self.context.count_event("client timeouts");
+                Ok(None)
+            }
+            outcome => outcome.transpose(),
+        }
+    }
+
+    /// Runs `main` again after each interruption, as a scheduler would.
+    pub(super) async fn repeat<T>(
+        &self,
+        main: impl AsyncFn(Client) -> Result<T, ClientError>,
+    ) -> Result<T, CommandError> {
+        for _ in 0..INTERRUPTION_COUNT_MAX {
+            if let Some(output) = self.attempt(&main).await? {
+                return Ok(output);
+            }
+        }
+        loop {
+            match self.run(&main).await {
+                // Some commands have a shorter timeout of their own.
+                Err(error) if is_timeout(&error.cause) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn run_client<T>(
+        &self,
+        options: ClientOptions,
+        kill_position: Option<u32>,
+        main: &impl AsyncFn(Client) -> Result<T, ClientError>,
+    ) -> Option<Result<T, CommandError>> {
+        let addresses = self.context.choose_addresses();
+        let main = Box::pin(async { main(Client::connect(&addresses, options).await?).await });
+        let outcome = self.run_process(kill_position, main).await?;
+        let error = outcome.as_ref().err();
+        self.context.get_scheduler().trace_event(format_args!("EXIT `{}`: {error:?}", self.name));
+        Some(outcome.map_err(|cause| CommandError { name: self.name.clone(), cause }))
+    }
+
+    /// Returns `None` if the process is killed, which happens once it has sent `kill_position` requests.
+    pub(super) async fn run_process<T>(&self, kill_position: Option<u32>, main: impl Future<Output = T>) -> Option<T> {
+        let context = self.context;
+        let process = Process::start(context.get_time(), context.get_scheduler().random.random());
+        let (mut main, mut pause_position) = (pin!(main), context.draw_fault_position(PAUSE_PROBABILITY));
+        let (mut calls, mut responses) = (FuturesUnordered::new(), Vec::new());
+        let (mut request_count, mut idle_interval) = (0, IDLE_INTERVAL_MIN);
+        context.count_event("client processes");
+        context.get_scheduler().trace_event(format_args!("COMMAND `{}`", self.name));
+        loop {
+            let output = process.run_step(context.get_time(), std::mem::take(&mut responses), main.as_mut());
+            for (call, connection, request) in process.take_requests() {
+                calls.push(self.send_request(connection, request).map(move |response| (call, response)));
+                (request_count, idle_interval) = (request_count + 1, IDLE_INTERVAL_MIN);
+                if output.is_none() && kill_position == Some(request_count) {
+                    context.count_event("client kills");
+                    context.get_scheduler().trace_event(format_args!("KILL `{}`", self.name));
+                    return None;
+                }
+            }
+            if output.is_some() {
+                return output;
+            }
+            if pause_position.take_if(|position| *position <= request_count).is_some() {
+                context.count_event("client pauses");
+                context.get_scheduler().trace_event(format_args!("PAUSE `{}`", self.name));
+                context.sleep_randomly(PAUSE_DURATION_MAX).await;
+            }
+            let tick = pin!(context.sleep_until(process.get_time() + idle_interval));
+            idle_interval = IDLE_INTERVAL_MAX.min(2 * idle_interval);
+            match select(calls.next(), tick).await {
+                Either::Left((Some(response), _)) => {
+                    responses.push(response);
+                    idle_interval = IDLE_INTERVAL_MIN;
+                }
+                Either::Left((None, tick)) => tick.await,
+                Either::Right(_) => {}
+            }
+            if context.get_time() < process.get_time() {
+                context.sleep_until(process.get_time()).await;
+            }
+            responses.extend(std::iter::from_fn(|| calls.next().now_or_never().flatten()));
+        }
+    }
+
+    /// Sends `request` at once. The future yields `None` if the connection is reset.
+    fn send_request(&self, connection: ConnectionEnd, mut request: Request) -> impl Future<Output = Option<Response>> {
+        let context = self.context;
+        if let Some(ShardRequest::Jobs(JobRequest::Launch { planned_count, .. })) = find_shard_request(&mut request) {
+            *planned_count = context.planned_count;
+        }
+        self.observe_request(&mut request, None);
+        let encoded = postcard::to_stdvec(&request).expect("a request is serializable");
+        context.history.borrow_mut().client_requests.push(encoded.clone());
+        let completion = context.network.get().send_on_connection(&mut context.get_scheduler(), connection, encoded);
+        completion.map(move |response| {
+            let response = response.ok()??;
+            self.observe_request(&mut request, Some(&response));
+            if let Request::Shard(shard, request) | Request::Forward(_, shard, request) = &request
+                && !matches!(response, Response::Error(_))
+            {
+                context.delay_request(*shard, request);
+            }
+            Some(response)
+        })
+    }
+
+    fn observe_request(&self, request: &mut Request, response: Option<&Response>) {
+        if let Some((observe, request)) = self.observer.zip(find_shard_request(request)) {
+            observe(request, response);
+        }
+    }
+}
