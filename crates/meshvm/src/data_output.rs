@@ -28,6 +28,10 @@ impl DataOutput {
         Ok(Self(OutputFile::open(path)?))
     }
 
+    pub(crate) fn with_incremental_writes(self) -> Self {
+        Self(self.0.with_incremental_writes())
+    }
+
     pub(crate) fn refuse_to_overwrite(&self, input_path: &Path) -> Result<()> {
         Ok(self.0.refuse_to_overwrite(input_path)?)
     }

@@ -1,33 +1,34 @@
 //! The file or standard output that receives results or records.
 
-use std::fs::{File, Metadata, OpenOptions, TryLockError};
-use std::io::{self, IsTerminal, Seek};
+use std::fs::{File, Metadata, OpenOptions};
+use std::io::{self, ErrorKind, IsTerminal, Seek};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags, access, listxattr, statx};
-use rustix::io::Errno;
-
+use super::replacement::{NEW_FILE_MODE, get_directory, is_refusal, replace_file};
 use super::{OutputEncoder, OutputFormat, TableKind};
 use crate::input::{FileFormat, infer_format};
 
-/// The most results that the sync at the end of a run has to write.
+/// The most bytes that the final sync has to write.
 const WRITEBACK_BYTES: usize = 1 << 20;
 
-/// An unbuffered file or stdout. An existing file keeps its contents until there is something to replace them with.
+/// An unbuffered file or stdout. The path of a regular file changes only once the output is complete, so dropping this
+/// leaves the earlier file, and two commands can write one path.
 pub struct OutputFile {
     name: String,
     file: File,
-    /// Whether the output is a regular file that the user has named.
+    /// The path, without symbolic links, that gets the contents of `file` at the end. `None` if `file` is the output.
+    replaced_path: Option<PathBuf>,
+    /// Where `file` is, if it is temporary, and where Parquet rows wait.
+    spool_directory: PathBuf,
+    /// Whether `file` is a regular file that the user has named, or that replaces one.
     is_named_file: bool,
+    is_incremental: bool,
+    format: OutputFormat,
     kind: TableKind,
     /// Present from the first write.
     encoder: Option<OutputEncoder>,
-    /// The canonical path of the named file. At the end it gets the contents of `file`, unless it names that. So two
-    /// commands can write one path, and neither waits for the other or damages its output.
-    replaced_path: Option<PathBuf>,
-    path: PathBuf,
     is_terminal: bool,
     /// The lines since the last `start_writeback`.
     unwritten_bytes: usize,
@@ -47,32 +48,57 @@ fn check_extension(path: &Path) -> io::Result<()> {
 impl OutputFile {
     /// Opens `path`, or stdout if it is `None` or `-`.
     pub fn open(path: Option<&Path>) -> io::Result<Self> {
-        let (name, file, is_named_file) = match path.filter(|&path| path != Path::new("-")) {
-            Some(path) => {
-                let file = check_extension(path)
-                    .and_then(|()| open_file(path))
-                    .map_err(add_context("cannot write to", &path.to_string_lossy()))?;
-                let is_regular = file.metadata()?.is_file();
-                (path.display().to_string(), file, is_regular)
-            }
-            None => ("standard output".to_owned(), io::stdout().as_fd().try_clone_to_owned()?.into(), false),
-        };
-        Ok(Self {
+        match path.filter(|&path| path != Path::new("-")) {
+            Some(path) => Self::open_path(path).map_err(add_context("cannot write to", &path.to_string_lossy())),
+            None => Ok(Self::new("standard output".to_owned(), io::stdout().as_fd().try_clone_to_owned()?.into())),
+        }
+    }
+
+    fn new(name: String, file: File) -> Self {
+        Self {
             name,
             is_terminal: file.is_terminal(),
             file,
-            is_named_file,
+            replaced_path: None,
+            spool_directory: std::env::temp_dir(),
+            is_named_file: false,
+            is_incremental: false,
+            format: OutputFormat::JsonLines,
             kind: TableKind::Results,
             encoder: None,
             unwritten_bytes: 0,
             writeback_offset: 0,
-            replaced_path: None,
-            path: path.map(Path::to_owned).unwrap_or_default(),
-        })
+        }
     }
 
-    /// Gives a Parquet file the columns of records instead of results, and replaces a named file only at the end.
+    fn open_path(path: &Path) -> io::Result<Self> {
+        check_extension(path)?;
+        let (name, format) = (path.display().to_string(), OutputFormat::from_extension(path));
+        let earlier = match OpenOptions::new().write(true).open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound && !name.ends_with('/') && !name.is_empty() => None,
+            outcome => Some(outcome?),
+        };
+        let is_named_file = earlier.as_ref().map(File::metadata).transpose()?.is_none_or(|metadata| metadata.is_file());
+        let (target, exists) = (resolve_links(path)?, earlier.is_some());
+        // A path such as /dev/stdout names a file that is open already.
+        if let Some(file) = earlier.filter(|_| !is_named_file || target.starts_with("/proc")) {
+            return Ok(Self { is_named_file, format, ..Self::new(name, file) });
+        }
+        let create_file = |directory: &Path| tempfile::tempfile_in(directory).map(|file| (file, directory.to_owned()));
+        let (file, spool_directory) = match create_file(get_directory(&target)) {
+            Err(error) if exists && is_refusal(&error) => create_file(&std::env::temp_dir())?,
+            outcome => outcome?,
+        };
+        Ok(Self { replaced_path: Some(target), spool_directory, is_named_file, format, ..Self::new(name, file) })
+    }
+
+    /// Writes plain JSON Lines to the path as they arrive if that replaces nothing, because the file is new or empty.
     /// Call it before the first write.
+    pub fn with_incremental_writes(self) -> Self {
+        Self { is_incremental: self.format == OutputFormat::JsonLines, ..self }
+    }
+
+    /// Gives a Parquet file the columns of records instead of results. Call it before the first write.
     pub fn for_records(self) -> Self {
         Self { kind: TableKind::Records, ..self }
     }
@@ -82,8 +108,8 @@ impl OutputFile {
     }
 
     pub fn refuse_to_overwrite(&self, input_path: &Path) -> io::Result<()> {
-        let output = self.file.metadata()?;
-        if is_same_file(input_path, &output) && output.is_file() {
+        let output = self.replaced_path.as_ref().map_or_else(|| self.file.metadata(), |path| path.metadata());
+        if output.is_ok_and(|output| output.is_file() && is_same_file(input_path, &output)) {
             return Err(io::Error::other(format!("the output would overwrite {}", input_path.display())));
         }
         Ok(())
@@ -94,7 +120,7 @@ impl OutputFile {
         let encoder = self.take_encoder()?;
         let outcome = self.encoder.insert(encoder).write_lines(block, &self.file);
         self.unwritten_bytes += block.len();
-        if self.unwritten_bytes >= WRITEBACK_BYTES && self.is_named_file && matches!(self.kind, TableKind::Results) {
+        if self.unwritten_bytes >= WRITEBACK_BYTES && self.is_named_file {
             self.start_writeback();
         }
         outcome.map_err(add_context("cannot write to", &self.name))
@@ -114,9 +140,19 @@ impl OutputFile {
         self.complete_file(needs_sync)
     }
 
-    /// Makes the blocks that were written before a failure readable, if there are any.
-    pub fn finish_partial(self) -> io::Result<()> {
-        if self.encoder.is_some() { self.finish() } else { Ok(()) }
+    /// Makes the blocks that were written before a failure readable, if there are any. They replace no earlier file,
+    /// but go to `partial-NAME` beside it.
+    pub fn finish_partial(mut self) -> io::Result<()> {
+        if self.encoder.is_none() {
+            return Ok(());
+        }
+        if let Some(path) = self.replaced_path.as_mut().filter(|path| path.metadata().is_ok_and(|file| file.len() > 0))
+        {
+            *path = path.with_file_name(format!("partial-{}", path.file_name().unwrap_or_default().display()));
+            tracing::warn!("{} is unchanged, and the incomplete output goes to {}", self.name, path.display());
+            self.name = path.display().to_string();
+        }
+        self.finish()
     }
 
     /// Like `finish`, and syncs a named file.
@@ -126,89 +162,60 @@ impl OutputFile {
 
     fn complete_file(mut self, needs_sync: bool) -> io::Result<()> {
         self.take_encoder()?.finish(&mut self.file).map_err(add_context("cannot write to", &self.name))?;
-        if needs_sync && self.is_named_file {
-            self.file.sync_data().map_err(add_context("cannot sync", &self.name))?;
+        let metadata = self.file.metadata()?;
+        // Another command may have replaced an incremental output.
+        match self.replaced_path.as_ref().filter(|path| !is_same_file(path, &metadata)) {
+            Some(path) => {
+                replace_file(path, &mut self.file, needs_sync).map_err(add_context("cannot replace", &self.name))?
+            }
+            None if needs_sync && self.is_named_file => {
+                self.file.sync_data().map_err(add_context("cannot sync", &self.name))?
+            }
+            None => {}
         }
-        self.replace_shared_file().map_err(add_context("cannot replace", &self.name))?;
-        if needs_sync && self.is_named_file {
-            sync_directory_entry(&self.path).map_err(add_context("cannot sync the directory of", &self.name))?;
-        }
-        Ok(())
+        let path = self.replaced_path.filter(|_| needs_sync);
+        path.map_or(Ok(()), |path| sync_directory_entry(&path))
+            .map_err(add_context("cannot sync the directory of", &self.name))
     }
 
-    /// The first call truncates a named file of results.
     fn take_encoder(&mut self) -> io::Result<OutputEncoder> {
         if let Some(encoder) = self.encoder.take() {
             return Ok(encoder);
         }
-        if self.is_named_file {
-            self.claim_file().map_err(add_context("cannot truncate", &self.name))?;
+        match &self.replaced_path {
+            Some(path)
+                if self.is_incremental
+                    && let Some(file) = claim_empty_file(path) =>
+            {
+                self.file = file
+            }
+            None if self.is_named_file => self.file.set_len(0).map_err(add_context("cannot truncate", &self.name))?,
+            _ => {}
         }
-        let directory = self.path.parent().filter(|_| self.is_named_file).map(|parent| Path::new(".").join(parent));
-        let format = OutputFormat::from_extension(&self.path);
-        OutputEncoder::new(format, self.kind, &directory.unwrap_or_else(std::env::temp_dir))
+        OutputEncoder::new(self.format, self.kind, &self.spool_directory)
             .map_err(add_context("cannot create a temporary file for", &self.name))
     }
+}
 
-    fn claim_file(&mut self) -> io::Result<()> {
-        // Another command may have replaced the file since `open`.
-        self.file = open_file(&self.path)?;
-        // `replace_shared_file` may have to read it.
-        if let Ok(file) = OpenOptions::new().read(true).write(true).open(&self.path) {
-            self.file = file;
-        }
-        let path = self.replaced_path.insert(self.path.canonicalize().unwrap_or_else(|_| self.path.clone()));
-        let is_shared = matches!(self.file.try_lock(), Err(TryLockError::WouldBlock));
-        let directory = path.parent().unwrap_or(path);
-        if is_shared
-            || self.kind == TableKind::Records
-                && access(directory, Access::WRITE_OK).is_ok()
-                && !is_descriptor(&self.path)
-        {
-            let permissions = self.file.metadata()?.permissions();
-            self.file = tempfile::tempfile_in(directory)?;
-            return self.file.set_permissions(permissions);
-        }
-        self.file.set_len(0)
-    }
-
-    fn replace_shared_file(&mut self) -> io::Result<()> {
-        let metadata = self.file.metadata()?;
-        let Some(path) = self.replaced_path.as_ref().filter(|path| !is_same_file(path, &metadata)) else {
-            return Ok(());
-        };
-        let mut copy = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
-        self.file.rewind()?;
-        if self.kind == TableKind::Records && !is_replaceable(path, copy.path(), &copy.as_file().metadata()?) {
-            let mut file = open_file(path)?;
-            file.set_len(0)?;
-            io::copy(&mut self.file, &mut file)?;
-            return file.sync_data();
-        }
-        io::copy(&mut self.file, copy.as_file_mut())?;
-        copy.as_file().set_permissions(metadata.permissions())?;
-        copy.as_file().sync_data()?;
-        Ok(copy.persist(path).map(drop)?)
-    }
+/// Returns the file at `path` if it is new or empty, and no other command has claimed it.
+fn claim_empty_file(path: &Path) -> Option<File> {
+    let file =
+        OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(NEW_FILE_MODE).open(path).ok()?;
+    let is_shared = matches!(file.try_lock(), Err(std::fs::TryLockError::WouldBlock));
+    (!is_shared && file.metadata().is_ok_and(|metadata| metadata.len() == 0)).then_some(file)
 }
 
 fn is_same_file(path: &Path, metadata: &Metadata) -> bool {
     path.metadata().is_ok_and(|other| (other.dev(), other.ino()) == (metadata.dev(), metadata.ino()))
 }
 
-/// `path` has been opened, so its links have no cycle.
-fn is_descriptor(path: &Path) -> bool {
-    let directory = Path::new(".").join(path.parent().unwrap_or(path));
-    directory.canonicalize().is_ok_and(|directory| directory.starts_with("/proc"))
-        || path.read_link().is_ok_and(|target| is_descriptor(&directory.join(target)))
-}
-
-/// A rename fails on a mounted file, and would change an owner, a hard link or an extended attribute such as an ACL.
-fn is_replaceable(path: &Path, replacement_path: &Path, replacement: &Metadata) -> bool {
-    let Ok(status) = statx(CWD, path, AtFlags::empty(), StatxFlags::BASIC_STATS) else { return true };
-    (status.stx_uid, status.stx_gid, status.stx_nlink) == (replacement.uid(), replacement.gid(), 1)
-        && !status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
-        && [path, replacement_path].iter().all(|&path| listxattr(path, &mut [0_u8; 1]) != Err(Errno::RANGE))
+/// Unlike `canonicalize`, it accepts a missing file, and stops in /proc. `open` has found no cycle in the links.
+fn resolve_links(path: &Path) -> io::Result<PathBuf> {
+    let directory = get_directory(path).canonicalize()?;
+    match path.read_link() {
+        Ok(target) if !directory.starts_with("/proc") => resolve_links(&directory.join(target)),
+        _ => Ok(directory.join(path.file_name().ok_or(ErrorKind::IsADirectory)?)),
+    }
 }
 
 /// Makes the name of a new or renamed `path` durable, which a sync of `path` itself does not (fsync(2)). Does nothing if
@@ -219,10 +226,6 @@ pub fn sync_directory_entry(path: &Path) -> io::Result<()> {
         Err(error) if matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidInput) => Ok(()),
         outcome => outcome,
     }
-}
-
-fn open_file(path: &Path) -> io::Result<File> {
-    OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
 /// Keeps the kind, by which callers recognize a closed pipe.

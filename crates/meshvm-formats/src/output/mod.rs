@@ -3,6 +3,7 @@
 mod encoder;
 mod file;
 mod pipeline;
+mod replacement;
 mod table;
 mod value_type;
 

@@ -61,7 +61,7 @@ pub(super) async fn execute_plan(
 ) -> Result<ExitCode> {
     let is_detached = plan.options.is_detached;
     let mut run = client.start_run(plan.definition, plan.inputs, plan.options).await?;
-    if let Err(error) = write_results(&mut run, output, is_detached).await {
+    if let Err(error) = write_results(&mut run, output.with_incremental_writes(), is_detached).await {
         return Err(explain_interruption(error, &run));
     }
     complete_run(run, is_detached, options).await

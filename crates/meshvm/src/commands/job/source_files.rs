@@ -1,7 +1,8 @@
 //! The files of `meshvm job source`.
 
-use std::fs::File;
+use std::fs::Permissions;
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Component, Path};
 
 use anyhow::{Context, Result, ensure};
@@ -28,10 +29,16 @@ pub(super) fn write_files(source: &JobSource, output_directory: &Path) -> Result
         if std::fs::read(&path).is_ok_and(|content| content == text.as_bytes()) {
             continue;
         }
-        let file =
-            std::fs::create_dir_all(path.parent().unwrap_or(output_directory)).and_then(|()| File::create_new(&path));
-        file.and_then(|mut file| file.write_all(text.as_bytes()))
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        write_new_file(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
     }
     Ok(())
+}
+
+/// A failure leaves no part of the file, which a repeat would refuse to overwrite.
+fn write_new_file(path: &Path, text: &str) -> std::io::Result<()> {
+    let directory = path.parent().unwrap_or(path);
+    std::fs::create_dir_all(directory)?;
+    let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(directory)?;
+    file.write_all(text.as_bytes())?;
+    Ok(file.persist_noclobber(path).map(drop)?)
 }
