@@ -137,7 +137,7 @@ impl Header {
             }
         }
         if has_header_row && self.title_count > 1 && self.is_delimited_header(row) {
-            return Err("the row is a second header with another delimiter; import each file by itself".to_owned());
+            return Err("the row is a second header with another delimiter; pass each file separately".to_owned());
         }
         let has_title = |&index: &usize| row.iter_cells().any(|cell| is_same_title(cell, &self.titles[index]));
         if self.name_indexes.iter().flatten().all(has_title) {
@@ -165,7 +165,7 @@ impl Header {
             };
             if has_key_titles && !is_data() || 2 * row.iter_cells().filter(is_title).count() > self.titles.len().max(2)
             {
-                return Err("the row is a second header with other columns; import each file by itself".to_owned());
+                return Err("the row is a second header with other columns; pass each file separately".to_owned());
             }
             if has_header_row && row.iter_cells().skip(self.get_titled_length()).any(|cell| !cell.is_empty()) {
                 return Err("the row is a second header with more columns; delete the title rows above it".to_owned());
@@ -182,20 +182,28 @@ impl Header {
     }
 
     /// Whether another delimiter splits `row` into parts among which are the titles of all names. In a row of several
-    /// cells it must occur in a name, or yield two titles from the first cell, and a number or a `|` shows data.
+    /// cells it must occur in a name, or yield two titles from a first cell that starts with one. Quotes, a space after that
+    /// delimiter, a number or a `|` show data.
     fn is_delimited_header(&self, row: Row) -> bool {
         let iter_name_indexes = || self.name_indexes.iter().flatten().copied();
         DELIMITERS.into_iter().map(char::from).any(|delimiter| {
             let split_cell = |index| row.get_cell(index).split(delimiter).map(|part| part.trim().trim_matches('"'));
             let is_title = |part: &&str| self.titles.iter().any(|title| is_same_title(part, title));
-            let is_split = |index: &usize| row.get_cell(*index).contains(delimiter);
+            let is_split = |&index: &usize| {
+                let cell = row.get_cell(index);
+                let is_text =
+                    || row.is_quoted(index) || cell.split(delimiter).skip(1).all(|part| part.starts_with(' '));
+                cell.contains(delimiter) && (row.len() == 1 || !is_text())
+            };
+            let starts_with_titles =
+                || split_cell(0).take(1).all(|part| is_title(&part)) && split_cell(0).filter(is_title).count() > 1;
             let has_titles = |cell_index| {
                 iter_name_indexes()
                     .all(|index| split_cell(cell_index).any(|part| is_same_title(part, &self.titles[index])))
             };
             (row.len() == 1 || ![self.delimiter.into(), '|'].contains(&delimiter))
                 && (iter_name_indexes().filter(is_split).any(has_titles)
-                    || is_split(&0) && has_titles(0) && (row.len() == 1 || split_cell(0).filter(is_title).count() > 1))
+                    || is_split(&0) && has_titles(0) && (row.len() == 1 || starts_with_titles()))
                 && (row.len() == 1 || !(0..row.len()).flat_map(split_cell).any(is_number))
         })
     }
@@ -279,7 +287,7 @@ impl TitleDetector {
         let line_number = self.last_rows[0].0;
         block.truncate_rows(line_number);
         let message = format!(
-            "the rows up to the repeated header on line {header_line_number} look like its titles; import each file by itself, \
+            "the rows up to the repeated header on line {header_line_number} look like its titles; pass each file separately, \
              or delete that header if they are data"
         );
         Err(RowError { line_number, message })

@@ -16,16 +16,27 @@ pub(super) struct RowError {
     pub(super) message: String,
 }
 
-/// Rows that have a cell with content. Cells have no surrounding white space.
+/// Rows that have a cell with content.
 pub(super) struct RowBlock {
     text: String,
     /// Zero, and the end of each cell in `text`.
     cell_offsets: Vec<usize>,
+    /// Whether each cell was quoted. Only such a cell has its surrounding white space in `text`.
+    quote_flags: Vec<bool>,
     /// The line number and the cell indexes of each row.
     rows: Vec<(u64, Range<usize>)>,
 }
 
 impl RowBlock {
+    fn with_capacity(byte_count: usize) -> Self {
+        Self {
+            text: String::with_capacity(byte_count),
+            cell_offsets: vec![0],
+            quote_flags: Vec::new(),
+            rows: Vec::new(),
+        }
+    }
+
     /// Keeps the rows before `line_number`.
     pub(super) fn truncate_rows(&mut self, line_number: u64) {
         self.rows.retain(|row| row.0 < line_number);
@@ -36,6 +47,7 @@ impl RowBlock {
             line_number: *line_number,
             text: &self.text,
             cell_offsets: &self.cell_offsets[cells.start..=cells.end],
+            quote_flags: &self.quote_flags[cells.clone()],
         })
     }
 }
@@ -46,6 +58,7 @@ pub(super) struct Row<'a> {
     pub(super) line_number: u64,
     text: &'a str,
     cell_offsets: &'a [usize],
+    quote_flags: &'a [bool],
 }
 
 impl<'a> Row<'a> {
@@ -53,8 +66,17 @@ impl<'a> Row<'a> {
         self.cell_offsets.len() - 1
     }
 
-    /// Returns an empty cell past the end of the row.
+    pub(super) fn is_quoted(self, index: usize) -> bool {
+        self.quote_flags.get(index) == Some(&true)
+    }
+
+    /// Returns a cell without surrounding white space, as a title or a number is read.
     pub(super) fn get_cell(self, index: usize) -> &'a str {
+        if self.is_quoted(index) { self.get_text(index).trim() } else { self.get_text(index) }
+    }
+
+    /// Returns a cell with all that its quotes enclose, or an empty one past the end of the row.
+    pub(super) fn get_text(self, index: usize) -> &'a str {
         self.cell_offsets.get(index + 1).map_or("", |&end| &self.text[self.cell_offsets[index]..end])
     }
 
@@ -85,7 +107,7 @@ impl RowParser {
         let mut input = std::mem::take(&mut self.incomplete_row);
         input.extend_from_slice(lines);
         let text = get_valid_lines(&input);
-        let mut block = RowBlock { text: String::with_capacity(text.len()), cell_offsets: vec![0], rows: Vec::new() };
+        let mut block = RowBlock::with_capacity(text.len());
         let mut rest = text;
         while !rest.is_empty() {
             match self.parse_row(rest, &mut block) {
@@ -109,7 +131,7 @@ impl RowParser {
 
     /// Returns the cells of the row at the start of `text` and the text after it, if it is valid and has content.
     pub(super) fn parse_first_row(mut self, text: &str) -> Option<(Vec<String>, &str)> {
-        let mut block = RowBlock { text: String::new(), cell_offsets: vec![0], rows: Vec::new() };
+        let mut block = RowBlock::with_capacity(0);
         let rest = self.parse_row(text, &mut block).ok()??;
         Some((block.iter_rows().next()?.iter_cells().map(str::to_owned).collect(), rest))
     }
@@ -129,7 +151,7 @@ impl RowParser {
                 let cell_break_count = count_line_breaks(cell.as_bytes());
                 break_count += cell_break_count;
                 if excess.trim().is_empty() {
-                    quoted_cell = Some((cell.trim(), tail));
+                    quoted_cell = Some((cell, tail));
                 } else if self.delimiter != b'\t' || self.quote_style.is_some() || cell.contains(['\t', '\r', '\n']) {
                     // Most writers of TSV quote nothing, so there `"Big" box` is text.
                     return Err(format!(
@@ -145,10 +167,12 @@ impl RowParser {
             }
             let cell;
             (cell, rest) = quoted_cell.unwrap_or_else(|| self.split_cell(rest));
-            match quoted_cell.is_some() && cell.contains('"') {
-                true => block.text.push_str(&cell.replace("\"\"", "\"")),
-                false => block.text.push_str(cell.trim()),
+            match quoted_cell {
+                Some(_) if cell.contains('"') => block.text.push_str(&cell.replace("\"\"", "\"")),
+                Some(_) => block.text.push_str(cell),
+                None => block.text.push_str(cell.trim()),
             }
+            block.quote_flags.push(quoted_cell.is_some());
             block.cell_offsets.push(block.text.len());
             if rest.as_bytes().first() != Some(&self.delimiter) {
                 break;

@@ -221,7 +221,7 @@ impl Schema {
                 type_causes.extend(self.infer_format(column, &cells, &line_numbers, has_empty_cell)?);
             }
             let is_stored_as_text =
-                |row: &Row| row.get_cell(column.index).is_empty() && !self.layout.is_null_marker("");
+                |row: &Row| row.is_quoted(column.index) || !self.layout.is_null_marker(row.get_text(column.index));
             column.has_stored_text |= column.format.is_none()
                 && !self.header.titles[column.index].is_empty()
                 && rows.iter().any(is_stored_as_text);
@@ -320,14 +320,16 @@ impl Schema {
         output.extend_from_slice(b":{");
         let mut separator: &[u8] = b"";
         for column @ Column { index, .. } in &self.payload_columns {
-            let cell = row.get_cell(*index);
+            let is_text = column.is_text();
+            let cell = if is_text { row.get_text(*index) } else { row.get_cell(*index) };
             // A column without a title appears only in the rows that fill it.
             if cell.is_empty() && self.header.titles[*index].is_empty() {
                 continue;
             }
             output.extend_from_slice(std::mem::replace(&mut separator, b","));
             output.extend_from_slice(&column.json_prefix);
-            if self.layout.is_null_marker(cell) {
+            // A writer that quotes every cell also quotes the missing values among numbers.
+            if !(is_text && row.is_quoted(*index)) && self.layout.is_null_marker(cell) {
                 output.extend_from_slice(b"null");
             } else {
                 self.convert_cell(column, cell, output)?;
@@ -359,11 +361,11 @@ impl Schema {
     }
 
     fn get_name_cell<'a>(&self, row: Row<'a>, index: usize, field: &str) -> Result<&'a str, String> {
-        let (cell, name) = (row.get_cell(index), &self.header.titles[index]);
-        if cell.is_empty() || self.layout.is_null_marker(cell) {
+        let (cell, name) = (row.get_text(index), &self.header.titles[index]);
+        if cell.is_empty() || !row.is_quoted(index) && self.layout.is_null_marker(cell) {
             return Err(format!("the {field} column {name:?} is {}", if cell.is_empty() { "empty" } else { "null" }));
         }
-        if is_rounded_number(cell) && self.declared_types[index].is_none() {
+        if is_rounded_number(cell.trim()) && self.declared_types[index].is_none() {
             return Err(format!(
                 "the {field} {cell:?} looks like a number that a spreadsheet has rounded, so different rows may share \
                  it; save the column {name:?} as text, or pass --column-type '{name}=str' to accept it"
@@ -378,6 +380,10 @@ impl Schema {
 }
 
 impl Column {
+    fn is_text(&self) -> bool {
+        self.get_format().column_type == ColumnType::Str
+    }
+
     fn get_format(&self) -> CellFormat {
         self.format.unwrap_or(CellFormat::STR)
     }

@@ -251,3 +251,10 @@ async fn second_header_with_both_delimiters_is_refused_if_the_key_is_not_first()
 async fn fraction_below_years_is_data() {
     assert!(import_values("key,2019,2020\nkey,12.5,13.5\n", &create_options(&[])).await.is_ok());
 }
+
+#[tokio::test]
+async fn text_that_mentions_titles_is_data() {
+    for row in ["missing; key; name,a", "missing;key;name,a", "key; name,a", "\"name;key\",a", "x,master; key"] {
+        assert!(import_values(&format!("name,key\n{row}\n"), &create_options(&[])).await.is_ok(), "{row}");
+    }
+}

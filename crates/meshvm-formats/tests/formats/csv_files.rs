@@ -253,3 +253,27 @@ async fn quoted_lines_span_blocks() {
     assert!(records == (100..350).map(format_record).collect::<String>());
     assert!(error.as_ref().unwrap().contains(&format!("line {}: ", 2 + 250 * 3001)), "{error:?}");
 }
+
+#[tokio::test]
+async fn quoted_text_keeps_its_white_space() {
+    let cells = ["  17 A", "a\r\nb\r\n", " ", "\u{a0}x\t", " \"\"a\"\" "];
+    let values = convert_column(',', &cells, &CsvOptions::default()).await;
+    assert_eq!(values.unwrap(), "\"  17 A\" \"a\\r\\nb\\r\\n\" \" \" \"\u{a0}x\\t\" \" \\\"a\\\" \"");
+    assert_eq!(convert_column(',', &[" 17", " "], &CsvOptions::default()).await.unwrap(), "17 null");
+    let (records, _) = import_csv("partition,key\np,\"a \"\np, a \np, \" a\" \n", &CsvOptions::default()).await;
+    let format_record = |key| format!("{{\"partition\":\"p\",\"key\":\"{key}\",\"value\":{{}}}}\n");
+    assert_eq!(records, [" a", "a", "a "].map(format_record).concat());
+}
+
+#[tokio::test]
+async fn quoted_null_marker_is_text_except_among_other_types() {
+    let options = CsvOptions { null_markers: vec!["NA".into(), String::new()], ..Default::default() };
+    let text = "partition,key,country,grams\n\"NA\",1,\"NA\",\"NA\"\np,2,NA,5\np,3,\"\",\"\"\np,4,,\n";
+    let expected = [
+        r#"{"partition":"NA","key":"1","value":{"country":"NA","grams":null}}"#,
+        r#"{"partition":"p","key":"2","value":{"country":null,"grams":5}}"#,
+        r#"{"partition":"p","key":"3","value":{"country":"","grams":null}}"#,
+        r#"{"partition":"p","key":"4","value":{"country":null,"grams":null}}"#,
+    ];
+    assert_eq!(import_csv(text, &options).await, (expected.join("\n") + "\n", None));
+}
