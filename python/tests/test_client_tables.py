@@ -382,3 +382,28 @@ def test_decimal_does_not_change_the_text_cells_of_its_column(import_values):
     with pytest.raises(MeshvmError, match="has both decimals and text"):
         import_values(frame, null="0")
     assert import_values(frame.replace("1,250", ""), null=".") == [{"x": "1.5"}, {"x": ""}]
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        [decimal.Decimal("12.50"), decimal.Decimal("0.125"), decimal.Decimal(1)],
+        [1, 2.5],
+        [2**53 + 1, numpy.float32(0.5), decimal.Decimal("1.0")],
+        [numpy.uint64(1), -1, numpy.int8(2)],
+        [[1, decimal.Decimal("1.5")], [2.5], [decimal.Decimal("1.25")]],
+        [{"a": 1, "b": 2}, {"b": 2, "a": 1}],
+    ],
+)
+def test_value_of_an_object_cell_does_not_depend_on_other_rows(import_values, cells):
+    frame = pandas.DataFrame({"key": range(len(cells)), "x": pandas.Series(cells, dtype=object)})
+    expected = [import_values(frame.iloc[[index]])[0] for index in frame.index]
+    assert repr(import_values(frame)) == repr(expected)
+
+
+def test_key_of_an_object_cell_has_its_own_digits(client):
+    for cells in ([decimal.Decimal(1), decimal.Decimal("2.50"), decimal.Decimal("3.125")], [-1, 2**63, 2**70]):
+        partition = uuid.uuid4().hex
+        frame = pandas.DataFrame({"key": pandas.Series(cells, dtype=object)})
+        client.import_records(frame, partition_template=partition)
+        assert {key for key, _ in client.scan(partition)} == set(map(str, cells))

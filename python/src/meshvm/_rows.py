@@ -163,12 +163,17 @@ def _convert_cell(value: Any) -> Any:
         case numpy.floating():
             return float(value)
         case Decimal():
-            return f"{value:f}" if "." in f"{value:f}" else int(value)
+            return _convert_decimal(value)
         case bytes() | bytearray():
             return value.hex()
         case UUID():
             return str(value)
     return value.item() if isinstance(value, numpy.generic) else value
+
+
+def _convert_decimal(value: Decimal) -> str | int:
+    text = f"{value:f}"
+    return text if "." in text or not value.is_finite() else int(value)
 
 
 def _classify_type(value_type: type) -> type:
@@ -180,7 +185,7 @@ def _classify_type(value_type: type) -> type:
         # Among integers, pyarrow truncates these.
         (numpy.float16,),
         (numpy.longdouble,),
-        (float, int, Decimal, numpy.number),
+        (float, numpy.floating),
         (str,),
         (bytes, bytearray),
         (dict,),
@@ -194,15 +199,18 @@ def _count_nanoseconds(value: datetime | timedelta) -> int:
 
 
 def _lacks_common_type(cells: Iterable[Any]) -> bool:
-    """pyarrow would give all `cells` the type and the time zone of one, and drop nanoseconds and a `time`'s offset."""
+    """pyarrow would give all `cells` one type, scale and time zone, and drop nanoseconds and a `time`'s offset."""
     array = sys.modules["numpy"].fromiter(cells, dtype=object)
     values = array[~sys.modules["pandas"].isna(array)].tolist()
     value_types = set(map(_classify_type, set(map(type, values))))
     if len(value_types) != 1:
         return bool(value_types)
     (value_type,) = value_types
-    if value_type is object:
+    # A column of decimals would get the largest scale among them.
+    if value_type is object or issubclass(value_type, Decimal):
         return True
+    if issubclass(value_type, int) and value_type is not bool:
+        return not -(2**63) <= min(values) <= max(values) < 2**63
     if issubclass(value_type, datetime | timedelta) and any(map(_count_nanoseconds, values)):
         return True
     if issubclass(value_type, datetime):
@@ -211,7 +219,7 @@ def _lacks_common_type(cells: Iterable[Any]) -> bool:
         return any(value.tzinfo for value in values)
     if value_type is not dict:
         return value_type is list and _lacks_common_type(element for value in values for element in value)
-    if any(value.keys() != values[0].keys() for value in values):
+    if any(list(value) != list(values[0]) for value in values):
         return True
     return any(_lacks_common_type(value[key] for value in values) for key in values[0])
 
