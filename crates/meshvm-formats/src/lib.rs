@@ -6,12 +6,14 @@
 //! | A [`Source`] becomes rows of a [`RowShape`] | `input` |
 //! | JSON lines become an [`OutputFile`] or an Arrow table | `output` |
 //! | Waiting for the threads that do this | `blocking` |
+//! | What a typed column needs for an exact round trip | `shape` |
 
 mod blocking;
 mod conversion;
 mod error;
 mod input;
 mod output;
+mod shape;
 
 pub use blocking::{run_on_blocking_thread, set_synchronous_waits, wait_for_threads};
 pub use conversion::write_member;

@@ -1,6 +1,6 @@
 //! Converts Arrow record batches to JSON Lines, one line for each row.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,13 +8,14 @@ use arrow_array::cast::AsArray;
 use arrow_array::{Array, OffsetSizeTrait, RecordBatch, RecordBatchReader, new_empty_array};
 use arrow_schema::{DataType, FieldRef, Schema};
 
-use super::arrow_values::{ObjectEncoder, create_encoder, has_cell_type};
+use super::arrow_values::{ObjectEncoder, TextUse, create_encoder, has_cell_type};
 use super::chunks::{Block, CHUNK_BYTES, JsonLines};
 use super::csv_columns::DecimalSeparator;
 use super::pandas_index::{append_range_levels, find_redundant_level, list_shadowed_levels};
 use super::quota::QuotaShare;
 use super::rows::RowLayout;
 use super::template::find_column;
+use crate::shape::format_shape_title;
 use crate::{ColumnType, FormatError, Result};
 
 /// What a block is charged to a quota: the length of the largest record.
@@ -27,7 +28,9 @@ pub(super) const BLOCK_ROW_COUNT_MAX: usize = 2048;
 struct Column {
     index: usize,
     field: FieldRef,
-    has_declared_type: bool,
+    text_use: TextUse,
+    /// The index of the column with the shapes of its values.
+    shape_index: Option<usize>,
 }
 
 pub(super) fn choose_block_length(batch: &RecordBatch) -> usize {
@@ -160,16 +163,23 @@ fn select_columns(schema: &Schema, layout: &RowLayout) -> Result<Vec<Column>, St
             .ok_or(format!("--column-type names the column {name:?}, which the table does not have"))
     });
     let declared_indexes: Vec<_> = declared_indexes.collect::<Result<_, _>>()?;
-    let redundant_index = find_redundant_level(schema);
+    let indexes: HashMap<_, _> = titles.iter().copied().zip(0..).collect();
+    let shape_indexes = Vec::from_iter(titles.iter().map(|title| indexes.get(&format_shape_title(title)).copied()));
+    let omitted_indexes: HashSet<_> =
+        shape_indexes.iter().flatten().copied().chain(find_redundant_level(schema)).collect();
     let (mut columns, mut used_titles) = (Vec::new(), HashSet::new());
     for (index, field) in schema.fields().iter().enumerate() {
-        let has_declared_type = declared_indexes.contains(&index);
-        create_encoder(field, &new_empty_array(field.data_type()), has_declared_type).map(drop)?;
+        let text_use = match (declared_indexes.contains(&index), name_indexes.contains(&index)) {
+            (true, _) => TextUse::Always,
+            (false, true) => TextUse::BeyondInt64,
+            (false, false) => TextUse::Never,
+        };
+        create_encoder(field, &new_empty_array(field.data_type()), text_use).map(drop)?;
         if !used_titles.insert(field.name()) {
             return Err(format!("the table has the column {:?} more than once", field.name()));
         }
-        if Some(index) != redundant_index || name_indexes.contains(&index) {
-            columns.push(Column { index, field: field.clone(), has_declared_type });
+        if !omitted_indexes.contains(&index) || name_indexes.contains(&index) {
+            columns.push(Column { index, field: field.clone(), text_use, shape_index: shape_indexes[index] });
         }
     }
     Ok(columns)
@@ -180,8 +190,9 @@ fn check_shadowed_levels(batch: RecordBatch, shadowed_levels: &[[usize; 2]]) -> 
     for indexes in shadowed_levels {
         let name = batch.schema_ref().field(indexes[1]).name();
         let fields = indexes.map(|index| Arc::new(batch.schema_ref().field(index).clone().with_name(name)));
-        let encode_column =
-            |side: usize| ObjectEncoder::new([(&fields[side], batch.column(indexes[side]), false)].into_iter());
+        let encode_column = |side: usize| {
+            ObjectEncoder::new([(&fields[side], batch.column(indexes[side]), TextUse::BeyondInt64)].into_iter())
+        };
         let encoders = [encode_column(0)?, encode_column(1)?];
         for row_index in 0..batch.num_rows() {
             let mut cells = [Vec::new(), Vec::new()];
@@ -199,8 +210,15 @@ fn check_shadowed_levels(batch: RecordBatch, shadowed_levels: &[[usize; 2]]) -> 
 
 /// The error has the index of its row.
 fn write_rows(batch: &RecordBatch, columns: &[Column], output: &mut Vec<u8>) -> Result<(), (usize, String)> {
-    let columns = columns.iter().map(|column| (&column.field, batch.column(column.index), column.has_declared_type));
-    let encoder = ObjectEncoder::new(columns).map_err(|message| (0, message))?;
+    let fields = columns.iter().map(|column| (&column.field, batch.column(column.index), column.text_use));
+    let mut encoder = ObjectEncoder::new(fields).map_err(|message| (0, message))?;
+    for (position, column) in columns.iter().enumerate() {
+        if let Some(index) = column.shape_index {
+            encoder
+                .apply_shapes(position, batch.schema_ref().field(index), batch.column(index))
+                .map_err(|message| (0, message))?;
+        }
+    }
     for index in 0..batch.num_rows() {
         encoder.write_object(index, output).map_err(|message| (index, message))?;
         output.push(b'\n');

@@ -11,6 +11,8 @@ use arrow_schema::extension::{Bool8, ExtensionType, Json, Uuid};
 use arrow_schema::{DataType, Field, FieldRef, TimeUnit};
 use chrono::{NaiveTime, Timelike};
 
+use super::long_integers::find_long_integer;
+use crate::shape::restore_value;
 use crate::write_member;
 
 /// Appends the element with the given index.
@@ -26,6 +28,16 @@ pub(super) fn has_cell_type(field: &Field, type_name: &str) -> bool {
     field.metadata().get("meshvm.cell_types").is_some_and(|names| names.split(',').any(|name| name == type_name))
 }
 
+/// When integers become their digits.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum TextUse {
+    Never,
+    /// For the columns of a partition, key or id.
+    BeyondInt64,
+    /// For a declared type to convert. Bytes are then read as UTF-8.
+    Always,
+}
+
 pub(super) struct ObjectEncoder<'a> {
     /// The name of each field, the text before its value, its encoder, and the array whose nulls omit it.
     members: Vec<(&'a str, Vec<u8>, Encoder<'a>, Option<&'a ArrayRef>)>,
@@ -33,16 +45,42 @@ pub(super) struct ObjectEncoder<'a> {
 
 impl<'a> ObjectEncoder<'a> {
     /// Takes the arguments of `create_encoder` for each field.
-    pub(super) fn new(fields: impl Iterator<Item = (&'a FieldRef, &'a ArrayRef, bool)>) -> Result<Self, String> {
+    pub(super) fn new(fields: impl Iterator<Item = (&'a FieldRef, &'a ArrayRef, TextUse)>) -> Result<Self, String> {
         let mut members = Vec::new();
-        for (field, array, prefers_text) in fields {
+        for (field, array, text_use) in fields {
             let mut prefix = Vec::new();
             write_member(b"", field.name(), &mut prefix);
             prefix.push(b':');
             let cells = (field.extension_type_name() == Some(CELL_EXTENSION)).then_some(array);
-            members.push((field.name().as_str(), prefix, create_encoder(field, array, prefers_text)?, cells));
+            members.push((field.name().as_str(), prefix, create_encoder(field, array, text_use)?, cells));
         }
         Ok(Self { members })
+    }
+
+    /// Restores the values of the field at `position` from the column of their `shapes`.
+    pub(super) fn apply_shapes(
+        &mut self,
+        position: usize,
+        field: &'a Field,
+        shapes: &'a ArrayRef,
+    ) -> Result<(), String> {
+        let encode_shape = create_encoder(field, shapes, TextUse::Never)?;
+        let encode_value = std::mem::replace(&mut self.members[position].2, Box::new(|_, _| Ok(())));
+        self.members[position].2 = Box::new(move |index, output| {
+            let (start, mut shape_literal) = (output.len(), Vec::new());
+            encode_value(index, output)?;
+            encode_shape(index, &mut shape_literal)?;
+            let shape: Option<String> =
+                serde_json::from_slice(&shape_literal).map_err(|_| format!("{:?} is not text", field.name()))?;
+            let Some(shape) = shape else { return Ok(()) };
+            let [mut value, mut shape_document, mut restored] = [const { Vec::new() }; 3];
+            meshvm_document::encode_json(&output.split_off(start), &mut value)
+                .and_then(|()| meshvm_document::encode_json(shape.as_bytes(), &mut shape_document))
+                .and_then(|()| restore_value(&value, &shape_document, &mut restored))
+                .and_then(|()| meshvm_document::write_json(&restored, output))
+                .map_err(|error| format!("the value cannot be restored from {:?}: {error}", field.name()))
+        });
+        Ok(())
     }
 
     pub(super) fn write_object(&self, index: usize, output: &mut Vec<u8>) -> Result<(), String> {
@@ -58,11 +96,10 @@ impl<'a> ObjectEncoder<'a> {
     }
 }
 
-/// With `prefers_text`, integers become their digits and bytes are read as UTF-8, for a declared type to convert.
 pub(super) fn create_encoder<'a>(
     field: &Field,
     array: &'a dyn Array,
-    prefers_text: bool,
+    text_use: TextUse,
 ) -> Result<Encoder<'a>, String> {
     use TimeUnit::{Microsecond, Millisecond, Nanosecond, Second};
     let refuse =
@@ -78,34 +115,35 @@ pub(super) fn create_encoder<'a>(
         DataType::Binary if extension == Some(CELL_EXTENSION) => Box::new(move |index, output| {
             let cell = array.as_binary::<i32>().value(index);
             match cell.strip_prefix(BYTES_TAG) {
-                Some(bytes) => write_bytes(bytes, false, prefers_text, output),
+                Some(bytes) => write_bytes(bytes, false, text_use, output),
+                None if let Some(digits) = find_long_integer(cell) => write_digits(digits, text_use, output),
                 None => write_json_text(cell, output),
             }
         }),
         DataType::Null => encode_with(|_, output| output.extend_from_slice(b"null")),
         DataType::Boolean => encode_with(|index, output| write_member(b"", &array.as_boolean().value(index), output)),
-        DataType::Int8 => encode_integers::<Int8Type>(array, prefers_text),
-        DataType::Int16 => encode_integers::<Int16Type>(array, prefers_text),
-        DataType::Int32 => encode_integers::<Int32Type>(array, prefers_text),
-        DataType::Int64 => encode_integers::<Int64Type>(array, prefers_text),
-        DataType::UInt8 => encode_integers::<UInt8Type>(array, prefers_text),
-        DataType::UInt16 => encode_integers::<UInt16Type>(array, prefers_text),
-        DataType::UInt32 => encode_integers::<UInt32Type>(array, prefers_text),
-        DataType::UInt64 => encode_integers::<UInt64Type>(array, prefers_text),
+        DataType::Int8 => encode_integers::<Int8Type>(array, text_use),
+        DataType::Int16 => encode_integers::<Int16Type>(array, text_use),
+        DataType::Int32 => encode_integers::<Int32Type>(array, text_use),
+        DataType::Int64 => encode_integers::<Int64Type>(array, text_use),
+        DataType::UInt8 => encode_integers::<UInt8Type>(array, text_use),
+        DataType::UInt16 => encode_integers::<UInt16Type>(array, text_use),
+        DataType::UInt32 => encode_integers::<UInt32Type>(array, text_use),
+        DataType::UInt64 => encode_integers::<UInt64Type>(array, text_use),
         DataType::Float16 => encode_floats::<Float16Type>(array, f64::from),
         DataType::Float32 => encode_floats::<Float32Type>(array, f64::from),
         DataType::Float64 => encode_floats::<Float64Type>(array, f64::from),
-        DataType::Decimal32(..) => encode_decimals::<Decimal32Type>(array, prefers_text),
-        DataType::Decimal64(..) => encode_decimals::<Decimal64Type>(array, prefers_text),
-        DataType::Decimal128(..) => encode_decimals::<Decimal128Type>(array, prefers_text),
-        DataType::Decimal256(..) => encode_decimals::<Decimal256Type>(array, prefers_text),
+        DataType::Decimal32(..) => encode_decimals::<Decimal32Type>(array, text_use),
+        DataType::Decimal64(..) => encode_decimals::<Decimal64Type>(array, text_use),
+        DataType::Decimal128(..) => encode_decimals::<Decimal128Type>(array, text_use),
+        DataType::Decimal256(..) => encode_decimals::<Decimal256Type>(array, text_use),
         DataType::Utf8 => encode_strings(field, array.as_string::<i32>()),
         DataType::LargeUtf8 => encode_strings(field, array.as_string::<i64>()),
         DataType::Utf8View => encode_strings(field, array.as_string_view()),
-        DataType::Binary => encode_bytes(field, array.as_binary::<i32>(), prefers_text),
-        DataType::LargeBinary => encode_bytes(field, array.as_binary::<i64>(), prefers_text),
-        DataType::BinaryView => encode_bytes(field, array.as_binary_view(), prefers_text),
-        DataType::FixedSizeBinary(_) => encode_bytes(field, array.as_fixed_size_binary(), prefers_text),
+        DataType::Binary => encode_bytes(field, array.as_binary::<i32>(), text_use),
+        DataType::LargeBinary => encode_bytes(field, array.as_binary::<i64>(), text_use),
+        DataType::BinaryView => encode_bytes(field, array.as_binary_view(), text_use),
+        DataType::FixedSizeBinary(_) => encode_bytes(field, array.as_fixed_size_binary(), text_use),
         DataType::Date32 => encode_times::<Date32Type>(array),
         DataType::Date64 => encode_times::<Date64Type>(array),
         DataType::Time32(Second) => encode_times::<Time32SecondType>(array),
@@ -123,19 +161,20 @@ pub(super) fn create_encoder<'a>(
         DataType::List(element) => encode_lists::<i32>(element, array)?,
         DataType::LargeList(element) => encode_lists::<i64>(element, array)?,
         &DataType::FixedSizeList(ref element, length) => {
-            let encode = create_encoder(element, array.as_fixed_size_list().values(), false)?;
+            let encode = create_encoder(element, array.as_fixed_size_list().values(), TextUse::Never)?;
             encode_ranges(*b"[]", move |index| index * length as usize..(index + 1) * length as usize, encode)
         }
         DataType::Map(..) => encode_maps(array)?,
         DataType::Struct(fields) => {
-            let members = fields.iter().zip(array.as_struct().columns()).map(|(field, array)| (field, array, false));
+            let members =
+                fields.iter().zip(array.as_struct().columns()).map(|(field, array)| (field, array, TextUse::Never));
             let encoder = ObjectEncoder::new(members)?;
             Box::new(move |index, output| encoder.write_object(index, output))
         }
         DataType::Dictionary(..) => {
             let dictionary = array.as_any_dictionary();
             let keys = if dictionary.values().is_empty() { Vec::new() } else { dictionary.normalized_keys() };
-            let encode = create_encoder(field, dictionary.values(), prefers_text)?;
+            let encode = create_encoder(field, dictionary.values(), text_use)?;
             Box::new(move |index, output| encode(keys[index], output))
         }
         other => return refuse(other),
@@ -157,22 +196,24 @@ fn encode_with<'a>(write: impl Fn(usize, &mut Vec<u8>) + 'a) -> Encoder<'a> {
     })
 }
 
-fn write_digits(digits: &str, is_text: bool, output: &mut Vec<u8>) -> Result<(), String> {
+fn write_digits(digits: &str, text_use: TextUse, output: &mut Vec<u8>) -> Result<(), String> {
     match digits.parse::<i64>() {
-        _ if is_text => write_member(b"", digits, output),
-        Ok(value) => write_member(b"", &value, output),
-        Err(_) => return Err(format!("{digits} is outside the 64-bit range; pass --column-type COLUMN=str")),
+        Ok(value) if text_use != TextUse::Always => write_member(b"", &value, output),
+        Err(_) if text_use == TextUse::Never => {
+            return Err(format!("{digits} is outside the 64-bit range; pass --column-type COLUMN=str"));
+        }
+        _ => write_member(b"", digits, output),
     }
     Ok(())
 }
 
-fn encode_integers<T: ArrowPrimitiveType<Native: Into<i128>>>(array: &dyn Array, prefers_text: bool) -> Encoder<'_> {
+fn encode_integers<T: ArrowPrimitiveType<Native: Into<i128>>>(array: &dyn Array, text_use: TextUse) -> Encoder<'_> {
     let array = array.as_primitive::<T>();
     Box::new(move |index, output| {
         let value: i128 = array.value(index).into();
         match i64::try_from(value) {
-            Ok(value) if !prefers_text => write_member(b"", &value, output),
-            _ => write_digits(&value.to_string(), prefers_text, output)?,
+            Ok(value) if text_use != TextUse::Always => write_member(b"", &value, output),
+            _ => write_digits(&value.to_string(), text_use, output)?,
         }
         Ok(())
     })
@@ -189,10 +230,10 @@ fn encode_floats<T: ArrowPrimitiveType>(array: &dyn Array, convert: fn(T::Native
 }
 
 /// Warehouses store integers as decimals without a fraction.
-fn encode_decimals<T: DecimalType>(array: &dyn Array, prefers_text: bool) -> Encoder<'_> {
+fn encode_decimals<T: DecimalType>(array: &dyn Array, text_use: TextUse) -> Encoder<'_> {
     let array = array.as_primitive::<T>();
     Box::new(move |index, output| {
-        write_digits(&array.value_as_string(index), prefers_text || array.scale() > 0, output)
+        write_digits(&array.value_as_string(index), if array.scale() > 0 { TextUse::Always } else { text_use }, output)
     })
 }
 
@@ -210,13 +251,13 @@ fn write_json_text(text: &[u8], output: &mut Vec<u8>) -> Result<(), String> {
         .map_err(|error| error.to_string())
 }
 
-fn encode_bytes<'a>(field: &Field, array: impl ArrayAccessor<Item = &'a [u8]> + 'a, prefers_text: bool) -> Encoder<'a> {
+fn encode_bytes<'a>(field: &Field, array: impl ArrayAccessor<Item = &'a [u8]> + 'a, text_use: TextUse) -> Encoder<'a> {
     let is_uuid = field.extension_type_name() == Some(Uuid::NAME);
-    Box::new(move |index, output| write_bytes(array.value(index), is_uuid, prefers_text, output))
+    Box::new(move |index, output| write_bytes(array.value(index), is_uuid, text_use, output))
 }
 
-fn write_bytes(bytes: &[u8], is_uuid: bool, prefers_text: bool, output: &mut Vec<u8>) -> Result<(), String> {
-    if prefers_text && !is_uuid {
+fn write_bytes(bytes: &[u8], is_uuid: bool, text_use: TextUse, output: &mut Vec<u8>) -> Result<(), String> {
+    if text_use == TextUse::Always && !is_uuid {
         write_member(b"", str::from_utf8(bytes).map_err(|error| error.to_string())?, output);
         return Ok(());
     }
@@ -261,15 +302,15 @@ fn write_time(time: NaiveTime, output: &mut Vec<u8>) -> Option<()> {
 
 fn encode_lists<'a, Offset: OffsetSizeTrait>(element: &Field, array: &'a dyn Array) -> Result<Encoder<'a>, String> {
     let lists = array.as_list::<Offset>();
-    let (offsets, encode) = (lists.value_offsets(), create_encoder(element, lists.values(), false)?);
+    let (offsets, encode) = (lists.value_offsets(), create_encoder(element, lists.values(), TextUse::Never)?);
     Ok(encode_ranges(*b"[]", |index| offsets[index].as_usize()..offsets[index + 1].as_usize(), encode))
 }
 
 fn encode_maps(array: &dyn Array) -> Result<Encoder<'_>, String> {
     let maps = array.as_map();
     let (offsets, fields) = (maps.value_offsets(), maps.entries().fields());
-    let encode_key = create_encoder(&fields[0], maps.keys(), true)?;
-    let encode_value = create_encoder(&fields[1], maps.values(), false)?;
+    let encode_key = create_encoder(&fields[0], maps.keys(), TextUse::Always)?;
+    let encode_value = create_encoder(&fields[1], maps.values(), TextUse::Never)?;
     let encode_entry: Encoder = Box::new(move |index, output| {
         let key_offset = output.len();
         encode_key(index, output)?;

@@ -1,12 +1,15 @@
 //! gzip and Zstandard. Their checksums follow the data, so a stream passes corrupt rows on before it fails.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Read, Seek};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek};
+
+use flate2::bufread::GzDecoder;
 
 use super::Stream;
 use super::quota::ReadQuota;
-use super::zstandard_upload::UploadDecoder;
+use super::zstandard_upload::{UploadDecoder, WINDOW_LOG_MAX};
 
+const GZIP_BUFFER_BYTES: usize = 32 << 10;
 const GZIP_SIGNATURE: &[u8] = b"\x1f\x8b";
 /// `pzstd` starts its files with a skippable frame.
 pub(super) const COMPRESSION_SIGNATURES: [&[u8]; 3] = [GZIP_SIGNATURE, b"\x28\xb5\x2f\xfd", b"\x50\x2a\x4d\x18"];
@@ -27,10 +30,37 @@ pub(super) fn open_compressed(
 
 fn create_decoder(signature: &[u8], stream: Stream, quota: Option<&ReadQuota>) -> io::Result<Stream> {
     Ok(match (signature, quota) {
-        (GZIP_SIGNATURE, _) => Box::new(flate2::read::MultiGzDecoder::new(stream)),
+        (GZIP_SIGNATURE, _) => {
+            Box::new(GzipMembers(Some(GzDecoder::new(BufReader::with_capacity(GZIP_BUFFER_BYTES, stream)))))
+        }
         (_, Some(quota)) => Box::new(UploadDecoder::new(stream, quota.spool_directory.clone())?),
-        _ => Box::new(zstd::Decoder::new(stream)?),
+        _ => {
+            let mut decoder = zstd::Decoder::new(stream)?;
+            decoder.window_log_max(WINDOW_LOG_MAX)?;
+            Box::new(decoder)
+        }
     })
+}
+
+/// Unlike `MultiGzDecoder`, and like `gzip`, it skips the zeros with which a writer fills its last block.
+struct GzipMembers(Option<GzDecoder<BufReader<Stream>>>);
+
+impl Read for GzipMembers {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while let Some(member) = &mut self.0 {
+            let length = member.read(buffer)?;
+            if length > 0 || buffer.is_empty() {
+                return Ok(length);
+            }
+            let input = member.get_mut();
+            while let zero_count @ 1.. = input.fill_buf()?.iter().take_while(|&&byte| byte == 0).count() {
+                input.consume(zero_count);
+            }
+            let has_member = !input.buffer().is_empty();
+            self.0 = self.0.take().filter(|_| has_member).map(|member| GzDecoder::new(member.into_inner()));
+        }
+        Ok(0)
+    }
 }
 
 struct UnverifiedDecoder(Stream);

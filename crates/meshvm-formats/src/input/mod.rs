@@ -13,6 +13,7 @@ mod csv_numbers;
 mod csv_rows;
 mod csv_to_json;
 mod flat_rows;
+mod long_integers;
 mod non_finite;
 mod options;
 mod pandas_index;

@@ -6,7 +6,9 @@ use std::os::unix::fs::FileExt;
 use meshvm_document::NESTING_DEPTH_MAX;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::FOOTER_SIZE;
-use parquet::file::metadata::{FooterTail, ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader};
+use parquet::file::metadata::{
+    ColumnChunkMetaData, FooterTail, ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader,
+};
 use parquet::file::reader::ChunkReader;
 use thrift::protocol::{TCompactInputProtocol, TInputProtocol, TType};
 
@@ -17,6 +19,7 @@ const SCHEMA_FIELD_ID: i16 = 2;
 const CHILD_COUNT_FIELD_ID: i16 = 5;
 /// The end of one file and the start of another.
 const FILE_BOUNDARY: &[u8] = b"PAR1PAR1";
+const SIGNATURE_BYTES: usize = super::PARQUET_SIGNATURE.len();
 const SEARCH_BYTES: u64 = 1 << 20;
 
 pub(super) fn read_metadata(file: &File) -> Result<ParquetMetaData> {
@@ -40,7 +43,7 @@ pub(super) fn read_metadata(file: &File) -> Result<ParquetMetaData> {
         return Err(refuse("the footer counts no rows, but the row groups do; save the file again"));
     }
     if is_concatenation(file, &metadata, footer_offset)? {
-        return Err(refuse("this is a concatenation of several Parquet files; import each by itself"));
+        return Err(refuse("this is a concatenation of several Parquet files; pass each file separately"));
     }
     Ok(metadata)
 }
@@ -80,14 +83,36 @@ fn find_field(input: &mut impl TInputProtocol, field_id: i16) -> thrift::Result<
     }
 }
 
-/// The offsets of the last footer would point into the first file. The bytes of all files but the last are then among
-/// those that the column chunks do not account for.
+/// Returns the offset after the pages, indexes and Bloom filter of `column`.
+fn find_column_end(column: &ColumnChunkMetaData) -> i64 {
+    let first_page_offset = column.dictionary_page_offset().filter(|&offset| offset > 0);
+    let ranges = [
+        (first_page_offset.or(Some(column.data_page_offset())), Some(column.compressed_size())),
+        (column.column_index_offset(), column.column_index_length().map(i64::from)),
+        (column.offset_index_offset(), column.offset_index_length().map(i64::from)),
+        (column.bloom_filter_offset(), column.bloom_filter_length().map(i64::from)),
+    ];
+    ranges
+        .into_iter()
+        .filter_map(|(offset, length)| Some(offset?.saturating_add(length.unwrap_or(0))))
+        .max()
+        .unwrap_or(0)
+}
+
+/// The offsets of the last footer would point into the first file. The last file has room for all that its footer
+/// refers to, so it starts within the bytes that remain. A single file usually has none.
 fn is_concatenation(file: &File, metadata: &ParquetMetaData, footer_offset: u64) -> Result<bool> {
-    let column_bytes: i64 = metadata.row_groups().iter().map(|group| group.compressed_size()).sum();
-    let end = footer_offset.saturating_sub(column_bytes as u64);
-    for offset in (0..end).step_by(SEARCH_BYTES as usize - FILE_BOUNDARY.len()) {
+    let columns = metadata.row_groups().iter().flat_map(|group| group.columns());
+    let data_end = columns.map(find_column_end).fold(SIGNATURE_BYTES as i64, i64::max) as u64;
+    let end = footer_offset.saturating_sub(data_end) + SIGNATURE_BYTES as u64;
+    for offset in (0..end).step_by(SEARCH_BYTES as usize - FOOTER_SIZE - SIGNATURE_BYTES) {
         let bytes = file.get_bytes(offset, SEARCH_BYTES.min(end - offset) as usize)?;
-        if memchr::memmem::find(&bytes, FILE_BOUNDARY).is_some() {
+        // The length of the earlier file's footer precedes a boundary.
+        let follows_footer = |index: usize| {
+            let length = bytes[..index].last_chunk().map_or(0, |&length| u32::from_le_bytes(length));
+            (1..offset + index as u64).contains(&length.into())
+        };
+        if memchr::memmem::find_iter(&bytes, FILE_BOUNDARY).any(follows_footer) {
             return Ok(true);
         }
     }

@@ -5,8 +5,9 @@ use std::borrow::Cow;
 use meshvm_document::{DocumentError, Item, encode_json_fields, encode_json_scalar_fields, read_item, read_map};
 
 use super::csv_columns::Currency;
+use super::long_integers::quote_long_integers;
 use super::non_finite::{MASK_FIELD, restore_floats};
-use super::template::Template;
+use super::template::{Template, find_column};
 use super::{ColumnType, CsvOptions, DecimalSeparator};
 
 pub(super) const ENCODING_HINT: &str =
@@ -104,6 +105,13 @@ impl RowLayout {
             && (0..titles.len()).all(|index| name_indexes.contains(&index) != (titles[index] == self.payload_field));
     }
 
+    /// Whether the column `title` is part of a name, or has a declared type that converts its text.
+    fn reads_as_text(&self, title: &str) -> bool {
+        let name_columns = self.names.iter().flat_map(|(_, template)| template.iter_columns());
+        let declared_columns = self.column_types.iter().map(|(name, _)| name.as_str());
+        name_columns.chain(declared_columns).any(|name| find_column(&[title], name).is_some())
+    }
+
     pub(super) fn converts_values(&self) -> bool {
         !self.null_markers.is_empty() || !self.column_types.is_empty()
     }
@@ -143,7 +151,18 @@ impl<const N: usize> RowShape<N> {
             || line.len() * EXPANSION_FACTOR_MAX > self.payload.1
             || flat_layout.is_some_and(RowLayout::converts_values);
         let encode_fields = if needs_payload { encode_json_fields } else { encode_json_scalar_fields };
-        encode_fields(line, document).map_err(|error| match error {
+        let mut outcome = encode_fields(line, document);
+        let is_text = |title: &str| match flat_layout {
+            Some(layout) => layout.reads_as_text(title),
+            None => self.names.iter().any(|&(name, _)| name == title),
+        };
+        if let Err(DocumentError::IntegerOutOfRange { .. }) = outcome
+            && let Ok(line) = quote_long_integers(line, is_text)
+        {
+            document.clear();
+            outcome = encode_fields(&line, document);
+        }
+        outcome.map_err(|error| match error {
             _ if str::from_utf8(line).is_err() => ENCODING_HINT.to_owned(),
             DocumentError::InvalidJson { .. } => format!("{error}; expected {}", self.describe()),
             _ => error.to_string(),

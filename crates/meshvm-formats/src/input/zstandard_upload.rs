@@ -13,6 +13,8 @@ use zstd::zstd_safe::{DCtx, get_error_name, zstd_sys};
 use super::Stream;
 use super::spool_memory::map_spool_file;
 
+/// The largest window that `zstd --long` writes. The default limit of a decoder is 27.
+pub(super) const WINDOW_LOG_MAX: u32 = 31;
 /// Above the buffers for the window of `zstd`'s default level, 2 MiB.
 const ANONYMOUS_BYTES_MAX: usize = 3 << 20;
 
@@ -72,6 +74,14 @@ impl UploadDecoder {
         if context.is_null() {
             return Err(ErrorKind::OutOfMemory.into());
         }
+        // SAFETY: `context` is valid. A refusal leaves the default limit.
+        unsafe {
+            zstd_sys::ZSTD_DCtx_setParameter(
+                context,
+                zstd_sys::ZSTD_dParameter::ZSTD_d_windowLogMax,
+                WINDOW_LOG_MAX as i32,
+            )
+        };
         Ok(Self { input: BufReader::with_capacity(DCtx::in_size(), input), context, allocator, is_within_frame: false })
     }
 

@@ -6,13 +6,14 @@ use std::io::{self, Read, Seek, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-use arrow_array::{RecordBatch, RecordBatchIterator};
-use arrow_schema::{ArrowError, Schema};
+use arrow_array::{ArrayRef, RecordBatch, RecordBatchIterator};
+use arrow_schema::{ArrowError, DataType, Field, Schema};
 use meshvm_document::{DocumentError, Item, Reader, encode_json_fields};
 
 use super::pipeline::Pipeline;
-use super::value_type::{ValueType, build_columns, create_fields};
+use super::value_type::{ValueType, split_columns};
 use crate::RecordBatches;
+use crate::shape::format_shape_title;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TableKind {
@@ -25,13 +26,13 @@ impl TableKind {
     fn list_columns(self) -> Vec<(&'static str, ValueType)> {
         use ValueType::{Bool, Int, Null, Str};
         match self {
-            Self::Records => vec![("partition", Str), ("key", Str), ("value", Null(0, 0))],
+            Self::Records => vec![("partition", Str), ("key", Str), ("value", Null)],
             Self::Results => vec![
                 ("id", Str),
                 ("status", Str),
                 ("aborted", Bool),
-                ("value", Null(0, 0)),
-                ("error", Null(0, 0)),
+                ("value", Null),
+                ("error", Null),
                 ("gas_used", Int),
                 ("hop_count", Int),
                 ("write_count", Int),
@@ -47,6 +48,7 @@ pub struct TableBuilder {
     pub(super) parsers: Pipeline<Result<Vec<u8>, DocumentError>>,
     spool: File,
     batch_byte_counts: Vec<usize>,
+    batch_row_count_max: usize,
 }
 
 impl TableBuilder {
@@ -61,6 +63,7 @@ impl TableBuilder {
             parsers: Pipeline::new(),
             spool: tempfile::tempfile_in(spool_directory)?,
             batch_byte_counts: Vec::new(),
+            batch_row_count_max: 0,
         })
     }
 
@@ -86,28 +89,31 @@ impl TableBuilder {
 
     fn spool_batch(&mut self, documents: Result<Vec<u8>, DocumentError>) -> io::Result<()> {
         let documents = documents.map_err(io::Error::other)?;
-        self.include_rows(&documents).map_err(io::Error::other)?;
+        let row_count = self.include_rows(&documents).map_err(io::Error::other)?;
+        self.batch_row_count_max = self.batch_row_count_max.max(row_count);
         for (_, value_type) in &mut self.columns {
-            value_type.limit_columns();
+            value_type.limit_columns(self.batch_row_count_max);
         }
         self.batch_byte_counts.push(documents.len());
         self.spool.write_all(&documents)
     }
 
-    fn include_rows(&mut self, documents: &[u8]) -> Result<(), DocumentError> {
-        let mut reader = Reader::new(documents);
+    /// Returns the number of rows.
+    fn include_rows(&mut self, documents: &[u8]) -> Result<usize, DocumentError> {
+        let (mut reader, mut row_count) = (Reader::new(documents), 0);
         while reader.offset() < documents.len() {
+            row_count += 1;
             let Item::Map(field_count) = reader.read_item()? else { unreachable!("a row is an object") };
             for _ in 0..field_count {
                 let key = reader.read_str()?;
                 let index = self.columns.iter().position(|(name, _)| name == key).unwrap_or_else(|| {
-                    self.columns.push((key.to_owned(), ValueType::Null(0, 0)));
+                    self.columns.push((key.to_owned(), ValueType::Null));
                     self.columns.len() - 1
                 });
                 self.columns[index].1.include_value(reader.read_value()?, 0)?;
             }
         }
-        Ok(())
+        Ok(row_count)
     }
 
     pub fn finish(mut self) -> io::Result<RecordBatches> {
@@ -118,7 +124,7 @@ impl TableBuilder {
         let (columns, mut spool, mut byte_counts) =
             (Arc::new(self.columns), self.spool, self.batch_byte_counts.into_iter());
         spool.rewind()?;
-        let schema = Arc::new(Schema::new(create_fields(&columns)));
+        let schema = Arc::new(create_schema(&columns));
         let (batch_schema, mut builders) = (schema.clone(), Pipeline::new());
         let batches = std::iter::from_fn(move || {
             let batch = byte_counts.find_map(|byte_count| {
@@ -134,6 +140,25 @@ impl TableBuilder {
         });
         Ok(Box::new(RecordBatchIterator::new(batches, schema)))
     }
+}
+
+/// The fields of an error are fixed, so a missing one means the same as a null.
+fn has_shapes((name, value_type): &(String, ValueType)) -> bool {
+    name != "error" && value_type.needs_shapes()
+}
+
+fn create_schema(columns: &[(String, ValueType)]) -> Schema {
+    let shape_titles = columns.iter().filter(|column| has_shapes(column)).map(|(name, _)| format_shape_title(name));
+    let fields = columns.iter().map(|(name, value_type)| value_type.create_field(name));
+    Schema::new(Vec::from_iter(fields.chain(shape_titles.map(|title| Field::new(title, DataType::Utf8, true)))))
+}
+
+/// Returns the arrays of the fields of `create_schema`.
+fn build_columns(columns: &[(String, ValueType)], rows: &[&[u8]]) -> Result<Vec<ArrayRef>, DocumentError> {
+    let documents = split_columns(columns, rows)?;
+    let values = columns.iter().zip(&documents).map(|(column, documents)| column.1.build_array(documents));
+    let shaped_columns = columns.iter().zip(&documents).filter(|(column, _)| has_shapes(column));
+    values.chain(shaped_columns.map(|(column, documents)| column.1.build_shapes(documents))).collect()
 }
 
 fn split_lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {

@@ -5,4 +5,5 @@ mod csv_files;
 mod json_files;
 mod outputs;
 mod records;
+mod shapes;
 mod tables;

@@ -1,5 +1,6 @@
 //! Parquet, flat JSON Lines, templates and compression.
 
+use std::io::Write;
 use std::sync::Arc;
 
 use arrow_array::builder::{Int64Builder, MapBuilder, StringBuilder};
@@ -9,14 +10,15 @@ use meshvm_formats::{
     ColumnType, CsvOptions, FileOptions, OutputEncoder, OutputFormat, Source, TableBuilder, TableKind, Template,
 };
 use parquet::arrow::ArrowWriter;
-use parquet::basic::{ConvertedType, Repetition, Type as PhysicalType};
+use parquet::basic::{ConvertedType, Encoding, Repetition, Type as PhysicalType};
 use parquet::data_type::ByteArrayType;
+use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::Type;
 
 use crate::records::{import_bytes, read_records};
 
-fn encode_lines(format: OutputFormat, text: &str) -> Vec<u8> {
+pub(crate) fn encode_lines(format: OutputFormat, text: &str) -> Vec<u8> {
     let mut encoder = OutputEncoder::new(format, TableKind::Records, &std::env::temp_dir()).unwrap();
     let mut output = Vec::new();
     encoder.write_lines(text.as_bytes(), &mut output).unwrap();
@@ -24,7 +26,7 @@ fn encode_lines(format: OutputFormat, text: &str) -> Vec<u8> {
     output
 }
 
-fn encode_parquet(columns: Vec<(&str, ArrayRef)>) -> Vec<u8> {
+pub(crate) fn encode_parquet(columns: Vec<(&str, ArrayRef)>) -> Vec<u8> {
     let batch = RecordBatch::try_from_iter(columns).unwrap();
     let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
     writer.write(&batch).unwrap();
@@ -136,7 +138,7 @@ async fn arrow_types_keep_their_values() {
 
 #[tokio::test]
 async fn parquet_output_is_typed_where_that_is_exact_and_is_imported_unchanged() {
-    let cases: [(&[&str], Option<&str>); 9] = [
+    let cases: [(&[&str], Option<&str>); 14] = [
         (&[], None),
         (&[r#"{"a":1,"b":[{"c":NaN},null],"d":null}"#, "null", r#"{"a":null,"b":[],"d":null}"#], None),
         (&["\"1\"", "null"], None),
@@ -144,8 +146,13 @@ async fn parquet_output_is_typed_where_that_is_exact_and_is_imported_unchanged()
         (&[r#"{"a":1}"#, r#"{"a":1.0}"#, r#"{"a":"1"}"#, r#"{"a":{}}"#], None),
         (&["[1,\"a\"]"], None),
         (&["1", "1.0", "\"1\"", "null"], Some("arrow.json")),
-        (&[r#"{"a":1,"b":null}"#, r#"{"a":1}"#], Some("arrow.json")),
-        (&[r#"{"a":1,"b":2}"#, r#"{"b":2,"a":1}"#], Some("arrow.json")),
+        (&[r#"{"a":1,"b":null}"#, r#"{"a":1}"#], None),
+        (&[r#"{"a":1,"b":2}"#, r#"{"b":2,"a":1}"#], None),
+        (&["{}", r#"{"a":[{"b":1},null,{"c":2.0},{"c":3}]}"#, r#"{"d":{},"a":null}"#], None),
+        (&["1", "1.0", "-0.0", "NaN", "-9007199254740992"], None),
+        (&["0.5", "9007199254740993"], Some("arrow.json")),
+        (&["9007199254740993", "0.5"], Some("arrow.json")),
+        (&["{}", "null"], Some("arrow.json")),
     ];
     for (values, expected_extension) in cases {
         let format_row = |(key, value)| format!("{{\"partition\":\"p\",\"key\":\"{key:04}\",\"value\":{value}}}\n");
@@ -206,7 +213,7 @@ fn value_with_too_many_leaves_or_too_many_null_cells_is_a_json_column() {
     let sparse_list = format!("[{}{}]", format_dict(1000, "1"), ",null".repeat(10_000));
     let late_dict = format!("[{}{}]", "null,".repeat(10_000), format_dict(1000, "1"));
     let empty_lists = format!("[[{}]{}]", format_dict(1000, "1"), ",[]".repeat(10_000));
-    for value in [format_dict(40, &format_dict(40, "1")), sparse_list, late_dict, empty_lists] {
+    for value in [format_dict(1001, "1"), sparse_list, late_dict, empty_lists] {
         let mut table = TableBuilder::new(TableKind::Records).unwrap();
         table.write_lines(format!("{{\"partition\":\"p\",\"key\":\"k\",\"value\":{value}}}\n").as_bytes()).unwrap();
         assert!(table.finish().unwrap().schema().flattened_fields().len() <= 4, "{value:.50}");
@@ -352,4 +359,62 @@ async fn parquet_column_with_only_the_converted_type_json_stores_values() {
     let outcome = import_bytes(&writer.into_inner().unwrap(), &FileOptions { csv, ..Default::default() }).await;
     let expected = r#"{"partition":"p","key":"a","value":{"parcel":{"grams":5}}}"#;
     assert_eq!(outcome, (format!("{expected}\n"), None));
+}
+
+const RECORD_LINE: &str = "{\"partition\":\"p\",\"key\":\"k\",\"value\":1}\n";
+
+#[tokio::test]
+async fn gzip_may_end_with_zeros_but_not_with_other_bytes() {
+    let member = encode_lines(OutputFormat::Gzip, RECORD_LINE);
+    for zero_count in [1, 512, 100_000] {
+        let file = [&member[..], &vec![0; zero_count]].concat();
+        assert_eq!(import_bytes(&file, &FileOptions::default()).await, (RECORD_LINE.to_owned(), None));
+        let stream = Source::from_reader("the stream", std::io::Cursor::new([&file, RECORD_LINE.as_bytes()].concat()));
+        assert!(read_records(stream, &FileOptions::default()).await.1.is_some());
+    }
+}
+
+#[tokio::test]
+async fn zstandard_frame_may_have_the_largest_window() {
+    let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+    encoder.write_all(RECORD_LINE.as_bytes()).unwrap();
+    encoder.flush().unwrap();
+    let mut file = encoder.finish().unwrap();
+    // The `Window_Descriptor` of RFC 8878, as `zstd --long=31` writes it for a pipe.
+    file[5] = (31 - 10) << 3;
+    assert_eq!(import_bytes(&file, &FileOptions::default()).await, (RECORD_LINE.to_owned(), None));
+}
+
+#[tokio::test]
+async fn parquet_signatures_in_cells_are_no_file_boundary() {
+    let names: ArrayRef = Arc::new(StringArray::from(vec!["PAR1"; 100]));
+    let batch = RecordBatch::try_from_iter([("partition", names.clone()), ("key", names)]).unwrap();
+    let properties = WriterProperties::builder().set_dictionary_enabled(false).set_bloom_filter_enabled(true);
+    let properties = properties.set_encoding(Encoding::DELTA_LENGTH_BYTE_ARRAY).build();
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
+    writer.write(&batch).unwrap();
+    let file = writer.into_inner().unwrap();
+    assert_eq!(import_bytes(&file, &FileOptions::default()).await.1, None);
+    let other_file = encode_lines(OutputFormat::Parquet, RECORD_LINE);
+    let empty_file = encode_lines(OutputFormat::Parquet, "");
+    for parts in [[&file, &file], [&other_file, &file], [&file, &other_file], [&file, &empty_file]] {
+        let error = import_bytes(&parts.map(Vec::as_slice).concat(), &FileOptions::default()).await.1.unwrap();
+        assert!(error.contains("concatenation"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn name_may_be_an_integer_beyond_64_bits() {
+    let expected = "{\"partition\":\"p\",\"key\":\"9400111899223197428\",\"value\":1}\n";
+    let decimals = Decimal128Array::from(vec![9400111899223197428]).with_precision_and_scale(38, 0).unwrap();
+    let keys: [ArrayRef; 2] = [Arc::new(UInt64Array::from(vec![9400111899223197428])), Arc::new(decimals)];
+    let (partitions, values) = (Arc::new(StringArray::from(vec!["p"])), Arc::new(Int64Array::from(vec![1])));
+    let files = keys
+        .map(|keys| encode_parquet(vec![("partition", partitions.clone()), ("key", keys), ("value", values.clone())]));
+    let line = r#"{"partition":"p","key": 9400111899223197428 ,"value":1}"#;
+    for file in [&files[0], &files[1], line.as_bytes()] {
+        assert_eq!(import_bytes(file, &FileOptions::default()).await, (expected.to_owned(), None));
+    }
+    let (records, _) = import_bytes(br#"{"manifest":1,"tracking":-9400111899223197428}"#, &create_options()).await;
+    assert!(records.contains("{-9400111899223197428}"), "{records}");
 }
