@@ -272,7 +272,7 @@ def test_dicts_in_a_series_keep_their_own_keys(client, import_values):
         ([datetime.date(2024, 1, 1), datetime.datetime(2024, 1, 2, 5)], ["2024-01-01", "2024-01-02T05:00:00"]),
         (["abc", b"\x01"], ["abc", "01"]),
         ([1.5, True], [1.5, True]),
-        ([1.5, 2], [1.5, 2.0]),
+        ([1.5, 2], [1.5, 2]),
         ([datetime.time(8, tzinfo=datetime.UTC), None], ["08:00:00+00:00", None]),
     ],
 )

@@ -68,8 +68,8 @@ pub use jobs::trace::{Position, ProgramTrace, TracedStop};
 pub use jobs::undo::{JobUndo, UndoSummary};
 pub use meshvm_formats::{
     ColumnType, CsvOptions, DecimalSeparator, FileArguments, FileFormat, FileOptions, FormatError, ImportArguments,
-    OutputEncoder, OutputFile, OutputFormat, QuoteStyle, RecordBatches, Source, TableBuilder, TableKind, Template,
-    parse_column_type, sync_directory_entry, write_masked_record,
+    OutputEncoder, OutputFile, OutputFormat, QuoteStyle, RecordBatches, Source, SourceList, TableBuilder, TableKind,
+    Template, parse_column_type, sync_directory_entry, write_masked_record,
 };
 pub use meshvm_protocol::{AccessRole, Status};
 pub use meshvm_transport::{Credentials, Session};

@@ -3,7 +3,7 @@
 //!
 //! | Topic | Module |
 //! |---|---|
-//! | A [`Source`] becomes rows of a [`RowShape`] | `input` |
+//! | Each [`Source`] of a [`SourceList`] becomes rows of a [`RowShape`] | `input` |
 //! | JSON lines become an [`OutputFile`] or an Arrow table | `output` |
 //! | Waiting for the threads that do this | `blocking` |
 //! | What a typed column needs for an exact round trip | `shape` |
@@ -21,6 +21,6 @@ pub use error::{FormatError, Result};
 pub use input::{
     BlockPermit, Chunk, ChunkStream, ColumnType, CsvOptions, DecimalSeparator, Field, FileArguments, FileFormat,
     FileOptions, ImportArguments, JsonLines, JsonLinesFile, QuoteStyle, ReadQuota, RecordBatches, RowShape, Source,
-    THREAD_COUNT_MAX, Template, check_length, map_spool_file, parse_column_type, write_masked_record,
+    SourceList, THREAD_COUNT_MAX, Template, check_length, map_spool_file, parse_column_type, write_masked_record,
 };
 pub use output::{OutputEncoder, OutputFile, OutputFormat, TableBuilder, TableKind, sync_directory_entry};

@@ -55,7 +55,7 @@ macro_rules! define_job_request {
             fn get_definition(&self) -> DefinitionArguments {
                 let Self { gas, max_hops, max_attempts, placement, .. } = *self;
                 let parameters = self.parameters.map(|json| json.get().to_owned());
-                DefinitionArguments { parameters, gas, max_hops, max_attempts, placement }
+                DefinitionArguments { parameters, parameters_file: None, gas, max_hops, max_attempts, placement }
             }
         }
     };
@@ -70,6 +70,8 @@ define_job_request! {
         inputs_from: Option<String>,
         #[serde(default)]
         allow_empty: bool,
+        #[serde(default)]
+        add_programs: bool,
         retry_failed: Option<String>,
         #[serde(default)]
         repeat_writes: bool,
@@ -180,6 +182,7 @@ fn parse_launch(
     let options = RunOptions {
         job_id: Some(request.job_id),
         allows_empty: request.allow_empty,
+        may_add_programs: request.add_programs,
         input_job: request.inputs_from,
         retry: request.retry_failed.map(|job_id| RetryOptions { job_id, may_repeat_writes: request.repeat_writes }),
         is_detached: true,

@@ -65,7 +65,7 @@ impl Output {
 
     /// Returns a blocking function that lets Python run its pending signal handlers, and tells whether the call is
     /// still open after them.
-    pub(crate) fn create_end_check(&self) -> impl FnOnce() -> bool + Send + 'static {
+    pub(crate) fn create_end_check(&self) -> impl FnOnce() -> bool + Clone + Send + 'static {
         let (sender, runtime) = (self.0.downgrade(), tokio::runtime::Handle::current());
         move || {
             sender.upgrade().is_some_and(|sender| {

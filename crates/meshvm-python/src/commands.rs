@@ -9,8 +9,8 @@ use clap::error::{ContextKind, ErrorKind};
 use clap::{CommandFactory, FromArgMatches, Parser};
 use meshvm_client::{
     AccessRole, CallArguments, Client, ExportArguments, ImportArguments, ImportProgress, JobFilter, JobQuery,
-    ResultsArguments, Retention, RetryArguments, RunCommandArguments, ScanArguments, Source, Status, TaskStream,
-    add_url_checks, compile_file,
+    ResultsArguments, Retention, RetryArguments, RunCommandArguments, ScanArguments, Source, SourceList, Status,
+    TaskStream, add_url_checks, compile_file,
 };
 use pyo3::exceptions::PyTypeError;
 use pyo3::{PyErr, PyResult};
@@ -26,7 +26,7 @@ pub(crate) enum Command {
         program: PathBuf,
     },
     Import {
-        file: PathBuf,
+        paths: Vec<PathBuf>,
         #[command(flatten)]
         arguments: Box<ImportArguments>,
     },
@@ -117,10 +117,11 @@ impl Command {
         let client = connection.get_client();
         match self {
             Self::Check { program } => Ok(tokio::task::block_in_place(|| compile_file(&program)).map(drop)?),
-            Self::Import { file, arguments } => {
-                let source = rows.map_or_else(|| Source::open(&file), Ok)?.with_end_check(output.create_end_check());
+            Self::Import { paths, arguments } => {
+                let sources = rows.map_or_else(|| SourceList::open(&paths), |rows| Ok(rows.into()))?;
+                let sources = sources.with_end_check(output.create_end_check());
                 output
-                    .send_summary(client.await?.import_records(source, &arguments.into_options(), progress).await?)
+                    .send_summary(client.await?.import_records(sources, &arguments.into_options(), progress).await?)
                     .await
             }
             Self::Export(arguments) => {

@@ -23,7 +23,7 @@ pub(crate) async fn execute(
     let (client, plan) = arguments.plan_run(rows, connection.get_client()).await?;
     let mut sink = output.open_sink(arguments.output.as_deref())?;
     if let RowSink::File(file) = &sink {
-        arguments.inputs.iter().chain([&arguments.program]).try_for_each(|path| file.refuse_to_overwrite(path))?;
+        arguments.iter_read_paths().try_for_each(|path| file.refuse_to_overwrite(path))?;
     }
     if arguments.run.dry_run {
         let (mut batches, mut counts) = (client.start_dry_run(&plan.definition, plan.inputs)?, ResultCounts::default());

@@ -98,8 +98,8 @@ class Client:
 
     def import_records(self, records: Rows, **options: Unpack[ImportOptions]) -> dict[str, Any]:
         """Store `records`, and return the counts of `meshvm import --json`, such as `record_count`."""
-        path, rows = _split_path_and_rows(records)
-        return self._start_call("import", path, options=options, rows=rows).read_summary()
+        paths, rows = _split_paths_and_rows(records)
+        return self._start_call("import", *paths, options=options, rows=rows).read_summary()
 
     def export_records(self, **options: Unpack[ExportOptions]) -> Stream[Record]:
         """Stream the records of the cluster as of one instant."""
@@ -200,8 +200,8 @@ class Client:
         if isinstance(inputs, Partitions):
             options = dict(**options, partitions=inputs.prefix)
         elif inputs is not None:
-            path, rows = _split_path_and_rows(inputs)
-            options = dict(**options, inputs=path)
+            paths, rows = _split_paths_and_rows(inputs)
+            options = dict(**options, inputs=paths)
         return self._start_call("run", program, options={**modes, **options}, rows=rows)
 
     def _start_call(
@@ -344,9 +344,12 @@ class Job:
         self.client._start_call("delete-job", self.id).read_summary()
 
 
-def _split_path_and_rows(rows: Rows) -> tuple[FilePath, object]:
+def _split_paths_and_rows(rows: Rows) -> tuple[list[str], object]:
     """Rows in memory take the role of the command line's standard input."""
-    return (rows, None) if isinstance(rows, str | os.PathLike) else ("-", unpack_series(rows))
+    items: Any = [rows] if isinstance(rows, str | os.PathLike) else rows
+    if isinstance(items, list | tuple | set) and items and all(isinstance(item, str | os.PathLike) for item in items):
+        return [os.fspath(path) for path in items], None
+    return ["-"], unpack_series(rows)
 
 
 def _is_return_value_discarded(caller: FrameType) -> bool:

@@ -80,6 +80,7 @@ class ListOptions(JobFilterOptions, total=False):
 
 class DefinitionOptions(TypedDict, total=False):
     parameters: Any
+    parameters_file: FilePath | None
     gas: int | None
     max_hops: int | None
     max_attempts: int | None
@@ -107,6 +108,7 @@ class ProgramOptions(FileOptions, DefinitionOptions, total=False):
 class LaunchOptions(ProgramOptions, total=False):
     job_id: str | None
     new_job: bool
+    add_programs: bool
     rate: int | None
 
 

@@ -3,7 +3,7 @@
 import json
 import os
 import sys
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from typing import Any, Protocol
@@ -19,7 +19,7 @@ class Table(Protocol):
 
 
 FilePath = str | os.PathLike[str]
-Rows = FilePath | Table | Iterable[Mapping[str, Any]]
+Rows = FilePath | Sequence[FilePath] | Table | Iterable[Mapping[str, Any]]
 
 # The cell of a row that lacks the column.
 _ABSENT = object()

@@ -16,7 +16,8 @@ pub use self::run::RunArguments;
 use crate::jobs::partitions::PartitionLister;
 use crate::jobs::program_file::read_program;
 use crate::{
-    Client, ClientError, CsvOptions, FileArguments, Inputs, Result, RunPlan, Source, TaskStream, parse_variant,
+    Client, ClientError, CsvOptions, FileArguments, Inputs, Result, RunPlan, Source, SourceList, TaskStream,
+    parse_variant,
 };
 
 const INPUT_OPTIONS: [&str; 4] = ["inputs", "input", "partitions", "inputs_from"];
@@ -25,11 +26,11 @@ const INPUT_OPTIONS: [&str; 4] = ["inputs", "input", "partitions", "inputs_from"
 #[command(group = ArgGroup::new("source").args(INPUT_OPTIONS))]
 #[command(group = ArgGroup::new("selection").args(INPUT_OPTIONS).arg("retry_failed").multiple(true).required(true))]
 pub struct RunCommandArguments {
-    #[arg(value_name = "PROGRAM.py")]
-    pub program: PathBuf,
-    /// The inputs as JSON Lines, CSV or Parquet; - is standard input
-    #[arg(long, conflicts_with = "id", value_name = "FILE")]
-    pub inputs: Option<PathBuf>,
+    #[arg(value_name = "PROGRAM.py", required_unless_present = "inputs")]
+    program: Option<PathBuf>,
+    /// The inputs as JSON Lines, CSV or Parquet: files or directories, read in name order; - is standard input
+    #[arg(long, conflicts_with = "id", value_name = "PATH", num_args = 1..)]
+    inputs: Vec<PathBuf>,
     /// The column with the program id [default: id]
     #[arg(long, value_name = "COLUMN")]
     pub id_column: Option<String>,
@@ -46,17 +47,35 @@ pub struct RunCommandArguments {
 }
 
 impl RunCommandArguments {
-    /// Compiles the program, then reads the inputs while `connect` runs. `rows` replaces the file of `--inputs`.
+    /// Returns the paths of the program and of the inputs. `--inputs` also takes a program that follows its paths.
+    fn split_paths(&self) -> Result<(&PathBuf, &[PathBuf])> {
+        match (&self.program, &self.inputs[..]) {
+            (Some(program), inputs) | (None, [inputs @ .., program])
+                if self.program.is_some() || !inputs.is_empty() =>
+            {
+                Ok((program, inputs))
+            }
+            _ => Err(ClientError::InvalidArgument("the argument PROGRAM.py is required".to_owned())),
+        }
+    }
+
+    /// Yields the files and directories that the run reads.
+    pub fn iter_read_paths(&self) -> impl Iterator<Item = &PathBuf> {
+        self.inputs.iter().chain(&self.program).chain(&self.run.definition.parameters_file)
+    }
+
+    /// Compiles the program, then reads the inputs while `connect` runs. `rows` replaces the files of `--inputs`.
     pub async fn plan_run<E: From<ClientError>>(
         &self,
         rows: Option<Source>,
         connect: impl Future<Output = Result<Client, E>>,
     ) -> Result<(Client, RunPlan), E> {
+        let (program, input_paths) = self.split_paths()?;
         let (definition, source) =
-            self.run.definition.compile_job(read_program(&self.program)?, Some(self.program.clone())).await?;
+            self.run.definition.compile_job(read_program(program)?, Some(program.clone())).await?;
         let (options, connection) = (self.run.create_options(source), SetOnce::new());
         let read_inputs = async {
-            let inputs = Box::pin(self.read_inputs(rows, &connection)).await;
+            let inputs = Box::pin(self.read_inputs(rows, input_paths, &connection)).await;
             inputs.map_err(|error| ClientError::InvalidArgument(format!("{error}\nNo program was launched.")).into())
         };
         let connect = async { connect.await.inspect(|client| drop(connection.set(client.clone()))) };
@@ -73,14 +92,17 @@ impl RunCommandArguments {
         Ok((client, RunPlan { definition, inputs, options }))
     }
 
-    async fn read_inputs(&self, source: Option<Source>, client: &SetOnce<Client>) -> Result<Inputs> {
-        let source = source.map(Ok).or_else(|| self.inputs.as_deref().map(Source::open)).transpose()?;
+    async fn read_inputs(&self, rows: Option<Source>, paths: &[PathBuf], client: &SetOnce<Client>) -> Result<Inputs> {
+        let sources = rows
+            .map(|rows| Ok(rows.into()))
+            .or_else(|| (!paths.is_empty()).then(|| SourceList::open(paths)))
+            .transpose()?;
         let columns = CsvOptions {
             id_column: self.id_column.clone(),
             id_template: self.id_template.clone(),
             ..Default::default()
         };
-        self.run.read_inputs(source, &self.file_arguments.clone().into_options(columns), client).await
+        self.run.read_inputs(sources, &self.file_arguments.clone().into_options(columns), client).await
     }
 }
 

@@ -5,7 +5,9 @@ use std::num::NonZeroU32;
 use meshvm_protocol::JobSource;
 use tokio::sync::SetOnce;
 
-use crate::{Client, ClientError, DefinitionArguments, FileOptions, Inputs, Result, RetryOptions, RunOptions, Source};
+use crate::{
+    Client, ClientError, DefinitionArguments, FileOptions, Inputs, Result, RetryOptions, RunOptions, SourceList,
+};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct RunArguments {
@@ -30,6 +32,9 @@ pub struct RunArguments {
     /// Start a new job although a running or interrupted one has some of the same inputs, which then run again
     #[arg(long, conflicts_with_all = ["job_id", "retry_failed", "dry_run"])]
     new_job: bool,
+    /// Add the new ids of a table to a job whose ids may come from the same rows, as after an upgrade
+    #[arg(long, conflicts_with_all = ["new_job", "dry_run"])]
+    add_programs: bool,
     /// Launch only the inputs whose programs did not complete in this job [default inputs: the stored ones]
     #[arg(long, value_name = "JOB_ID")]
     retry_failed: Option<String>,
@@ -55,6 +60,7 @@ impl RunArguments {
         RunOptions {
             job_id: self.job_id.clone(),
             is_new_job: self.new_job,
+            may_add_programs: self.add_programs,
             source: Some(source),
             allows_empty: self.allow_empty,
             input_job: self.inputs_from.clone(),
@@ -65,15 +71,15 @@ impl RunArguments {
         }
     }
 
-    /// Returns the inputs of `source` or of the options. Only those that come from a job wait for `client`.
+    /// Returns the inputs of `sources` or of the options. Only those that come from a job wait for `client`.
     pub(crate) async fn read_inputs(
         &self,
-        source: Option<Source>,
+        sources: Option<SourceList>,
         file_options: &FileOptions,
         client: &SetOnce<Client>,
     ) -> Result<Inputs> {
-        match (source, &self.input, &self.partitions, &self.inputs_from) {
-            (Some(source), None, None, None) => Inputs::read(source, file_options).await,
+        match (sources, &self.input, &self.partitions, &self.inputs_from) {
+            (Some(sources), None, None, None) => Inputs::read(sources, file_options).await,
             (None, Some(json), None, None) => Inputs::from_single(self.id.clone(), json),
             (None, None, Some(prefix), None) => Ok(Inputs::from_partitions(prefix)),
             (None, None, None, Some(job_id)) => client.wait().await.read_result_inputs(job_id, self.allow_empty).await,

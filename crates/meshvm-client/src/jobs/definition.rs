@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use meshvm_protocol::{Budget, JobDefinition, JobSource, Placement};
 use tokio::sync::Semaphore;
 
-use crate::jobs::program_file::{compile_source, normalize_parameters};
+use crate::jobs::program_file::{compile_source, normalize_parameters, read_parameters};
 use crate::task_stream::run_blocking;
 use crate::{Result, parse_variant};
 
@@ -21,6 +21,9 @@ pub struct DefinitionArguments {
     /// The value that get_parameters() returns in every program of the job
     #[arg(long, value_name = "JSON", allow_negative_numbers = true)]
     pub parameters: Option<String>,
+    /// Reads --parameters from a file
+    #[arg(long, value_name = "FILE", conflicts_with = "parameters")]
+    pub parameters_file: Option<PathBuf>,
     #[arg(long, value_name = "N", help = format!("The gas budget of each program [default: {}]", Budget::default().gas))]
     pub gas: Option<u64>,
     #[arg(long, value_name = "N", help = format!("The hop budget of each program [default: {}]", Budget::default().hops))]
@@ -40,8 +43,12 @@ impl DefinitionArguments {
         mut source: JobSource,
         path: Option<PathBuf>,
     ) -> Result<(JobDefinition, JobSource)> {
-        let arguments = self.clone();
-        let texts = source.modules.values().chain([&source.source]).chain(&self.parameters).chain(&source.parameters);
+        let mut arguments = self.clone();
+        if let Some(path) = self.parameters_file.clone() {
+            arguments.parameters = Some(run_blocking(move || read_parameters(&path)).await?);
+        }
+        let texts =
+            source.modules.values().chain([&source.source]).chain(&arguments.parameters).chain(&source.parameters);
         let is_small = texts.map(String::len).sum::<usize>() <= SMALL_PROGRAM_BYTES_MAX;
         let compilers = if is_small { &SMALL_PROGRAM_COMPILERS } else { &LARGE_PROGRAM_COMPILERS };
         let permit = meshvm_formats::wait_for_threads(compilers.acquire()).await;
@@ -56,6 +63,10 @@ impl DefinitionArguments {
             Ok((arguments.apply_to(defaults), source))
         })
         .await
+    }
+
+    pub(crate) fn has_parameters(&self) -> bool {
+        self.parameters.is_some() || self.parameters_file.is_some()
     }
 
     pub(crate) fn apply_to(&self, base: JobDefinition) -> JobDefinition {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use indexmap::IndexSet;
-use meshvm_formats::{FileOptions, JsonLinesFile, RowShape, Source, THREAD_COUNT_MAX, check_length};
+use meshvm_formats::{FileOptions, JsonLinesFile, RowShape, SourceList, THREAD_COUNT_MAX, check_length};
 use meshvm_protocol::{INPUT_BYTES_MAX, JobNumber, JobRecord, Launch, NAME_BYTES_MAX, RequestError, SubmissionKey};
 use rustc_hash::FxBuildHasher;
 use tokio::sync::mpsc;
@@ -28,6 +28,7 @@ const INPUT_SHAPE: RowShape<1> = RowShape {
     needs_payload: true,
 };
 
+const TYPE_CAUSE_COUNT_MAX: usize = 20;
 const SPOOLED_CHUNK_BYTES: usize = 16 << 10;
 
 /// In the order of the inputs.
@@ -59,11 +60,8 @@ enum Storage {
     /// At the homes of this job.
     /// With the name of that job.
     Retained(JobNumber, String),
-    /// Read a second time for launching. `chunk_hashes` exposes a change in between.
-    File {
-        file: JsonLinesFile,
-        chunk_hashes: Vec<u128>,
-    },
+    /// Read a second time for launching. The hashes of a file's chunks expose a change in between.
+    Files(Vec<(JsonLinesFile, Vec<u128>)>),
 }
 
 /// Returns for each of `names` a launch whose id is NAME and whose input is `{"partition": NAME}`.
@@ -87,31 +85,38 @@ impl Inputs {
         }
     }
 
-    /// Checks every row of `source` in one parallel pass, keeping only the ids in memory. Standard input, CSV and
-    /// other encodings than UTF-8 are first converted into a temporary file.
-    pub async fn read(source: Source, options: &FileOptions) -> Result<Self> {
-        let started_at = Instant::now();
-        let file = source.into_json_lines(options, INPUT_SHAPE).await?.into_file().await?;
-        let shape = RowShape { needs_payload: false, ..INPUT_SHAPE };
-        let mut chunks = file.to_lines().parse_rows(shape, THREAD_COUNT_MAX, |[id], _| id, |rows| rows);
+    /// Checks every row of `sources` in one parallel pass, keeping only the ids in memory. All but a single file of UTF-8
+    /// JSON Lines are first converted into a temporary file.
+    pub async fn read(sources: impl Into<SourceList>, options: &FileOptions) -> Result<Self> {
+        let (sources, started_at) = (sources.into(), Instant::now());
+        let spool =
+            (sources.len() > 1).then(tempfile::tempfile).transpose().map_err(convert_spool_error)?.map(Arc::new);
         let (mut ids, mut line_numbers) = (IdSet::default(), Vec::new());
-        let mut chunk_hashes = Vec::new();
-        while let Some(chunk) = chunks.next().await? {
-            chunk_hashes.push(chunk.hash);
-            for (line_index, id) in chunk.output {
-                let line_number = chunk.first_line_number + line_index;
-                match ids.insert_full(id) {
-                    (_, true) => line_numbers.push(line_number),
-                    (index, false) => {
+        // For each file, the index of its first id.
+        let (mut files, mut first_indexes) = (Vec::<(JsonLinesFile, _)>::new(), Vec::new());
+        for source in sources {
+            let file = source?.into_json_lines(options, INPUT_SHAPE).await?.into_file(spool.clone()).await?;
+            let shape = RowShape { needs_payload: false, ..INPUT_SHAPE };
+            let mut chunks = file.to_lines().parse_rows(shape, THREAD_COUNT_MAX, |[id], _| id, |rows| rows);
+            let mut chunk_hashes = Vec::new();
+            first_indexes.push(ids.len());
+            while let Some(chunk) = chunks.next().await? {
+                chunk_hashes.push(chunk.hash);
+                for (line_index, id) in chunk.output {
+                    let line_number = chunk.first_line_number + line_index;
+                    if let (index, false) = ids.insert_full(id) {
+                        let earlier_file = files.get(first_indexes.partition_point(|&first| first <= index) - 1);
+                        let suffix = earlier_file.map(|(file, _)| format!(" of {}", file.name)).unwrap_or_default();
                         let message =
-                            format!("the id {:?} is already used on line {}", ids[index], line_numbers[index]);
+                            format!("the id {:?} is already used on line {}{suffix}", ids[index], line_numbers[index]);
                         return Err(ClientError::InvalidLine { file_name: file.name, line_number, message });
                     }
+                    line_numbers.push(line_number);
                 }
             }
+            files.push((file, chunk_hashes));
         }
-        let storage = Storage::File { file, chunk_hashes };
-        Ok(Self { read_duration: started_at.elapsed(), ..Self::new(ids, storage) })
+        Ok(Self { read_duration: started_at.elapsed(), ..Self::new(ids, Storage::Files(files)) })
     }
 
     /// Takes pairs of a program id and an input as JSON text.
@@ -215,16 +220,27 @@ impl Inputs {
         )
     }
 
+    fn iter_files(&self) -> impl Iterator<Item = &JsonLinesFile> {
+        let files = if let Storage::Files(files) = &self.storage { &files[..] } else { &[] };
+        files.iter().map(|(file, _)| file)
+    }
+
     pub(crate) fn is_table(&self) -> bool {
-        matches!(&self.storage, Storage::File { file, .. } if file.is_table)
+        self.iter_files().any(|file| file.is_table)
+    }
+
+    /// Whether ids have decimals whose number of fraction digits is that of their column.
+    pub(crate) fn has_scaled_ids(&self) -> bool {
+        self.iter_files().any(|file| file.has_scaled_names)
     }
 
     /// Describes the cells that decided the inferred types of other cells.
     pub(crate) fn get_type_causes(&self) -> Arc<[String]> {
-        match &self.storage {
-            Storage::File { file, .. } => file.type_causes[..].into(),
-            _ => Arc::default(),
-        }
+        let has_several_files = self.iter_files().nth(1).is_some();
+        let causes = self.iter_files().flat_map(|file| file.type_causes.iter().map(move |cause| (&file.name, cause)));
+        let describe =
+            |(name, cause): (_, &String)| if has_several_files { format!("in {name}, {cause}") } else { cause.clone() };
+        causes.take(if has_several_files { TYPE_CAUSE_COUNT_MAX } else { usize::MAX }).map(describe).collect()
     }
 
     /// Encodes and compresses the inputs in parallel, a bounded distance ahead of the consumer. Partitions are
@@ -261,24 +277,9 @@ impl Inputs {
                     Ok(())
                 });
             }
-            Storage::File { file, chunk_hashes } => stream.spawn(async move {
-                let mut chunks = file.to_lines().parse_rows(
-                    INPUT_SHAPE,
-                    THREAD_COUNT_MAX,
-                    move |[id], input| (!self.is_selection || self.ids.contains(&id)).then(|| Launch::new(id, input)),
-                    |rows| rows.into_iter().filter_map(|(_, launch)| launch).collect(),
-                );
-                for expected_hash in chunk_hashes {
-                    let Some(chunk) = chunks.next().await?.filter(|chunk| chunk.hash == expected_hash) else {
-                        let message = "the file changed while its programs were being launched".to_owned();
-                        return Err(ClientError::InvalidFile { file_name: file.name, message });
-                    };
-                    if sender.send(chunk.output).await.is_err() {
-                        break;
-                    }
-                }
-                Ok(())
-            }),
+            Storage::Files(files) => {
+                stream.spawn(send_file_launches(files, self.is_selection.then_some(self.ids), sender))
+            }
         }
         stream
     }
@@ -294,6 +295,34 @@ fn insert_id(ids: &mut IdSet, id: String) -> Result<()> {
 
 fn convert_spool_error(cause: io::Error) -> ClientError {
     ClientError::Read { file_name: "the inputs through a temporary file".to_owned(), cause }
+}
+
+async fn send_file_launches(
+    files: Vec<(JsonLinesFile, Vec<u128>)>,
+    selected_ids: Option<Arc<IdSet>>,
+    output: mpsc::Sender<Vec<Launch>>,
+) -> Result<()> {
+    for (file, chunk_hashes) in files {
+        let selected_ids = selected_ids.clone();
+        let mut chunks = file.to_lines().parse_rows(
+            INPUT_SHAPE,
+            THREAD_COUNT_MAX,
+            move |[id], input| {
+                selected_ids.as_ref().is_none_or(|ids| ids.contains(&id)).then(|| Launch::new(id, input))
+            },
+            |rows| rows.into_iter().filter_map(|(_, launch)| launch).collect(),
+        );
+        for expected_hash in chunk_hashes {
+            let Some(chunk) = chunks.next().await?.filter(|chunk| chunk.hash == expected_hash) else {
+                let message = "the file changed while its programs were being launched".to_owned();
+                return Err(ClientError::InvalidFile { file_name: file.name, message });
+            };
+            if output.send(chunk.output).await.is_err() {
+                return Ok(());
+            }
+        }
+    }
+    Ok(())
 }
 
 async fn send_spooled_launches(

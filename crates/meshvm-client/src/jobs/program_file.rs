@@ -1,5 +1,7 @@
 //! Reading and compiling the source of a program.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 
 use meshvm_compiler::{compile_with_parameters, read_modules, read_source};
@@ -9,6 +11,8 @@ use crate::{ClientError, Result};
 
 /// Every launch batch carries the module, and so the parameters.
 const PARAMETERS_BYTES_MAX: usize = 512 << 10;
+/// Leaves room for indentation.
+const PARAMETERS_FILE_BYTES_MAX: usize = 32 * PARAMETERS_BYTES_MAX;
 /// The name of a main file that was submitted without one.
 pub const DEFAULT_FILE_NAME: &str = "__main__.py";
 
@@ -36,6 +40,22 @@ pub(crate) fn compile_source(source: &JobSource, path: Option<&Path>) -> Result<
             ClientError::Compile { message: rendered.strip_prefix("error: ").unwrap_or(&rendered).to_owned(), errors }
         },
     )
+}
+
+/// Returns the text of a file of parameters, which is UTF-8 or has a byte order mark.
+pub(crate) fn read_parameters(path: &Path) -> Result<String> {
+    let (file_name, mut bytes) = (path.display().to_string(), Vec::new());
+    let outcome =
+        File::open(path).and_then(|file| file.take(PARAMETERS_FILE_BYTES_MAX as u64 + 1).read_to_end(&mut bytes));
+    outcome.map_err(|cause| ClientError::Read { file_name: file_name.clone(), cause })?;
+    let message = match encoding_rs::UTF_8.decode(&bytes) {
+        _ if bytes.len() > PARAMETERS_FILE_BYTES_MAX => {
+            format!("the parameters exceed the limit of {PARAMETERS_BYTES_MAX} bytes")
+        }
+        (text, _, false) => return Ok(text.into_owned()),
+        (.., true) => "the text is not valid UTF-8".to_owned(),
+    };
+    Err(ClientError::InvalidFile { file_name, message })
 }
 
 /// Validates the JSON text of a job's parameters, and returns it in a form that does not depend on its whitespace.

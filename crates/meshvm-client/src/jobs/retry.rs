@@ -455,7 +455,7 @@ impl Client {
         request: &JobRetry,
     ) -> Result<(JobDefinition, Option<JobSource>)> {
         let (mut definition, mut source) = (stored.clone(), self.find_source(base.number).await?);
-        if request.source.is_some() || request.definition.parameters.is_some() {
+        if request.source.is_some() || request.definition.has_parameters() {
             let parameters = source.as_ref().and_then(|source| source.parameters.clone());
             let files =
                 request.source.clone().or(source).ok_or_else(|| ClientError::SourceNotFound(base.name.clone()))?;

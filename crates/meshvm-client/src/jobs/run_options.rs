@@ -24,6 +24,8 @@ pub struct RunOptions {
     pub job_id: Option<String>,
     /// Creates a job although another one shares program ids with the run.
     pub is_new_job: bool,
+    /// Says that the new ids of a table are new rows, although the job may have the same rows under other ids.
+    pub may_add_programs: bool,
     /// Stored with a new job. By its file name, a job is recognized after the program was edited.
     pub source: Option<JobSource>,
     /// Stored with a new job.

@@ -83,7 +83,7 @@ pub(super) fn convert_batches(
     let refuse = move |message| FormatError::InvalidFile { file_name: name.clone(), message };
     // A range index is no name column: after a sort in Arrow, it would give each row the key of another.
     layout
-        .locate_columns(&Vec::from_iter(batches.schema().fields().iter().map(|field| field.name())))
+        .locate_columns(&layout.append_path_titles(batches.schema().fields().iter().map(|field| field.name())))
         .map_err(&refuse)?;
     let mut batches = append_range_levels(batches, row_count).map_err(|error| refuse(error.to_string()))?;
     let columns: Arc<[Column]> = select_columns(&batches.schema(), &layout).map_err(&refuse)?.into();
@@ -91,8 +91,11 @@ pub(super) fn convert_batches(
     layout.decimal_titles = list_titles(&columns, "decimal", DataType::is_decimal);
     layout.float32_titles = list_titles(&columns, "float32", |data_type| *data_type == DataType::Float32);
     check_mixed_decimals(&columns, &layout).map_err(&refuse)?;
+    let has_scaled_names = columns
+        .iter()
+        .any(|column| layout.is_name_column(column.field.name()) && get_value_type(&column.field).is_decimal());
     let shadowed_levels = list_shadowed_levels(&batches.schema());
-    let has_options = layout.is_explicit || layout.converts_values();
+    let has_options = layout.is_explicit || layout.converts_values() || !layout.path_columns.is_empty();
     let (name, mut rest, mut line_number) = (file_name.clone(), Some(RecordBatch::new_empty(batches.schema())), 1);
     let blocks = std::iter::from_fn(move || -> Option<Block> {
         let mut batch = rest.take()?;
@@ -122,14 +125,18 @@ pub(super) fn convert_batches(
     });
     let mut lines = JsonLines::from_blocks(file_name, blocks);
     lines.is_table = true;
+    lines.has_scaled_names = has_scaled_names;
     Ok(lines.with_flat_layout((!layout.has_payload_column || has_options).then_some(layout)))
+}
+
+fn get_value_type(field: &FieldRef) -> &DataType {
+    if let DataType::Dictionary(_, value_type) = field.data_type() { value_type } else { field.data_type() }
 }
 
 /// Returns the titles of the `columns` whose values have a type for which `is_selected` holds.
 fn list_titles(columns: &[Column], cell_type: &str, is_selected: fn(&DataType) -> bool) -> Vec<String> {
-    let has_selected_type = |column: &&Column| match column.field.data_type() {
-        DataType::Dictionary(_, value_type) => is_selected(value_type),
-        data_type => is_selected(data_type) || has_cell_type(&column.field, cell_type) && !is_mixed(&column.field),
+    let has_selected_type = |Column { field, .. }: &&Column| {
+        is_selected(get_value_type(field)) || has_cell_type(field, cell_type) && !is_mixed(field)
     };
     columns.iter().filter(has_selected_type).map(|column| column.field.name().clone()).collect()
 }
@@ -157,9 +164,10 @@ fn check_mixed_decimals(columns: &[Column], layout: &RowLayout) -> Result<(), St
 /// Refuses a schema that no row could be converted from.
 fn select_columns(schema: &Schema, layout: &RowLayout) -> Result<Vec<Column>, String> {
     let titles: Vec<_> = schema.fields().iter().map(|field| field.name()).collect();
-    let name_indexes = layout.locate_columns(&titles)?.concat();
+    let known_titles = layout.append_path_titles(titles.iter().copied());
+    let name_indexes = layout.locate_columns(&known_titles)?.concat();
     let declared_indexes = layout.column_types.iter().map(|(name, _)| {
-        find_column(&titles, name)
+        find_column(&known_titles, name)
             .ok_or(format!("--column-type names the column {name:?}, which the table does not have"))
     });
     let declared_indexes: Vec<_> = declared_indexes.collect::<Result<_, _>>()?;

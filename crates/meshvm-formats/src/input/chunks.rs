@@ -1,7 +1,7 @@
 //! Parallel parsing of JSON Lines, in chunks of whole lines that are delivered in file order.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Seek, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -40,16 +40,29 @@ pub struct JsonLinesFile {
     pub name: String,
     /// The cells that decided the types of CSV columns whose other cells alone would have another type.
     pub type_causes: Vec<String>,
-    /// Whether the lines are converted from CSV or Arrow.
+    /// Whether the lines are flat, or converted from CSV or Arrow.
     pub is_table: bool,
+    /// Whether a name has a decimal, with as many fraction digits as the type of its column says.
+    pub has_scaled_names: bool,
     flat_layout: Option<Arc<RowLayout>>,
     file: Arc<File>,
+    /// The offset in `file` of the first line.
+    start: u64,
     length: u64,
 }
 
 impl JsonLinesFile {
-    pub(super) fn new(name: String, file: File, length: u64) -> Self {
-        Self { name, type_causes: Vec::new(), is_table: false, flat_layout: None, file: Arc::new(file), length }
+    pub(super) fn new(name: String, file: Arc<File>, length: u64) -> Self {
+        Self {
+            name,
+            type_causes: Vec::new(),
+            is_table: false,
+            has_scaled_names: false,
+            flat_layout: None,
+            file,
+            start: 0,
+            length,
+        }
     }
 
     pub fn to_lines(&self) -> JsonLines {
@@ -58,6 +71,7 @@ impl JsonLinesFile {
             flat_layout: self.flat_layout.clone(),
             type_causes: Vec::new(),
             is_table: false,
+            has_scaled_names: false,
             quota_share: None,
             cursor: Cursor::File { file: self.clone(), offset: 0 },
         }
@@ -70,7 +84,7 @@ impl JsonLinesFile {
         let mut extend_buffer = |start: usize, byte_count: usize| {
             let end = (start + byte_count).min((self.length - base).try_into().unwrap_or(usize::MAX));
             buffer.resize(buffer.len().max(end), 0);
-            self.file.read_exact_at(&mut buffer[start..end], base + start as u64)?;
+            self.file.read_exact_at(&mut buffer[start..end], self.start + base + start as u64)?;
             io::Result::Ok((end, memchr(b'\n', &buffer[start..end]).map(|index| start + index + 1)))
         };
         // The last byte of the range is left to the extension, whose first newline then ends the chunk.
@@ -92,6 +106,7 @@ pub struct JsonLines {
     name: String,
     pub(super) type_causes: Vec<String>,
     pub(super) is_table: bool,
+    pub(super) has_scaled_names: bool,
     /// Present if the fields of each line are columns.
     flat_layout: Option<Arc<RowLayout>>,
     pub(super) quota_share: Option<Arc<QuotaShare>>,
@@ -147,6 +162,7 @@ impl JsonLines {
             name,
             type_causes: Vec::new(),
             is_table: false,
+            has_scaled_names: false,
             flat_layout: None,
             quota_share: None,
             cursor: Cursor::Blocks(Box::new(blocks.fuse())),
@@ -154,28 +170,37 @@ impl JsonLines {
     }
 
     pub(super) fn with_flat_layout(self, flat_layout: Option<RowLayout>) -> Self {
-        Self { flat_layout: flat_layout.map(Arc::new), ..self }
+        Self { is_table: self.is_table || flat_layout.is_some(), flat_layout: flat_layout.map(Arc::new), ..self }
     }
 
-    /// Copies a stream into an unnamed temporary file.
-    pub async fn into_file(self) -> Result<JsonLinesFile> {
-        let Self { name, type_causes, is_table, flat_layout, cursor, .. } = self;
-        let blocks = match cursor {
-            Cursor::File { file, .. } => return Ok(JsonLinesFile { flat_layout, ..file }),
-            Cursor::Blocks(blocks) => blocks,
-        };
-        let spool = move || {
+    /// Appends a stream to `spool`, or else to an unnamed temporary file of its own. With `spool`, a file is copied too,
+    /// so that any number of files need one descriptor.
+    pub async fn into_file(self, spool: Option<Arc<File>>) -> Result<JsonLinesFile> {
+        let Self { name, type_causes, is_table, has_scaled_names, flat_layout, cursor, .. } = self;
+        if let (Cursor::File { file, .. }, None) = (&cursor, &spool) {
+            return Ok(JsonLinesFile { is_table, flat_layout, ..file.clone() });
+        }
+        let copy_lines = move || {
             let convert_error = |error| convert_spool_error(&name, error);
-            let (mut file, mut buffer, mut length) = (tempfile::tempfile().map_err(convert_error)?, Vec::new(), 0);
-            for write_block in blocks {
-                buffer.clear();
-                write_block(&mut buffer)?;
-                file.write_all(&buffer).map_err(convert_error)?;
-                length += buffer.len() as u64;
+            let mut spool = spool.map_or_else(|| tempfile::tempfile().map(Arc::new), Ok).map_err(convert_error)?;
+            let (start, mut buffer) = (spool.stream_position().map_err(convert_error)?, Vec::new());
+            match cursor {
+                Cursor::File { file: JsonLinesFile { mut file, start, length, .. }, .. } => {
+                    let position = file.seek(io::SeekFrom::Start(start));
+                    position.and_then(|_| io::copy(&mut (&*file).take(length), &mut &*spool)).map_err(convert_error)?;
+                }
+                Cursor::Blocks(blocks) => {
+                    for write_block in blocks {
+                        buffer.clear();
+                        write_block(&mut buffer)?;
+                        spool.write_all(&buffer).map_err(convert_error)?;
+                    }
+                }
             }
-            Ok(JsonLinesFile { type_causes, is_table, flat_layout, ..JsonLinesFile::new(name, file, length) })
+            let length = spool.stream_position().map_err(convert_error)? - start;
+            Ok(JsonLinesFile { name, type_causes, is_table, has_scaled_names, flat_layout, file: spool, start, length })
         };
-        spawn_conversion(|| run_on_parser_stack(spool)).await
+        spawn_conversion(|| run_on_parser_stack(copy_lines)).await
     }
 
     /// Starts threads that call `convert_row` with the names and the payload of each row, and `convert_chunk` with

@@ -8,7 +8,7 @@ use super::csv_delimiter::{DELIMITERS, choose_delimiter};
 use super::csv_numbers::is_digits;
 use super::csv_rows::{Row, RowBlock, RowError, RowParser, count_line_breaks, get_valid_lines, truncate_text};
 use super::rows::RowLayout;
-use super::template::{find_column, is_same_title};
+use super::template::{Template, find_column, is_same_title};
 use super::{CsvOptions, QuoteStyle};
 
 /// The header must end within this many bytes.
@@ -24,7 +24,7 @@ const TITLE_ROW_COUNT_MAX: usize = 20;
 pub(super) struct Header {
     pub(super) delimiter: u8,
     pub(super) titles: Vec<String>,
-    /// For each name of the layout, the indexes of its template's columns.
+    /// For each name of the layout, the indexes of its template's columns, except those that only the path has.
     pub(super) name_indexes: Vec<Vec<usize>>,
     /// The offset of the first data row in the text.
     pub(super) end_offset: usize,
@@ -34,6 +34,7 @@ pub(super) struct Header {
 
 impl Header {
     /// Returns the first row of `text` that has the columns of `layout` under any delimiter, or `options.columns`.
+    /// The row may lack the path columns.
     pub(super) fn find(text: &str, layout: &RowLayout, options: &CsvOptions) -> Result<Option<Self>, String> {
         let line_offsets = [0].into_iter().chain(text.match_indices(['\r', '\n']).map(|(index, _)| index + 1));
         if !options.columns.is_empty() {
@@ -103,7 +104,17 @@ impl Header {
     }
 
     fn new(delimiter: u8, titles: Vec<String>, end_offset: usize, layout: &RowLayout) -> Option<Self> {
-        let name_indexes = layout.locate_columns(&titles).ok().filter(|_| end_offset <= HEADER_SEARCH_BYTES)?;
+        let locate_columns = |(_, template): &(_, Template)| {
+            let is_in_path = |name: &str| layout.path_columns.iter().any(|column| column.is_shadowed_by(&[name]));
+            let columns = template.iter_columns().map(|name| (find_column(&titles, name), name));
+            columns.filter(|(index, name)| index.is_some() || !is_in_path(name)).map(|(index, _)| index).collect()
+        };
+        let name_indexes = layout
+            .names
+            .iter()
+            .map(locate_columns)
+            .collect::<Option<_>>()
+            .filter(|_| end_offset <= HEADER_SEARCH_BYTES)?;
         let title_count = titles.iter().filter(|title| !title.is_empty()).count();
         Some(Self { delimiter, titles, name_indexes, end_offset, title_count })
     }
@@ -136,11 +147,13 @@ impl Header {
                 );
             }
         }
-        if has_header_row && self.title_count > 1 && self.is_delimited_header(row) {
+        // The path may have all columns of the names.
+        let has_name_column = self.name_indexes.iter().any(|indexes| !indexes.is_empty());
+        if has_header_row && has_name_column && self.title_count > 1 && self.is_delimited_header(row) {
             return Err("the row is a second header with another delimiter; pass each file separately".to_owned());
         }
         let has_title = |&index: &usize| row.iter_cells().any(|cell| is_same_title(cell, &self.titles[index]));
-        if self.name_indexes.iter().flatten().all(has_title) {
+        if has_name_column && self.name_indexes.iter().flatten().all(has_title) {
             let is_title = |cell: &&str| !cell.is_empty() && find_column(&self.titles, cell).is_some();
             // A country code such as `ID` may resemble its title by chance.
             let has_key_titles = match self.name_indexes.concat()[..] {

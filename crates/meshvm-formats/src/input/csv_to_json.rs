@@ -50,6 +50,8 @@ struct Schema {
     /// By column index.
     declared_types: Vec<Option<ColumnType>>,
     payload_columns: Vec<Column>,
+    /// The JSON members that follow those of `payload_columns`.
+    path_members: Vec<u8>,
     /// `None` until there is a data row.
     row_lengths: Option<RangeInclusive<usize>>,
 }
@@ -77,7 +79,9 @@ impl CsvBlocks {
         options: CsvOptions,
     ) -> Result<Self> {
         if !options.columns.is_empty() {
-            layout.locate_columns(&options.columns).map_err(FormatError::InvalidArgument)?;
+            layout
+                .locate_columns(&layout.append_path_titles(options.columns.iter()))
+                .map_err(FormatError::InvalidArgument)?;
         }
         let mut sample = Vec::new();
         let (header, outcome) = loop {
@@ -113,6 +117,11 @@ impl CsvBlocks {
         };
         blocks.first_block = Some(blocks.create_block(lines, outcome)?);
         Ok(blocks)
+    }
+
+    /// Yields the name and type of each column that has a cell in the sample.
+    pub(super) fn iter_types(&self) -> impl Iterator<Item = (&str, ColumnType)> {
+        self.schema.payload_columns.iter().filter_map(|column| Some((&*column.name, column.format?.column_type)))
     }
 
     /// `read_outcome` is present if `lines` are the last.
@@ -171,10 +180,17 @@ impl Schema {
             names.push(name);
         }
         let mut declared_types = vec![None; titles.len()];
-        for (name, column_type) in &options.column_types {
+        let mut currencies = Vec::from_iter(titles.iter().map(|_| Currency::default()));
+        let known_titles = layout.append_path_titles(names.iter());
+        for ((name, column_type), currency) in options.column_types.iter().zip(&layout.currencies) {
             let message = format!("--column-type names the column {name:?}, which the header does not have");
-            declared_types[find_column(&names, name).ok_or_else(|| refuse(message))?] = Some(*column_type);
+            let index = find_column(&known_titles, name).ok_or_else(|| refuse(message))?;
+            if index < titles.len() {
+                (declared_types[index], currencies[index]) = (Some(*column_type), currency.clone());
+            }
         }
+        let path_members = layout.format_path_members(titles).map_err(refuse)?;
+        let layout = layout.bind_path_columns(titles).map_err(refuse)?;
         let mut payload_columns = Vec::new();
         for (index, name) in names.into_iter().enumerate() {
             let is_name_column = header.is_name_column(index);
@@ -190,14 +206,23 @@ impl Schema {
                     name,
                     json_prefix,
                     format,
-                    currency: Currency::default(),
+                    currency: currencies[index].clone(),
                     has_stored_text: false,
                     required_type: None,
                     sample,
                 });
             }
         }
-        Ok(Self { file_name, layout, options, header, declared_types, payload_columns, row_lengths: None })
+        Ok(Self {
+            file_name,
+            layout,
+            options,
+            header,
+            declared_types,
+            payload_columns,
+            path_members,
+            row_lengths: None,
+        })
     }
 
     /// Adds `block` to the sample, and returns the `type_causes`. Earlier rows are already stored, so a later block
@@ -334,6 +359,10 @@ impl Schema {
             } else {
                 self.convert_cell(column, cell, output)?;
             }
+        }
+        if !self.path_members.is_empty() {
+            output.extend_from_slice(separator);
+            output.extend_from_slice(&self.path_members);
         }
         output.extend_from_slice(b"}}");
         Ok(())

@@ -8,8 +8,10 @@ use meshvm_document::{DocumentError, Item, NIL, encode_json, read_item, read_map
 
 use super::csv_columns::{CellFormat, ColumnType, Currency, DecimalSeparator};
 use super::csv_rows::truncate_text;
+use super::path_columns::PathColumn;
 use super::rows::RowLayout;
 use super::template::find_column;
+use crate::write_member;
 
 fn trim_fraction(number: &str) -> &str {
     if number.contains('.') { number.trim_end_matches('0').trim_end_matches('.') } else { number }
@@ -39,7 +41,11 @@ impl RowLayout {
         names: &mut [String],
     ) -> Result<(), String> {
         let entries = read_map(document).and_then(Iterator::collect::<Result<(Vec<_>, Vec<_>), DocumentError>>);
-        let (titles, values) = entries.map_err(|error| error.to_string())?;
+        let (mut titles, mut values) = entries.map_err(|error| error.to_string())?;
+        for column in self.list_path_columns(&titles) {
+            titles.push(&column.title);
+            values.push(&column.document);
+        }
         let name_indexes = self.locate_columns(&titles)?;
         for (((field, template), indexes), name) in self.names.iter().zip(&name_indexes).zip(names) {
             template.render(name, |placeholder_index, name| {
@@ -76,6 +82,38 @@ impl RowLayout {
         }
         *document = payload;
         Ok(())
+    }
+
+    /// Returns the layout with the text of each path column that is not among `titles` in its templates, for CSV.
+    pub(super) fn bind_path_columns(&self, titles: &[String]) -> Result<Self, String> {
+        let mut layout = self.clone();
+        for PathColumn { title, document } in self.list_path_columns(titles) {
+            for (field, template) in &mut layout.names {
+                let describe = |problem| format!("the {field} column {title:?} is {problem}");
+                template.bind_column(title, |name| self.append_name(title, document, name).map_err(describe))?;
+            }
+        }
+        Ok(layout)
+    }
+
+    /// Returns the JSON members that the path adds to the payload of each CSV row with `titles`.
+    pub(super) fn format_path_members(&self, titles: &[String]) -> Result<Vec<u8>, String> {
+        let mut members = Vec::new();
+        for PathColumn { title, document } in self.list_path_columns(titles) {
+            let mut value = if self.is_null(title, document) { NIL } else { document }.to_vec();
+            for ((name, column_type), currency) in self.column_types.iter().zip(&self.currencies) {
+                if find_column(&[title], name).is_some() {
+                    value = Self::convert_value(&value, None, *column_type, self.decimal_separator, currency)
+                        .map_err(|problem| format!("in the column {name:?}, {problem}"))?;
+                }
+            }
+            if self.keeps_name_columns || !self.is_name_column(title) {
+                write_member(if members.is_empty() { b"" } else { b"," }, title, &mut members);
+                members.push(b':');
+                write_json(&value, &mut members).map_err(|error| error.to_string())?;
+            }
+        }
+        Ok(members)
     }
 
     /// A float or decimal matches a marker of equal value, unless that is a code such as `0000`.

@@ -21,8 +21,10 @@ mod parquet_cursor;
 mod parquet_footer;
 mod parquet_pages;
 mod parquet_reader;
+mod path_columns;
 mod quota;
 mod rows;
+mod source_list;
 mod spool_memory;
 mod template;
 mod text;
@@ -47,10 +49,13 @@ use self::csv_to_json::CsvBlocks;
 pub use self::non_finite::write_masked_record;
 pub use self::options::{CsvOptions, FileFormat, FileOptions, QuoteStyle};
 use self::parquet_reader::open_parquet;
+use self::path_columns::{PathColumn, parse_path_columns};
 use self::quota::QuotaShare;
 pub use self::quota::{BlockPermit, ReadQuota};
 use self::rows::RowLayout;
 pub use self::rows::{Field, RowShape, check_length};
+use self::source_list::SharedColumns;
+pub use self::source_list::SourceList;
 pub use self::spool_memory::map_spool_file;
 pub use self::template::Template;
 use self::text::{BYTE_ORDER_MARKS, StopSignal, TextReader};
@@ -86,6 +91,8 @@ pub struct Source {
     stop_signal: Option<StopSignal>,
     quota_share: Option<Arc<QuotaShare>>,
     has_known_length: bool,
+    path_columns: Vec<PathColumn>,
+    shared_columns: Arc<SharedColumns>,
 }
 
 enum Content {
@@ -98,7 +105,15 @@ enum Content {
 
 impl Source {
     fn new(name: &str, content: Content) -> Self {
-        Self { name: name.to_owned(), content, stop_signal: None, quota_share: None, has_known_length: false }
+        Self {
+            name: name.to_owned(),
+            content,
+            stop_signal: None,
+            quota_share: None,
+            has_known_length: false,
+            path_columns: Vec::new(),
+            shared_columns: Arc::default(),
+        }
     }
 
     /// Opens `path`, or standard input if it is `-`.
@@ -107,7 +122,8 @@ impl Source {
             return Ok(Self::from_reader("standard input", io::stdin()));
         }
         let name = path.display().to_string();
-        Self::from_file(&name, File::open(path).map_err(|error| convert_read_error(&name, error))?)
+        let file = File::open(path).map_err(|error| convert_read_error(&name, error))?;
+        Ok(Self { path_columns: parse_path_columns(path), ..Self::from_file(&name, file)? })
     }
 
     /// A regular file is read from its start.
@@ -122,6 +138,10 @@ impl Source {
 
     pub fn from_reader(name: &str, reader: impl Read + Send + 'static) -> Self {
         Self::new(name, Content::Stream(Box::new(reader)))
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
     }
 
     /// Reads a table like a Parquet file.
@@ -160,7 +180,9 @@ impl Source {
     }
 
     pub async fn into_json_lines<const N: usize>(self, options: &FileOptions, shape: RowShape<N>) -> Result<JsonLines> {
-        let layout = RowLayout::new(shape, &options.csv).map_err(FormatError::InvalidArgument)?;
+        let mut layout = RowLayout::new(shape, &options.csv).map_err(FormatError::InvalidArgument)?;
+        layout.path_columns.clone_from(&self.path_columns);
+        layout.currencies = self.shared_columns.currencies.get_or_init(|| layout.currencies).clone();
         let (options, quota_share) = (options.clone(), self.quota_share.clone());
         let mut lines = spawn_conversion(|| self.convert_content(options, layout)).await?;
         lines.quota_share = quota_share;
@@ -168,7 +190,7 @@ impl Source {
     }
 
     fn convert_content(self, options: FileOptions, layout: RowLayout) -> Result<JsonLines> {
-        let Self { name, content, stop_signal, quota_share, has_known_length } = self;
+        let Self { name, content, stop_signal, quota_share, has_known_length, shared_columns, .. } = self;
         let convert_error = |error| convert_read_error(&name, error);
         let refuse = |message| FormatError::InvalidFile { file_name: name.clone(), message };
         let (stream, file): (Stream, _) = match content {
@@ -213,7 +235,7 @@ impl Source {
                 });
             }
             (Some(FileFormat::JsonLines), Some((file, length))) if encoding.is_none() => {
-                return Ok(JsonLinesFile::new(name, file, length)
+                return Ok(JsonLinesFile::new(name, Arc::new(file), length)
                     .to_lines()
                     .with_flat_layout(layout.into_flat_layout().map_err(FormatError::InvalidArgument)?));
             }
@@ -227,6 +249,7 @@ impl Source {
         }
         reader.fills_next_block = has_known_length;
         let mut blocks = CsvBlocks::new(name.clone(), reader, layout, options.csv)?;
+        blocks.iter_types().for_each(|(column, column_type)| shared_columns.compare_type(column, column_type, &name));
         let type_causes = std::mem::take(&mut blocks.type_causes);
         let mut lines = JsonLines::from_blocks(name, blocks);
         (lines.type_causes, lines.is_table) = (type_causes, true);

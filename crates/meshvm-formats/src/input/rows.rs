@@ -7,6 +7,7 @@ use meshvm_document::{DocumentError, Item, encode_json_fields, encode_json_scala
 use super::csv_columns::Currency;
 use super::long_integers::quote_long_integers;
 use super::non_finite::{MASK_FIELD, restore_floats};
+use super::path_columns::PathColumn;
 use super::template::{Template, find_column};
 use super::{ColumnType, CsvOptions, DecimalSeparator};
 
@@ -53,6 +54,7 @@ pub(super) struct RowLayout {
     pub(super) decimal_titles: Vec<String>,
     /// The titles of the columns that this crate has widened from float32.
     pub(super) float32_titles: Vec<String>,
+    pub(super) path_columns: Vec<PathColumn>,
 }
 
 impl RowLayout {
@@ -79,6 +81,7 @@ impl RowLayout {
             decimal_separator: options.decimal_separator,
             decimal_titles: Vec::new(),
             float32_titles: Vec::new(),
+            path_columns: Vec::new(),
         })
     }
 
@@ -91,8 +94,27 @@ impl RowLayout {
         })
     }
 
+    /// Returns the path columns that a row or table with `titles` gets.
+    pub(super) fn list_path_columns(&self, titles: &[impl AsRef<str>]) -> Vec<&PathColumn> {
+        self.path_columns.iter().filter(|column| !column.is_shadowed_by(titles)).collect()
+    }
+
+    pub(super) fn append_path_titles<'a>(&'a self, titles: impl Iterator<Item = &'a String>) -> Vec<&'a str> {
+        let mut titles = Vec::from_iter(titles.map(String::as_str));
+        titles.extend(self.list_path_columns(&titles).into_iter().map(|column| column.title.as_str()));
+        titles
+    }
+
+    pub(super) fn is_name_column(&self, title: &str) -> bool {
+        let mut columns = self.names.iter().flat_map(|(_, template)| template.iter_columns());
+        columns.any(|name| find_column(&[title], name).is_some())
+    }
+
     /// Recognizes what `export` writes: the names, and one column that is the whole payload.
     pub(super) fn detect_payload_column(&mut self, titles: &[&str]) {
+        let path_titles = self.list_path_columns(titles).into_iter().map(|column| column.title.as_str());
+        let titles =
+            &Vec::from_iter(titles.iter().copied().chain(path_titles.filter(|title| self.is_name_column(title))));
         let name_indexes = self.locate_columns(titles).unwrap_or_default().concat();
         self.has_payload_column = !self.requires_dict_payload
             && titles.len() == self.names.len() + 1
@@ -107,9 +129,7 @@ impl RowLayout {
 
     /// Whether the column `title` is part of a name, or has a declared type that converts its text.
     fn reads_as_text(&self, title: &str) -> bool {
-        let name_columns = self.names.iter().flat_map(|(_, template)| template.iter_columns());
-        let declared_columns = self.column_types.iter().map(|(name, _)| name.as_str());
-        name_columns.chain(declared_columns).any(|name| find_column(&[title], name).is_some())
+        self.is_name_column(title) || self.column_types.iter().any(|(name, _)| find_column(&[title], name).is_some())
     }
 
     pub(super) fn converts_values(&self) -> bool {

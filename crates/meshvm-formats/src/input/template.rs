@@ -53,6 +53,20 @@ impl Template {
         self.iter_columns().map(|column| find_column(titles, column).ok_or(column)).collect()
     }
 
+    /// Replaces each placeholder of the column `title` with the text that `append_cell` writes.
+    pub(super) fn bind_column(
+        &mut self,
+        title: &str,
+        append_cell: impl Fn(&mut String) -> Result<(), String>,
+    ) -> Result<(), String> {
+        while let Some(index) = self.placeholders.iter().position(|(_, name)| find_column(&[title], name).is_some()) {
+            let (mut text, _) = self.placeholders.remove(index);
+            append_cell(&mut text)?;
+            self.placeholders.get_mut(index).map_or(&mut self.suffix, |(prefix, _)| prefix).insert_str(0, &text);
+        }
+        Ok(())
+    }
+
     /// Replaces `output`. `append_cell` gets the index of each placeholder.
     pub(super) fn render(
         &self,

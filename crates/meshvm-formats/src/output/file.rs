@@ -107,7 +107,12 @@ impl OutputFile {
         self.is_terminal
     }
 
+    /// `input_path` is a file, or a directory whose files a repeat of the command would read.
     pub fn refuse_to_overwrite(&self, input_path: &Path) -> io::Result<()> {
+        let directory = input_path.canonicalize().ok().filter(|path| path.is_dir());
+        if directory.zip(self.replaced_path.as_ref()).is_some_and(|(directory, path)| path.starts_with(directory)) {
+            return Err(io::Error::other(format!("the output would become an input in {}", input_path.display())));
+        }
         let output = self.replaced_path.as_ref().map_or_else(|| self.file.metadata(), |path| path.metadata());
         if output.is_ok_and(|output| output.is_file() && is_same_file(input_path, &output)) {
             return Err(io::Error::other(format!("the output would overwrite {}", input_path.display())));

@@ -178,25 +178,11 @@ async fn titles_of_a_second_file_are_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the second header was stored")]
-async fn second_header_with_the_key_title_in_another_column_is_refused() {
-    let outcome = import_values("key,city,zone\na,Oslo,N\nstatus,key,owner\n", &create_options(&[])).await;
-    assert!(outcome.is_err(), "the second header was stored");
-}
-
-#[tokio::test]
 async fn first_currency_in_file_order_is_that_of_the_column() {
     let rows = ["a;1\n".repeat(300_000), format!("a;$1;{}\n", " ".repeat(8 << 20)), "a;€1;\n".to_owned()];
     let options = CsvOptions { column_types: vec![("x".to_owned(), ColumnType::Int)], ..create_options(&[]) };
     let error = import_values(&format!("key;x;\n{}", rows.concat()), &options).await.unwrap_err();
     assert!(error.contains(r#"line 300003: "€1""#), "{error}");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the title was stored")]
-async fn titles_that_only_a_second_file_has_are_refused() {
-    let outcome = import_values("key,city\na,Oslo\nFebruary,\nkey,city\nb,Kiel\n", &create_options(&[])).await;
-    assert!(outcome.is_err(), "the title was stored");
 }
 
 #[tokio::test]

@@ -6,4 +6,5 @@ mod json_files;
 mod outputs;
 mod records;
 mod shapes;
+mod source_lists;
 mod tables;

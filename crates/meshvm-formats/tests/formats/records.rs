@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meshvm_formats::{FileOptions, RowShape, Source, THREAD_COUNT_MAX, write_member};
+use meshvm_formats::{FileOptions, RowShape, Source, SourceList, THREAD_COUNT_MAX, write_member};
 
 const RECORD_SHAPE: RowShape<2> = RowShape {
     names: [("partition", 256), ("key", 1024)],
@@ -22,13 +22,15 @@ fn format_record(names: [String; 2], value: &[u8]) -> ([String; 2], String) {
 }
 
 /// Returns the records before the first error as JSON lines in key order, and that error.
-pub(crate) async fn read_records(source: Source, options: &FileOptions) -> (String, Option<String>) {
+pub(crate) async fn read_records(sources: impl Into<SourceList>, options: &FileOptions) -> (String, Option<String>) {
     let mut records = BTreeMap::new();
     let outcome: meshvm_formats::Result<()> = async {
-        let lines = source.into_json_lines(options, RECORD_SHAPE).await?;
-        let mut chunks = lines.parse_rows(RECORD_SHAPE, THREAD_COUNT_MAX, format_record, |rows| rows);
-        while let Some(chunk) = chunks.next().await? {
-            records.extend(chunk.output.into_iter().map(|(_, record)| record));
+        for source in sources.into() {
+            let lines = source?.into_json_lines(options, RECORD_SHAPE).await?;
+            let mut chunks = lines.parse_rows(RECORD_SHAPE, THREAD_COUNT_MAX, format_record, |rows| rows);
+            while let Some(chunk) = chunks.next().await? {
+                records.extend(chunk.output.into_iter().map(|(_, record)| record));
+            }
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Args;
-use meshvm_client::{ClientError, ImportArguments, ImportProgress, ImportSummary, Source};
+use meshvm_client::{ClientError, ImportArguments, ImportProgress, ImportSummary, SourceList};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::signal::Signal;
 use nix::sys::signalfd::SignalFd;
@@ -24,14 +24,16 @@ const EXAMPLES: &str = r#"Examples:
   meshvm import records.jsonl    # lines of {"partition": "...", "key": "...", "value": ...}
   meshvm import parcels.csv --partition-column manifest --key-column tracking --column-type postcode=str
   meshvm import parcels.parquet --partition-template 'manifest/{manifest_id}' --key-template 'parcel/{tracking}'
+  meshvm import lake/parcels/ --partition-template 'day/{day}' --key-column tracking    # lake/parcels/day=2027-01-10/...
   meshvm import weights.csv.gz --merge"#;
 
 /// Loads records from JSON Lines, CSV or Parquet
 #[derive(Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
-    /// The records; - is standard input
-    file: PathBuf,
+    /// Files or directories, read in name order; - is standard input
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
     #[command(flatten)]
     import: ImportArguments,
 }
@@ -56,10 +58,10 @@ fn block_stop_signals() -> Result<impl Fn() -> bool + Clone + Send + 'static> {
 
 pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
     let file_options = arguments.import.into_options();
-    let source = Source::open(&arguments.file)?;
+    let sources = SourceList::open(&arguments.paths)?;
     let has_stop_signal = block_stop_signals()?;
     let is_interrupted = has_stop_signal.clone();
-    let source = source.with_end_check(move || !is_interrupted());
+    let sources = sources.with_end_check(move || !is_interrupted());
     let summary = block_on(async {
         let (mut connection, mut ticks) = (pin!(options.connect()), tokio::time::interval(PROGRESS_INTERVAL));
         let client = loop {
@@ -69,7 +71,7 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
             }
         };
         let (progress, progress_bar) = (ImportProgress::default(), create_progress_bar(None, "records"));
-        let mut import = pin!(client.import_records(source, &file_options, &progress));
+        let mut import = pin!(client.import_records(sources, &file_options, &progress));
         loop {
             if has_stop_signal() {
                 progress.request_stop();

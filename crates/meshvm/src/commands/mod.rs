@@ -30,7 +30,7 @@ use crate::options::GlobalOptions;
 #[derive(Subcommand)]
 pub(crate) enum Command {
     Demo(demo::Arguments),
-    Run(run::Arguments),
+    Run(Box<run::Arguments>),
     Call(call::Arguments),
     Job(job::Arguments),
     Program(program::Arguments),
@@ -54,7 +54,7 @@ impl Command {
     pub(crate) fn execute(self, options: &GlobalOptions) -> Result<ExitCode> {
         match self {
             Self::Demo(arguments) => demo::execute(arguments, options),
-            Self::Run(arguments) => run::execute(arguments, options),
+            Self::Run(arguments) => run::execute(*arguments, options),
             Self::Call(arguments) => call::execute(arguments, options),
             Self::Job(arguments) => job::execute(arguments, options),
             Self::Program(arguments) => program::execute(arguments, options),

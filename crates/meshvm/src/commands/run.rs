@@ -43,7 +43,7 @@ pub(crate) fn execute(Arguments { arguments }: Arguments, options: &GlobalOption
     block_on(async {
         let (client, plan) = arguments.plan_run(None, options.connect()).await?;
         let output = DataOutput::open(arguments.output.as_deref())?;
-        for path in arguments.inputs.iter().chain([&arguments.program]) {
+        for path in arguments.iter_read_paths() {
             output.refuse_to_overwrite(path)?;
         }
         if arguments.run.dry_run {

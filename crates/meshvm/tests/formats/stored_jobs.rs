@@ -109,8 +109,14 @@ fn job_of_format_version_2_accepts_further_batches_of_equal_size() {
     run_job("named.jsonl").assert_success();
     // A launch of this release that is interrupted.
     convert_ids(&cluster.sandbox, "named.jsonl", "first-");
-    let mut launcher =
-        cluster.spawn_client(&["run", "count.py", "--job-id=named", "--rate=1", "--inputs=converted.csv"]);
+    let mut launcher = cluster.spawn_client(&[
+        "run",
+        "count.py",
+        "--job-id=named",
+        "--rate=1",
+        "--inputs=converted.csv",
+        "--add-programs",
+    ]);
     let has_result = || {
         let list = cluster.run_client(&["job", "list", "--prefix=named", "--json"]).assert_success();
         Ok(list.parse_json()["jobs"][0]["finished_count"].as_u64() > Some(2 * PROGRAM_COUNT as u64))
@@ -119,6 +125,10 @@ fn job_of_format_version_2_accepts_further_batches_of_equal_size() {
     launcher.kill().unwrap();
     launcher.wait().unwrap();
     convert_ids(&cluster.sandbox, "named.jsonl", "second-");
+    run_job("converted.csv").assert_error("--add-programs");
+    let run = cluster.run_client(&["run", "count.py", "--job-id=named", "--inputs=converted.csv", "--add-programs"]);
+    assert_eq!(run.parse_json_lines().len(), PROGRAM_COUNT);
+    // The job has these ids now.
     assert_eq!(run_job("converted.csv").parse_json_lines().len(), PROGRAM_COUNT);
 }
 
@@ -131,7 +141,10 @@ fn interrupted_job_of_format_version_2_refuses_its_rows_with_other_ids() {
         let command = format!("run count.py --inputs converted.csv {option}");
         run_client(&command).assert_error("has other program ids");
         run_client(&format!("run count.py --inputs {file_name} {option}")).assert_success();
-        assert_eq!(run_client(&command).parse_json_lines().len(), PROGRAM_COUNT);
+        if !option.is_empty() {
+            run_client(&command).assert_error("has other program ids");
+        }
+        assert_eq!(run_client(&format!("{command} --add-programs")).parse_json_lines().len(), PROGRAM_COUNT);
     }
 }
 
@@ -140,19 +153,22 @@ fn interrupted_job_of_format_version_1_refuses_its_rows_with_other_ids() {
     let source = start_cluster();
     convert_ids(&source.sandbox, "named.jsonl", "converted-");
     source.run_client("run count.py --inputs converted.csv --job-id named").assert_error("has other program ids");
+    source.run_client("run count.py --inputs converted.csv").assert_error("has other program ids");
     // One of two launchers has only some of the launched ids.
     convert_ids(&source.sandbox, "named.jsonl", "");
     let text = std::fs::read_to_string(source.sandbox.get_path("converted.csv")).unwrap();
     source.sandbox.write_file("half.csv", Vec::from_iter(text.lines().step_by(2)).join("\n"));
-    source.run_client("run count.py --inputs half.csv --job-id named").assert_error("with another input");
+    source.run_client("run count.py --inputs half.csv --job-id named").assert_error("--add-programs");
+    source
+        .run_client("run count.py --inputs half.csv --job-id named --add-programs")
+        .assert_error("with another input");
 }
 
 #[test]
-#[should_panic(expected = "the rows ran twice")]
 fn finished_job_of_format_version_1_refuses_its_rows_with_other_ids() {
     let source = start_cluster();
     convert_ids(&source.sandbox, "finished.jsonl", "converted-");
-    source.run_client("run count.py --inputs converted.csv --job-id finished");
+    source.run_client("run count.py --inputs converted.csv --job-id finished").assert_error("--add-programs");
     let records = source.run_client("export --partitions finished/").assert_success().parse_json_lines();
     assert!(records.iter().all(|record| record["value"]["count"] != 2), "the rows ran twice");
 }

@@ -218,7 +218,7 @@ impl Client {
 
     async fn load_records(&self, id: BackupId, records: Source, loaded_shards: &BTreeSet<ShardId>) -> Result<()> {
         let (options, progress) = (FileOptions::default(), ImportProgress::default());
-        match self.import_source(records, &options, &progress, Some(id), loaded_shards).await {
+        match self.import_source(records.into(), &options, &progress, Some(id), loaded_shards).await {
             // Their advice is an import, which would not complete the restore, and could overwrite later writes.
             Err(ClientError::ImportFailed { cause, .. } | ClientError::PartialImport { cause, .. }) => Err(*cause),
             outcome => outcome.map(drop),

@@ -2,6 +2,7 @@
 //! launched. See "Submissions" in `docs/architecture.md`.
 
 mod closing;
+mod converted_ids;
 mod id_lists;
 mod launch_queries;
 mod overlap;
@@ -66,16 +67,17 @@ impl Client {
             retry_claim: options.retry_claim.clone(),
             input_job: options.input_job.clone(),
         };
+        let may_add_programs = options.may_add_programs;
         if let Some(job_id) = options.job_id.as_ref().filter(|_| inputs.is_table())
             && let Some(job) = self.find_job(job_id).await?
         {
-            Comparison { client: self, opening: &opening, inputs }.check_converted_ids(&job).await?;
+            Comparison { client: self, opening: &opening, inputs, may_add_programs }.check_converted_ids(&job).await?;
         }
         let mut opener = Opener { client: self, run_id, inputs, opening, uploader: None, interrupted_job: None };
         opener.prepare_ids(options.job_id.as_deref()).await?;
         let (mut job, mut submission) = expect_submission(match &options.job_id {
             Some(job_id) => opener.open_named_job(job_id).await?,
-            None => opener.claim_job(options.is_new_job).await?,
+            None => opener.claim_job(options.is_new_job, may_add_programs).await?,
         })?;
         while let (None, Some(uploader)) = (submission.ids, &mut opener.uploader) {
             let request = SubmissionRequest::RecordIds(key, uploader.create_upload().await?);
@@ -83,10 +85,11 @@ impl Client {
         }
         let ids = submission.ids.ok_or_else(|| ClientError::unexpected_response("a submission with ids"))?;
         let has_other_owner = options.job_id.is_some() && job.owner.is_some() && job.run_phase < RunPhase::Detached;
-        let comparison = Comparison { client: self, opening: &opener.opening, inputs };
+        let comparison = Comparison { client: self, opening: &opener.opening, inputs, may_add_programs };
         // An earlier release may have converted the same file differently. The homes would refuse the run only after it
         // has launched other programs, and then neither conversion could resume the job.
-        if job.precedes_format_version_3() && options.job_id.is_some() && inputs.partition_prefix().is_none() {
+        let may_differ = job.precedes_format_version_3() || comparison.has_earlier_conversion(&job);
+        if may_differ && options.job_id.is_some() && inputs.partition_prefix().is_none() {
             let differing_id = tokio::select! {
                 biased;
                 id = comparison.find_differing_input(&job) => id?,
@@ -214,9 +217,9 @@ impl Opener<'_> {
 
     /// Creates a job or resumes an interrupted one. The catalog accepts the claim only if the run has compared itself
     /// with every unreleased job of its program, so of two simultaneous runs one sees the other.
-    async fn claim_job(&mut self, is_new_job: bool) -> Result<Response> {
+    async fn claim_job(&mut self, is_new_job: bool, may_add_programs: bool) -> Result<Response> {
         let (new_job_id, opening) = (generate_job_id(), &self.opening.clone());
-        let comparison = Comparison { client: self.client, opening, inputs: self.inputs };
+        let comparison = Comparison { client: self.client, opening, inputs: self.inputs, may_add_programs };
         let mut checked_jobs = BTreeMap::new();
         loop {
             self.opening.claim = Some(JobClaim {

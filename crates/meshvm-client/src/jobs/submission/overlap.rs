@@ -39,6 +39,7 @@ pub(super) struct Comparison<'a> {
     pub(super) client: &'a Client,
     pub(super) opening: &'a SubmissionOpening,
     pub(super) inputs: &'a Inputs,
+    pub(super) may_add_programs: bool,
 }
 
 impl Comparison<'_> {
@@ -59,13 +60,15 @@ impl Comparison<'_> {
             };
             if overlap.has_shared_ids {
                 candidates.push((job, overlap));
-            } else if job.owner.is_some() && job.program.is_some() {
+            } else if job.needs_inputs() && (self.has_earlier_conversion(&job) || self.inputs.has_scaled_ids()) {
                 disjoint_jobs.push(job);
             }
         }
         if !has_selected_job && candidates.is_empty() {
             for job in &disjoint_jobs {
-                self.check_converted_ids(job).await?;
+                if self.find_equivalent_definition(job).await?.is_some() {
+                    self.check_converted_ids(job).await?;
+                }
             }
         }
         let mut probable_candidates = Vec::new();
@@ -82,36 +85,8 @@ impl Comparison<'_> {
         if has_selected_job || !candidates.is_empty() {
             return Err(OverlapReason::Ambiguous.into_error(&job));
         }
-        self.check_resumable(&job, overlap).await.map(|definition| Some((job, definition)))
-    }
-
-    /// Refuses a run that may repeat an interrupted one of an earlier release, which converted the same table to other ids.
-    pub(super) async fn check_converted_ids(&self, job: &JobRecord) -> Result<()> {
-        if !(self.inputs.is_table() && job.precedes_format_version_3() && job.needs_inputs()) {
-            return Ok(());
-        }
-        let has_other_ids = if job.program.is_none() && job.program_count.is_none() {
-            let launches = self.client.list_launches(job.number).await?;
-            !launches.is_empty() && !launches.keys().any(|id| self.inputs.contains(id))
-        } else {
-            let mut submissions = self.client.list_submissions(job, false).await?;
-            submissions.extend(self.client.list_submissions(job, true).await?);
-            submissions.iter().all(|submission| submission.key != self.opening.key)
-                && submissions.iter().any(|submission| {
-                    submission.index < job.earlier_submission_count
-                        && (!submission.is_closed || job.owner.is_some())
-                        && submission.ids.map(|ids| ids.program_count) == self.inputs.count_programs()
-                })
-        };
-        if has_other_ids && self.find_equivalent_definition(job).await?.is_some() {
-            return Err(ClientError::InvalidArgument(format!(
-                "job {:?} of an earlier release was interrupted, and has other program ids. That release may have read \
-                 other ids from the same file, whose rows would run twice. Omit the rows that `job results` lists, if any, \
-                 and pass --new-job or another --job-id.",
-                job.name
-            )));
-        }
-        Ok(())
+        let definition = self.check_resumable(&job, overlap).await?;
+        self.check_converted_ids(&job).await.map(|()| Some((job, definition)))
     }
 
     /// Returns the definition of `job` if it is equivalent to that of the run.
@@ -220,7 +195,7 @@ impl Comparison<'_> {
     }
 
     /// Gives a concurrent run the time to record its remaining blocks.
-    async fn wait_for_ids(&self, job: &JobRecord, submission: &Submission) -> Result<Option<IdList>> {
+    pub(super) async fn wait_for_ids(&self, job: &JobRecord, submission: &Submission) -> Result<Option<IdList>> {
         let mut ids = submission.ids;
         for _ in 0..SILENT_POLL_COUNT {
             if ids.is_none() {

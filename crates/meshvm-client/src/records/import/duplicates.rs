@@ -21,7 +21,8 @@ pub(super) struct DuplicateCounter {
     quota: Option<Arc<Semaphore>>,
     permits: Vec<OwnedSemaphorePermit>,
     pub(super) duplicate_count: u64,
-    pub(super) first_line_number: Option<u64>,
+    /// The line of the first duplicate.
+    pub(super) first_position: Option<String>,
     /// False once the set has been full and was emptied. Rows on either side of that point are not compared.
     pub(super) is_exact: bool,
 }
@@ -35,7 +36,7 @@ impl DuplicateCounter {
             quota,
             permits: Vec::new(),
             duplicate_count: 0,
-            first_line_number: None,
+            first_position: None,
             is_exact: true,
         }
     }
@@ -51,14 +52,18 @@ impl DuplicateCounter {
         self.hashes.len() <= self.hash_count_max
     }
 
-    pub(super) fn add_row(&mut self, name_hash: u64, line_number: u64) {
+    /// `file_name` is present if the import has several files.
+    pub(super) fn add_row(&mut self, name_hash: u64, line_number: u64, file_name: Option<&str>) {
         if !self.reserve_entry() {
             (self.hashes, self.permits) = Default::default();
             self.is_exact = false;
         }
         if !self.hashes.insert(name_hash) {
             self.duplicate_count += 1;
-            self.first_line_number.get_or_insert(line_number);
+            self.first_position.get_or_insert_with(|| match file_name {
+                Some(name) => format!("line {line_number} of {name}; files are read in name order"),
+                None => format!("line {line_number}"),
+            });
         }
     }
 }

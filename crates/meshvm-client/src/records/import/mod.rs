@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_formats::{ChunkStream, FileOptions, RowShape, Source, THREAD_COUNT_MAX};
+use meshvm_formats::{ChunkStream, FileOptions, RowShape, Source, SourceList, THREAD_COUNT_MAX};
 use meshvm_protocol::{BackupId, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, ShardId};
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -97,25 +97,25 @@ pub struct ImportSummary {
 type RecordChunk = (Vec<Group<Record>>, Vec<(u64, u64)>);
 
 impl Client {
-    /// Stores the records of `source` in one pass, and those of a slow stream as they arrive. Of rows with the same
+    /// Stores the records of `sources` in one pass, and those of a slow stream as they arrive. Of rows with the same
     /// partition and key, the last one wins.
     ///
     /// An invalid row ends the import with `PartialImport`, once every row before it is stored. A failure of the
     /// cluster ends it with `ImportFailed`. No row is written after an error, except on its `unfenced_shards`.
     pub async fn import_records(
         &self,
-        source: Source,
+        sources: impl Into<SourceList>,
         options: &FileOptions,
         progress: &ImportProgress,
     ) -> Result<ImportSummary> {
-        self.import_source(source, options, progress, None, &BTreeSet::new()).await
+        self.import_source(sources.into(), options, progress, None, &BTreeSet::new()).await
     }
 
     /// With `restored_backup`, the shards refuse the import once that backup is loaded. The rows of `skipped_shards`
     /// are dropped, unless `progress` has a quota.
     pub(crate) async fn import_source(
         &self,
-        source: Source,
+        sources: SourceList,
         options: &FileOptions,
         progress: &ImportProgress,
         restored_backup: Option<BackupId>,
@@ -127,18 +127,18 @@ impl Client {
         let mut duplicates = DuplicateCounter::new(self.options().unacknowledged_bytes_max as usize, hash_quota);
         let outcome = tokio::select! {
             biased;
-            outcome = self.store_rows(source, options, progress, &guard.0, skipped_shards, &mut duplicates) => outcome,
+            outcome = self.store_rows(sources, options, progress, &guard.0, skipped_shards, &mut duplicates) => outcome,
             () = progress.wait_for_stop_timeout() => Err(ClientError::ImportInterrupted),
         };
         let record_count = match outcome {
             Ok(read_outcome) => read_outcome?,
             Err(cause) => return Err(guard.0.fence_batches(cause).await),
         };
-        let DuplicateCounter { duplicate_count, first_line_number, is_exact, .. } = duplicates;
-        if let Some(line_number) = first_line_number {
+        let DuplicateCounter { duplicate_count, first_position, is_exact, .. } = duplicates;
+        if let Some(position) = first_position {
             tracing::warn!(
                 "{record_count} rows gave {}{} records: {duplicate_count} replaced an earlier row with the same \
-                 partition and key, first on line {line_number}",
+                 partition and key, first on {position}",
                 if is_exact { "" } else { "at most " },
                 record_count - duplicate_count,
             );
@@ -156,70 +156,89 @@ impl Client {
     }
 
     /// The outer error is the cluster's, and leaves batches in flight. The inner result is the row count or the error
-    /// of `source`.
+    /// of `sources`.
     async fn store_rows(
         &self,
-        mut source: Source,
+        sources: SourceList,
         options: &FileOptions,
         progress: &ImportProgress,
         session: &ImportSession,
         skipped_shards: &BTreeSet<ShardId>,
         duplicates: &mut DuplicateCounter,
     ) -> Result<Result<u64>> {
-        // A feed cannot be read again, so it stops itself after the rows that it has consumed.
-        let is_feed = session.restored_backup.is_none() && source.enable_feed(progress.stop_signal.subscribe());
         let bytes_max = self.options().unacknowledged_bytes_max as usize;
         let create_window = || Window::new(self.map().members.len(), self.map().count_hosts(), bytes_max);
         let window =
             progress.quota.as_ref().map_or_else(create_window, |quota| quota.window.get_or_init(create_window).clone());
-        let mut chunks = match self.parse_records(source, options, progress.quota.as_deref()).await {
-            Ok(chunks) => chunks,
-            Err(error) => return Ok(Err(error)),
-        };
         let mut queues =
             ShardQueues::new(&window, |shard, queue| session.clone().import_shard(shard, queue, options.is_merge));
-        let mut record_count = 0;
-        let outcome = loop {
-            let chunk = tokio::select! {
+        let (mut record_count, mut outcome, has_several_sources) = (0, Ok(()), sources.len() > 1);
+        for (source_index, source) in sources.enumerate() {
+            let file_name = source.as_ref().ok().filter(|_| has_several_sources).map(|source| source.name().to_owned());
+            let (mut chunks, is_feed) = tokio::select! {
                 biased;
-                chunk = chunks.next() => chunk,
                 error = queues.wait_for_failure() => return Err(error),
+                parsed = async { self.parse_records(source?, options, progress).await } => match parsed {
+                    Ok(parsed) => parsed,
+                    Err(error) if source_index == 0 => return Ok(Err(error)),
+                    Err(error) => {
+                        outcome = Err(error);
+                        break;
+                    }
+                },
             };
-            let chunk = match chunk {
-                Ok(Some(_)) if !is_feed && *progress.stop_signal.borrow() => break Err(ClientError::ImportInterrupted),
-                Ok(Some(chunk)) => chunk,
-                outcome => break outcome.map(|_| record_count).map_err(ClientError::from),
-            };
-            let (groups, name_hashes) = chunk.output;
-            if let Some((permit, quota)) = chunk.permit.zip(progress.quota.clone()) {
-                PendingBlock::new(groups, permit, quota).push_groups(&mut queues).await?;
-            } else {
-                for group in groups.into_iter().filter(|group| !skipped_shards.contains(&group.shard)) {
-                    queues.push_group(group).await?;
+            outcome = loop {
+                let chunk = tokio::select! {
+                    biased;
+                    chunk = chunks.next() => chunk,
+                    error = queues.wait_for_failure() => return Err(error),
+                };
+                let chunk = match chunk {
+                    Ok(Some(_)) if !is_feed && *progress.stop_signal.borrow() => {
+                        break Err(ClientError::ImportInterrupted);
+                    }
+                    Ok(Some(chunk)) => chunk,
+                    outcome => break outcome.map(drop).map_err(ClientError::from),
+                };
+                let (groups, name_hashes) = chunk.output;
+                if let Some((permit, quota)) = chunk.permit.zip(progress.quota.clone()) {
+                    PendingBlock::new(groups, permit, quota).push_groups(&mut queues).await?;
+                } else {
+                    for group in groups.into_iter().filter(|group| !skipped_shards.contains(&group.shard)) {
+                        queues.push_group(group).await?;
+                    }
                 }
+                record_count += name_hashes.len() as u64;
+                for (line_index, name_hash) in name_hashes.into_iter().filter(|_| !options.is_merge) {
+                    duplicates.add_row(name_hash, chunk.first_line_number + line_index, file_name.as_deref());
+                }
+            };
+            if outcome.is_err() {
+                break;
             }
-            record_count += name_hashes.len() as u64;
-            for (line_index, name_hash) in name_hashes.into_iter().filter(|_| !options.is_merge) {
-                duplicates.add_row(name_hash, chunk.first_line_number + line_index);
-            }
-        };
+        }
         queues.finish().await?;
-        Ok(outcome.map_err(|cause| ClientError::PartialImport { record_count, cause: Box::new(cause) }))
+        Ok(outcome
+            .map(|()| record_count)
+            .map_err(|cause| ClientError::PartialImport { record_count, cause: Box::new(cause) }))
     }
 
+    /// Also returns whether `source` is a feed, which cannot be read again, and so stops itself after the rows that it
+    /// has consumed.
     async fn parse_records(
         &self,
         mut source: Source,
         options: &FileOptions,
-        quota: Option<&ImportQuota>,
-    ) -> Result<ChunkStream<RecordChunk>> {
-        let client = self.clone();
+        progress: &ImportProgress,
+    ) -> Result<(ChunkStream<RecordChunk>, bool)> {
+        let (client, quota) = (self.clone(), progress.quota.as_deref());
+        let is_feed = source.enable_feed(progress.stop_signal.subscribe());
         if let Some(quota) = quota {
             source = source.with_quota(quota.reads.clone());
         }
         // A permit goes to the next chunk that is parsed.
         let thread_count_max = if quota.is_some() { 1 } else { THREAD_COUNT_MAX };
-        Ok(source.into_json_lines(options, RECORD_SHAPE).await?.parse_rows(
+        let chunks = source.into_json_lines(options, RECORD_SHAPE).await?.parse_rows(
             RowShape { requires_object: options.is_merge, ..RECORD_SHAPE },
             thread_count_max,
             move |[partition, key], value| {
@@ -234,6 +253,7 @@ impl Client {
                     .collect();
                 (group_by_shard(rows.into_iter().map(|(_, row)| row).collect()), name_hashes)
             },
-        ))
+        );
+        Ok((chunks, is_feed))
     }
 }

@@ -1,0 +1,178 @@
+//! The files and directories of one import or run.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ffi::OsStr;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, OnceLock};
+
+use walkdir::WalkDir;
+
+use super::csv_columns::Currency;
+use super::{ColumnType, Source, convert_read_error, infer_format};
+use crate::{FormatError, Result};
+
+/// The logs of table formats whose directories also have the files of earlier versions.
+const TRANSACTION_LOG_NAMES: [&str; 2] = ["_delta_log", ".hoodie"];
+
+/// Yields sources in the order of their paths, and opens each regular file only then.
+pub struct SourceList {
+    members: std::vec::IntoIter<Member>,
+    shared_columns: Arc<SharedColumns>,
+}
+
+enum Member {
+    Open(Box<Source>),
+    RegularFile(PathBuf),
+}
+
+/// What the files of a list must agree on.
+#[derive(Default)]
+pub(super) struct SharedColumns {
+    /// One for each declared type.
+    pub(super) currencies: OnceLock<Vec<Currency>>,
+    /// The first type of each CSV column and its file; `None` after a warning.
+    types: Mutex<BTreeMap<String, Option<(ColumnType, String)>>>,
+}
+
+impl SharedColumns {
+    /// Warns once if files give `column` different types.
+    pub(super) fn compare_type(&self, column: &str, column_type: ColumnType, file_name: &str) {
+        let mut types = self.types.lock().unwrap();
+        let first = types.entry(column.to_owned()).or_insert_with(|| Some((column_type, file_name.to_owned())));
+        if let Some((first_type, first_name)) = first.take_if(|first| first.0 != column_type) {
+            tracing::warn!(
+                "the column {column:?} has the type {first_type} in {first_name} and {column_type} in {file_name}; \
+                 --column-type '{column}=TYPE' gives it one type"
+            );
+        }
+    }
+}
+
+impl From<Source> for SourceList {
+    fn from(source: Source) -> Self {
+        Self::new(vec![Member::Open(Box::new(source))])
+    }
+}
+
+impl SourceList {
+    fn new(members: Vec<Member>) -> Self {
+        Self { members: members.into_iter(), shared_columns: Arc::default() }
+    }
+
+    /// Lists the files at and below `paths`, and fails if one cannot be opened or has the name of an unsupported format.
+    /// `-` is standard input.
+    pub fn open(paths: &[PathBuf]) -> Result<Self> {
+        if let [path] = paths
+            && (path == Path::new("-") || !path.is_dir())
+        {
+            return Source::open(path).map(Self::from);
+        }
+        let mut members = BTreeMap::new();
+        for path in paths {
+            if path == Path::new("-") {
+                return Err(FormatError::InvalidArgument(
+                    "standard input (-) cannot be combined with other paths".to_owned(),
+                ));
+            }
+            for path in if path.is_dir() { list_data_files(path)? } else { vec![path.clone()] } {
+                // `./b` and `b` are one file, which follows `a`.
+                let absolute_path = std::path::absolute(&path).map_err(|error| convert_path_error(&path, error))?;
+                if let Entry::Vacant(entry) = members.entry(absolute_path) {
+                    entry.insert(check_member(path)?);
+                }
+            }
+        }
+        Ok(Self::new(members.into_values().flatten().collect()))
+    }
+
+    /// Applies [`Source::with_end_check`] to each stream.
+    pub fn with_end_check(self, is_complete: impl FnOnce() -> bool + Clone + Send + 'static) -> Self {
+        let add_check = |member| match member {
+            Member::Open(source) => Member::Open(Box::new(source.with_end_check(is_complete.clone()))),
+            file => file,
+        };
+        Self { members: Vec::from_iter(self.members.map(add_check)).into_iter(), ..self }
+    }
+}
+
+impl Iterator for SourceList {
+    type Item = Result<Source>;
+
+    fn next(&mut self) -> Option<Result<Source>> {
+        let source = match self.members.next()? {
+            Member::Open(source) => Ok(*source),
+            Member::RegularFile(path) => Source::open(&path),
+        };
+        Some(source.map(|source| Source { shared_columns: self.shared_columns.clone(), ..source }))
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.members.size_hint()
+    }
+}
+
+impl ExactSizeIterator for SourceList {}
+
+fn convert_path_error(path: &Path, error: std::io::Error) -> FormatError {
+    convert_read_error(&path.display().to_string(), error)
+}
+
+fn refuse_path(path: &Path, message: impl Into<String>) -> FormatError {
+    FormatError::InvalidFile { file_name: path.display().to_string(), message: message.into() }
+}
+
+/// Returns `None` for an empty text file, which Spark writes for a part without rows.
+fn check_member(path: PathBuf) -> Result<Option<Member>> {
+    let format = infer_format(&path.to_string_lossy()).map_err(|message| refuse_path(&path, message))?;
+    let metadata = path.metadata().map_err(|error| convert_path_error(&path, error))?;
+    if !metadata.is_file() {
+        return Ok(Some(Member::Open(Box::new(Source::open(&path)?))));
+    }
+    File::open(&path).map_err(|error| convert_path_error(&path, error))?;
+    Ok((metadata.len() > 0 || format == Some(super::FileFormat::Parquet)).then_some(Member::RegularFile(path)))
+}
+
+/// As in Hadoop and Spark: `_SUCCESS`, `_temporary` and `.part-0.crc` have no rows, but `_day=1` has.
+fn is_marker(name: &OsStr) -> bool {
+    let name = name.to_string_lossy();
+    name.starts_with('.') || name.starts_with('_') && !name.contains('=') || name.ends_with("_$folder$")
+}
+
+fn list_data_files(directory: &Path) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    let mut entries = WalkDir::new(directory).min_depth(1).follow_links(true).into_iter();
+    while let Some(entry) = entries.next() {
+        let entry = match entry {
+            Ok(entry) => entry,
+            // The lock file of an editor is a link without a target.
+            Err(error) if error.depth() > 0 && error.path().and_then(Path::file_name).is_some_and(is_marker) => {
+                continue;
+            }
+            Err(error) => return Err(refuse_path(directory, error.to_string())),
+        };
+        let (name, file_type) = (entry.file_name().to_string_lossy(), entry.file_type());
+        if TRANSACTION_LOG_NAMES.contains(&&*name) {
+            let message = "the files of this table may include deleted rows; write its current rows to Parquet files";
+            return Err(refuse_path(entry.path(), message));
+        } else if is_marker(entry.file_name()) {
+            if file_type.is_dir() {
+                entries.skip_current_dir();
+            } else if name.starts_with('_') && matches!(infer_format(&name), Ok(Some(_))) {
+                tracing::warn!("{} is skipped, because its name starts with _", entry.path().display());
+            }
+        } else if file_type.is_file() {
+            paths.push(entry.into_path());
+        } else if !file_type.is_dir() {
+            return Err(refuse_path(entry.path(), "this is not a regular file"));
+        }
+    }
+    if paths.is_empty() {
+        return Err(refuse_path(
+            directory,
+            "the directory has no files, other than those whose names start with . or _",
+        ));
+    }
+    Ok(paths)
+}

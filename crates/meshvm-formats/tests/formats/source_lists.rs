@@ -1,0 +1,132 @@
+//! Several files, directories and Hive paths.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use arrow_array::{Int64Array, StringArray};
+use meshvm_formats::{ColumnType, CsvOptions, FileOptions, OutputFormat, SourceList};
+
+use crate::records::{import_bytes, read_records};
+use crate::tables::{encode_lines, encode_parquet};
+
+/// The relative path and the content of each file.
+type Files<'a> = &'a [(&'a str, &'a [u8])];
+
+fn create_options(partition_template: &str) -> FileOptions {
+    let csv = CsvOptions { partition_template: partition_template.parse().ok(), ..Default::default() };
+    FileOptions { csv, ..Default::default() }
+}
+
+fn write_files(directory: &Path, files: Files<'_>) {
+    for (name, content) in files {
+        fs::create_dir_all(directory.join(name).parent().unwrap()).unwrap();
+        fs::write(directory.join(name), content).unwrap();
+    }
+}
+
+/// Returns `PARTITION KEY VALUE` for each record of a directory with `files`, or the error without that directory.
+async fn import_files(files: Files<'_>, options: &FileOptions) -> Result<Vec<String>, String> {
+    let directory = tempfile::tempdir().unwrap();
+    write_files(directory.path(), files);
+    let (records, error) = match SourceList::open(&[directory.path().into()]) {
+        Ok(sources) => read_records(sources, options).await,
+        Err(error) => (String::new(), Some(error.to_string())),
+    };
+    let format_record = |line| {
+        let record: serde_json::Value = serde_json::from_str(line).unwrap();
+        format!("{} {} {}", record["partition"].as_str().unwrap(), record["key"].as_str().unwrap(), record["value"])
+    };
+    let records = records.lines().map(format_record).collect();
+    error.map_or(Ok(records), |error| Err(error.replace(&format!("{}/", directory.path().display()), "")))
+}
+
+/// The contract of concatenation: the same bytes are also one valid file, so only separate files have two headers.
+#[tokio::test]
+async fn file_has_one_header_and_each_file_has_its_own() {
+    let (first, options) = ("key,city,zone\na,Oslo,N\n", create_options("p"));
+    let cases = [
+        ("key,city,zone\nb,Kiel,S\n", 2),
+        ("status,key,owner\nopen,b,ada\n", 3),
+        ("February,,\nkey,city,zone\nb,Kiel,S\n", 3),
+    ];
+    for (second, expected_row_count) in cases {
+        let (records, error) = import_bytes([first, second].concat().as_bytes(), &options).await;
+        assert_eq!((records.lines().count(), error), (expected_row_count, None), "{second}");
+        let records = import_files(&[("1.csv", first.as_bytes()), ("2.csv", second.as_bytes())], &options).await;
+        assert_eq!(Vec::from_iter(records.unwrap().iter().map(|record| &record[..4])), ["p a ", "p b "], "{second}");
+    }
+}
+
+#[test]
+fn files_are_listed_once_in_name_order_without_markers() {
+    let directory = tempfile::tempdir().unwrap();
+    let expected = ["a.csv", "b/_day=1/0", "b/c/10.csv", "b/c/2.csv", "b/z.csv", "c/_named.csv"];
+    let markers = ["b/_SUCCESS", "b/.z.csv.crc", "b/_temporary/0.csv", "b/.git/x", "b/c_$folder$", "b/_manifest.json"];
+    write_files(directory.path(), &Vec::from_iter(expected.iter().chain(&markers).map(|&name| (name, &b"x"[..]))));
+    write_files(directory.path(), &[("b/empty.csv", b"")]);
+    std::os::unix::fs::symlink("missing", directory.path().join("b/.#z.csv")).unwrap();
+    let paths = ["c/_named.csv", "b", "a.csv", "b/z.csv"].map(|name| directory.path().join(name));
+    let names = SourceList::open(&paths).unwrap().map(|source| source.unwrap().name().to_owned());
+    assert_eq!(Vec::from_iter(names), expected.map(|name| directory.path().join(name).display().to_string()));
+}
+
+#[tokio::test]
+async fn errors_name_their_file() {
+    let first = ("a.csv", &b"key,fee\n1,$1\n"[..]);
+    let cases: [(Files<'_>, &str); 8] = [
+        (&[], "the directory has no files"),
+        (&[("_SUCCESS", b"")], "the directory has no files"),
+        (&[first, ("b.xlsx", b"x")], "b.xlsx: a .xlsx file cannot be read"),
+        (&[first, ("b.parquet", b"")], "b.parquet: "),
+        (&[first, ("README", b"Fees\n")], "README: no header row"),
+        (&[first, ("b.csv", b"fee,key\n1,2\n3,\n")], "b.csv, line 3: "),
+        (&[first, ("b.csv", "key,fee\n2,€1\n".as_bytes())], "b.csv, line 2: \"€1\" does not have the currency $"),
+        (&[first, ("_delta_log/0.json", b"{}")], "_delta_log: the files of this table may include deleted rows"),
+    ];
+    let mut options = create_options("p");
+    options.csv.column_types.push(("fee".into(), ColumnType::Decimal));
+    for (files, expected) in cases {
+        let error = import_files(files, &options).await.unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn every_format_has_the_columns_of_its_path() {
+    let parquet = encode_parquet(vec![
+        ("key", Arc::new(StringArray::from(vec!["k"]))),
+        ("n", Arc::new(Int64Array::from(vec![1]))),
+    ]);
+    let mut options = create_options("{Depot}/x");
+    options.csv.column_types.push(("hour".into(), ColumnType::Int));
+    for (name, content) in
+        [("a.csv", &b"key,n\nk,1\n"[..]), ("a.jsonl", br#"{"key":"k","n":1}"#), ("a=b.parquet", &parquet)]
+    {
+        let path = format!("zip=1/depot=K%C3%B6ln%2F2/zip=007/hour=09/n=2/note=__HIVE_DEFAULT_PARTITION__/{name}");
+        let records = import_files(&[(&path, content)], &options).await;
+        assert_eq!(records.unwrap(), [r#"Köln/2/x k {"n":1,"zip":"007","hour":9,"note":null}"#], "{name}");
+        let path = format!("key=other/hour=1/depot=__HIVE_DEFAULT_PARTITION__/{name}");
+        let error = import_files(&[(&path, content)], &options).await.unwrap_err();
+        assert!(error.contains("the partition column \"depot\" is null"), "{error}");
+        let records =
+            import_files(&[(&format!("key=other/partition=p/{name}"), content)], &create_options("{partition}")).await;
+        assert_eq!(records.unwrap(), [r#"p k {"n":1}"#], "{name}");
+    }
+    let records = import_files(&[("partition=p/key=k/a.csv", b"a,b\nx,y\n")], &FileOptions::default()).await;
+    assert_eq!(records.unwrap(), [r#"p k {"a":"x","b":"y"}"#]);
+}
+
+#[tokio::test]
+async fn export_below_a_hive_path_is_imported_unchanged() {
+    let line = "{\"partition\":\"p\",\"key\":\"k\",\"value\":{\"n\":1}}\n";
+    for (name, format) in [("day=1/a.jsonl", OutputFormat::JsonLines), ("day=1/a.parquet", OutputFormat::Parquet)] {
+        let records = import_files(&[(name, &encode_lines(format, line))], &FileOptions::default()).await;
+        assert_eq!(records.unwrap(), [r#"p k {"n":1}"#], "{name}");
+    }
+    let file = encode_parquet(vec![
+        ("key", Arc::new(StringArray::from(vec!["k"]))),
+        ("value", Arc::new(Int64Array::from(vec![1]))),
+    ]);
+    assert_eq!(import_files(&[("partition=p/a.parquet", &file)], &FileOptions::default()).await.unwrap(), ["p k 1"]);
+}
