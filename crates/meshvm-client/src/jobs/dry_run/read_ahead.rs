@@ -8,6 +8,7 @@ use meshvm_protocol::Record;
 
 /// A stop with at most this many reads fetches only those records.
 const SINGLE_READ_COUNT: u64 = 2;
+const PARTITION_READ_MISS_COUNT: u64 = 8;
 const PAGE_RECORD_COUNT_MIN: u64 = 64;
 /// A page has up to this many times the reads that the cache has served since the previous one.
 const GROWTH_FACTOR: u64 = 4;
@@ -51,8 +52,12 @@ impl ReadAhead {
         self.miss_count += 1;
         if self.miss_count > SINGLE_READ_COUNT {
             let limit = PAGE_RECORD_COUNT_MIN.max(GROWTH_FACTOR * std::mem::take(&mut self.hit_count));
-            let (records, has_more) = read_page("", find_predecessor(key).as_deref(), limit);
-            self.add_page(key, records, has_more);
+            // Pages that begin at the key do not help reads in descending order, so a few begin at the partition's start.
+            let starts_partition = self.miss_count >= PARTITION_READ_MISS_COUNT && self.miss_count.is_power_of_two();
+            let (first_key, limit) =
+                if starts_partition { ("", PAGE_RECORD_COUNT_MIN * self.miss_count) } else { (key, limit) };
+            let (records, has_more) = read_page("", find_predecessor(first_key).as_deref(), limit);
+            self.add_page(first_key, records, has_more);
             if self.covers_key(key) {
                 return self.records.get(key).cloned();
             }
@@ -66,7 +71,7 @@ impl ReadAhead {
         range.is_some_and(|(_, end)| is_within(key, end))
     }
 
-    /// No range covers `first_key`.
+    /// No range that begins before `first_key` covers it.
     fn add_page(&mut self, first_key: &str, records: Vec<Record>, has_more: bool) {
         let mut end = match records.last() {
             _ if !has_more => Bound::Unbounded,
