@@ -29,3 +29,7 @@ depending only on its intent. The second reading confirms this, as long as 0.2.0
 ## Cost
 A value carries about 46 bytes for each distinct record that it was merged from,
 [up to the limit of the state](B181-origins-fill-state.md). `clear()` drops all origins but the first.
+
+## Final resolution
+
+Closed by [the read set](../decisions/vm-read-set.md), however the value was computed. Tests: `put_after_a_change_conflicts_however_the_value_was_computed`, `random_interleavings.rs`. The tests that are named above have been replaced.

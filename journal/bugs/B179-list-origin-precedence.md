@@ -26,3 +26,7 @@
   copy at all gives a false conflict for a copy that is iterated after a hop. Expected failure:
   `stale_entries_that_refill_a_cleared_copy_of_the_current_dict_conflict`.
 - [The cases](../decisions/conflict-cases.md) lists what stays open, and why.
+
+## Final resolution
+
+Closed by [the read set](../decisions/vm-read-set.md) unless the program has read the changed record. That case is a contract: `other_value_is_written_after_a_reread_even_if_it_is_stale`. The tests that are named above have been replaced.

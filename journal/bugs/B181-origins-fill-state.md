@@ -17,3 +17,7 @@
   write to one of its n sources needs state in proportion to n. Keeping all origins was this bug, a lossy summary gives false
   conflicts, and refusing to write a value that has lost origins would fail `put("top", top)`, which works in 0.2.0.
   Expected failure: `extended_list_is_checked_at_the_state_limit`.
+
+## Final resolution
+
+Closed by [the read set](../decisions/vm-read-set.md), whose limit gives an error instead of a lost update. Tests: `check_covers_each_of_many_records_beside_a_full_state`, `evicted_partition_needs_a_read_before_a_write`. The tests that are named above have been replaced.

@@ -22,3 +22,7 @@ as `get(key)` after `-= 1`. A subclass of `dict` would be visible to `type`, and
 Of 2,000 generated programs that merge two reads, 53 then differed from a cluster instead of 212. But 12 that had agreed now differed, among them
 missed conflicts without any merge, such as `b = dict(a); put(key, a); add(key, "x", 1); put(key, b)`. Small ints have no identity, so values do not show their
 source. It was not kept. An exact answer needs the operands of each merge, and so a rewrite of the program, which `Store` cannot do for a function.
+
+## Final resolution
+
+A contract: `Store` no longer tracks values, and never raises `ConflictError`. Test: `test_store_raises_no_conflict_error_for_an_old_copy_after_an_own_write`. The tests that are named above have been replaced.

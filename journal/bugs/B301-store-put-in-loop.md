@@ -11,3 +11,7 @@
   With `gc.freeze()` before the run, those calls took 1.35 s instead of 0.19 s. The scan still grows with the program's own objects, and it changes the caller's collector.
   Replacing only the added keys, with `popitem`, made 60 of 1,000 generated loops differ instead of 37, and missed that conflict too.
 - **Test:** Cases of `test_store_gives_the_result_of_a_cluster`, one of them expected to fail.
+
+## Final resolution
+
+Closed: `Store` no longer tracks values, so `put` leaves its dict alone. Test: `test_store_gives_the_result_of_a_cluster`. The tests that are named above have been replaced.

@@ -14,3 +14,7 @@
 - **Failed attempt:** For a reduced record from an earlier stop, the fix kept both origins. That caused
   [B401](B401-reduced-stale-record-loses-update.md) and is undone, so such a merge loses the update, as in 0.2.0. Expected failure:
   `record_of_an_earlier_stop_without_a_field_leaves_that_field_stale`.
+
+## Final resolution
+
+A contract of [the read set](../decisions/vm-read-set.md): the program has read the change. Test: `other_value_is_written_after_a_reread_even_if_it_is_stale`. The tests that are named above have been replaced.

@@ -17,3 +17,7 @@
   to n, so a lower limit would only trade this cost for lost updates. Expected failure: `origins_of_a_small_value_leave_the_state_small`.
 - **Failed attempt:** A profile of B386's job is flat: the largest symbol is `memmove` with 8%, and the rest is spread over the trie, the
   rereads, the collector, packing and the log. The cheaper set of [B435](B435-kept-records-double-cpu.md) gave 44 s of CPU instead of 46 s, against 4 s with `update`.
+
+## Final resolution
+
+Closed by [the read set](../decisions/vm-read-set.md), whose limit gives an error instead of a lost update. Tests: `check_covers_each_of_many_records_beside_a_full_state`, `evicted_partition_needs_a_read_before_a_write`. The tests that are named above have been replaced.

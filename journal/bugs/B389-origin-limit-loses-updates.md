@@ -10,3 +10,7 @@
 - **Open:** An operand from three or more lists has its origins in a trie, which has no order. Taking the last single origin
   there too was tried, and made `{**record, **merged}` exceed its bound of gas. Expected failure:
   `value_at_the_origin_limit_is_checked_against_the_last_of_three_added_records`.
+
+## Final resolution
+
+Closed by [the read set](../decisions/vm-read-set.md), whose limit gives an error instead of a lost update. Tests: `check_covers_each_of_many_records_beside_a_full_state`, `evicted_partition_needs_a_read_before_a_write`. The tests that are named above have been replaced.

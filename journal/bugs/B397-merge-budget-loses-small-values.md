@@ -7,3 +7,7 @@
 - **Failed attempt:** Applying that limit to each sum instead of the stop detected the conflict, but made the gas quadratic again:
   twice the records took 3.96 times the gas.
 - **Test:** `running_sum_of_two_small_accumulators_is_checked_against_the_records_of_both` is expected to fail.
+
+## Final resolution
+
+Closed by [the read set](../decisions/vm-read-set.md), whose limit gives an error instead of a lost update. Tests: `check_covers_each_of_many_records_beside_a_full_state`, `evicted_partition_needs_a_read_before_a_write`. The tests that are named above have been replaced.

@@ -7,3 +7,7 @@
 - **Failed attempt:** A collection at the memory limit also pruned the values with one origin. The case of 190,000 lists in a stop still ended
   with `MemoryError`, and a hop already prunes them. Removing the field changes the length in every reference to the list, which its identity includes.
 - **Expected failure:** `small_copies_of_records_take_no_more_state_than_without_put`.
+
+## Final resolution
+
+Closed by [the read set](../decisions/vm-read-set.md): the indirect origins and their keys are gone. Tests: `read_set_costs.rs`. The tests that are named above have been replaced.

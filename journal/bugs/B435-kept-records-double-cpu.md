@@ -11,3 +11,7 @@
   | A set of known size, and a separate map for the rereads | 9.1 to 9.7 s | It removes only a quarter of the difference, and was not kept. |
 
 - **Expected failure:** `kept_records_take_no_more_state_than_without_put` shows the keys. No count shows the indexing.
+
+## Final resolution
+
+Closed by [the read set](../decisions/vm-read-set.md): the indirect origins and their keys are gone. Tests: `read_set_costs.rs`. The tests that are named above have been replaced.

@@ -1,5 +1,7 @@
 # When `put` conflicts: the cases
 
+[The read set](vm-read-set.md) has since replaced the indirect origins and the tracking in `meshvm.testing`.
+
 The fixes of B3 alternated between lost updates and false conflicts. A change must keep every row of these tables; `copies.rs` and
 `conflicts.rs` of the VM's tests have them all. `stale` is from an earlier stop, `copy` is an indirect copy of it, such as `[*stale]`
 or `OrderedDict(stale)`, and the record has changed since.

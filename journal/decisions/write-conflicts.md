@@ -1,5 +1,7 @@
 # Detecting a stale write-back
 
+[The read set](vm-read-set.md) has since replaced the indirect origins and the tracking in `meshvm.testing`.
+
 ## Problem
 
 `parcel = get(key)`, a hop to the rate table and back, and `put(key, parcel)` overwrote 1,325 of 20,000 concurrent

@@ -26,8 +26,6 @@ def main(request):
     record = get("k")
 """
 PUT_LOOP = "return [put('k', record) or name for name in record]"
-UNTRACKED_GAP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="B301: put closes the gap of an added key")
-MERGE_ORDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="B249: a dict keeps its first key object")
 
 
 @pytest.mark.parametrize(
@@ -37,21 +35,17 @@ MERGE_ORDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="B249
         ("del record['a']; return [put('k', record) or name for name in record]", ["b", "c"]),
         (f"name = min(record); record[name] = record.pop(name); {PUT_LOOP}", ["b", "c", "a"]),
         (f"import collections; record = collections.OrderedDict(record); {PUT_LOOP}", ["a", "b", "c"]),
-        pytest.param(
+        (
             "record.update(d=4, e=5, f=6); del record['d']\n"
             "return [name == 'e' and put('k', record) or name for name in record]",
             list("abcef"),
-            marks=UNTRACKED_GAP,
         ),
         ("return all(type(name) is str for name in record)", True),
         ("import calendar; return calendar.CENTS", 1),
         ("@dataclass\nclass Row:\n    grams: int\nreturn Row(1).grams", 1),
         ("raise Problems()", "Problems"),
-        ("put('k', {**record, 'd': 1}); hop('p'); put('k', {**record, 'e': 1})", "ConflictError"),
         ("del record['a']; put('k', record); hop('p'); put('k', {**record})", None),
         ("add('k', 'a', 1); hop('p'); put('k', {'a': 1})", None),
-        pytest.param("hop('p'); add('k', 'a', 1); put('k', get('k') | record)", "ConflictError", marks=MERGE_ORDER),
-        pytest.param("hop('p'); add('k', 'a', 1); put('k', record | get('k'))", None, marks=MERGE_ORDER),
     ],
 )
 def test_store_gives_the_result_of_a_cluster(tmp_path: Path, body: str, expected: object) -> None:

@@ -107,39 +107,21 @@ def test_program_file_gets_fresh_globals(tmp_path: Path) -> None:
         store.run(tmp_path / "missing.py")
 
 
-@pytest.mark.parametrize("copy", [lambda record: record, lambda record: {**record, "x": 1}, dict.copy, dict])
-def test_put_of_a_stale_record_raises_conflict_error(copy: Any) -> None:
-    def main(request: Any) -> None:
+def test_store_raises_no_conflict_error_for_an_old_copy_after_an_own_write() -> None:
+    def main(request: Any) -> str:
         hop("a")
-        parcel = scan()[0][1]
-        for _ in range(2):
-            hop("a")
-            parcel["count"] += 1
-            put("key", parcel)
+        parcel = get("key")
         update("key", {"status": "delivered"})
         hop("a")
-        with pytest.raises(ConflictError, match="'key' of partition 'a' has changed"):
-            put("key", copy(parcel))
-        assert get("key") == {"count": 2, "status": "delivered"}
-        put("other", parcel)
-        put("key", {"count": parcel["count"] + 1})
+        try:
+            put("key", parcel)
+        except ConflictError:
+            return "conflict"
+        return "written"
 
     store = Store({"a": {"key": {"count": 0}}})
-    assert store.run(main).error is None
-    assert store.to_dict() == {"a": {"key": {"count": 3}, "other": {"count": 2}}}
-
-
-def test_cleared_record_keeps_its_origin() -> None:
-    def main(request: Any) -> None:
-        hop("a")
-        counts = get("key")
-        add("key", "count", 1)
-        hop("a")
-        counts.clear()
-        put("key", counts)
-
-    error = Store({"a": {"key": {"count": 0}}}).run(main).error
-    assert error is not None and error["type"] == "ConflictError"
+    assert store.run(main).value == "written"
+    assert store.to_dict() == {"a": {"key": {"count": 0}}}
 
 
 def test_add_accepts_a_field_name_from_a_record_and_an_int_subclass() -> None:

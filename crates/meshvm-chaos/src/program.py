@@ -7,7 +7,7 @@ time takes another path and leaves other entries.
 
 from typing import Any
 
-from meshvm import add, delete, get, hop, put, put_many, scan
+from meshvm import ConflictError, add, delete, get, hop, put, put_many, scan
 
 WARM_PARTITION_COUNT = 16
 
@@ -27,11 +27,30 @@ def choose_partition(digest: int, partition_count: int, visited: list[int]) -> i
     return choice % partition_count
 
 
+def raise_balance(earlier_balance: int) -> None:
+    """Adds 1 to the balance that an earlier stop has read, unless that is outdated. Each deposit is also counted."""
+    deposit_count = get("deposit_count") or 0
+    try:
+        put_many({"balance": earlier_balance + 1, "deposit_count": deposit_count + 1})
+    except ConflictError:
+        raise_balance(get("balance"))
+
+
+def delete_marker() -> None:
+    try:
+        delete("marker")
+    except ConflictError:
+        # An earlier stop of this program has read another marker.
+        assert get("marker") is not None
+        delete("marker")
+
+
 def main(request: dict[str, Any]) -> dict[str, Any]:
     program_id, payload, digest = request["id"], request["payload"], request["digest"]
     cells = [0] * 32
     visited: list[int] = []
     own_entry_counts = []
+    balances: dict[int, int] = {}
     for stop_index in range(request["stop_count"]):
         visited.append(choose_partition(digest, request["partition_count"], visited))
         hop(request["partition_prefix"] + str(visited[-1]))
@@ -47,9 +66,13 @@ def main(request: dict[str, Any]) -> dict[str, Any]:
         own_entry_counts.append(len(scan(entry_prefix)))
         add("totals", "digest_sum", digest)
         if digest % 4 == 0:
-            delete("marker")
+            delete_marker()
         elif digest % 4 == 1:
             put("marker", [program_id, get("marker") is None])
+
+        if visited[-1] in balances:
+            raise_balance(balances[visited[-1]])
+        balances[visited[-1]] = (get("balance") if digest % 2 else sum(value for _, value in scan("balance"))) or 0
 
         # Most stops change a few bytes of the state, and some change all of it.
         cells[offset % len(cells)] = digest

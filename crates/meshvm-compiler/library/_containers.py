@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
-from _native import MISSING, find_special, is_object, is_set_like, merge_origins, register, unwrap
+from _native import MISSING, find_special, is_object, is_set_like, register, unwrap
 from _prelude import helper_select_members
 
 # Shorter lists are sorted with exactly the comparisons of CPython.
@@ -157,8 +157,6 @@ def list_pairs(source: Any) -> Iterable[Any]:
 
 @register("overload:dict.update")
 def update_dict(target: Any, source: Any = (), /, **entries: Any) -> None:
-    merge_origins(target, source)
-    merge_origins(target, entries)
     for key, value in list_pairs(source):
         target[key] = value
     for key, value in entries.items():
@@ -176,7 +174,6 @@ def extend_display(collection: Any, source: Any, rejects_duplicates: bool) -> No
     elif not rejects_duplicates:
         collection.update(source)
     else:
-        merge_origins(collection, source)
         for key, value in list_pairs(source):
             if key in collection:
                 raise TypeError(f"got multiple values for keyword argument '{key}'")

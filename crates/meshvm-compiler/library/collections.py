@@ -6,18 +6,7 @@ from typing import Any
 from _classes import create_class, initialize_class
 from _containers import count_items, guard_repr, search_items, update_dict
 from _conversions import convert_to_index
-from _native import (
-    MISSING,
-    bind_arguments,
-    clear_origins,
-    merge_operand_origins,
-    move_entry,
-    new_instance,
-    new_ordered_dict,
-    refuse,
-    store_attribute,
-    unwrap,
-)
+from _native import MISSING, bind_arguments, move_entry, new_instance, new_ordered_dict, refuse, store_attribute, unwrap
 
 _KEYWORDS = (
     "False None True and as assert async await break class continue def del elif else except finally for from global "
@@ -146,13 +135,11 @@ class Counter(dict):
             elif not target:
                 unwrap(self).update(source)
             else:
-                merge_operand_origins(self, source)
                 for key, count in source.items():
                     target[key] = count + target.get(key, 0)
 
     def subtract(self, iterable: Any = None, /, **counts: Any) -> None:
         for source in () if iterable is None else iterable, counts:
-            merge_operand_origins(self, source)
             for key, count in source.items() if isinstance(source, dict) else ((key, 1) for key in source):
                 self[key] = self.get(key, 0) - count
 
@@ -182,13 +169,9 @@ class Counter(dict):
     def _combine(self, other: Any, combine: Callable[[Any, Any], Any]) -> Any:
         if not isinstance(other, Counter):
             return NotImplemented
-        result = Counter({key: count for key in {**self, **other} if (count := combine(self[key], other[key])) > 0})
-        merge_operand_origins(result, self)
-        merge_operand_origins(result, other)
-        return result
+        return Counter({key: count for key in {**self, **other} if (count := combine(self[key], other[key])) > 0})
 
     def _combine_in_place(self, keys: Iterable[Any], other: Any, combine: Callable[[Any, Any], Any]) -> Any:
-        merge_operand_origins(self, other)
         for key in list(keys):
             self[key] = combine(self[key], other[key])
         for key in [key for key, count in self.items() if not count > 0]:
@@ -292,10 +275,7 @@ class deque:
         if not near and not far:
             raise IndexError("pop from an empty deque")
         store_attribute(self, "_version", self._version + 1)
-        item = near.pop() if near else far.pop(0)
-        if not far and not near:
-            clear_origins(self)
-        return item
+        return near.pop() if near else far.pop(0)
 
     def append(self, item: Any, /) -> None:
         self._back.append(item)
@@ -316,13 +296,10 @@ class deque:
         return self._pull(self._front, self._back)
 
     def extend(self, iterable: Iterable[Any], /) -> None:
-        merge_operand_origins(self, iterable)
         if type(iterable) in (list, tuple, range) and (
             self._limit is None or len(self._front) + len(self._back) + len(iterable) <= self._limit
         ):
-            # An empty list shares the unused items of a record, which defers their reread.
             self._back.extend(iterable)
-            clear_origins(self._back)
             store_attribute(self, "_version", self._version + bool(iterable))
             return
         append = deque.append
@@ -330,7 +307,6 @@ class deque:
             append(self, item)
 
     def extendleft(self, iterable: Iterable[Any], /) -> None:
-        merge_operand_origins(self, iterable)
         append = deque.appendleft
         for item in self._list_items() if iterable is self else iterable:
             append(self, item)
@@ -338,7 +314,6 @@ class deque:
     def clear(self) -> None:
         if self._front or self._back:
             self._replace_items([])
-        clear_origins(self)
 
     def copy(self) -> Any:
         return type(self)(self) if self._limit is None else type(self)(self, self._limit)
@@ -392,8 +367,6 @@ class deque:
         items, position = self._locate(index)
         del items[position]
         store_attribute(self, "_version", self._version + 1)
-        if not self._back and not self._front:
-            clear_origins(self)
 
     def _generate_items(self, first: list[Any], second: list[Any], version: int) -> Iterator[Any]:
         for items in reversed(first), second:

@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from _native import copy_graph, copy_value, find_special, merge_origins, unwrap
+from _native import copy_graph, copy_value, find_special, unwrap
 
 
 def _reinsert_items(duplicate: Any) -> Any:
@@ -13,10 +13,8 @@ def _reinsert_items(duplicate: Any) -> Any:
         method_names = ("append", "__iter__") if isinstance(duplicate, list) else ()
     if not any(find_special(duplicate, name) for name in method_names):
         return duplicate
-    content = unwrap(duplicate).copy()
     items = list(duplicate.items() if isinstance(duplicate, dict) else duplicate)
     unwrap(duplicate).clear()
-    merge_origins(duplicate, content)
     for item in items:
         if isinstance(duplicate, dict):
             duplicate[item[0]] = item[1]

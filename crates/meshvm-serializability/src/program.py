@@ -3,10 +3,19 @@
 import json
 from typing import Any
 
-from meshvm import add, atomic, delete, get, hop, put, scan
+from meshvm import ConflictError, add, atomic, delete, get, hop, put, scan
 
 # The VM truncates a longer exception message.
 MESSAGE_LENGTH_MAX = 4000
+
+
+def insert_slot(key: str) -> None:
+    try:
+        put(key, True)
+    except ConflictError:
+        # An earlier stop of this plain program has scanned the slots.
+        assert get(key) is None
+        put(key, True)
 
 
 def run_operation(operation: dict[str, Any], tally: dict[str, Any]) -> Any:
@@ -16,7 +25,7 @@ def run_operation(operation: dict[str, Any], tally: dict[str, Any]) -> Any:
         tally["record_count"] += len(records)
         return records
     if kind == "insert":
-        return put(key, True)
+        return insert_slot(key)
     if kind == "add":
         return add(key, "bits", operation["amount"])
     if kind == "spin":

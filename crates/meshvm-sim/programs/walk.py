@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from meshvm import add, delete, get, hop, put, put_many, scan
+from meshvm import ConflictError, add, delete, get, hop, put, put_many, scan
 
 MODULUS = 1_000_003
 
@@ -27,10 +27,28 @@ def update_parcels(digest: int) -> int:
     return digest
 
 
+def store_count(count: int) -> None:
+    put_many({"counter": {"count": count}, "increment_count": (get("increment_count") or 0) + 1})
+
+
+def increment_counter(earlier_count: int | None, digest: int) -> int:
+    """Increments the count that an earlier stop has read, and returns the current one. See `checks/lost_updates.rs`."""
+    if digest % 5 == 0:
+        add("counter", "visit_count", 1)
+    if earlier_count is not None:
+        try:
+            store_count(earlier_count + 1)
+        except ConflictError:
+            store_count(get("counter").get("count", 0) + 1)
+    counter = get("counter") if digest % 2 else dict(scan("counter")).get("counter")
+    return (counter or {}).get("count", 0)
+
+
 def main(request: dict[str, Any]) -> dict[str, Any]:
     digest: int = request["seed"]
     tickets: list[int] = []
     last_tickets: dict[int, int] = {}
+    counts: dict[int, int] = {}
     notes: list[str] = []
     scratch = ""
     padding_sum = 0
@@ -52,6 +70,8 @@ def main(request: dict[str, Any]) -> dict[str, Any]:
                 digest = (digest * 7 + step) % MODULUS
             assert get("version") == version, "an import took effect within a stop"
         digest = update_parcels(digest + tickets[-1])
+        if "increments_counters" in request:
+            counts[partition_index] = increment_counter(counts.get(partition_index), digest)
         if hop_index == request["failing_hop"]:
             raise ValueError("digest " + str(digest))
         offset = digest % (len(request["padding"]) + 1)

@@ -334,6 +334,7 @@ impl Generator {
             seed: self.0.random(),
             read_only_hops: (1..=stop_count).filter(|_| self.0.random_bool(0.15)).collect(),
             prints_reads: true,
+            increments_counters: !stop_count.is_multiple_of(3),
             transaction: None,
             padding: Alphanumeric.sample_string(&mut self.0, padding_length),
         }

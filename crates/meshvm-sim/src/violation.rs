@@ -11,6 +11,8 @@ pub enum Promise {
     /// Stops and reads see every write that was known to be committed when they began.
     ReadsAreFresh,
     BudgetsHold,
+    /// A plain program overwrites no version of a record that it has not read.
+    NoUpdateIsLost,
     /// Atomic programs and plain stops are strictly serializable, and an aborted program leaves no trace.
     TransactionsAreSerializable,
     /// A shard that has lost a committed entry does not serve while any disk has evidence of the loss.

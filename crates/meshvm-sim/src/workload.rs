@@ -68,6 +68,9 @@ pub struct ProgramInput {
     /// Those stops print what they have read, for `checks/order.rs`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub prints_reads: bool,
+    /// Each stop that writes also increments a count that an earlier stop has read, for `checks/lost_updates.rs`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub increments_counters: bool,
     /// The stop that loops `spin_count` times between two writes.
     pub long_hop: u32,
     pub spin_count: u32,

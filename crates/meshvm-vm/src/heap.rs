@@ -26,10 +26,8 @@ pub(crate) struct Symbols {
     pub exception_classes: Vec<(String, Value)>,
     pub is_atomic: bool,
     pub runtime: crate::classes::Runtime,
-    /// Whether the module refers to `put` or `put_many`, the only functions that check the origins of a value.
-    pub can_put: bool,
-    /// Whether the module refers to `scan`.
-    pub can_scan: bool,
+    /// Whether the program is not atomic, and refers to `put`, `put_many` or `delete`, which check its reads.
+    pub has_read_set: bool,
 }
 
 #[derive(Debug, Default)]
@@ -38,7 +36,6 @@ pub(crate) struct Heap {
     pub nursery_start: usize,
     /// The length of the heap when the stop began. Unlike `nursery_start`, it is constant in [`Heap::fold_items`].
     pub stop_start: usize,
-    pub rereads: crate::objects::Rereads,
     /// One bit per word below `nursery_start`, set if the word may refer to the nursery.
     pub remembered: Vec<u64>,
     pub patches: crate::patches::Patches,
@@ -54,8 +51,6 @@ pub(crate) struct Heap {
     pub patterns: crate::library::PatternCache,
     pub members: crate::classes::MemberCache,
     pub replies: crate::classes::Replies,
-    /// During an instruction that calls with `**`, the dict of its keywords, whose origins a `**` parameter inherits.
-    pub keyword_source: Option<(Value, crate::objects::Transfer)>,
 }
 
 #[cold]

@@ -8,6 +8,7 @@ use meshvm_document::KeyOffsets;
 use crate::fault::Result;
 use crate::heap::Heap;
 use crate::objects::RecordWriter;
+use crate::read_set::compute_digest;
 use crate::value::Value;
 
 /// The maximum length of a partition name, in UTF-8 bytes.
@@ -17,13 +18,26 @@ pub const KEY_BYTES_MAX: usize = 1024;
 /// The maximum length of an encoded record value.
 pub const RECORD_BYTES_MAX: usize = 4 << 20;
 
+/// The cost of the digest of a scanned record, besides its bytes.
+pub(crate) const DIGEST_GAS: usize = 4;
+
 /// Receives the records of a scan.
 pub struct RecordVisitor<'a> {
-    writer: RecordWriter<'a>,
-    records: &'a mut Vec<Value>,
-    limit: usize,
-    end_before: Option<&'a str>,
+    destination: Destination<'a>,
+    end_before: Option<&'a [u8]>,
+    /// The digest of the records so far, if it is needed.
+    digest: Option<u64>,
     result: Result<()>,
+}
+
+enum Destination<'a> {
+    Program {
+        writer: RecordWriter<'a>,
+        records: &'a mut Vec<Value>,
+        limit: usize,
+    },
+    /// Only the digest is needed, for which the heap pays.
+    Digest(&'a Heap),
 }
 
 impl<'a> RecordVisitor<'a> {
@@ -33,13 +47,19 @@ impl<'a> RecordVisitor<'a> {
         limit: usize,
         end_before: Option<&'a str>,
     ) -> Self {
-        Self { writer: RecordWriter::new(heap), records, limit, end_before, result: Ok(()) }
+        let digest = heap.symbols.has_read_set.then_some(0);
+        let destination = Destination::Program { writer: RecordWriter::new(heap), records, limit };
+        Self { destination, end_before: end_before.map(str::as_bytes), digest, result: Ok(()) }
+    }
+
+    pub(crate) fn new_for_digest(heap: &'a Heap, end_before: &'a [u8]) -> Self {
+        Self { destination: Destination::Digest(heap), end_before: Some(end_before), digest: Some(0), result: Ok(()) }
     }
 
     /// Whether `key` ends the scan, so that its record is not read.
     #[inline]
     pub fn is_past_end(&self, key: &[u8]) -> bool {
-        self.end_before.is_some_and(|end| key >= end.as_bytes())
+        self.end_before.is_some_and(|end| key >= end)
     }
 
     /// Takes the UTF-8 key and the encoded value of the next record.
@@ -54,15 +74,31 @@ impl<'a> RecordVisitor<'a> {
         if self.is_past_end(key) {
             return ControlFlow::Break(());
         }
-        match self.writer.write_record(key, value, key_offsets) {
-            Ok(record) => self.records.push(record),
-            Err(fault) => (self.result, self.limit) = (Err(fault), 0),
+        let has_room = match &mut self.destination {
+            Destination::Program { writer, records, limit } => {
+                writer.write_record(key, value, key_offsets).map(|record| {
+                    records.push(record);
+                    records.len() < *limit
+                })
+            }
+            Destination::Digest(heap) => {
+                heap.charge(4 * DIGEST_GAS).and_then(|()| heap.charge_bytes(key.len() + value.len())).map(|()| true)
+            }
+        };
+        if let Some(digest) = &mut self.digest {
+            *digest = digest.wrapping_add(compute_digest(key, value));
         }
-        if self.records.len() < self.limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        match has_room {
+            Ok(true) => return ControlFlow::Continue(()),
+            Ok(false) => {}
+            Err(fault) => self.result = Err(fault),
+        }
+        ControlFlow::Break(())
     }
 
-    pub(crate) fn finish(self) -> Result<()> {
-        self.result
+    /// Returns the digest of the records, or zero in a program without a read set.
+    pub(crate) fn finish(self) -> Result<u64> {
+        self.result.map(|()| self.digest.unwrap_or(0))
     }
 }
 

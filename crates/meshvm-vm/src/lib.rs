@@ -22,6 +22,7 @@ mod operators;
 mod outcome;
 mod packing;
 mod patches;
+mod read_set;
 mod registry;
 mod signature;
 mod subscript;

@@ -2,6 +2,8 @@
 
 /// The maximum length of the image of a program at a hop.
 pub const STATE_BYTES_MAX: usize = 8 << 20;
+/// The length of the digests of its reads that a program can carry besides that.
+pub const READ_SET_BYTES_MAX: usize = 1 << 20;
 /// The maximum size of the reachable objects during a stop, and so of any one object.
 pub const MEMORY_BYTES_MAX: usize = 64 << 20;
 /// The maximum length of a launch input.

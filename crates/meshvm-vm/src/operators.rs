@@ -95,7 +95,7 @@ pub(crate) fn apply_builtin_operator(
         (Add, kind @ Kind::List, Kind::List) | (Add, kind @ Kind::Tuple, Kind::Tuple) => {
             let parts = [heap.get_item_block(left)?, heap.get_item_block(right)?];
             let concatenation = heap.concatenate_blocks(kind, &parts, 1)?;
-            heap.inherit_operand_origins(concatenation, left, right)
+            heap.inherit_list_etag(concatenation, &[left, right])
         }
         (Add, Kind::Bytes, _) => Err(exception!(TypeError, "can't concat {} to bytes", heap.get_type_name(right))),
         (Add, _, _) if is_sequence(left) => {
@@ -146,7 +146,7 @@ fn repeat_sequence(heap: &mut Heap, sequence: Value, count: Value, in_place: boo
     let items = heap.get_item_block(sequence)?;
     let repeated = heap.concatenate_blocks(sequence.kind(), &[items], count)?;
     if !in_place || sequence.has_tag(Kind::Tuple) {
-        return heap.inherit_list_origin(repeated, &heap.get_item_origins(sequence)?);
+        return Ok(repeated);
     }
     let storage = heap.get_item_block(repeated)?;
     heap.set_list_storage(sequence, storage.length, storage).map(|()| sequence)

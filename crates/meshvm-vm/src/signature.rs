@@ -66,9 +66,7 @@ impl Signature {
             slots[self.parameters.len()] = heap.new_tuple(extra)?;
         }
         if self.has_variadic_keyword {
-            let dict = heap.new_table(Kind::Dict, 0)?;
-            slots[self.get_slot_count() - 1] = dict;
-            heap.keyword_source.map_or(Ok(()), |(source, transfer)| heap.add_origins(dict, source, transfer))?;
+            slots[self.get_slot_count() - 1] = heap.new_table(Kind::Dict, 0)?;
         }
         for (name, value) in keywords {
             self.bind_keyword(heap, *name, *value, slots)?;

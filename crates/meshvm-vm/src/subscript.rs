@@ -3,7 +3,7 @@
 use crate::classes::{SubscriptOperation, apply_subscript, involves_object};
 use crate::fault::{Fault, Result, exception, new_big_int_error, new_corruption_error};
 use crate::heap::Heap;
-use crate::objects::{ExceptionClass, IntRange, Transfer};
+use crate::objects::{ExceptionClass, IntRange};
 use crate::value::{Block, Kind, Value};
 
 /// The `start`, `stop` and `step` of a slice.
@@ -163,33 +163,21 @@ pub(crate) fn get_slice(heap: &mut Heap, object: Value, bounds: SliceBounds) -> 
                 step: scale(indexes.step)?,
             })
         }
-        Kind::List
-            if length > 0
-                && indexes.step == 1
-                && heap.read_fields(object)? == [Value::from_usize(length)]
-                && heap.defer_reread(object)?.is_some() =>
-        {
-            crate::builtins::copy_sequence(heap, kind, object)
-        }
         _ => {
-            // An empty slice uses no item, and so must not count as a reread.
-            let source = if length == 0 { Block::default() } else { heap.get_item_block(object)? };
+            let source = heap.get_item_block(object)?;
             if indexes.step == 1 {
-                let items = Block { offset: source.offset + start.min(source.length), length };
-                let slice = heap.concatenate_blocks(kind, &[items], 1)?;
-                let origins = if length == 0 && heap.awaits_reread(object)? {
-                    heap.get_item_origins(object)?
-                } else {
-                    heap.get_origins(object)?
-                };
-                return heap.inherit_list_origin(slice, &origins);
+                let slice = heap.concatenate_blocks(
+                    kind,
+                    &[Block { offset: source.offset + start.min(source.length), length }],
+                    1,
+                )?;
+                return heap.inherit_list_etag(slice, &[object]);
             }
             let items = heap.allocate(length)?;
             for (offset, index) in items.to_range().zip(iterate_indexes(indexes)) {
                 heap.store(offset, heap.load(source.offset + index)?)?;
             }
-            let slice = heap.new_sequence(kind, items)?;
-            heap.inherit_list_origin(slice, &heap.get_item_origins(object)?)
+            heap.new_sequence(kind, items)
         }
     }
 }
@@ -198,30 +186,22 @@ pub(crate) fn set_slice(heap: &mut Heap, list: Value, bounds: SliceBounds, sourc
     if !list.has_tag(Kind::List) {
         return Err(new_type_error(heap, list, "does not support item assignment"));
     }
-    let item_count = heap.get_length(list)?;
-    let indexes = resolve_slice(heap, bounds, item_count)?;
+    let items = heap.get_item_block(list)?;
+    let indexes = resolve_slice(heap, bounds, items.length as i64)?;
     let (start, length) = (indexes.start as usize, indexes.get_length() as usize);
-    if item_count == 0 && indexes.step == 1 && heap.defer_reread(source)?.is_some() {
-        return crate::builtins::extend_list(heap, list, source);
+    let replacement = heap.collect_items(source)?;
+    if indexes.step == 1 {
+        if length == items.length {
+            heap.remove_replaced_etags(list, source)?;
+        }
+        return heap.replace_items(list, start..start + length, &replacement);
     }
-    let (container, replacement) = (heap.get_item_source(source), heap.collect_items(source)?);
-    if indexes.step != 1 && replacement.len() != length {
+    if replacement.len() != length {
         let count = replacement.len();
         return Err(exception!(
             ValueError,
             "attempt to assign sequence of size {count} to extended slice of size {length}"
         ));
-    }
-    let replaces_list = length as i64 == item_count;
-    if replaces_list && indexes.step == 1 && (replacement.is_empty() || heap.try_get_item_block(list).is_none()) {
-        heap.clear_list(list)?;
-    }
-    if !container.has_tag(Kind::Dict) {
-        heap.add_origins(list, container, if replaces_list { Transfer::AllItems } else { Transfer::AddedItems })?;
-    }
-    let items = heap.get_item_block(list)?;
-    if indexes.step == 1 {
-        return heap.replace_items(list, start..items.length.min(start + length), &replacement);
     }
     iterate_indexes(indexes).zip(replacement).try_for_each(|(index, item)| heap.store(items.offset + index, item))
 }
@@ -230,11 +210,8 @@ pub(crate) fn delete_slice(heap: &mut Heap, list: Value, bounds: SliceBounds) ->
     if !list.has_tag(Kind::List) {
         return Err(new_type_error(heap, list, "does not support item deletion"));
     }
-    let length = heap.get_length(list)? as usize;
+    let length = heap.get_item_block(list)?.length;
     let indexes = resolve_slice(heap, bounds, length as i64)?;
-    if length > 0 && indexes.get_length() == length as u64 {
-        return heap.clear_list(list);
-    }
     if indexes.step == 1 {
         return heap.replace_items(list, indexes.start as usize..indexes.stop.max(indexes.start) as usize, &[]);
     }
@@ -275,7 +252,7 @@ pub(crate) fn unpack(heap: &mut Heap, source: Value, starred: Option<usize>, tar
         targets.copy_from_slice(&items);
         return Ok(());
     };
-    let (origins, items) = (heap.get_item_origins(source)?, heap.collect_items(iterator)?);
+    let items = heap.collect_items(iterator)?;
     let expected_count = target_count.checked_sub(1).ok_or_else(new_corruption_error)?;
     let Some(starred_count) = items.len().checked_sub(expected_count) else {
         let count = items.len();
@@ -284,8 +261,7 @@ pub(crate) fn unpack(heap: &mut Heap, source: Value, starred: Option<usize>, tar
             "not enough values to unpack (expected at least {expected_count}, got {count})"
         ));
     };
-    let rest = heap.new_list(&items[starred..starred + starred_count])?;
-    targets[starred] = heap.inherit_list_origin(rest, &origins)?;
+    targets[starred] = heap.new_list(&items[starred..starred + starred_count])?;
     targets[..starred].copy_from_slice(&items[..starred]);
     targets[starred + 1..].copy_from_slice(&items[starred + starred_count..]);
     Ok(())

@@ -35,10 +35,10 @@ pub(crate) enum Kind {
     Document = 18,
     /// The hash index of a dict.
     HashIndex = 19,
-    /// A record as the current stop read it: the length of its key, the key and the document. See `objects::origin`.
+    /// A record as the current stop read it: the length of its key, the key and the document. See `objects::etag`.
     RecordSource = 20,
     /// The hashes of the location and of the content of a record.
-    Origin = 21,
+    ETag = 21,
     /// An int beyond 64 bits, in little-endian two's complement.
     BigInt = 22,
 
@@ -47,9 +47,9 @@ pub(crate) enum Kind {
     /// Boxed like `Int`.
     Float = 25,
     Tuple = 26,
-    /// `[length, Storage or Document]`, followed by the origins if the list came from a record. See `objects::list`.
+    /// `[length, Storage or Document]`, followed by the ETag if the list came from a record.
     List = 27,
-    /// `[counts, Storage or Document, HashIndex and origins]`. Sets and views have the same layout.
+    /// `[counts, Storage or Document, HashIndex and ETags]`. Sets and views have the same layout.
     Dict = 28,
     Set = 29,
     FrozenSet = 30,
@@ -99,7 +99,7 @@ pub(crate) const KINDS: [Kind; 38] = {
         Document,
         HashIndex,
         RecordSource,
-        Origin,
+        ETag,
         BigInt,
         Int,
         Float,

@@ -6,8 +6,20 @@ runs it on a cluster.
 
 from meshvm._client import Client, Job, Partitions, Record, Run
 from meshvm._error import MeshvmError
-from meshvm._origin import ConflictError
-from meshvm._program import add, atomic, delete, get, get_many, get_parameters, hop, put, put_many, scan, update
+from meshvm._program import (
+    ConflictError,
+    add,
+    atomic,
+    delete,
+    get,
+    get_many,
+    get_parameters,
+    hop,
+    put,
+    put_many,
+    scan,
+    update,
+)
 from meshvm._result import Result
 from meshvm._stream import Stream
 

@@ -6,11 +6,10 @@ On a cluster the VM implements them. Here they act on the in-memory store of the
 import json
 from collections.abc import Callable, Iterable, Mapping
 from contextvars import ContextVar
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from meshvm._document import measure_document
-from meshvm._origin import ConflictError, Origin, OriginTracker
 
 PARTITION_BYTES_MAX = 512
 KEY_BYTES_MAX = 1024
@@ -22,6 +21,10 @@ INT_RANGE = range(-(2**63), 2**63)
 ATOMIC_ATTRIBUTE = "_meshvm_atomic"
 
 Main = TypeVar("Main", bound=Callable[..., Any])
+
+
+class ConflictError(Exception):
+    """A write would overwrite a change that the program has not read. Only a cluster raises it."""
 
 
 class HopsExhausted(BaseException):
@@ -44,7 +47,6 @@ class Execution:
     written_name_bytes: int = 0
     """The length of `partition`, once for each write of the current stop."""
     exhaustion: HopsExhausted | None = None
-    origins: OriginTracker = field(default_factory=OriginTracker)
 
     def get_records(self) -> dict[str, str]:
         if self.partition is None:
@@ -68,21 +70,7 @@ class Execution:
         self.write_count += len(value_sizes)
 
     def read_record(self, key: str) -> Any:
-        value = json.loads(self.get_records().get(key, "null"))
-        self.set_origin(key, value)
-        return value
-
-    def set_origin(self, key: str, value: Any) -> None:
-        self.origins.set_origin(value, Origin(self.partition, key, self.get_records().get(key), self.hop_count))
-
-    def check_conflict(self, key: str, value: Any) -> None:
-        origin, stored = self.origins.find_origin(value, self.partition, key), self.get_records().get(key)
-        if origin and origin.hop_count < self.hop_count and origin.json_text != stored:
-            raise ConflictError(
-                f"the record '{key}' of partition '{self.partition}' has {'changed' if stored else 'been deleted'} "
-                "since this program read it in an earlier stop; "
-                "get it again in the stop that writes it, or use update() or @atomic"
-            )
+        return json.loads(self.get_records().get(key, "null"))
 
 
 current_execution: ContextVar[Execution] = ContextVar("meshvm_execution")
@@ -187,7 +175,7 @@ def scan(
 def put(key: str, value: Any) -> None:
     """Store a copy of the JSON-like `value` as the record `key` of the current partition.
 
-    Raises `ConflictError` if an earlier stop read `value`, or its source, from this record, which has changed since.
+    On a cluster, it raises `ConflictError` if the record has changed since an earlier stop of the program read it.
     """
     put_many({key: value})
 
@@ -196,13 +184,8 @@ def put_many(records: Mapping[str, Any]) -> None:
     """Store several records of the current partition. Either all of the writes execute or none."""
     execution = _get_execution()
     encoded = {_check_name("key", key, KEY_BYTES_MAX): encode_value(value) for key, value in records.items()}
-    for key, value in records.items():
-        execution.check_conflict(key, value)
     execution.count_writes({key: measure_document(text, RECORD_BYTES_MAX) for key, text in encoded.items()})
     execution.get_records().update(encoded)
-    for key, value in records.items():
-        if execution.origins.find_origin(value, execution.partition, key):
-            execution.set_origin(key, value)
 
 
 def update(key: str, fields: dict[str, Any]) -> None:

@@ -17,8 +17,7 @@ from types import ModuleType
 from typing import Any
 
 from meshvm._document import measure_document
-from meshvm._origin import ConflictError
-from meshvm._program import ATOMIC_ATTRIBUTE, Execution, HopsExhausted, current_execution, encode_value
+from meshvm._program import ATOMIC_ATTRIBUTE, ConflictError, Execution, HopsExhausted, current_execution, encode_value
 from meshvm._result import Result, Status
 
 __all__ = ["Store"]

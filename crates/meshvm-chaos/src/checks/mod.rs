@@ -4,6 +4,7 @@ mod budgets;
 mod freshness;
 mod journal;
 mod launches;
+mod lost_updates;
 mod replay;
 mod results;
 #[cfg(test)]

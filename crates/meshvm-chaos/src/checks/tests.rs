@@ -119,6 +119,13 @@ fn unfinished_run_passes_no_data_check() {
 }
 
 #[test]
+fn lost_update_is_detected() {
+    assert_detected(Promise::WritesAppliedOnce, "has lost an update", |history| {
+        find_record(history, "balance").value = 0.into()
+    });
+}
+
+#[test]
 fn lost_programs_are_detected() {
     let promise = Promise::NoProgramLost;
     assert_detected(promise, "has no result", |history| {

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use super::journal::Journal;
+use super::lost_updates::check_balances;
 use super::{DataEvidence, Evidence, Promise, Verdict};
 use crate::lines::Record;
 
@@ -39,8 +40,9 @@ pub(super) fn check_writes(
     for ((partition, key), expected) in expected_values {
         verdict.report(format!("{partition:?} {key:?} is missing, expected {expected}"));
     }
+    let deposit_count = check_balances(records, &mut verdict);
     verdict.evidence = format!(
-        "{} stops, {} exported records, {} aborted programs",
+        "{} stops, {} exported records, {} aborted programs, {deposit_count} updates from an earlier read",
         journal.stops.len(),
         records.len(),
         aborted_programs.len()

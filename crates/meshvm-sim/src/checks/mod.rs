@@ -2,6 +2,7 @@
 
 mod backups;
 mod freshness;
+mod lost_updates;
 mod order;
 mod replay;
 mod trail;
@@ -23,6 +24,7 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Result<()
     check_imported_records(history)?;
     transactions::check_transactions(scenario, history)?;
     backups::check_backups(scenario, history)?;
+    lost_updates::check_counters(history)?;
     let trails = trail::read_final_trails(history)?;
     let programs = order::list_stops(history, &trails);
     freshness::check_freshness(history, &programs)?;

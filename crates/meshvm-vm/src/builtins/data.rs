@@ -2,19 +2,21 @@
 
 use meshvm_document::{KeyOffsets, measure_with_wide_ints};
 
+use super::conflicts::{Write, prepare_write, record_write};
 use super::counter::add_to_counter;
 use crate::bytecode::Conversion;
 use crate::fault::{Result, exception, new_overflow_error};
 use crate::heap::Heap;
-use crate::host::{Host, KEY_BYTES_MAX, RECORD_BYTES_MAX, RecordVisitor};
+use crate::host::{DIGEST_GAS, Host, KEY_BYTES_MAX, RECORD_BYTES_MAX, RecordVisitor};
 use crate::library;
 use crate::limits::{OUTPUT_BYTES_MAX, STOP_PARTITION_NAME_BYTES_MAX, STOP_WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use crate::native::Arguments;
-use crate::objects::{MISSING_DOCUMENT, RecordWriter};
+use crate::objects::RecordWriter;
+use crate::read_set::{KeyRange, ReadSet, compute_digest};
 use crate::value::{Kind, Value};
 
 /// The cost of a request to the host, besides the records that it returns.
-const ACCESS_GAS: usize = 100;
+pub(super) const ACCESS_GAS: usize = 100;
 const TRUNCATION_MARKER: &str = "\n[output truncated]\n";
 
 pub(crate) type StopFunction = fn(&mut Heap, &mut Stop, &mut dyn Host, &Arguments) -> Result<Value>;
@@ -23,7 +25,7 @@ pub(crate) const STOP_FUNCTIONS: &[(&str, &str, StopFunction)] = &[
     ("meshvm.get", "key", |heap, stop, host, &[key, ..]| get_record(heap, stop, host, key)),
     ("meshvm.get_many", "keys", read_records),
     ("meshvm.scan", "prefix=, start_after=, limit=, end_before=", scan_records),
-    ("meshvm.put", "key, value", |heap, stop, host, &[key, value, ..]| write_record(heap, stop, host, key, value)),
+    ("meshvm.put", "key, value", put_record),
     ("meshvm.put_many", "records", write_records),
     ("meshvm.update", "key, fields", update_record),
     ("meshvm.delete", "key", delete_record),
@@ -45,6 +47,7 @@ pub(crate) struct Stop {
     pub output: String,
     /// The length of what all stops printed, before truncation.
     pub output_bytes: usize,
+    pub read_set: ReadSet,
     key_buffer: String,
     field_buffer: String,
     document_buffer: Vec<u8>,
@@ -53,7 +56,10 @@ pub(crate) struct Stop {
 
 impl Stop {
     pub(crate) fn get_buffer_bytes(&self) -> usize {
-        self.output.capacity() + self.document_buffer.capacity() + self.record_buffer.capacity() * size_of::<Value>()
+        self.output.capacity()
+            + self.document_buffer.capacity()
+            + self.record_buffer.capacity() * size_of::<Value>()
+            + self.read_set.get_buffer_bytes()
     }
 
     fn begin_access(&self, heap: &Heap) -> Result<()> {
@@ -78,6 +84,18 @@ impl Stop {
         self.written_name_bytes = name_bytes;
         self.written_bytes += byte_count;
         self.write_count = self.write_count.saturating_add(write_count as u64);
+        Ok(())
+    }
+
+    /// [`prepare_write`] for the key in the key buffer.
+    fn prepare_write(&mut self, heap: &Heap, host: &mut dyn Host, write: Write) -> Result<Option<u64>> {
+        prepare_write(heap, &self.partition, &mut self.read_set, host, &self.key_buffer, write)
+    }
+
+    /// Records the write of the document buffer, which counts as `document_bytes`, to the key in the key buffer.
+    fn record_buffered_write(&mut self, old_digest: Option<u64>, document_bytes: usize) -> Result<()> {
+        self.count_writes(1, self.key_buffer.len() + document_bytes)?;
+        record_write(&mut self.read_set, &self.key_buffer, old_digest, Some(&self.document_buffer));
         Ok(())
     }
 
@@ -106,10 +124,21 @@ fn get_key<'a>(heap: &'a Heap, parameter: &str, key: Value) -> Result<&'a str> {
 }
 
 fn get_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, key: Value) -> Result<Value> {
-    let record = read_record(heap, stop, host, key)?;
-    heap.record_read(key, record).map(|()| record.unwrap_or(Value::NONE))
+    if !heap.symbols.has_read_set {
+        return Ok(read_record(heap, stop, host, key)?.unwrap_or(Value::NONE));
+    }
+    let mut digest = 0;
+    let record = decode_record(heap, stop, key, |stop, visit| {
+        host.get(&stop.key_buffer, &mut |document| {
+            digest = compute_digest(stop.key_buffer.as_bytes(), document);
+            visit(document);
+        });
+    })?;
+    stop.read_set.load_partition(heap)?.record_get(heap, &stop.key_buffer, digest)?;
+    Ok(record.unwrap_or(Value::NONE))
 }
 
+/// Unlike [`get_record`], this does not enter the read set, so the program must not see the result.
 fn read_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, key: Value) -> Result<Option<Value>> {
     decode_record(heap, stop, key, |stop, visit| host.get(&stop.key_buffer, visit))
 }
@@ -160,67 +189,24 @@ fn scan_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, arguments
     if limit > 0 {
         let mut visitor = RecordVisitor::new(heap, records, limit, end_before.as_deref());
         host.scan(&stop.key_buffer, start_after.as_deref(), &mut visitor);
-        visitor.finish()?;
-        // The first stop with data access has no origins from earlier stops.
-        if heap.symbols.can_put && stop.hop_count > 1 {
-            record_scan(heap, &stop.key_buffer, start_after.as_deref(), end_before.as_deref(), records, limit)?;
+        let digest = visitor.finish()?;
+        if heap.symbols.has_read_set {
+            heap.charge(DIGEST_GAS * records.len())?;
+            let last_key = records.get(limit - 1).map(|pair| heap.get_bytes(heap.read_fields::<1>(*pair)?[0]));
+            let range =
+                KeyRange::new(&stop.key_buffer, start_after.as_deref(), end_before.as_deref(), last_key.transpose()?);
+            range.map_or(Ok(()), |range| stop.read_set.load_partition(heap)?.record_scan(heap, range, digest))?;
         }
     }
     heap.new_list(records)
 }
 
-/// Records the rereads among the `records` that a scan has returned, and the key range that it has covered.
-fn record_scan(
-    heap: &mut Heap,
-    prefix: &str,
-    start_after: Option<&str>,
-    end_before: Option<&str>,
-    records: &[Value],
-    limit: usize,
-) -> Result<()> {
-    for pair in records {
-        let [key, record] = heap.read_fields(*pair)?;
-        heap.record_read(key, Some(record))?;
-    }
-    let get_successor = |key: &[u8]| [key, &[0]].concat();
-    let start = start_after.map(|key| get_successor(key.as_bytes())).unwrap_or_default().max(prefix.into());
-    // No UTF-8 key contains the byte 0xff.
-    let prefix_end = [prefix.as_bytes(), &[0xff]].concat();
-    let end = match (records.get(limit - 1), end_before) {
-        (Some(last), _) => get_successor(heap.get_bytes(heap.read_fields::<1>(*last)?[0])?),
-        (None, Some(end_before)) => prefix_end.min(end_before.into()),
-        (None, None) => prefix_end,
-    };
-    heap.record_scanned_range(start..end, records)
-}
-
-/// Raises `ConflictError` if an earlier stop read `value` from the record `key`, which has changed since.
-fn check_conflict(heap: &Heap, partition: &str, host: &mut dyn Host, key: &str, value: Value) -> Result<()> {
-    let Some((origin, is_direct)) = heap.find_earlier_origin(value, key)? else { return Ok(()) };
-    heap.charge(ACCESS_GAS)?;
-    let (mut change, mut document_bytes) = ((!origin.has_content(MISSING_DOCUMENT)).then_some("been deleted"), 0);
-    host.get(key, &mut |document| {
-        (change, document_bytes) = ((!origin.has_content(document)).then_some("changed"), document.len());
-    });
-    heap.charge_bytes(document_bytes)?;
-    let Some(change) = change else { return Ok(()) };
-    if document_bytes == MISSING_DOCUMENT.len() && !is_direct && heap.rereads.has_scanned(key) {
-        return Ok(());
-    }
-    Err(exception!(
-        ConflictError,
-        "the record '{key}' of partition '{partition}' has {change} since this program read it in an earlier stop; \
-         get it again in the stop that writes it, or use update() or @atomic"
-    ))
-}
-
-fn write_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, key: Value, value: Value) -> Result<Value> {
+fn put_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[key, value, ..]: &Arguments) -> Result<Value> {
     encode_record(heap, stop, key, value)?;
-    check_conflict(heap, &stop.partition, host, &stop.key_buffer, value)?;
-    let byte_count = stop.key_buffer.len() + stop.document_buffer.len();
-    stop.check_written_bytes(byte_count + WRITE_OVERHEAD_BYTES)?;
-    heap.refresh_origin(value, &stop.key_buffer, &stop.document_buffer)?;
-    stop.count_writes(1, byte_count)?;
+    let old_digest = stop.prepare_write(heap, host, Write::Put(value))?;
+    stop.check_written_bytes(stop.key_buffer.len() + stop.document_buffer.len() + WRITE_OVERHEAD_BYTES)?;
+    heap.refresh_etag(value, &stop.key_buffer, &stop.document_buffer)?;
+    stop.record_buffered_write(old_digest, stop.document_buffer.len())?;
     host.put(&stop.key_buffer, &stop.document_buffer);
     Ok(Value::NONE)
 }
@@ -243,7 +229,11 @@ fn update_record(
     for (field, value) in heap.collect_entries(fields)? {
         heap.set_dict_item(record, field, value)?;
     }
-    write_record(heap, stop, host, key, record)
+    encode_record(heap, stop, key, record)?;
+    let old_digest = stop.prepare_write(heap, host, Write::Merge)?;
+    stop.record_buffered_write(old_digest, stop.document_buffer.len())?;
+    host.put(&stop.key_buffer, &stop.document_buffer);
+    Ok(Value::NONE)
 }
 
 /// Fills the key buffer and the document buffer for one write.
@@ -268,23 +258,28 @@ fn write_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[record
         heap.encode_document(value, RECORD_BYTES_MAX, &mut stop.document_buffer)?;
         key_bytes += key.len();
         stop.check_written_bytes(key_bytes + stop.document_buffer.len() + (writes.len() + 1) * WRITE_OVERHEAD_BYTES)?;
-        check_conflict(heap, &stop.partition, host, &key, value)?;
-        writes.push((key, value, start..stop.document_buffer.len()));
+        let old_digest = prepare_write(heap, &stop.partition, &mut stop.read_set, host, &key, Write::Put(value))?;
+        writes.push((key, value, start..stop.document_buffer.len(), old_digest));
     }
     heap.charge(stop.document_buffer.len() / 2)?;
-    for (key, value, range) in &writes {
-        heap.refresh_origin(*value, key, &stop.document_buffer[range.clone()])?;
+    for (key, value, range, _) in &writes {
+        heap.refresh_etag(*value, key, &stop.document_buffer[range.clone()])?;
     }
     stop.count_writes(writes.len(), key_bytes + stop.document_buffer.len())?;
-    writes.into_iter().for_each(|(key, _, range)| host.put(&key, &stop.document_buffer[range]));
+    for (key, _, range, old_digest) in writes {
+        let document = &stop.document_buffer[range];
+        record_write(&mut stop.read_set, &key, old_digest, Some(document));
+        host.put(&key, document);
+    }
     Ok(Value::NONE)
 }
 
 fn delete_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[key, ..]: &Arguments) -> Result<Value> {
     stop.begin_access(heap)?;
     get_key(heap, "key", key)?.clone_into(&mut stop.key_buffer);
+    let old_digest = stop.prepare_write(heap, host, Write::Delete)?;
     stop.count_writes(1, stop.key_buffer.len())?;
-    heap.invalidate_write_back(&stop.key_buffer);
+    record_write(&mut stop.read_set, &stop.key_buffer, old_digest, None);
     host.delete(&stop.key_buffer);
     Ok(Value::NONE)
 }
@@ -345,8 +340,8 @@ fn add_to_field(
 fn finish_add(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, amount: i64) -> Result<Value> {
     let document = &stop.document_buffer;
     let document_bytes = if heap.symbols.is_atomic { measure_with_wide_ints(document) } else { document.len() };
-    stop.count_writes(1, stop.key_buffer.len() + document_bytes)?;
-    heap.invalidate_write_back(&stop.key_buffer);
+    let old_digest = stop.prepare_write(heap, host, Write::Merge)?;
+    stop.record_buffered_write(old_digest, document_bytes)?;
     host.finish_add(&stop.key_buffer, &stop.field_buffer, amount, &stop.document_buffer);
     Ok(Value::NONE)
 }

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use crate::fault::{Fault, Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::native::{Arguments, Native};
-use crate::objects::{ExceptionClass, Transfer};
+use crate::objects::ExceptionClass;
 use crate::value::{Kind, Value};
 
 pub(super) const NATIVES: &[Native] = &[
@@ -53,8 +53,7 @@ fn or_none(value: Value) -> Value {
 
 pub(super) fn clear_table(heap: &mut Heap, &[table, ..]: &Arguments) -> Result<Value> {
     let empty = heap.new_table(table.kind(), 0)?;
-    heap.move_table(empty, table)?;
-    heap.keep_first_origin(table).map(|()| Value::NONE)
+    heap.move_table(empty, table).map(|()| Value::NONE)
 }
 
 fn update_from_arguments(heap: &mut Heap, dict: Value, source: Value, keywords: Value) -> Result<()> {
@@ -70,10 +69,10 @@ pub(crate) fn update_dict(heap: &mut Heap, dict: Value, source: Value) -> Result
         value if !heap.is_object(value) && !heap.has_any_special(source, &["__iter__", "__getitem__"])? => value,
         _ => return Err(Fault::NeedsFallback.into()),
     };
-    // A list of entries has a direct origin if outdated entries follow current ones.
-    let is_plain_copy = matches!(source.kind(), Kind::Dict | Kind::List);
-    heap.add_origins(dict, source, if is_plain_copy { Transfer::DirectEntries } else { Transfer::Entries })?;
-    if source.has_tag(Kind::Dict) {
+    if source.has_tag(Kind::DictItems) {
+        heap.remove_replaced_etags(dict, source)?;
+    } else if source.has_tag(Kind::Dict) {
+        heap.merge_etags(dict, source)?;
         return heap
             .collect_entries(source)?
             .into_iter()

@@ -95,7 +95,6 @@ fn new_reversed(heap: &mut Heap, &[sequence, ..]: &Arguments) -> Result<Value> {
         }
         Kind::Dict | Kind::DictKeys | Kind::DictValues | Kind::DictItems => {
             let end = Value::from_usize(heap.get_entry_block(sequence)?.length / 2);
-            heap.record_reread(sequence)?;
             let version = heap.get_dict_version(sequence)?;
             heap.new_iterator(IteratorMode::ReversedTable, sequence, end, version)
         }

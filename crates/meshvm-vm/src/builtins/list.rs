@@ -15,7 +15,7 @@ pub(super) const NATIVES: &[Native] = &[
     Native::new("list.append", "self, object, /", |heap, &[list, item, ..]| {
         heap.append_item(list, item).map(|()| Value::NONE)
     }),
-    Native::new("list.clear", "self, /", |heap, &[list, ..]| heap.clear_list(list).map(|()| Value::NONE)),
+    Native::new("list.clear", "self, /", clear_list),
     Native::new("list.copy", "self, /", |heap, &[list, ..]| copy_sequence(heap, Kind::List, list)),
     Native::new("list.count", "self, value, /", count_items),
     Native::new("list.extend", "self, iterable, /", |heap, &[list, items, ..]| {
@@ -32,31 +32,22 @@ pub(super) const NATIVES: &[Native] = &[
 ];
 
 pub(crate) fn copy_sequence(heap: &mut Heap, kind: Kind, iterable: Value) -> Result<Value> {
-    let origins =
-        if iterable.has_tag(Kind::List) { heap.get_origins(iterable)? } else { heap.get_item_origins(iterable)? };
     let items = match iterable.kind() {
         Kind::Tuple if kind == Kind::Tuple => return Ok(iterable),
-        Kind::List if kind == Kind::List && heap.defer_reread(iterable)?.is_some() => {
-            let copy = heap.new_list(&[])?;
-            heap.try_share_unused_items(copy, iterable)?;
-            return heap.inherit_list_origin(copy, &origins);
-        }
         Kind::List | Kind::Tuple => {
             let items = heap.get_item_block(iterable)?;
             let copy = heap.concatenate_blocks(kind, &[items], 1)?;
-            return heap.inherit_list_origin(copy, &origins);
+            return heap.inherit_list_etag(copy, &[iterable]);
         }
         Kind::Unbound => Vec::new(),
         _ => heap.collect_items(iterable)?,
     };
-    let copy = if kind == Kind::Tuple { heap.new_tuple(&items)? } else { heap.new_list(&items)? };
-    heap.inherit_list_origin(copy, &origins)
+    if kind == Kind::Tuple { heap.new_tuple(&items) } else { heap.new_list(&items) }
 }
 
 pub(crate) fn extend_list(heap: &mut Heap, list: Value, iterable: Value) -> Result<()> {
-    heap.add_item_origins(list, iterable)?;
-    if heap.read_fields(list)? == [Value::ZERO] && heap.try_share_unused_items(list, iterable)? {
-        return Ok(());
+    if heap.read_fields(list)? == [Value::ZERO] {
+        heap.remove_replaced_etags(list, iterable)?;
     }
     if iterable.has_tag(Kind::Iterator) {
         // If the iterator raises, its earlier items stay appended.
@@ -67,6 +58,12 @@ pub(crate) fn extend_list(heap: &mut Heap, list: Value, iterable: Value) -> Resu
     let items = heap.collect_items(iterable)?;
     let length = heap.get_item_block(list)?.length;
     heap.replace_items(list, length..length, &items)
+}
+
+fn clear_list(heap: &mut Heap, &[list, ..]: &Arguments) -> Result<Value> {
+    let length = heap.get_item_block(list)?.length;
+    heap.replace_items(list, 0..length, &[])?;
+    heap.set_list_storage(list, 0, crate::value::Block::default()).map(|()| Value::NONE)
 }
 
 fn count_items(heap: &mut Heap, &[sequence, item, ..]: &Arguments) -> Result<Value> {

@@ -1,5 +1,6 @@
 //! The builtin functions on containers, iterators and types, and the functions of the `meshvm` module.
 
+mod conflicts;
 mod counter;
 mod data;
 mod dict;

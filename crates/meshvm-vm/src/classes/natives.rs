@@ -60,15 +60,10 @@ pub(crate) const NATIVES: &[Native] = &[
         Ok(if value.has_tag(Kind::Instance) { heap.read_fields::<2>(value)?[HASH_FIELD] } else { Value::ZERO })
     }),
     Native::new("_native.copy_value", "value, /", |heap, &[value, ..]| copy_value(heap, value)),
-    Native::new("_native.merge_origins", "target, source, /", |heap, &[target, source, ..]| {
-        heap.add_origins(target, source, crate::objects::Transfer::Entries).map(|()| Value::NONE)
-    }),
-    Native::new("_native.merge_operand_origins", "target, operand, /", |heap, &[target, operand, ..]| {
-        heap.add_operand_origins(target, target, operand).map(|()| Value::NONE)
-    }),
-    Native::new("_native.clear_origins", "container, /", |heap, &[container, ..]| {
-        heap.remove_indirect_origins(container).map(|()| Value::NONE)
-    }),
+    // Stored modules of disk format version 3 call these three.
+    Native::new("_native.merge_origins", "target, source, /", |_, _| Ok(Value::NONE)),
+    Native::new("_native.merge_operand_origins", "target, operand, /", |_, _| Ok(Value::NONE)),
+    Native::new("_native.clear_origins", "container, /", |_, _| Ok(Value::NONE)),
     Native::new("_native.check_identity", "left, right, /", |heap, &[left, right, ..]| {
         crate::library::extension::check_identity(heap, left, right).map(|()| Value::NONE)
     }),

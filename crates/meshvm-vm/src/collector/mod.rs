@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::{Heap, WORD_BYTES, new_memory_error};
 use crate::limits::MEMORY_BYTES_MAX;
-use crate::objects::{get_used_entry_words, is_dict_or_view};
+use crate::objects::{ETag, get_used_entry_words, is_dict_or_view};
 use crate::value::{Block, Kind, Span, Value};
 
 /// The longest span that counts against [`CopyOptions::short_input_bytes`].
@@ -27,9 +27,8 @@ pub(crate) struct CopyOptions {
     /// Besides those, short spans of the input are copied up to this total length. They are not counted
     /// in [`Collector::input_bytes`], so the collection must be committed.
     pub short_input_bytes: usize,
-    /// Drops the unused capacity of lists, dicts and strs, and the keys of origins.
+    /// Drops the unused capacity of lists, dicts and strs.
     pub trims_capacity: bool,
-    pub drops_origin_keys: bool,
     pub packs_dicts: bool,
     /// Also packs the small dicts of scalars in the input that are not decoded yet.
     pub decodes_input: bool,
@@ -88,15 +87,6 @@ impl Collector {
         self.scan_pending_blocks(heap)?;
         self.commit(heap);
         Ok(())
-    }
-
-    /// Whether the survivors of the nursery are within the memory limit. Changes neither `heap` nor `roots`.
-    pub(crate) fn can_collect_nursery(&mut self, heap: &Heap, options: CopyOptions, roots: &[Value]) -> bool {
-        let mut roots = roots.to_vec();
-        for (index, bits) in heap.remembered.iter().enumerate().filter(|(_, bits)| **bits != 0) {
-            roots.extend((0..64).filter(|bit| bits >> bit & 1 != 0).map(|bit| heap.words[index * 64 + bit]));
-        }
-        self.copy_reachable(heap, heap.nursery_start, options, &mut roots).is_ok()
     }
 
     /// Copies the objects from `start` on that `roots` reach, and updates `roots`, but not `heap`.
@@ -204,12 +194,9 @@ impl Collector {
         if let Some(copy) = self.span_copies.get(&value) {
             return Ok(*copy);
         }
-        let copy = if let Some(origin) =
-            heap.resolve_origin(value, self.options.trims_capacity || self.options.drops_origin_keys)?
-        {
-            let offset = self.append_bytes(&origin)?;
-            Value::from_span(Kind::Origin, Span { offset, length: origin.len(), ..span })
-                .with_appendable_flag(value.is_appendable())
+        let copy = if value.has_tag(Kind::RecordSource) {
+            let offset = self.append_bytes(bytemuck::bytes_of(&heap.read_etag(value)?))?;
+            Value::from_span(Kind::ETag, Span { offset, length: size_of::<ETag>(), ..span })
         } else {
             let buffer = heap.get_append_buffer(value).filter(|_| !self.options.trims_capacity);
             let bytes = heap.try_read_span(buffer.unwrap_or(span)).ok_or_else(new_corruption_error)?;

@@ -49,14 +49,14 @@ impl Collector {
             return Ok(None);
         };
         let Some([_, values, keys]) = self.pack_entries(heap, counts, heap.read(entries)?)? else { return Ok(None) };
-        if !matches!(metadata.kind(), Kind::RecordSource | Kind::Origin) {
+        if !matches!(metadata.kind(), Kind::RecordSource | Kind::ETag) {
             return Ok(Some([counts, values, keys]));
         }
-        let origin = self.forward(heap, metadata)?;
-        Ok(Some([counts, values, self.append_block(Kind::Storage, [keys, origin].into_iter())?]))
+        let etag = self.forward(heap, metadata)?;
+        Ok(Some([counts, values, self.append_block(Kind::Storage, [keys, etag].into_iter())?]))
     }
 
-    /// Like [`Self::pack_dict`], for a dict with the first field `counts`, `entries` and no origin.
+    /// Like [`Self::pack_dict`], for a dict with the first field `counts`, `entries` and no ETag.
     #[inline(always)]
     fn pack_entries(&mut self, heap: &Heap, counts: Value, entries: &[Value]) -> Result<Option<[Value; 3]>> {
         let entries = entries.as_chunks().0;

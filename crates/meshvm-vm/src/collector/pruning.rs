@@ -1,17 +1,11 @@
 //! Shrinking a state before a census, in ways that depend on how often each object is referenced.
 
-use rustc_hash::FxHashSet;
-
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
 use crate::value::{Kind, Value};
 
 /// A smaller container is not worth collapsing.
 const COLLAPSED_WORDS_MIN: usize = 64;
-/// The origins that a value may always keep at a hop, besides one per item.
-const VALUE_ORIGIN_ALLOWANCE: usize = 16;
-/// The origins beyond their own allowances that all values of a state may keep together.
-const STATE_ORIGIN_ALLOWANCE: usize = 1 << 13;
 
 impl Heap {
     /// The objects from the offset `start` on that `roots` and the patches reach through such objects.
@@ -30,67 +24,6 @@ impl Heap {
             index += 1;
         }
         Ok(objects)
-    }
-
-    /// The reachable values that have indirect origins, each with their number.
-    fn list_merged_values(&self, roots: &[Value]) -> Result<Vec<(Value, usize)>> {
-        let objects = if self.symbols.can_put { self.list_reachable_objects(roots, 0)? } else { Vec::new() };
-        // The first reference to a dict can be a view. An instance precedes the dict or list that holds its origins.
-        let containers = objects.into_iter().filter_map(|object| match object.kind() {
-            Kind::List | Kind::Instance => Some(self.unwrap_instance(object)),
-            _ => crate::objects::is_dict_or_view(object).then(|| Value::from_block(Kind::Dict, object.to_block())),
-        });
-        let (mut values, mut holder_offsets) = (Vec::new(), FxHashSet::default());
-        for container in containers {
-            let Some(holder) = self.find_origin_holder(container) else { continue };
-            let origin_count = self.count_indirect_origins(container)?;
-            if origin_count > 0 && holder_offsets.insert(holder.to_block().offset) {
-                values.push((container, origin_count));
-            }
-        }
-        Ok(values)
-    }
-
-    /// Removes the indirect origins of each reachable value that has at least `threshold`. Returns whether there was one.
-    pub(crate) fn prune_origins(&mut self, roots: &[Value], threshold: usize) -> Result<bool> {
-        let mut values = self.list_merged_values(roots)?;
-        values.retain(|(_, origin_count)| *origin_count >= threshold);
-        values.iter().try_for_each(|(value, _)| self.remove_indirect_origins(*value))?;
-        Ok(!values.is_empty())
-    }
-
-    /// The origins in the reachable nodes of tries. A node that several values share counts once.
-    fn count_stored_origins(&self, roots: &[Value]) -> Result<usize> {
-        let objects = self.list_reachable_objects(roots, self.patches.shared_length)?;
-        let count_leaves =
-            |node: Value| Ok(self.read(node.to_block())?.iter().filter(|field| field.has_tag(Kind::Origin)).count());
-        objects.into_iter().filter(|object| object.has_tag(Kind::Tuple)).map(count_leaves).sum()
-    }
-
-    /// While the state has more origins than its allowances, removes the indirect origins of the values that exceed their own
-    /// allowance most.
-    pub(crate) fn prune_excess_origins(&mut self, roots: &[Value]) -> Result<()> {
-        while self.symbols.can_put
-            && self.words.len() - self.patches.shared_length > STATE_ORIGIN_ALLOWANCE
-            && let stored_count = self.count_stored_origins(roots)?
-            && stored_count > STATE_ORIGIN_ALLOWANCE
-        {
-            let (mut allowance, mut excesses) = (STATE_ORIGIN_ALLOWANCE, Vec::new());
-            for (value, origin_count) in self.list_merged_values(roots)? {
-                let allowed_count = origin_count.min(self.count_stored_items(value)? + VALUE_ORIGIN_ALLOWANCE);
-                allowance += allowed_count;
-                excesses.push((value, origin_count - allowed_count));
-            }
-            let excess_max = excesses.iter().map(|(_, excess)| *excess).max().unwrap_or(0);
-            if stored_count <= allowance || excess_max == 0 {
-                break;
-            }
-            // Each iteration halves `excess_max`, which bounds the number of traversals.
-            for (value, _) in excesses.into_iter().filter(|(_, excess)| *excess > excess_max / 2) {
-                self.remove_indirect_origins(value)?;
-            }
-        }
-        Ok(())
     }
 
     /// Clears the patches of the module's objects that `roots` no longer reach, because every patch is a root. With

@@ -19,16 +19,16 @@ impl Heap {
     /// The value whose encoding is exactly `document`.
     #[inline(always)]
     pub(crate) fn decode_document(&mut self, document: Span) -> Result<Value> {
-        self.decode_with_origin(document, None)
+        self.decode_with_etag(document, None)
     }
 
-    /// Like [`Self::decode_document`]. A list or dict remembers `origin`.
-    pub(crate) fn decode_with_origin(&mut self, document: Span, origin: Option<Value>) -> Result<Value> {
+    /// Like [`Self::decode_document`]. A list or dict remembers `etag`.
+    pub(crate) fn decode_with_etag(&mut self, document: Span, etag: Option<Value>) -> Result<Value> {
         let bytes = self.try_read_span(document).ok_or_else(new_corruption_error)?;
         match read_element(&mut Reader::new(bytes), document).ok_or_else(new_corruption_error)? {
             Element::Immediate(value) => Ok(value),
             Element::Number(number) => self.new_number(number),
-            Element::Container { kind, length } => self.new_encoded_container(kind, length, document, origin),
+            Element::Container { kind, length } => self.new_encoded_container(kind, length, document, etag),
         }
     }
 
@@ -38,10 +38,10 @@ impl Heap {
         kind: Kind,
         length: usize,
         document: Span,
-        origin: Option<Value>,
+        etag: Option<Value>,
     ) -> Result<Value> {
         let (length, encoding) = (Value::from_usize(length), Value::from_span(Kind::Document, document));
-        match origin.or((kind == Kind::Dict).then_some(Value::ZERO)) {
+        match etag.or((kind == Kind::Dict).then_some(Value::ZERO)) {
             Some(metadata) => self.new_object(kind, &[length, encoding, metadata]),
             None => self.new_object(kind, &[length, encoding]),
         }
@@ -49,7 +49,7 @@ impl Heap {
 
     /// Decodes the items, or the keys and values, of the container that `container` refers to. Returns their storage
     /// and their number.
-    pub(crate) fn decode_children(&mut self, container: Value) -> Result<(Block, usize)> {
+    fn decode_children(&mut self, container: Value) -> Result<(Block, usize)> {
         let [_, encoding] = self.read_fields(container)?;
         let (document, mut reader) = (encoding.to_span(), Reader::new(self.get_bytes(encoding)?));
         let count = match reader.read_item().ok().filter(|_| encoding.has_tag(Kind::Document)) {
@@ -89,11 +89,9 @@ impl Heap {
     }
 
     pub(crate) fn decode_list(&mut self, list: Value) -> Result<Block> {
-        self.record_deferred_reread(list)?;
-        if let Some(items) = self.expand_runs(self.find_list_body(list).unwrap_or(list))? {
+        if let Some(items) = self.expand_runs(list)? {
             return Ok(Block { length: self.read_fields::<1>(list)?[0].to_usize(), ..items });
         }
-        self.record_reread(list)?;
         let (storage, length) = self.decode_children(list)?;
         self.set_list_storage(list, length, storage)?;
         Ok(Block { length, ..storage })
@@ -158,8 +156,8 @@ impl Heap {
     /// [`Self::find_field`] for a constant key, with the same result and gas.
     #[inline(always)]
     pub(crate) fn find_named_field(&self, dict: Value, key: Value, name: &ConstantText) -> Option<Field> {
-        let [_, storage, origin] = self.try_read_fields(dict)?;
-        if let Some((key_offsets, bytes)) = self.read_key_offsets(storage, origin)
+        let [_, storage, etag] = self.try_read_fields(dict)?;
+        if let Some((key_offsets, bytes)) = self.read_key_offsets(storage, etag)
             && storage.to_span().length <= SEARCH_BYTES_MAX
             && let Some(offset) = name.locate_value(key_offsets, bytes)
         {

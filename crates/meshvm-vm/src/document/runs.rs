@@ -157,10 +157,13 @@ impl Heap {
 
     /// Decodes the values of `run` into the next of `free_offsets`.
     fn decode_run(&mut self, mut run: Span, free_offsets: &mut std::ops::Range<usize>) -> Result<()> {
-        while run.length > 0 {
+        // In an image before format version 3, a run can include items that the list has lost since.
+        while run.length > 0
+            && let Some(destination) = free_offsets.next()
+        {
             let mut reader = Reader::new(self.try_read_span(run).ok_or_else(new_corruption_error)?);
             self.charge(reader.skip_value().map_err(|_| new_corruption_error())?.item_count)?;
-            let (length, destination) = (reader.offset(), free_offsets.next().ok_or_else(new_corruption_error)?);
+            let length = reader.offset();
             self.words[destination] = self.decode_document(Span { length, ..run })?;
             run = Span { offset: run.offset + length, length: run.length - length, ..run };
         }

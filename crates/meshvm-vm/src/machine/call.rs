@@ -14,7 +14,6 @@ use crate::fault::{Fault, Result, exception, new_corruption_error, unsupported};
 use crate::limits::CALL_DEPTH_MAX;
 use crate::module::Module;
 use crate::native::NATIVE_PARAMETER_COUNT_MAX;
-use crate::objects::Transfer;
 use crate::registry::{Builtin, Implementation};
 use crate::signature::Keywords;
 use crate::value::{Block, Kind, Value};
@@ -59,12 +58,13 @@ impl Interpreter {
                     let source = keywords.map(|dict| expect_kind(read_register(dict), Kind::Dict)).transpose()?;
                     let keywords = source.map(|dict| heap.collect_entries(dict)).transpose()?.unwrap_or_default();
                     self.get_frame_mut().result_register = destination.into();
-                    let is_plain_copy = callee == DICT_TYPE && positional.is_empty();
-                    let transfer = if is_plain_copy { Transfer::DirectEntries } else { Transfer::Entries };
-                    self.heap.keyword_source = source.map(|source| (source, transfer));
-                    let flow = self.call_value(module, host, callee, &positional, &keywords);
-                    self.heap.keyword_source = None;
-                    return flow;
+                    // `dict(**record)` is a plain copy, which keeps the ETags.
+                    if let Some(dict) = source.filter(|_| callee == DICT_TYPE && positional.is_empty())
+                        && keywords.iter().all(|(key, _)| key.has_tag(Kind::Str))
+                    {
+                        return Ok(self.complete_call(dict));
+                    }
+                    return self.call_value(module, host, callee, &positional, &keywords);
                 }
                 Instruction::ForNext { iterator, .. } => {
                     return self.resume_generator(module, registers[usize::from(iterator)]).map(|()| Flow::Continue);

@@ -1,5 +1,6 @@
 //! The format of an image: a [`Header`], followed by the [packed](crate::packing) words of the heap and the name of the
-//! destination. Format version 1, which is still read, has the plain words instead.
+//! destination. Each segment of those words begins with a part of the [read set](crate::read_set). The earlier format
+//! versions are still read: 2 has no read set, and 1 has the plain words.
 //!
 //! Objects keep their offsets. One of them is the root area, which holds the stack. It is rewritten in place at each
 //! hop, so consecutive heaps differ only where the program changed something. If the module has a snapshot, the root
@@ -16,14 +17,15 @@ use crate::heap::{HEAP_WORDS_MAX, WORD_BYTES};
 use crate::input::{Input, InputPart};
 use crate::limits::{CALL_DEPTH_MAX, INPUT_BYTES_MAX, STATE_BYTES_MAX};
 use crate::module::Module;
-use crate::packing::PackedWords;
+use crate::packing::{AppendedLog, PackedWords};
 use crate::value::Value;
 use crate::{State, Usage};
 
 const _: () = assert!(cfg!(target_endian = "little") && usize::BITS == 64, "images are little-endian 64-bit words");
 
 /// The last byte is the format version.
-const MAGIC: [u8; 4] = *b"MSI\x02";
+const MAGIC: [u8; 4] = *b"MSI\x03";
+const VERSION_2_MAGIC: [u8; 4] = *b"MSI\x02";
 const FLAT_MAGIC: [u8; 4] = *b"MSI\x01";
 pub(super) const HEADER_WORDS: usize = size_of::<Header>() / WORD_BYTES;
 /// A frame's position is its address, shifted by this, plus its function index.
@@ -121,7 +123,7 @@ impl<'a> Image<'a> {
         let (image_bytes, partition_range) = (header.image_bytes as usize, header.locate_partition());
         let parts = match header.magic {
             FLAT_MAGIC => (image.len() == image_bytes).then(|| (image.get(partition_range.clone()), Body::Flat(rest))),
-            MAGIC => PackedWords::parse(rest, partition_range.len())
+            MAGIC | VERSION_2_MAGIC => PackedWords::parse(rest, partition_range.len(), header.magic == MAGIC)
                 .map(|(words, partition)| (Some(partition), Body::Packed(words))),
             _ => return Err(StateError::UnknownFormat),
         };
@@ -136,13 +138,16 @@ impl<'a> Image<'a> {
     }
 
     /// Makes `words` the first `start` of its words, followed by those of the image. The header's words are zero.
-    fn unpack_into(&self, words: &mut Vec<Value>, start: usize) -> Result<(), StateError> {
+    /// Appends the read set to `read_log`.
+    fn unpack_into(&self, words: &mut Vec<Value>, start: usize, read_log: &mut Vec<u8>) -> Result<(), StateError> {
         words.truncate(start);
         words.resize(start + self.header.image_bytes as usize / WORD_BYTES, Value::ZERO);
         let objects = &mut words[start + HEADER_WORDS..];
         match &self.body {
             Body::Flat(bytes) => bytemuck::cast_slice_mut(objects).copy_from_slice(bytes),
-            Body::Packed(packed) => packed.unpack_into(objects).ok_or(StateError::Corrupt { part: "heap" })?,
+            Body::Packed(packed) => {
+                packed.unpack_into(objects, read_log).ok_or(StateError::Corrupt { part: "heap" })?
+            }
         }
         Ok(())
     }
@@ -154,10 +159,10 @@ pub fn read_summary(image: &[u8]) -> Result<Summary<'_>, StateError> {
     Ok(Summary { partition, usage: Usage { gas_used, hop_count, write_count } })
 }
 
-/// Converts `image` to format version 1, whose length is what [`STATE_BYTES_MAX`] limits.
+/// Converts `image` to format version 1, whose length is what [`STATE_BYTES_MAX`] limits. It has no read set.
 pub fn unpack_image(image: &[u8]) -> Result<Vec<u8>, StateError> {
     let (image, mut words) = (Image::parse(image)?, Vec::new());
-    image.unpack_into(&mut words, 0)?;
+    image.unpack_into(&mut words, 0, &mut Vec::new())?;
     words[..HEADER_WORDS].copy_from_slice(bytemuck::cast_slice(&[Header { magic: FLAT_MAGIC, ..image.header }]));
     let mut bytes = bytemuck::cast_slice(&words).to_vec();
     bytes[image.header.locate_partition()].copy_from_slice(image.partition.as_bytes());
@@ -176,7 +181,7 @@ pub fn read_output(image: &[u8]) -> Result<String, StateError> {
     }
     // The output consists of objects of the image, so the constants are not needed.
     let mut interpreter = Interpreter::default();
-    image.unpack_into(&mut interpreter.heap.words, image_start)?;
+    image.unpack_into(&mut interpreter.heap.words, image_start, &mut Vec::new())?;
     interpreter.stack = vec![interpreter.heap.words[image_start + header.layout.root_offset as usize + OUTPUT_SLOT]];
     Ok(interpreter.collect_output())
 }
@@ -186,8 +191,14 @@ impl Interpreter {
         module.shared_words.len() + self.layout.root_offset as usize + self.layout.root_capacity as usize
     }
 
-    /// Writes the root area, which is large enough, and packs the image.
-    pub(super) fn write_image(&mut self, module: &Module, partition: &str) -> Bytes {
+    /// Writes the root area, which is large enough, and packs the image. The previous image has the first
+    /// `unchanged_read_bytes` of the read set, unless that has been compacted.
+    pub(super) fn write_image(
+        &mut self,
+        module: &Module,
+        partition: &str,
+        unchanged_read_bytes: Option<usize>,
+    ) -> Bytes {
         for frame in &self.frames {
             self.stack[frame.base - FRAME_HEADER_LENGTH] =
                 Value::from_usize(frame.address << ADDRESS_SHIFT | frame.function);
@@ -212,7 +223,8 @@ impl Interpreter {
             layout: self.layout,
             image_start: module.shared_words.len() as u32,
         };
-        self.packer.pack(bytemuck::bytes_of(&header), &image[HEADER_WORDS..], partition.as_bytes())
+        let log = AppendedLog { bytes: &self.stop.read_set.log, previous_length: unchanged_read_bytes };
+        self.packer.pack(bytemuck::bytes_of(&header), &image[HEADER_WORDS..], log, partition.as_bytes())
     }
 
     /// Unpacks an image. Only the header and the frames are checked; objects are checked when they are accessed.
@@ -238,8 +250,8 @@ impl Interpreter {
         let gas_remaining =
             gas_budget.checked_sub(gas_used).ok_or(StateError::BudgetExceeded { gas_used, gas_budget })?;
 
-        image.unpack_into(&mut self.heap.words, image_start)?;
-        if let Body::Packed(packed) = &image.body {
+        image.unpack_into(&mut self.heap.words, image_start, &mut self.stop.read_set.log)?;
+        if let (Body::Packed(packed), MAGIC) = (&image.body, header.magic) {
             self.packer.set_previous(&state.image, packed, &self.heap.words[image_start + HEADER_WORDS..]);
         }
         self.begin_stop(input, gas_remaining);
@@ -257,6 +269,12 @@ impl Interpreter {
         let stack = &self.heap.words[image_start + header.layout.root_offset as usize..][..stack_length];
         self.stack[..stack_length].copy_from_slice(stack);
         self.load_frames(module, stack_length).ok_or(StateError::Corrupt { part: "call stack" })?;
+        if header.magic != MAGIC {
+            self.heap.gas_remaining.set(u64::MAX);
+            super::legacy_etags::remove_indirect_etags(&mut self.heap, &self.stack[..stack_length])
+                .map_err(|_| StateError::Corrupt { part: "heap" })?;
+            self.heap.gas_remaining.set(gas_remaining);
+        }
         self.complete_call(Value::NONE);
         Ok(())
     }

@@ -306,7 +306,7 @@ fn extend_collection(heap: &mut Heap, collection: Value, source: Value, reject_d
         }
         _ => {
             let dict = expect_kind(collection, Kind::Dict)?;
-            heap.add_origins(dict, source, crate::objects::Transfer::DirectEntries)?;
+            heap.merge_etags(dict, source)?;
             for (key, value) in heap.collect_entries(source)? {
                 if reject_duplicates && heap.get_dict_item(dict, key)?.is_some() {
                     return Err(exception!(

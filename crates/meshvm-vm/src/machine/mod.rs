@@ -8,6 +8,7 @@ mod frames;
 mod generator;
 mod image;
 mod instruction;
+mod legacy_etags;
 mod native_call;
 mod shortcuts;
 mod suspend;
@@ -28,7 +29,7 @@ use crate::collector::{Collector, CopyOptions};
 use crate::fault::{Fault, Result, new_fatal};
 use crate::heap::{HEAP_WORDS_MAX, Heap, WORD_BYTES};
 use crate::input::{Input, MissingInput};
-use crate::limits::{INPUT_BYTES_MAX, MEMORY_BYTES_MAX};
+use crate::limits::INPUT_BYTES_MAX;
 use crate::module::Module;
 use crate::packing::Packer;
 use crate::value::{Span, Value};
@@ -46,8 +47,6 @@ const WINDOW_LENGTH: usize = 256;
 const COLLECTION_INTERVAL_MIN: usize = 32 << 10;
 /// A larger read is followed by a collection, which enforces the memory limit.
 const POSTPONING_READ_WORDS_MAX: usize = 1 << 20;
-/// Before a collection that would exceed the memory limit, values with this many indirect origins lose them.
-const MEMORY_PRUNING_THRESHOLD: usize = 16;
 /// The size of the buffers that an idle machine may keep for the next stop.
 const IDLE_BYTES_MAX: usize = 2 << 20;
 
@@ -114,6 +113,7 @@ impl Machine {
         }
         frames.clear();
         stop.output.clear();
+        stop.read_set.clear();
         (stop.written_bytes, stop.written_name_bytes) = (0, 0);
         self.interpreter.packer.reset();
         // The interpreter loop counts gas in an `i64`.
@@ -220,7 +220,6 @@ impl Machine {
             * WORD_BYTES
             + frames.capacity() * size_of::<Frame>()
             + stop.get_buffer_bytes()
-            + heap.rereads.get_buffer_bytes()
             + collector.get_buffer_bytes()
             + packer.get_buffer_bytes()
     }
@@ -251,7 +250,7 @@ impl Interpreter {
     fn begin_stop(&mut self, input: Input, gas_remaining: u64) {
         let heap = &mut self.heap;
         (heap.input, heap.nursery_start) = (input, heap.words.len());
-        (heap.stop_start, heap.rereads) = (heap.nursery_start, Default::default());
+        heap.stop_start = heap.nursery_start;
         heap.gas_remaining.set(gas_remaining);
         heap.gas_reserve = Default::default();
         heap.patterns.begin_stop();
@@ -325,15 +324,8 @@ impl Interpreter {
         }
     }
 
-    fn collect_garbage(&mut self, module: &Module, mut options: CopyOptions) -> Result<()> {
+    fn collect_garbage(&mut self, module: &Module, options: CopyOptions) -> Result<()> {
         let (stack_length, output) = (self.get_stack_length(module), self.stack[OUTPUT_SLOT]);
-        if self.heap.words.len() * WORD_BYTES > MEMORY_BYTES_MAX
-            && self.heap.symbols.can_put
-            && !self.collector.can_collect_nursery(&self.heap, options, &self.stack[..stack_length])
-        {
-            self.heap.prune_origins(&self.stack[..stack_length], MEMORY_PRUNING_THRESHOLD)?;
-            options.drops_origin_keys = true;
-        }
         // A failed collection ends the program and moves nothing, and the outcome still needs the output.
         let result = self.collector.collect_nursery(&mut self.heap, options, &mut self.stack[..stack_length]);
         result.inspect_err(|_| self.stack[OUTPUT_SLOT] = output)?;

@@ -28,8 +28,6 @@ const REMOTE_INPUT_BYTES_MIN: usize = 8 << 10;
 const SHORT_INPUT_COPY_BYTES: usize = 256;
 /// A larger input and heap stay apart, so that the input cannot bring a state near its limit.
 const ABSORPTION_BYTES_MAX: usize = STATE_BYTES_MAX / 8;
-/// While a state exceeds its limit, the values with at least the next of these numbers of indirect origins lose them.
-const STATE_PRUNING_THRESHOLDS: [usize; 4] = [1024, 32, 2, 1];
 
 impl Machine {
     /// Whether the state that has just been resumed has no input, but can reach a part of one. For tests.
@@ -66,7 +64,6 @@ impl Interpreter {
         self.heap.charge(HOP_GAS + stack_length)?;
         self.save_output()?;
         self.clear_dead_registers(module);
-        self.heap.apply_rereads(&self.stack[..stack_length])?;
         let hop_count = self.stop.hop_count + 1;
         let is_census_hop = CENSUS_HOP_COUNTS.contains(&hop_count) || hop_count.is_multiple_of(CENSUS_HOP_INTERVAL);
         if !(is_census_hop && self.try_absorb_input(module)?) {
@@ -88,8 +85,9 @@ impl Interpreter {
             return Err(new_limit_error("the state of the program at this hop", image_bytes, STATE_BYTES_MAX));
         }
         self.heap.charge(image_bytes / IMAGE_BYTES_PER_GAS)?;
+        let unchanged_read_bytes = self.stop.read_set.finish_stop(&self.heap, image_bytes)?;
         self.stop.hop_count = hop_count;
-        let image = self.write_image(module, partition);
+        let image = self.write_image(module, partition, unchanged_read_bytes);
         Ok(self.heap.input.build_state(image, hop_count))
     }
 
@@ -121,15 +119,7 @@ impl Interpreter {
             || (is_census_hop && !is_census_near)
             || image_length > self.layout.census_threshold as usize
         {
-            self.heap.prune_excess_origins(&self.stack[..self.get_stack_length(module)])?;
             self.take_census(module, is_too_long)?;
-        }
-        for threshold in STATE_PRUNING_THRESHOLDS {
-            if (self.get_image_length(module) + 2 * root_length) * WORD_BYTES > STATE_BYTES_MAX
-                && self.heap.prune_origins(&self.stack[..self.get_stack_length(module)], threshold)?
-            {
-                self.take_census(module, true)?;
-            }
         }
         Ok(())
     }

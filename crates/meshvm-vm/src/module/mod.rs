@@ -182,8 +182,8 @@ impl Module {
         let has_builtin = |expected: &str| {
             program.constants.iter().any(|constant| matches!(constant, Constant::Builtin(name) if name == expected))
         };
-        let (can_put, can_scan) =
-            (has_builtin("meshvm.put") || has_builtin("meshvm.put_many"), has_builtin("meshvm.scan"));
+        let has_read_set =
+            !program.is_atomic && ["meshvm.put", "meshvm.put_many", "meshvm.delete"].into_iter().any(has_builtin);
         Ok(Self {
             hash: Self::compute_hash(bytes),
             code_bytes: CODE_EXPANSION_FACTOR * (bytes.len() - snapshot_bytes.len()),
@@ -202,8 +202,7 @@ impl Module {
                 is_atomic: program.is_atomic,
                 exception_classes: pool.exception_classes,
                 runtime,
-                can_put,
-                can_scan,
+                has_read_set,
             }),
             registry: &REGISTRY,
         })

@@ -14,6 +14,7 @@ use crate::value::{Block, Kind, Value};
 
 const COUNTS_FIELD: usize = 0;
 const ENTRIES_FIELD: usize = 1;
+const INDEX_FIELD: usize = 2;
 pub(crate) const LINEAR_SEARCH_CAPACITY_MAX: usize = 12;
 /// The width of each of the two counts, and of the entry number in a bucket. A bucket's other 8 bits are hash bits.
 const COUNT_BITS: u32 = 24;
@@ -228,7 +229,6 @@ impl Heap {
 
     /// The keys and values of a dict, a view or a set.
     pub(crate) fn collect_entries(&mut self, dict: Value) -> Result<Vec<(Value, Value)>> {
-        self.record_reread(dict)?;
         let block = self.get_entry_block(dict)?;
         self.charge(4 + block.length)?;
         let entries = self.read(block)?.chunks_exact(2).map(|entry| (entry[0], entry[1]));
@@ -532,8 +532,7 @@ impl Heap {
         let entries = self.allocate(2 * length)?;
         let length = self.copy_entries(source, entries)?;
         self.set_entries(copy, entries, length)?;
-        self.record_reread(source)?;
-        self.add_origins(copy, source, super::Transfer::DirectEntries)?;
+        self.merge_etags(copy, source)?;
         Ok(copy)
     }
 
@@ -542,7 +541,7 @@ impl Heap {
         self.discard_entries(destination)?;
         let table = self.get_table(source)?;
         self.store_field(destination, ENTRIES_FIELD, Value::from_block(Kind::Storage, table.entries))?;
-        self.set_key_index(destination, table.index)?;
+        self.store_field(destination, INDEX_FIELD, table.index)?;
         self.set_counts(destination, table.length, table.used_count)
     }
 
@@ -569,10 +568,6 @@ impl Heap {
             self.charge(trailing_count)?;
             used_count -= trailing_count;
         }
-        if table.length == 1 {
-            self.remove_indirect_origins(dict)?;
-        }
-        self.mark_origins_reduced(dict)?;
         self.set_counts(dict, table.length.saturating_sub(1), used_count)
     }
 
@@ -622,7 +617,6 @@ impl Heap {
 
     /// Removes and returns the entry that was added last.
     pub(crate) fn pop_last_entry(&mut self, dict: Value) -> Result<Option<(Value, Value)>> {
-        self.record_reread(dict)?;
         let table = self.get_table(dict)?;
         for entry_index in (0..table.used_count).rev() {
             self.charge(1)?;

@@ -1,7 +1,4 @@
 //! Lists and tuples.
-//!
-//! A list that is created without origins has no field for them. If it gets some later, its storage field refers to its
-//! *body*: a list with the storage and the origins, whose length is an upper bound. The origins of a body are indirect.
 
 use std::ops::Range;
 
@@ -54,11 +51,7 @@ impl Heap {
     #[inline]
     pub(crate) fn try_get_item_block(&self, sequence: Value) -> Option<Block> {
         if sequence.has_tag(Kind::List) {
-            let [length, mut storage] = self.try_read_fields(sequence)?;
-            if storage.has_tag(Kind::List) {
-                std::hint::cold_path();
-                [_, storage] = self.try_read_fields(storage)?;
-            }
+            let [length, storage] = self.try_read_fields(sequence)?;
             let block = Block { offset: storage.to_block().offset, length: length.to_usize() };
             storage.has_tag(Kind::Storage).then_some(block)
         } else {
@@ -101,9 +94,6 @@ impl Heap {
     #[inline]
     pub(crate) fn remove_last_item(&mut self, list: Value, items: Block) -> Result<()> {
         self.store(items.offset + items.length - 1, Value::ZERO)?;
-        if items.length == 1 {
-            self.remove_indirect_origins(list)?;
-        }
         self.store_field(list, LENGTH_FIELD, Value::from_usize(items.length - 1))
     }
 
@@ -113,7 +103,7 @@ impl Heap {
         if range.start > range.end || range.end > items.length {
             return Err(new_corruption_error());
         }
-        let [_, storage] = self.read_fields(self.find_list_body(list).unwrap_or(list))?;
+        let [_, storage] = self.read_fields(list)?;
         let mut storage = Block { offset: items.offset, length: storage.to_block().length };
         let new_length = items.length - range.len() + replacement.len();
         let tail = Block { offset: items.offset + range.end, length: items.length - range.end };
@@ -134,43 +124,11 @@ impl Heap {
         }
         self.modify(Block { offset: storage.offset + range.start, length: replacement.len() })?
             .copy_from_slice(replacement);
-        self.set_list_storage(list, new_length, storage)?;
-        if new_length == 0 && items.length > 0 {
-            self.remove_indirect_origins(list)?;
-        }
-        Ok(())
+        self.set_list_storage(list, new_length, storage)
     }
 
     pub(crate) fn set_list_storage(&mut self, list: Value, length: usize, storage: Block) -> Result<()> {
-        let body = self.find_list_body(list).unwrap_or(list);
-        self.store_field(body, STORAGE_FIELD, Value::from_block(Kind::Storage, storage))?;
-        self.store_field(body, LENGTH_FIELD, Value::from_usize(length))?;
+        self.store_field(list, STORAGE_FIELD, Value::from_block(Kind::Storage, storage))?;
         self.store_field(list, LENGTH_FIELD, Value::from_usize(length))
-    }
-
-    /// `list.clear()`. It does not decode the items, which would count as a reread.
-    pub(crate) fn clear_list(&mut self, list: Value) -> Result<()> {
-        if let Some(items) = self.try_get_item_block(list) {
-            self.modify(items)?.fill(Value::ZERO);
-        }
-        self.set_list_storage(list, 0, Block::default())?;
-        self.remove_indirect_origins(list)
-    }
-
-    pub(super) fn remove_list_body(&mut self, list: Value) -> Result<()> {
-        let [_, storage] = self.read_fields(self.find_list_body(list).unwrap_or(list))?;
-        self.store_field(list, STORAGE_FIELD, storage)
-    }
-
-    #[inline]
-    pub(crate) fn find_list_body(&self, list: Value) -> Option<Value> {
-        self.try_read_fields(list).map(|[_, body]| body).filter(|body| body.has_tag(Kind::List))
-    }
-
-    pub(super) fn create_list_body(&mut self, list: Value) -> Result<Value> {
-        self.get_item_block(list)?;
-        let [length, storage] = self.read_fields(list)?;
-        let body = self.new_object(Kind::List, &[length, storage, Value::ZERO])?;
-        self.store_field(list, STORAGE_FIELD, body).map(|()| body)
     }
 }

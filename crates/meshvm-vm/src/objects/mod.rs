@@ -5,20 +5,15 @@ mod characters;
 mod comparison;
 mod concatenation;
 mod dict;
+mod etag;
 mod exception;
 mod iterator;
 mod list;
 mod number;
-mod origin;
-mod origin_transfer;
-mod origin_trie;
 mod range;
 mod record;
-mod rereads;
 mod text;
 mod types;
-mod unused_items;
-mod write_backs;
 
 pub(crate) use big_int::{check_bit_count, convert_int_to_float, get_int_hash_key};
 pub(crate) use characters::{CharacterIndexes, count_characters, is_character_start};
@@ -27,12 +22,11 @@ pub(crate) use dict::{
     FIELD_NAME_BYTES_MAX, Field, LINEAR_SEARCH_CAPACITY_MAX, get_packable_entries, get_used_entry_words,
     is_dict_or_view, new_counts,
 };
+pub(crate) use etag::ETag;
 pub(crate) use exception::ExceptionClass;
 pub(crate) use iterator::{GENERATOR_FINISHED, GENERATOR_HEADER_LENGTH, GENERATOR_RUNNING, IteratorMode};
 pub(crate) use meshvm_document::are_bytes_equal;
 pub(crate) use number::Number;
-pub(crate) use origin_transfer::Transfer;
 pub(crate) use range::IntRange;
 pub(crate) use record::{INDEXED_BYTES, RecordWriter};
-pub(crate) use rereads::{MISSING_DOCUMENT, Rereads};
 pub(crate) use types::{get_kind_name, is_set_like, is_type};

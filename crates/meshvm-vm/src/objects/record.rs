@@ -48,14 +48,14 @@ impl<'a> RecordWriter<'a> {
         let source = Span { offset: offset * WORD_BYTES, length, is_in_input: false, is_known_ascii: false };
         let encoding = Span { offset: source.offset + DOCUMENT_START, length: document.len(), ..source };
         let key_span = Span { offset: source.offset + key_start, length: key.len(), ..source };
-        let origin = Value::from_span(Kind::RecordSource, source);
+        let etag = Value::from_span(Kind::RecordSource, source);
         let (source_words, objects) = self.heap.words[offset..self.end].split_at_mut(source_words);
         objects.copy_from_slice(&[
             Value::from_span(Kind::Str, key_span),
             Value::from_block(Kind::Dict, Block { offset: tuple_offset + 2, length: 3 }),
             Value::from_usize(usize::from(document.first().unwrap_or(&0) & 0x0f)),
             Value::from_span(Kind::Document, encoding),
-            origin,
+            etag,
         ]);
         let bytes = &mut bytemuck::cast_slice_mut(source_words)[..length];
         bytes[..DOCUMENT_START].copy_from_slice(key_offsets);
@@ -64,7 +64,7 @@ impl<'a> RecordWriter<'a> {
         bytes[DOCUMENT_START..key_start].copy_from_slice(document);
         // The objects above are those of a dict with fewer than 16 keys.
         if !matches!(document, [0x80..=0x8f, ..]) {
-            self.decode_value(tuple_offset, Value::from_span(Kind::Document, encoding), origin)?;
+            self.decode_value(tuple_offset, Value::from_span(Kind::Document, encoding), etag)?;
         }
         Ok(Value::from_block(Kind::Tuple, Block { offset: tuple_offset, length: 2 }))
     }
@@ -81,9 +81,9 @@ impl<'a> RecordWriter<'a> {
 
     /// Replaces the second item of the tuple at `tuple_offset`, and the fields after it, with the value of `encoding`.
     #[inline(never)]
-    fn decode_value(&mut self, tuple_offset: usize, encoding: Value, origin: Value) -> Result<()> {
+    fn decode_value(&mut self, tuple_offset: usize, encoding: Value, etag: Value) -> Result<()> {
         self.heap.words.truncate(tuple_offset + 2);
-        let value = self.heap.decode_with_origin(encoding.to_span(), Some(origin));
+        let value = self.heap.decode_with_etag(encoding.to_span(), Some(etag));
         (self.start, self.end) = (self.heap.words.len(), self.heap.words.len());
         value.map(|value| self.heap.words[tuple_offset + 1] = value)
     }
@@ -114,17 +114,13 @@ pub(super) fn split_source(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 }
 
 impl Heap {
-    /// The offsets and the first bytes of `document`, if that is still within the `RecordSource` `origin`.
+    /// The offsets and the first bytes of `document`, if that is still within the `RecordSource` `etag`.
     #[inline(always)]
-    pub(crate) fn read_key_offsets(
-        &self,
-        document: Value,
-        origin: Value,
-    ) -> Option<(&KeyOffsets, &[u8; INDEXED_BYTES])> {
-        let start = origin.to_span().offset;
+    pub(crate) fn read_key_offsets(&self, document: Value, etag: Value) -> Option<(&KeyOffsets, &[u8; INDEXED_BYTES])> {
+        let start = etag.to_span().offset;
         let expected =
             Span { offset: start + DOCUMENT_START, is_in_input: false, is_known_ascii: false, ..document.to_span() };
-        (origin.has_tag(Kind::RecordSource) && document == Value::from_span(Kind::Document, expected)).then_some(())?;
+        (etag.has_tag(Kind::RecordSource) && document == Value::from_span(Kind::Document, expected)).then_some(())?;
         let (key_offsets, bytes) =
             self.get_heap_bytes().get(start..start + DOCUMENT_START + INDEXED_BYTES)?.split_first_chunk()?;
         Some((key_offsets, bytes.first_chunk()?))

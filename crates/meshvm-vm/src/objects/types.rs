@@ -38,7 +38,7 @@ pub(crate) fn get_kind_name(kind: Kind) -> &'static str {
         | Kind::Document
         | Kind::HashIndex
         | Kind::RecordSource
-        | Kind::Origin
+        | Kind::ETag
         | Kind::Storage
         | Kind::PackedValues => "unbound",
     }

@@ -2,6 +2,8 @@
 //!
 //! A hop appends a segment, so it encodes only what its stop has changed, and consecutive images share all earlier
 //! bytes. Once much of those is overwritten, one new segment replaces them (journal/decisions/vm-packed-images.md).
+//!
+//! A *log* of opaque bytes travels in the same way: each segment is preceded by the bytes that its stop has appended.
 
 mod segment;
 mod table;
@@ -36,21 +38,33 @@ pub(crate) struct PackedWords<'a> {
     /// The segments, and everything that follows them.
     bytes: &'a [u8],
     footer: Footer,
+    has_log: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct AppendedLog<'a> {
+    pub bytes: &'a [u8],
+    /// How many of `bytes` the previous segments have. `None` if those have other bytes.
+    pub previous_length: Option<usize>,
 }
 
 impl<'a> PackedWords<'a> {
     /// Splits what [`Packer::pack`] wrote after its prefix into the words and the suffix.
-    pub(crate) fn parse(bytes: &'a [u8], suffix_bytes: usize) -> Option<(Self, &'a [u8])> {
+    pub(crate) fn parse(bytes: &'a [u8], suffix_bytes: usize, has_log: bool) -> Option<(Self, &'a [u8])> {
         let (rest, footer) = bytes.split_last_chunk::<{ size_of::<Footer>() }>()?;
         let footer: Footer = bytemuck::pod_read_unaligned(footer);
         let suffix = rest.get(footer.segment_bytes as usize..).filter(|suffix| suffix.len() == suffix_bytes)?;
-        Some((Self { bytes, footer }, suffix))
+        Some((Self { bytes, footer, has_log }, suffix))
     }
 
     /// `words` must be zero. `None` if a segment is corrupt.
-    pub(crate) fn unpack_into(&self, words: &mut [Value]) -> Option<()> {
+    pub(crate) fn unpack_into(&self, words: &mut [Value], log: &mut Vec<u8>) -> Option<()> {
         let mut rest = self.bytes;
         while self.bytes.len() - rest.len() < self.footer.segment_bytes as usize {
+            if self.has_log {
+                let length: usize = take_serialized(&mut rest)?;
+                log.extend_from_slice(rest.split_off(..length)?);
+            }
             rest = apply_segment(rest, bytemuck::cast_slice_mut(words))?;
         }
         // A segment that read beyond its end would decode differently once another is appended.
@@ -85,21 +99,25 @@ impl Packer {
         bytemuck::cast_slice(words).clone_into(&mut self.previous_words);
     }
 
-    /// Returns `prefix`, the segments of `words`, `suffix` and the footer.
-    pub(crate) fn pack(&mut self, prefix: &[u8], words: &[Value], suffix: &[u8]) -> Bytes {
+    /// Returns `prefix`, the segments of `words` and `log`, `suffix` and the footer.
+    pub(crate) fn pack(&mut self, prefix: &[u8], words: &[Value], log: AppendedLog<'_>, suffix: &[u8]) -> Bytes {
         let words = bytemuck::cast_slice(words);
         let added_count = (words.len() / OVERWRITTEN_DIVISOR + OVERWRITTEN_COUNT_MIN)
             .checked_sub(self.overwritten_count)
-            .filter(|_| words.len() >= self.previous_words.len())
+            .filter(|_| words.len() >= self.previous_words.len() && log.previous_length.is_some())
             .and_then(|added_count_max| self.encoder.encode(&self.previous_words, words, added_count_max));
         if added_count.is_none() {
             self.reset();
             self.encoder.encode(&[], words, 0);
         }
-        let body_bytes = self.previous_segments.len() + self.encoder.measure_segment();
+        let log_start = log.previous_length.filter(|_| !self.previous_segments.is_empty()).unwrap_or(0);
+        let log = &log.bytes[log_start..];
+        let body_bytes = self.previous_segments.len() + size_of::<u32>() + log.len() + self.encoder.measure_segment();
         let mut image = Vec::with_capacity(prefix.len() + body_bytes + suffix.len() + size_of::<Footer>());
         image.extend_from_slice(prefix);
         image.extend_from_slice(&self.previous_segments);
+        append_serialized(&log.len(), &mut image);
+        image.extend_from_slice(log);
         self.encoder.append_segment(&mut image);
         let footer = Footer {
             segment_bytes: (image.len() - prefix.len()) as u32,
@@ -113,13 +131,13 @@ impl Packer {
 }
 
 #[inline]
-fn append_serialized(value: &impl Serialize, output: &mut Vec<u8>) {
+pub(crate) fn append_serialized(value: &impl Serialize, output: &mut Vec<u8>) {
     let mut buffer = [0; 32];
     output.extend_from_slice(postcard::to_slice(value, &mut buffer).expect("a header has at most 32 bytes"));
 }
 
 #[inline(always)]
-fn take_serialized<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+pub(crate) fn take_serialized<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
     let value;
     (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
     Some(value)

@@ -93,3 +93,47 @@ fn state_does_not_grow_with_the_members_of_unchanged_classes() {
     });
     assert!(small == large && large < 1024, "{small} and {large} bytes");
 }
+
+#[test]
+fn call_of_a_builtin_method_by_its_type_costs_about_as_much_as_one_by_super() {
+    let [by_type, by_super] = ["dict.__getitem__(self, key)", "super().__getitem__(key)"].map(|call| {
+        let source = format!(
+            "class Table(dict):\n    def __getitem__(self, key):\n        return {call}\n\
+             def main(request):\n    table = Table(a=1)\n    return sum(table['a'] for _ in range(1000))"
+        );
+        Runner::new(&source).run("null").usage.gas_used
+    });
+    assert!(by_type < by_super * 5 / 4, "{by_type} and {by_super}");
+}
+
+#[test]
+fn call_of_a_builtin_method_by_its_type_needs_no_library_call_for_any_receiver() {
+    let measure_gas = |call: &str| {
+        let source = format!(
+            "class Tariff: pass\ndef main(request):\n    tariff = Tariff()\n    tariff.rates = rates = {{'kg': 1}}\n    \
+             for _ in range(1000):\n        {call}"
+        );
+        let outcome = Runner::new(&source).run("null");
+        assert!(outcome.error.is_none(), "{outcome:?}");
+        outcome.usage.gas_used
+    };
+    let variable_gas = measure_gas("dict.__getitem__(rates, 'kg')");
+    for call in ["dict.__getitem__(tariff.rates, 'kg')", "object.__eq__(tariff, tariff)"] {
+        assert!(measure_gas(call) < 2 * variable_gas, "{call}: {} and {variable_gas}", measure_gas(call));
+    }
+}
+
+#[test]
+fn call_of_a_builtin_method_by_its_type_evaluates_all_arguments_before_it_checks_the_receiver() {
+    let body = "
+    calls = []
+    try:
+        dict.__getitem__(calls, calls.append(1))
+    except TypeError:
+        table = {1: 'first'}
+        return calls, dict.__getitem__(table, len(table := {1: 'second'})), dict.__getitem__({None: 2}, hop('b'))";
+    assert_eq!(
+        format_result(&Runner::new(&format!("from meshvm import hop\ndef main(request):{body}")).run("null")),
+        r#"[[1],"first",2]"#
+    );
+}

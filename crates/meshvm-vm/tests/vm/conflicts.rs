@@ -1,31 +1,147 @@
-//! `ConflictError` and `update`. A program's own `add` stands in for the write of another program.
+//! `ConflictError` and `update`, with a second program as the other writer.
 
-use crate::evaluate;
+use crate::interleaving::evaluate;
 
-/// Reads `parcel` with `read`, executes `change` in the next stop and `write` in the one after it.
+/// Reads `parcel` with `read`, lets another program execute `change`, and executes `write` in a later stop.
 fn write_back(read: &str, change: &str, write: &str) -> String {
     evaluate(&format!(
         "
-        hop('a')
-        put_many({{'key': {{'count': 0}}, 'rate': {{'cents': 5}}, 'list': [1], 'empty': {{}}}})
-        parcel, rate = {read}, get('rate')
-        hop('a')
-        {change}
-        hop('a')
-        try:
-            {write}
-        except ConflictError:
-            return 'conflict'
-        return 'written'
-    "
+    run_writer(\"put_many({{'key': {{'count': 0}}, 'rate': {{'cents': 5}}, 'list': [1], 'empty': {{}}, 'number': 1}})\")
+    parcel, rate = {read}, get('rate')
+    run_writer({change:?})
+    try:
+        {write}
+    except ConflictError:
+        return 'conflict'
+    return 'written'"
     ))
     .replace('"', "")
+}
+
+/// Each of `writes` has the `expected` outcome after `change`, and is written without it.
+#[track_caller]
+fn check_writes(read: &str, change: &str, writes: &[&str], expected: &str) {
+    for write in writes {
+        assert_eq!(write_back(read, change, write), expected, "{read}; {change}; {write}");
+        assert_eq!(write_back(read, "pass", write), "written", "{read}; {write}");
+    }
 }
 
 const CHANGE: &str = "add('key', 'count', 1)";
 
 #[test]
-fn stale_record_and_its_copies_conflict_only_after_a_change() {
+fn put_after_a_change_conflicts_however_the_value_was_computed() {
+    let writes = [
+        "put('key', {'count': parcel['count'] + 1})",
+        "put('key', 7)",
+        "put_many({'other': 1, 'key': tuple(parcel)})",
+        "hop('b'); get('key'); put('key', 1); hop('a'); put('key', 1)",
+        "get('rate'); scan('r'); scan(end_before='key'); scan(start_after='key'); scan(limit=0); put('key', 1)",
+    ];
+    for read in ["get('key')", "get_many(['key'])[0]", "scan('k')[0][1]"] {
+        check_writes(read, CHANGE, &writes, "conflict");
+    }
+    check_writes("get('number')", "put('number', 2)", &["put('number', parcel + 1)"], "conflict");
+    check_writes("get('new') or 0", "put('new', 1)", &["put('new', parcel + 1)"], "conflict");
+    check_writes("get('new')", "put('new', None)", &["put('new', 1)"], "conflict");
+    check_writes("get('key')", "delete('key')", &["put('key', 1)"], "conflict");
+}
+
+#[test]
+fn conflict_names_its_cause_and_writes_nothing() {
+    for (read, change, cause) in [
+        ("get('key')", "put('key', 2)", "has changed since this program read it"),
+        ("get('key')", "delete('key')", "has been deleted since this program read it"),
+        ("scan('k')", "put('key2', 2)", "is in a range of keys that has changed since this program scanned it"),
+    ] {
+        let body = format!(
+            "
+    put('key', 1); {read}; run_writer({change:?})
+    try:
+        put_many({{'first': 0, 'key': 0, 'last': 0}})
+    except ConflictError as error:
+        return str(error), [key for key, value in scan() if value == 0]"
+        );
+        let expected = format!(
+            "[\"the record 'key' of partition 'a' {cause} in an earlier stop; \
+             get it again in the stop that writes it, or use update() or @atomic\",[]]"
+        );
+        assert_eq!(evaluate(&body), expected);
+    }
+}
+
+#[test]
+fn put_into_a_scanned_range_conflicts_with_any_change_of_that_range() {
+    let covering = ["", "'l'", "start_after='key'", "end_before='m'", "limit=3", "'l', 'a'", "'l', 'l', 2, 'z'"];
+    let disjoint = ["'k'", "'lists'", "start_after='list'", "end_before='lid'", "limit=2", "limit=0", "'l', 'm'"];
+    for change in ["put('list', [])", "delete('list')", "put('lion', 1)", "put_many({'lion': [1]}); delete('list')"] {
+        for (scans, expected) in [(&covering, "conflict"), (&disjoint, "written")] {
+            for arguments in scans {
+                check_writes(&format!("len(scan({arguments}))"), change, &["put('lid', 1)"], expected);
+            }
+        }
+    }
+    check_writes("scan()", "put_many({'list': 1, 'number': [1]})", &["put('number', 2)"], "conflict");
+    check_writes("scan('l', limit=1)", "put('lists', 1)", &["put('list', 1); put('lists', 2)"], "written");
+    check_writes("scan('l', limit=2)", "put('lists', 1)", &["put('list', 1)"], "conflict");
+}
+
+#[test]
+fn only_the_last_read_of_a_key_counts() {
+    let rereads = ["get('key')", "get_many(['key'])", "scan()", "scan('key', limit=1)", "scan('k'); hop('a')"];
+    for read in ["get('key')", "scan()", "scan('key')", "[scan(), get('key'), scan('ke')]"] {
+        for reread in rereads {
+            check_writes(read, CHANGE, &[&format!("{reread}; put('key', 1)")], "written");
+            // The record returns to the content of the first read.
+            let write = format!("{reread}; run_writer(\"put('key', dict(count=0))\"); put('key', 1)");
+            assert_eq!(write_back(read, CHANGE, &write), "conflict", "{read}; {write}");
+        }
+    }
+    check_writes("scan()", CHANGE, &["scan('k'); put('list', 1)"], "conflict");
+}
+
+#[test]
+fn delete_of_an_existing_record_is_checked_only_after_a_get() {
+    check_writes("get('key')", CHANGE, &["delete('key')"], "conflict");
+    check_writes("get('new')", "put('new', 1)", &["delete('new')"], "conflict");
+    check_writes("get('key')", "delete('key')", &["delete('key')"], "written");
+    check_writes("scan()", CHANGE, &["delete('key'); delete('list')"], "written");
+    let mut runner = crate::support::Runner::new(
+        "from meshvm import delete, get, hop\ndef main(_):\n hop('a'); get('key'); hop(\"writer: put('key', 1)\"); hop('a'); delete('key')",
+    );
+    assert_eq!(crate::interleaving::run_with_writer(&mut runner, "null").error.unwrap().type_name, "ConflictError");
+}
+
+#[test]
+fn own_write_neither_causes_nor_hides_a_conflict() {
+    for read in ["get('key')", "scan()", "[get('key'), scan('k'), scan('key')]"] {
+        for own_write in [CHANGE, "add('key', 'new', 1)", "update('key', {'note': 1})"] {
+            check_writes(read, CHANGE, &[own_write], "written");
+            let writes = [format!("{own_write}; put('key', 1)"), format!("{own_write}; hop('a'); put('key', 1)")];
+            check_writes(read, CHANGE, &writes.each_ref().map(String::as_str), "conflict");
+        }
+        let own_writes = "put('key', 1); hop('a'); delete('key'); hop('a'); put_many({'key': 2, 'keys': 3}); hop('a')";
+        assert_eq!(write_back(read, "pass", &format!("{own_writes}; put('key', 4)")), "written", "{read}");
+        let write = format!("{own_writes}; run_writer(\"put('key', 5)\"); put('key', 4)");
+        assert_eq!(write_back(read, "pass", &write), "conflict", "{read}");
+    }
+}
+
+#[test]
+fn write_that_exceeds_a_limit_leaves_the_read_set_unchanged() {
+    let body = "
+    get('key'); scan()
+    put_many({str(index): 'x' * 4_000_000 for index in range(4)})
+    try:
+        put('key', 'x' * 4_000_000)
+    except ValueError:
+        hop('a')
+        return conflicts('key', 1)";
+    assert_eq!(evaluate(body), "false");
+}
+
+#[test]
+fn record_and_its_plain_copies_conflict_even_after_a_reread() {
     let copies = [
         "parcel",
         "parcel.copy()",
@@ -41,257 +157,126 @@ fn stale_record_and_its_copies_conflict_only_after_a_change() {
     ];
     for read in ["get('key')", "get_many(['key'])[0]", "scan('k')[0][1]", "{**get('key')}"] {
         for copy in copies {
-            for write in [format!("put('key', {copy})"), format!("put_many({{'other': 1, 'key': {copy}}})")] {
+            for write in
+                [format!("get('key'); put('key', {copy})"), format!("scan(); put_many({{'other': 1, 'key': {copy}}})")]
+            {
                 assert_eq!(write_back(read, CHANGE, &write), "conflict", "{read}; {write}");
                 assert_eq!(write_back(read, "pass", &write), "written", "{read}; {write}");
             }
         }
     }
-    assert_eq!(write_back("get('key')", "delete('key')", "put('key', parcel)"), "conflict");
-    assert_eq!(write_back("get('empty')", "add('empty', 'x', 1)", "put('empty', parcel)"), "conflict");
+    assert_eq!(write_back("get('key')", "delete('key')", "get('key'); put('key', parcel)"), "conflict");
+    assert_eq!(write_back("get('empty')", "add('empty', 'x', 1)", "get('empty'); put('empty', parcel)"), "conflict");
     for copy in ["parcel", "parcel + [2]", "parcel[:]", "list(parcel)"] {
-        assert_eq!(write_back("get('list')", "put('list', [])", &format!("put('list', {copy})")), "conflict");
+        assert_eq!(
+            write_back("get('list')", "put('list', [])", &format!("get('list'); put('list', {copy})")),
+            "conflict"
+        );
     }
+}
+
+#[test]
+fn plain_copy_is_compared_with_its_record_alone() {
+    let writes = ["put('key', parcel)", "parcel['count'] += 1; put('key', parcel); put('key', {**parcel, 'note': 1})"];
+    check_writes("scan()[1][1]", "put('list', [])", &writes, "written");
+}
+
+#[test]
+fn plain_copy_conflicts_with_an_own_write_of_another_value() {
+    assert_eq!(write_back("get('key')", "pass", &format!("{CHANGE}; put('key', parcel)")), "conflict");
+    assert_eq!(write_back("get('list')", "pass", "put('list', [*parcel, 2]); put('list', parcel)"), "conflict");
 }
 
 #[test]
 fn other_writes_overwrite() {
     let writes = [
-        "put('key', {'count': parcel['count']})",
         "put('other', parcel)",
         "hop('b'); put('key', 1); put('key', parcel)",
         "put('key', {**parcel, **get('key')})",
         "fresh = get('key'); delete('key'); [[0] * 99 for _ in range(9999)]; put('key', fresh)",
-        "add('key', 'count', -1); put('key', parcel)",
         "update('key', parcel)",
     ];
-    for write in writes {
-        assert_eq!(write_back("get('key')", CHANGE, write), "written", "{write}");
+    check_writes("get('key')", CHANGE, &writes, "written");
+    assert_eq!(write_back("get('key')", CHANGE, "add('key', 'count', -1); put('key', parcel)"), "written");
+    check_writes("get('key')", "put('list', [])", &["put('list', 1)"], "written");
+    check_writes("get('key')", "put('key', 1); put('key', {'count': 0})", &["put('key', 2)"], "written");
+}
+
+#[test]
+fn put_refreshes_the_etag() {
+    let write = "parcel['count'] += 1; put('key', parcel)";
+    assert_eq!(write_back("get('key')", "pass", &format!("{write}; hop('a'); {write}")), "written");
+    assert_eq!(write_back("None", "pass", &format!("parcel = get('key'); {write}; hop('a'); {write}")), "written");
+    let writes = format!("{write}; run_writer({CHANGE:?}); get('key'); {write}");
+    assert_eq!(write_back("get('key')", "pass", &writes), "conflict");
+}
+
+#[test]
+fn check_covers_each_of_many_records_beside_a_full_state() {
+    for read in ["scan()", "zip(keys, get_many(keys))"] {
+        let body = format!(
+            "
+    keys = [str(index) for index in range(12_000)]
+    put_many(dict.fromkeys(keys, [0]))
+    merged = [item for _, record in {read} for item in record][:3]
+    keys, text = None, 'x' * 8_300_000
+    run_writer(\"put_many({{str(index): [1] for index in range(12_000)}})\")
+    return len(text), sum(conflicts(str(index), merged) for index in range(0, 12_000, 100))"
+        );
+        assert_eq!(evaluate(&body), "[8300000,120]", "{read}");
     }
 }
 
 #[test]
-fn put_refreshes_the_origin() {
-    let own_write = "parcel['count'] += 1; put('key', parcel)";
-    assert_eq!(write_back("get('key')", own_write, own_write), "written");
-    assert_eq!(write_back("None", &format!("parcel = get('key'); {own_write}"), own_write), "written");
-    assert_eq!(write_back("get('key')", &format!("{own_write}; {CHANGE}"), own_write), "conflict");
+fn evicted_partition_needs_a_read_before_a_write() {
+    // The reads of the second case also exceed what one stop records.
+    for read_count in [80_000, 300_000] {
+        let body = format!(
+            "
+    put_many({{'key': {{'count': 0}}, 'other': 1}}); record = get('key')
+    for index in range({read_count}):
+        get(str(index))
+    results = [conflicts('0', 1)]
+    hop('b'); get('key'); hop('a')
+    results += [conflicts('0', 1), conflicts('unread', 1), conflicts('key', record)]
+    add('key', 'count', 1); update('key', {{}}); delete('missing')
+    get('0'); scan('un'); hop('a')
+    results += [conflicts('0', 1), conflicts('unread', 1)]
+    hop('b')
+    results += [conflicts('key', 1), conflicts('unread', 1)]
+    hop('a')
+    try:
+        delete('other')
+    except ConflictError as error:
+        return results, str(error).split(';')[0]"
+        );
+        let expected = "[[false,true,true,false,false,false,false,false],\"the record 'other' of partition 'a' may have changed \
+             since this program read it in an earlier stop, because the program's reads exceed the limit of 1048576 bytes\"]";
+        assert_eq!(evaluate(&body), expected, "{read_count}");
+    }
+}
+
+#[test]
+fn only_the_least_recently_used_partitions_are_evicted() {
+    let body = "
+    for partition in 'bcdbe':
+        hop(partition)
+        get_many([str(index) for index in range(25_000)])
+    results = []
+    for partition in 'abcde':
+        hop(partition)
+        results.append(conflicts('0', 1))
+    return results";
+    assert_eq!(evaluate(body), "[false,false,true,false,false]");
 }
 
 #[test]
 fn update_keeps_other_fields() {
     let body = "hop('a'); update('k', {'a': 1, '2': 2}); update('k', {2: None, 'c': [3]}); return get('k')";
-    assert_eq!(evaluate(body), r#"{"a":1,"2":null,"c":[3]}"#);
-    assert_eq!(evaluate("hop('a'); put('k', 1); update('k', {})"), "TypeError: the record must be dict, not int");
-    assert_eq!(evaluate("hop('a'); update('k', [])"), "TypeError: fields must be dict, not list");
-}
-
-/// The key of a record, an indirect copy of it, and a write of that copy through a temporary.
-const TEMPORARY_WRITES: [(&str, &str, &str); 3] = [
-    ("list", "[*get('list')]", "parcel.append(2); put('list', parcel[-9:])"),
-    ("list", "[9, *get('list')]", "parcel.append(2); put_many({'list': list(parcel)})"),
-    ("key", "dict([*get('rate').items(), *get('key').items()])", "parcel['count'] += 1; put('key', {**parcel})"),
-];
-
-#[test]
-fn put_of_a_temporary_refreshes_its_indirect_source() {
-    for (key, copy, write) in TEMPORARY_WRITES {
-        let changes = [
-            write.to_owned(),
-            format!("{write}; {write}; hop('b'); hop('a'); {write}"),
-            format!("parcel = {copy}; {write}; [[0] * 99 for _ in range(9999)]; {write}"),
-            format!("put('{key}', [7]); sum(get('{key}')); {write}"),
-            format!("parcel = {copy}; old = get('{key}'); {write}; put('{key}', old); parcel = {copy}"),
-        ];
-        for change in changes {
-            assert_eq!(write_back(copy, &change, write), "written", "{copy}; {change}");
-        }
-    }
-    let merge = "parcel['count'] += 1; put('key', {**get('key'), **parcel})";
-    assert_eq!(write_back("dict(get('key').items())", merge, merge), "written");
-}
-
-#[test]
-fn put_of_a_temporary_hides_no_other_change() {
-    for (key, copy, write) in TEMPORARY_WRITES {
-        let changes = [
-            format!("{write}; put('{key}', [7])"),
-            format!("{write}; delete('{key}')"),
-            format!("{write}; hop('a'); put('{key}', [7])"),
-            format!("put('{key}', [7]); put('{key}', [*get('{key}'), 8])"),
-        ];
-        for change in &changes {
-            assert_eq!(write_back(copy, change, write), "conflict", "{copy}; {change}");
-        }
-        for change in &changes[..3] {
-            assert_eq!(write_back(copy, "pass", &format!("{change}; {write}")), "conflict", "{copy}; {change}");
-        }
-    }
-    let (_, copy, write) = TEMPORARY_WRITES[2];
-    assert_eq!(write_back(copy, "pass", &format!("{write}; {CHANGE}; {write}")), "conflict");
-    assert_eq!(write_back("get('list')", "put('list', [*parcel, 2])", "put('list', parcel)"), "conflict");
-}
-
-/// Executes `read` in the stop that puts an indirect copy of the record `list`.
-fn write_back_after_read(change: &str, read: &str) -> String {
-    write_back("[*get('list')]", change, &format!("{read}; put('list', parcel)"))
-}
-
-#[test]
-fn scan_rereads_the_empty_and_missing_records_of_its_range() {
-    let covering = ["", "'l'", "'list'", "start_after='key'", "end_before='m'", "limit=3", "'l', limit=1"];
-    let disjoint = ["'k'", "'lists'", "start_after='list'", "end_before='list'", "limit=2", "limit=0"];
-    for change in ["put('list', [])", "put('list', {})", "put('list', None)", "delete('list')"] {
-        for (scans, expected) in [(&covering[..], "written"), (&disjoint, "conflict")] {
-            for arguments in scans {
-                let read = format!("scan({arguments})");
-                assert_eq!(write_back_after_read(change, &read), expected, "{change}; {read}");
-            }
-        }
-        for read in ["get('list')", "[scan(prefix) for prefix in [*map(str, range(300)), 'l', 'z']]"] {
-            assert_eq!(write_back_after_read(change, read), "written", "{change}; {read}");
-        }
-        assert_eq!(write_back("get('list')", change, "scan(); put('list', parcel)"), "conflict", "{change}");
-    }
-    assert_eq!(write_back_after_read("put('list', [])", "scan(); hop('a')"), "written");
-    assert_eq!(write_back_after_read("put('list', [2])", "scan()"), "conflict");
-    assert_eq!(write_back_after_read("scan(); delete('list')", "pass"), "conflict");
-}
-
-#[test]
-fn scan_in_an_earlier_stop_rereads_a_missing_record() {
-    for (read, copy) in [("[*get('list')]", "pass"), ("get('list')", "parcel = [*parcel]")] {
-        for write in ["pass", "parcel.append(2); put('list', parcel[:])", "put('list', [2]); sum(get('list'))"] {
-            let change = format!("{copy}; {write}; hop('a'); delete('list')");
-            let put_after = |steps: &str| write_back(read, &change, &format!("{steps}; put('list', parcel)"));
-            for steps in ["scan(); hop('a')", "scan('l', limit=1); hop('b'); hop('a')"] {
-                assert_eq!(put_after(steps), "written", "false conflict: {change}; {steps}");
-            }
-            let other_steps = [
-                "scan('k'); hop('a')",
-                "scan(limit=2); hop('a')",
-                "hop('b'); scan(); hop('a')",
-                "scan(); hop('a'); put('list', [3])",
-                "put('list', [3]); scan(); delete('list'); hop('a')",
-            ];
-            for steps in other_steps {
-                assert_eq!(put_after(steps), "conflict", "{change}; {steps}");
-            }
-        }
-    }
-}
-
-#[test]
-fn keys_of_origins_do_not_count_against_the_state_limit() {
-    let body = "
-        hop('a')
-        put_many({f'{index:01000}': [index] for index in range(9000)})
-        records = [[*record] for _, record in scan()]
-        put(f'{7:01000}', [])
-        hop('a')
-        try:
-            put(f'{7:01000}', records[7])
-        except ConflictError:
-            return len(records)
-    ";
-    assert_eq!(evaluate(body), "9000");
-}
-
-#[test]
-fn some_current_entries_leave_the_record_stale() {
-    let change = "update('key', {'count': 1, 'note': 1}); parcel['note'] = 0";
-    for entries in ["list(get('key').items())[-1:]", "dict(list(get('key').items())[1:])", "[*get('key').items()][:0]"]
-    {
-        for hop in ["pass", "hop('a')"] {
-            for merge in ["parcel.update(part)", "parcel |= part", "parcel = {**parcel, **dict(part)}"] {
-                let merge = format!("part = {entries}; {hop}; {merge}");
-                let write = format!("{merge}; put('key', parcel)");
-                assert_eq!(write_back("get('key')", change, &write), "conflict", "{write}");
-                assert_eq!(write_back("get('key')", "pass", &write), "written", "{write}");
-                let write = format!("{merge}; put('key', {{**rate, **parcel}})");
-                assert_eq!(write_back("get('key')", change, &write), "conflict", "{write}");
-                let write = format!("{merge}; parcel |= get('key'); parcel['note'] = 2; put('key', parcel)");
-                let write = format!("{write}; hop('a'); put('key', parcel)");
-                assert_eq!(write_back("get('key')", change, &write), "written", "{write}");
-            }
-        }
-    }
-    assert_eq!(write_back("get('key')", CHANGE, "parcel.update(get('key').items()); put('key', parcel)"), "written");
-}
-
-#[test]
-fn stale_entries_conflict_only_if_they_overwrite_current_ones() {
-    let merges = [
-        "current.update(parcel)",
-        "current = {**current, **dict(parcel)}",
-        "current = dict(current, **dict(parcel))",
-        "current |= parcel; current = {**rate, **current}",
-    ];
-    for (change, expected) in [("put('key', {'note': 1})", "written"), (CHANGE, "conflict")] {
-        for merge in merges {
-            for hop in ["pass", "hop('a')"] {
-                let write = format!("current = get('key'); {hop}; {merge}; put('key', current)");
-                assert_eq!(write_back("list(get('key').items())", change, &write), expected, "{write}");
-            }
-        }
-        let write = "put('key', dict([*get('key').items()] + parcel))";
-        assert_eq!(write_back("list(get('key').items())", change, write), expected);
-    }
-}
-
-#[test]
-fn list_record_with_an_appended_tuple_is_no_list_of_entries() {
-    for change in ["put('list', [])", "put('list', [2])"] {
-        for merge in ["current = current + parcel", "current.extend(parcel)"] {
-            let appends = "current = get('list'); current.append(('retry', 1)); parcel.append(('retry', 2))";
-            let write = format!("{appends}; {merge}; put('list', current)");
-            assert_eq!(write_back("get('list')", change, &write), "written", "{change}; {merge}");
-        }
-    }
-}
-
-#[test]
-fn merge_into_the_current_record_refreshes_a_copy_from_the_same_stop() {
-    let copy = "dict(get('key').items())";
-    for value in ["{**get('key'), **parcel}", "get('key') | parcel", "{**rate, **get('key'), **parcel}"] {
-        let merge = format!("parcel['count'] += 1; put('key', {value})");
-        for change in [format!("parcel = {copy}; {merge}"), format!("{merge}; {merge}; {merge}")] {
-            assert_eq!(write_back(copy, &change, &merge), "written", "false conflict: {change}");
-            assert_eq!(write_back(copy, &format!("{change}; {CHANGE}"), &merge), "conflict", "{change}");
-        }
-    }
-    let change = "put('list', [7]); put('list', get('list') + parcel)";
-    assert_eq!(write_back("[*get('list')]", change, "put('list', parcel)"), "conflict");
-}
-
-#[test]
-fn current_record_without_a_field_leaves_that_field_stale() {
-    let merges =
-        ["parcel.update(part)", "parcel.update(part.items())", "parcel = {**parcel, **part}", "parcel |= dict(part)"];
-    for merge in merges {
-        for step in ["pass", "hop('a')", "hop('a'); hop('a')", "[[0] * 99 for _ in range(9999)]"] {
-            let format_write = |edit: &str| format!("part = get('key'); {edit}; {step}; {merge}; put('key', parcel)");
-            for removal in ["del part['count']", "part.pop('count')", "part.popitem()"] {
-                let write = format_write(removal);
-                if !step.contains("hop") || merge.contains("items") {
-                    assert_eq!(write_back("get('key')", CHANGE, &write), "conflict", "{write}");
-                }
-                assert_eq!(write_back("get('key')", "pass", &write), "written", "{write}");
-            }
-            // The `items()` of an earlier stop are an indirect copy.
-            if !(merge.contains("items") && step.contains("hop")) {
-                for edit in ["parcel['note'] = 1", "part['count'] = part.pop('count')", "del part['extra']"] {
-                    let (change, write) = ("update('key', {'count': 1, 'extra': 1})", format_write(edit));
-                    assert_eq!(write_back("get('key')", change, &write), "written", "{write}");
-                }
-            }
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "lost update")]
-fn record_of_an_earlier_stop_without_a_field_leaves_that_field_stale() {
-    let write = "part = get('key'); del part['count']; hop('a'); parcel.update(part); put('key', parcel)";
-    assert_eq!(write_back("get('key')", CHANGE, write), "conflict", "lost update");
+    assert_eq!(crate::evaluate(body), r#"{"a":1,"2":null,"c":[3]}"#);
+    assert_eq!(
+        crate::evaluate("hop('a'); put('k', 1); update('k', {})"),
+        "TypeError: the record must be dict, not int"
+    );
+    assert_eq!(crate::evaluate("hop('a'); update('k', [])"), "TypeError: fields must be dict, not list");
 }

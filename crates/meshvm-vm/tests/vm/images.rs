@@ -208,7 +208,10 @@ def main(request):
 
 #[test]
 fn image_of_format_version_1_resumes_with_the_same_outcome() {
-    let mut runner = new_mixed_runner();
+    // An atomic program has no read set, as all programs of that version.
+    let create_runner =
+        || Runner::new(&MIXED_SOURCE.replace("def main", "from meshvm import atomic\n@atomic\ndef main"));
+    let mut runner = create_runner();
     runner.machine.start(&runner.module, runner.budget, parse_json(&new_mixed_request(70, 10))).unwrap();
     let mut partition = String::new();
     let outcome = loop {
@@ -224,7 +227,7 @@ fn image_of_format_version_1_resumes_with_the_same_outcome() {
             Step::Yielded => {}
         }
     };
-    assert_eq!(outcome, new_mixed_runner().run(&new_mixed_request(70, 10)));
+    assert_eq!(outcome, create_runner().run(&new_mixed_request(70, 10)));
 }
 
 #[test]

@@ -87,7 +87,7 @@ def main(request):
 }
 
 #[test]
-fn list_with_origins_and_rows_of_a_large_request_survives_a_hop() {
+fn list_with_items_of_a_record_and_rows_of_a_large_request_survives_a_hop() {
     let body = "hop('a'); put('key', [1, 2]); request += get('key'); request.pop(); hop('a'); return request[-2:]";
     let request = format!("[{}]", format_rows(300_000, |index| format!(r#"{{"w": {index}}}"#)));
     assert_eq!(format_result(&crate::new_runner(body).run(&request)), r#"[{"w":299999},1]"#);

@@ -286,3 +286,21 @@ fn program_in_flight_continues_under_the_rules_of_the_new_release() {
     }
     assert_eq!(actual["hop_count"], 3);
 }
+
+/// In `indirect_etags_3.tar.zst`, commit 027f131 has suspended two programs of `program.py` with every kind of indirect
+/// ETag. The list of the job `large` is also collapsed. The expected values are those that this commit returns.
+#[test]
+fn programs_with_indirect_etags_continue_and_keep_their_direct_ones() {
+    let archive_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/indirect_etags_3.tar.zst");
+    let cluster = RestoredCluster::start(&archive_path);
+    cluster.sandbox.write_file("gate.jsonl", r#"{"partition": "gate", "key": "open", "value": true}"#);
+    cluster.run_client("import gate.jsonl").assert_success();
+    for (job_id, row_count) in [("small", 3), ("large", 300_001)] {
+        let values = serde_json::json!([
+            row_count, [{"w": 1}, 1], [0, 1, 2, 3], [1, 2, 3], {"a": 1, "b": 2, "c": 3}, {"count": 1225, "c": 3},
+            {"count": 9, "c": 3}, {"b": 2}, [1, 2, 0, 1, 2], [9, 1, 2, 3], [["a", 1], ["b", 2]]
+        ]);
+        let result = cluster.run_client(&format!("job results {job_id}")).assert_success().parse_json();
+        assert_eq!(result["value"], serde_json::json!([values, [false, false], true, true]), "{job_id}");
+    }
+}

@@ -185,12 +185,12 @@ impl Writer<'_> {
         let source = if value.has_tag(Kind::Exception) { self.heap.get_exception_parts(value)?.1 } else { value };
         let (mut block, mut items) = (Block::default(), Vec::new());
         match source.kind() {
-            Kind::List | Kind::Tuple => block = self.heap.peek_item_block(source)?,
+            Kind::List | Kind::Tuple => block = self.heap.get_item_block(source)?,
             Kind::Dict => {
-                let entries = self.heap.run_without_rereads(|heap| heap.collect_entries(value))?;
+                let entries = self.heap.collect_entries(value)?;
                 items.extend(entries.into_iter().flat_map(<[Value; 2]>::from));
             }
-            _ => items = self.heap.run_without_rereads(|heap| heap.collect_items(value))?,
+            _ => items = self.heap.collect_items(value)?,
         }
         let item_count = block.length + items.len();
         let (is_named, opening, closing) = match (value.kind(), item_count) {

@@ -81,21 +81,12 @@ impl Heap {
                 self.new_range_iterator(start, range.get_length(), step)
             }
             Kind::Dict | Kind::Set | Kind::FrozenSet | Kind::DictKeys | Kind::DictValues | Kind::DictItems => {
-                self.record_reread(value)?;
                 let version = self.get_dict_version(value)?;
                 self.new_iterator(IteratorMode::Table, value, Value::ZERO, version)
             }
             _ if let Some(iterable) = self.convert_to_iterable(value)? => self.get_iterator(iterable),
             _ => Err(exception!(TypeError, "'{}' object is not iterable", self.get_type_name(value))),
         }
-    }
-
-    /// The list, tuple, dict, set or view whose items `value` yields, if it is such an iterator.
-    #[inline]
-    pub(super) fn find_iterated_container(&self, value: Value) -> Option<Value> {
-        use IteratorMode::{ReversedSequence, ReversedTable, Sequence, Table};
-        let [mode, source] = value.has_tag(Kind::Iterator).then(|| self.try_read_fields(value))??;
-        matches!(MODES.get(mode.to_usize())?, Sequence | ReversedSequence | Table | ReversedTable).then_some(source)
     }
 
     /// The iterators from which `iterator` takes its items.

@@ -1,0 +1,204 @@
+//! The ETags of a dict or list: the hashes of the records that it was read or copied from. As in HTTP, `put` of such a value
+//! is conditional on the record being unchanged. Other values are checked by the [read set](crate::read_set).
+//!
+//! An ETag starts as a `RecordSource`, which refers to bytes that the read has copied anyway, and the collector replaces
+//! that with an `ETag` if the value survives. An `ETag` among the old objects therefore belongs to an earlier stop.
+//!
+//! The third field of a dict or list holds zero, its index, one ETag, or a `Storage` of `[index or zero, ETags..]`. The
+//! index is a hash index, or the tuple of the keys of a packed dict.
+
+use bytemuck::{Pod, Zeroable};
+use smallvec::SmallVec;
+use twox_hash::XxHash3_64;
+
+use crate::fault::{Result, new_corruption_error};
+use crate::heap::{Heap, WORD_BYTES};
+use crate::value::{Kind, Value};
+
+const METADATA_FIELD: usize = 2;
+/// A dict that is merged from more records keeps the ETags of the first ones and of the last.
+const ETAG_COUNT_MAX: usize = 4;
+
+type ETags = SmallVec<[Value; ETAG_COUNT_MAX + 1]>;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct ETag {
+    /// The hash of the partition and the key.
+    location_hash: u64,
+    content_hash: u64,
+}
+
+impl ETag {
+    pub(crate) fn has_content(self, document: &[u8]) -> bool {
+        self.content_hash == XxHash3_64::oneshot(document)
+    }
+}
+
+impl Heap {
+    pub(crate) fn set_partition(&mut self, partition: &str) {
+        self.partition_hash = XxHash3_64::oneshot(partition.as_bytes());
+    }
+
+    fn hash_location(&self, key: &[u8]) -> u64 {
+        XxHash3_64::oneshot_with_seed(self.partition_hash, key)
+    }
+
+    fn compute_etag(&self, key: &[u8], document: &[u8]) -> ETag {
+        ETag { location_hash: self.hash_location(key), content_hash: XxHash3_64::oneshot(document) }
+    }
+
+    /// The hashes of a `RecordSource` or an `ETag`.
+    pub(crate) fn read_etag(&self, etag: Value) -> Result<ETag> {
+        let bytes = self.get_bytes(etag)?;
+        if !etag.has_tag(Kind::RecordSource) {
+            return bytemuck::try_pod_read_unaligned(bytes).map_err(|_| new_corruption_error());
+        }
+        let (key, document) = super::record::split_source(bytes).ok_or_else(new_corruption_error)?;
+        Ok(self.compute_etag(key, document))
+    }
+
+    /// The index, or zero, in the last field of a dict.
+    #[inline(always)]
+    pub(super) fn get_key_index(&self, metadata: Value) -> Result<Value> {
+        if metadata.has_tag(Kind::Storage) {
+            return self.load(metadata.to_block().offset);
+        }
+        Ok(if metadata.has_tag(Kind::HashIndex) || metadata.has_tag(Kind::Tuple) { metadata } else { Value::ZERO })
+    }
+
+    /// Replaces the index of `dict`, and keeps its ETags.
+    #[inline]
+    pub(super) fn set_key_index(&mut self, dict: Value, index: Value) -> Result<()> {
+        let [_, _, metadata] = self.read_fields(dict)?;
+        if self.get_key_index(metadata)? == index {
+            return Ok(());
+        }
+        self.store_metadata(dict, index, &self.unpack_etags(metadata)?)
+    }
+
+    fn store_metadata(&mut self, container: Value, index: Value, etags: &[Value]) -> Result<()> {
+        let metadata = match *etags {
+            [] => index,
+            [etag] if index == Value::ZERO => etag,
+            _ => self.new_object(Kind::Storage, &[index].iter().chain(etags).copied().collect::<ETags>())?,
+        };
+        self.store_field(container, METADATA_FIELD, metadata)
+    }
+
+    pub(crate) fn unpack_etags(&self, metadata: Value) -> Result<ETags> {
+        Ok(match metadata.kind() {
+            Kind::RecordSource | Kind::ETag => ETags::from_slice(&[metadata]),
+            Kind::Storage => self.read(metadata.to_block())?.iter().skip(1).take(ETAG_COUNT_MAX).copied().collect(),
+            _ => ETags::new(),
+        })
+    }
+
+    fn get_etags(&self, value: Value) -> Result<ETags> {
+        let value = self.unwrap_instance(value);
+        if !matches!(value.kind(), Kind::Dict | Kind::DictItems | Kind::List)
+            || value.to_block().length <= METADATA_FIELD
+        {
+            return Ok(ETags::new());
+        }
+        self.unpack_etags(self.read_fields::<3>(value)?[METADATA_FIELD])
+    }
+
+    pub(crate) fn set_etags(&mut self, container: Value, etags: &[Value]) -> Result<()> {
+        let index = self.get_key_index(self.read_fields::<3>(container)?[METADATA_FIELD])?;
+        self.store_metadata(container, index, etags)
+    }
+
+    fn read_location_hash(&self, etag: Value) -> Result<u64> {
+        if !etag.has_tag(Kind::RecordSource) {
+            return Ok(self.read_etag(etag)?.location_hash);
+        }
+        let (key, _) = super::record::split_source(self.get_bytes(etag)?).ok_or_else(new_corruption_error)?;
+        self.charge_bytes(key.len()).map(|()| self.hash_location(key))
+    }
+
+    /// The index in `etags` of the one with `location_hash`.
+    fn find_location(&self, etags: &[Value], location_hash: u64) -> Result<Option<usize>> {
+        for (index, etag) in etags.iter().enumerate() {
+            if self.read_location_hash(*etag)? == location_hash {
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Adds the ETags of `source` to `dict`, which has received its entries. Of two ETags with the same location,
+    /// that of `source` remains, as its entries do.
+    pub(crate) fn merge_etags(&mut self, dict: Value, source: Value) -> Result<()> {
+        let added_etags = self.get_etags(source)?;
+        if added_etags.is_empty() {
+            return Ok(());
+        }
+        let mut etags = self.get_etags(dict)?;
+        if etags.is_empty() {
+            return self.set_etags(dict, &added_etags);
+        }
+        for added in added_etags {
+            if let Some(index) = self.find_location(&etags, self.read_location_hash(added)?)? {
+                etags[index] = added;
+            } else {
+                etags.truncate(ETAG_COUNT_MAX - 1);
+                etags.push(added);
+            }
+        }
+        self.set_etags(dict, &etags)
+    }
+
+    /// Follows the replacement of the content of `container` with that of `source`. It is then no plain copy of a record
+    /// that both came from.
+    pub(crate) fn remove_replaced_etags(&mut self, container: Value, source: Value) -> Result<()> {
+        let mut etags = self.get_etags(container)?;
+        if etags.is_empty() {
+            return Ok(());
+        }
+        for replacement in self.get_etags(source)? {
+            if let Some(index) = self.find_location(&etags, self.read_location_hash(replacement)?)? {
+                etags.remove(index);
+            }
+        }
+        self.set_etags(container, &etags)
+    }
+
+    /// Returns the new sequence `copy`. If it is a list, it gets the ETag of the first list in `sources` with one.
+    pub(crate) fn inherit_list_etag(&mut self, copy: Value, sources: &[Value]) -> Result<Value> {
+        let find_etag = |source: &Value| match *self.read(source.to_block()).ok()? {
+            [_, _, etag] if source.has_tag(Kind::List) && etag != Value::ZERO => Some(etag),
+            _ => None,
+        };
+        let Some(etag) = sources.iter().find_map(find_etag).filter(|_| copy.has_tag(Kind::List)) else {
+            return Ok(copy);
+        };
+        let [length, storage] = self.read_fields(copy)?;
+        self.new_object(Kind::List, &[length, storage, etag])
+    }
+
+    pub(crate) fn is_from_earlier_stop(&self, etag: Value) -> bool {
+        etag.to_span().offset < self.stop_start * WORD_BYTES
+    }
+
+    /// The ETag that `value` has for `key` of the current partition.
+    pub(crate) fn find_etag(&self, value: Value, key: &str) -> Result<Option<Value>> {
+        let etags = self.get_etags(value)?;
+        if etags.is_empty() {
+            return Ok(None);
+        }
+        Ok(self.find_location(&etags, self.hash_location(key.as_bytes()))?.map(|index| etags[index]))
+    }
+
+    /// Records that `value` has been written to `key` as `document`, if it came from that record.
+    pub(crate) fn refresh_etag(&mut self, value: Value, key: &str, document: &[u8]) -> Result<()> {
+        let mut etags = self.get_etags(value)?;
+        if etags.is_empty() {
+            return Ok(());
+        }
+        let Some(index) = self.find_location(&etags, self.hash_location(key.as_bytes()))? else { return Ok(()) };
+        let etag = self.compute_etag(key.as_bytes(), document);
+        etags[index] = Value::from_span(Kind::ETag, self.new_span(bytemuck::bytes_of(&etag))?);
+        self.set_etags(self.unwrap_instance(value), &etags)
+    }
+}
