@@ -14,6 +14,7 @@
 //! the loss of disks during a move. [`SalvageModel`] checks which entries of the last disk a recovery applies,
 //! and [`MovingSalvageModel`] does so during a move.
 //! [`FoundingModel`] checks that the disks of two foundings stay apart, and [`SupersessionModel`] that one process of a node remains.
+//! [`WatermarkModel`] checks the evidence that a disk went back.
 //! [`LateBatchModel`] checks the batches of a killed import, and [`DelayedConfirmationModel`] the messages of a lost history.
 
 mod atomic;
@@ -35,6 +36,7 @@ mod salvage;
 mod state;
 mod supersession;
 mod transitions;
+mod watermarks;
 
 pub use atomic::{AtomicAction, AtomicCluster, AtomicDefect, AtomicModel, HISTORY_IS_SERIALIZABLE, Mode};
 pub use confirmation::{
@@ -57,6 +59,7 @@ pub use state::{Action, Cluster};
 pub use supersession::{
     ONE_PROCESS_REMAINS, SupersessionAction, SupersessionCluster, SupersessionDefect, SupersessionModel,
 };
+pub use watermarks::{CURRENT_DISK_IS_ACCEPTED, WITNESSED_LOSS_IS_DETECTED, WatermarkDefect, WatermarkModel};
 
 /// The bounds of the search, and the mechanism to leave out.
 #[derive(Clone, Copy, Debug)]

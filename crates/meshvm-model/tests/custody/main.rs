@@ -5,6 +5,7 @@ mod founding;
 mod late_batch;
 mod read_cache;
 mod salvage;
+mod watermarks;
 
 use meshvm_model::{
     CustodyModel, Defect, EACH_STOP_COMMITS_ONCE, GHOSTS_ARE_REBUILDABLE, RESULT_IS_REPORTED_ONCE,
