@@ -67,7 +67,7 @@ spec:
               founders=meshvm-0.$suffix,meshvm-1.$suffix,meshvm-2.$suffix
               if [ "${POD_NAME##*-}" -lt 3 ]; then set -- --peers "$founders" --shards 48; else set -- --join "$founders"; fi
               exec meshvm node start --data-dir /var/lib/meshvm/node --listen 0.0.0.0:7400 \
-                  --advertise "$POD_NAME.$suffix" --memory-budget 1GiB "$@"
+                  --advertise "$POD_NAME.$suffix" --memory-budget 1GiB --exclusive-volumes "$@"
           ports: [{name: meshvm, containerPort: 7400}]
           # A node opens its port after it has replayed its log.
           startupProbe:

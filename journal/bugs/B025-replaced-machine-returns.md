@@ -44,8 +44,13 @@ Nodes 2 and 3 are cut off from node 1 and keep running. Clones of both start bes
 No message crosses, so any rule that stops one side also stops the cluster after that ordinary fault. A lease would have to come from
 node 1, which would make it a single point of failure. Only the disk can tell the cases apart: a file copy is recognized, and
 then needs an intact witness or the operator, but a block-level clone is identical.
-The expected failure is `clones_of_two_running_nodes_form_no_second_quorum`.
 The second reading confirms this: a hardware id would not help, since a volume that moves to another machine is an ordinary restart.
+
+**The host's id.** That last argument holds only for volumes that move. So `provenance.json` now has checksums of the host's identifiers, and a disk on another host
+counts as a copy. Two clones are then two copies, and wait for the operator. `--exclusive-volumes` turns this off, and the Kubernetes manifest passes it. The DMI UUID
+alone would not do, because only root can read it, and a clone may keep `/etc/machine-id`; so the permanent addresses of network cards count too. Only identifiers that both
+starts could read are compared. Clones with the same identifiers are a contract in the manual. The tests are `clones_of_two_running_nodes_on_other_hosts_form_no_second_quorum`,
+`clones_of_two_running_nodes_with_their_host_ids_form_a_second_quorum` and `disks_on_other_hosts_need_the_operator_unless_volumes_are_exclusive`. No real clone of a machine was tried.
 
 ## Tests
 

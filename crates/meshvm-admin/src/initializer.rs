@@ -52,6 +52,7 @@ impl Initializer {
         }
         self.has_begun |= may_initialize;
         self.check_cluster_ids()?;
+        self.check_quarantines()?;
         let complete_count = self.answers.values().filter(|answer| answer.is_complete).count();
         let is_complete = complete_count == map.members.len();
         let is_empty = self.answers.values().all(|answer| !answer.has_data);
@@ -87,6 +88,20 @@ impl Initializer {
         self.has_begun |= !acceptances.is_empty();
         monitor.call_nodes(map, acceptances, QUERY_TIMEOUT);
         is_unconfirmed
+    }
+
+    /// A node that has moved its data aside looks empty. If any node has data, the refusal for that applies.
+    fn check_quarantines(&self) -> Result<()> {
+        if let Some((node, _)) = self.answers.iter().find(|(_, answer)| answer.has_quarantined_data)
+            && self.answers.values().all(|answer| !answer.has_data)
+        {
+            bail!(
+                "node {node} has data of an earlier start in the subdirectory damaged-N of its data directory, so the \
+                 cluster is not new; put the data directories back, or accept the loss with `meshvm cluster recover`; \
+                 to found an empty cluster, first move every damaged-N out of the data directories"
+            );
+        }
+        Ok(())
     }
 
     fn check_cluster_ids(&self) -> Result<()> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use meshvm_core::{DISK_FORMAT_VERSION, FatalError, Supersession};
 use meshvm_protocol::{FoundingConflict, NodeId, extract_host};
 use meshvm_storage::{
-    DataDirectory, DataDirectoryError, FaultAction, NodeMetadata, handle_store_faults, is_corruption,
+    DataDirectory, DataDirectoryError, FaultAction, NodeMetadata, handle_store_faults, is_corruption, replace_file,
 };
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
@@ -160,7 +160,7 @@ fn run_until_stopped(options: &NodeOptions, stop_source: &StopSource) -> Result<
     let serve = || {
         let result = serve(options, &directory, address, stop_source);
         if result.as_ref().is_err_and(NodeError::prevents_restart) {
-            std::fs::File::create(&marker_path)?.sync_all()?;
+            replace_file(&options.data_directory, SUPERSEDED_FILE, "")?;
         }
         result
     };

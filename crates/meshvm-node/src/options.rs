@@ -29,6 +29,10 @@ pub struct NodeOptions {
     /// the CPU time per message (journal/decisions/transport.md). Turn it on to apply firewall rules or delays to local
     /// traffic.
     pub is_tcp_only: bool,
+    /// Off by default, so that a disk on another host counts as a copy, which keeps two clones from forming a quorum
+    /// (journal/bugs/B025-replaced-machine-returns.md). Turn it on if volumes move between hosts and are never cloned:
+    /// nodes that move together then need no operator.
+    pub has_exclusive_volumes: bool,
     /// Makes the allocator return its free pages to the system. Set it only if the node has the process to itself:
     /// the node then also holds the process's anonymous memory within its budget.
     pub release_free_memory: Option<fn()>,
@@ -51,6 +55,7 @@ impl NodeOptions {
             http_router: None,
             has_io_thread: None,
             is_tcp_only: false,
+            has_exclusive_volumes: false,
             release_free_memory: None,
             blocked_peers_file: None,
         }

@@ -113,4 +113,6 @@ pub struct Initialization {
     pub is_complete: bool,
     /// The cluster has accepted a job, a record or a change of membership.
     pub has_data: bool,
+    /// The node has moved damaged files aside, which may be the last copy of a cluster's data.
+    pub has_quarantined_data: bool,
 }

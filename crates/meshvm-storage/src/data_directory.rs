@@ -1,7 +1,7 @@
 //! A node's data directory: its lock, its identity, and the removal of damaged files.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use meshvm_protocol::{ClusterId, ClusterMap, NodeId};
@@ -11,13 +11,17 @@ use walkdir::WalkDir;
 
 use crate::Store;
 use crate::files::{
-    IoContext, build_write_options, create_directory, is_corruption, report_corruption, restrict_to_owner,
-    sync_directory,
+    IoContext, build_write_options, create_directory, is_corruption, remove_file_if_present, replace_file,
+    report_corruption, restrict_to_owner, sync_directory,
 };
-use crate::origin::{CopiedDirectory, ORIGIN_FILE};
+use crate::legacy_provenance::{VERSION_3_MARKER_FILE, is_legacy_copy};
+use crate::log::SYNC_MARKER_FILE;
+use crate::provenance::{CopiedDirectory, HostId, MARKER_PREFIX, PROVENANCE_FILE, write_provenance};
 
 const CHECKSUM_FIELD: &str = "checksum";
 const FIRST_CHECKSUM_VERSION: u64 = 3;
+const FIRST_SYNC_MARKER_VERSION: u32 = 3;
+const FIRST_PROVENANCE_VERSION: u32 = 4;
 const LOCK_FILE: &str = "lock";
 const METADATA_FILE: &str = "node.json";
 const LOG_DIRECTORY: &str = "wal";
@@ -100,8 +104,9 @@ impl DataDirectory {
     /// Format version 1 created its files with the default permissions, and a copy may have them too.
     fn restrict_permissions(&self) -> io::Result<()> {
         let is_own_entry = |name: &str| {
-            [LOCK_FILE, METADATA_FILE, ORIGIN_FILE, LOG_DIRECTORY, STORE_DIRECTORY].contains(&name)
+            [LOCK_FILE, METADATA_FILE, PROVENANCE_FILE, LOG_DIRECTORY, STORE_DIRECTORY].contains(&name)
                 || name.starts_with(QUARANTINE_PREFIX)
+                || name.starts_with(MARKER_PREFIX)
         };
         let entries = WalkDir::new(&self.path).into_iter();
         for entry in
@@ -167,38 +172,37 @@ impl DataDirectory {
         if shards.any(|shard| stored.map.get_replicas(shard) != expected.map.get_replicas(shard)) {
             return Err(DataDirectoryError::PlacementChanged(path));
         }
+        if stored.format_version < expected.format_version.min(FIRST_PROVENANCE_VERSION) {
+            self.migrate_files(stored.format_version)?;
+        }
         if stored != *expected {
             self.write_metadata()?;
         }
-        Ok(())
+        Ok(remove_file_if_present(&path.join(VERSION_3_MARKER_FILE))?)
+    }
+
+    /// A file that `format_version` does not have is left from an earlier migration, over which a copy was put back. It
+    /// describes another log.
+    fn migrate_files(&self, format_version: u32) -> io::Result<()> {
+        if format_version < FIRST_SYNC_MARKER_VERSION && self.log_path().exists() {
+            remove_file_if_present(&self.path.join(VERSION_3_MARKER_FILE))?;
+            remove_file_if_present(&self.log_path().join(SYNC_MARKER_FILE))?;
+            sync_directory(&self.log_path())?;
+        }
+        let is_copy = is_legacy_copy(&self.path, &self.log_path(), &self.store_path());
+        // A later change of a ctime would count as a copy.
+        self.restrict_permissions()?;
+        write_provenance(&self.path, &HostId::default(), is_copy)
     }
 
     fn write_metadata(&self) -> io::Result<()> {
-        replace_file(&self.path, METADATA_FILE, |_| Ok(encode_metadata(serde_json::to_value(&self.metadata)?)))
+        replace_file(&self.path, METADATA_FILE, &encode_metadata(serde_json::to_value(&self.metadata)?))
     }
 
     /// Call before the log is opened.
-    pub fn detect_copy(&self) -> io::Result<Option<CopiedDirectory>> {
-        CopiedDirectory::detect(&self.path, &self.log_path(), &self.store_path())
+    pub fn detect_copy(&self, host: HostId) -> io::Result<Option<CopiedDirectory>> {
+        CopiedDirectory::detect(&self.path, &self.log_path(), host)
     }
-}
-
-/// Replaces the file `name` atomically and durably. `build_content` gets the new file.
-pub(crate) fn replace_file(
-    directory: &Path,
-    name: &str,
-    build_content: impl FnOnce(&File) -> io::Result<String>,
-) -> io::Result<()> {
-    let path = directory.join(name);
-    let temporary_path = path.with_extension("tmp");
-    let write_file = || {
-        let mut file = build_write_options().truncate(true).open(&temporary_path)?;
-        file.write_all(build_content(&file)?.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(&temporary_path, &path)
-    };
-    write_file().add_context("write", &path)?;
-    sync_directory(directory)
 }
 
 /// Returns the content of `node.json` for the JSON object `fields`.
@@ -237,6 +241,14 @@ fn parse_metadata<T: serde::de::DeserializeOwned>(directory: &Path) -> io::Resul
     serde_json::from_value(fields)
         .map(Some)
         .map_err(|error| io::Error::other(format!("cannot decode {}: {error}", path.display())))
+}
+
+/// Whether `directory` has a log or a store that [`DataDirectory::quarantine`] has moved aside.
+pub fn has_quarantined_data(directory: &Path) -> io::Result<bool> {
+    let entries =
+        directory.read_dir().and_then(Iterator::collect::<io::Result<Vec<_>>>).add_context("list", directory)?;
+    let mut entries = entries.iter().filter(|entry| entry.file_name().to_string_lossy().starts_with(QUARANTINE_PREFIX));
+    Ok(entries.any(|entry| [LOG_DIRECTORY, STORE_DIRECTORY].iter().any(|name| entry.path().join(name).exists())))
 }
 
 /// Whether a running node uses `directory`.

@@ -1,7 +1,7 @@
 //! File system operations and errors that the log, the store and the data directory share.
 
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
@@ -38,6 +38,27 @@ impl<T> IoContext<T> for io::Result<T> {
 /// Makes the creation, renaming and removal of entries in `directory` durable.
 pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory).and_then(|file| file.sync_all()).add_context("sync", directory)
+}
+
+/// Replaces the file `name` atomically and durably.
+pub fn replace_file(directory: &Path, name: &str, content: &str) -> io::Result<()> {
+    let path = directory.join(name);
+    let temporary_path = path.with_extension("tmp");
+    let write_file = || {
+        let mut file = build_write_options().truncate(true).open(&temporary_path)?;
+        file.write_all(content.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, &path)
+    };
+    write_file().add_context("write", &path)?;
+    sync_directory(directory)
+}
+
+pub(crate) fn remove_file_if_present(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.add_context("remove", path),
+    }
 }
 
 /// Creates `directory` and its missing ancestors durably, for their owner only.

@@ -4,16 +4,19 @@
 
 mod data_directory;
 mod files;
+mod legacy_provenance;
 mod log;
-mod origin;
 mod page_loader;
+mod provenance;
 mod store;
 
-pub use data_directory::{DataDirectory, DataDirectoryError, NodeMetadata, encode_metadata, is_locked, read_metadata};
-pub use files::{create_directory, is_corruption};
+pub use data_directory::{
+    DataDirectory, DataDirectoryError, NodeMetadata, encode_metadata, has_quarantined_data, is_locked, read_metadata,
+};
+pub use files::{create_directory, is_corruption, replace_file};
 pub use log::{LogAppender, LogReader, LogReplay, LogStatistics, SEGMENT_BYTES};
-pub use origin::CopiedDirectory;
 pub use page_loader::PageLoader;
+pub use provenance::{CopiedDirectory, HostId};
 pub use store::{
     CompactionProgress, FaultAction, Store, StoreSize, StoreSnapshot, StoreTransaction, StoreWriter, WriteBatch,
     handle_store_faults,

@@ -3,7 +3,7 @@
 use std::fs;
 
 use meshvm_protocol::{ClusterId, ClusterMap, Member, NodeId};
-use meshvm_storage::{DataDirectory, NodeMetadata, is_locked, read_metadata};
+use meshvm_storage::{DataDirectory, LogReplay, NodeMetadata, SEGMENT_BYTES, Store, is_locked, read_metadata};
 use tempfile::TempDir;
 
 fn build_metadata(cluster: u64, host: &str, shard_count: u32) -> NodeMetadata {
@@ -80,4 +80,31 @@ fn every_flipped_bit_of_the_metadata_is_reported_as_damage() {
     fs::write(&path, String::from_utf8(content).unwrap().replace(r#""version":0"#, r#""version":1"#)).unwrap();
     assert!(!open().log_path().exists());
     assert_eq!(read_metadata(directory.path()).unwrap(), Some(metadata));
+}
+
+/// A copy of format version 2 was put back over the migrated directory.
+#[test]
+fn second_migration_drops_the_files_of_the_first() {
+    let directory = TempDir::new().unwrap();
+    let open = |format_version| {
+        DataDirectory::open(directory.path(), NodeMetadata { format_version, ..build_metadata(5, "a", 4) }).unwrap()
+    };
+    let append_record = |opened: &DataDirectory| {
+        let (sender, syncs) = std::sync::mpsc::channel();
+        let replay = LogReplay::open(&opened.log_path(), 0).unwrap();
+        let mut appender = replay.finish(SEGMENT_BYTES, move |result| drop(sender.send(result))).unwrap();
+        appender.append(b"record", Default::default());
+        appender.submit();
+        syncs.recv().unwrap().unwrap();
+    };
+    let opened = open(2);
+    drop(Store::open(&opened.store_path()).unwrap());
+    append_record(&opened);
+    let files = opened.log_path().read_dir().unwrap().map(|file| file.unwrap().path());
+    let old_files = files.filter(|path| !path.ends_with("synced")).chain([directory.path().join("node.json")]);
+    let copies = Vec::from_iter(old_files.map(|path| (fs::read(&path).unwrap(), path)));
+    drop(opened);
+    append_record(&open(4));
+    copies.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
+    append_record(&open(4));
 }

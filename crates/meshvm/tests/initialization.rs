@@ -46,6 +46,23 @@ fn init_is_refused_while_any_node_has_data() {
 }
 
 #[test]
+fn init_is_refused_while_any_node_has_moved_its_data_aside() {
+    let test = TestCluster::start(ClusterOptions { shard_count: Some(1), ..ClusterOptions::new(3) });
+    test.sandbox.write_file("records.jsonl", RECORD);
+    test.run_client(&["import", "records.jsonl"]).assert_success();
+    test.cluster.kill().unwrap();
+    let directory = &test.cluster.get_node(NodeId(1)).data_directory;
+    std::fs::remove_dir_all(directory.join("store")).unwrap();
+    restart_empty(&test.cluster, 2..=3);
+    test.cluster.start_node(NodeId(1)).unwrap();
+    wait_for_empty_shards(&test.cluster, 2);
+    test.run_client(&["cluster", "init"]).assert_error("node 1 has data of an earlier start");
+    wait_for_empty_shards(&test.cluster, 2);
+    std::fs::remove_dir_all(directory.join("damaged-1")).unwrap();
+    test.run_client(&["cluster", "init"]).assert_success();
+}
+
+#[test]
 fn init_waits_for_every_node_and_completes_an_interrupted_init() {
     let test = TestCluster::start(ClusterOptions::new(4));
     let cluster = &test.cluster;

@@ -231,6 +231,8 @@ impl Node {
             founding: self.get_founding_state(),
             is_complete: self.replicas.values().all(|replica| replica.group.has_durable_vote(context)),
             has_data: context.map.version > 0 || self.replicas.values().any(has_data),
+            // The driver sets this.
+            has_quarantined_data: false,
         }
     }
 }

@@ -4,13 +4,16 @@ mod rounds;
 
 use std::cell::RefCell;
 use std::ops::ControlFlow;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
 use meshvm_core::{Config, Effects, FatalError, Identity, Input, LoadSequence, Node, RequestId, Startup, Timestamp};
 use meshvm_protocol::{ClusterResponse, NodeId, Request, Response};
-use meshvm_storage::{CopiedDirectory, DataDirectory, LogReplay, PageLoader, SEGMENT_BYTES, Store};
+use meshvm_storage::{
+    CopiedDirectory, DataDirectory, HostId, LogReplay, PageLoader, SEGMENT_BYTES, Store, has_quarantined_data,
+};
 use rustc_hash::FxHashMap;
 
 use crate::clients::Responder;
@@ -43,13 +46,15 @@ pub(crate) struct Driver {
     metrics: Arc<Metrics>,
     memory_monitor: Option<MemoryMonitor>,
     node_id: NodeId,
+    data_directory: PathBuf,
     credentials: Option<meshvm_transport::Credentials>,
 }
 
 impl Driver {
     /// Rebuilds the core from the last checkpoint and the log behind it.
     pub(crate) fn recover(options: &NodeOptions, directory: &DataDirectory, inbox: &Inbox) -> Result<Self, NodeError> {
-        let copied_directory = directory.detect_copy()?;
+        let copied_directory =
+            directory.detect_copy(if options.has_exclusive_volumes { HostId::default() } else { HostId::read() })?;
         let store = Store::open(&directory.store_path())?;
         let identity = Identity { node: options.node, boot_id: rand::random(), map: options.map.clone() };
         let clock_origin = Instant::now();
@@ -83,8 +88,8 @@ impl Driver {
             StoreThread::start(store, BackgroundLogReader(appender.reader().clone()), inbox.clone(), metrics.clone())?;
         let log = SharedLog(Rc::new(RefCell::new(appender)), page_loader.clone());
         let mut node = startup.finish(Box::new(log.clone()), Timestamp(clock_origin.elapsed()))?;
-        if copied_directory.is_some() {
-            tracing::warn!("the data directory was copied or restored, so it may be old");
+        if let Some(CopiedDirectory { cause, .. }) = &copied_directory {
+            tracing::warn!("the data directory was copied or restored, so it may be old: {cause}");
             node.distrust_disk();
         }
         let links = PeerLinks::new(options, inbox.clone(), metrics.clone());
@@ -105,6 +110,7 @@ impl Driver {
             metrics,
             memory_monitor: MemoryMonitor::open(options),
             node_id: options.node,
+            data_directory: options.data_directory.clone(),
             credentials: options.credentials.clone(),
         })
     }
@@ -192,6 +198,9 @@ impl Driver {
             if let Response::Cluster(ClusterResponse::NodeStatus(status)) = &mut response {
                 self.metrics.extend_status(status, self.log.0.borrow().statistics());
                 self.links.extend_status(status);
+            }
+            if let Response::Cluster(ClusterResponse::Initialization(initialization)) = &mut response {
+                initialization.has_quarantined_data = has_quarantined_data(&self.data_directory)?;
             }
             let responder = self.responders.remove(&id).expect("the core answers each request once");
             if self.compaction_requests.extract_if(.., |request| *request == id).next().is_some() {

@@ -17,6 +17,7 @@ mod writer;
 pub use appender::LogAppender;
 pub use replay::LogReplay;
 pub use segments::LogReader;
+pub(crate) use sync_marker::SYNC_MARKER_FILE;
 pub use writer::LogStatistics;
 
 /// The usual length at which a segment is closed.

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use super::compute_prefix;
 use crate::files::{IoContext, build_write_options, sync_directory};
 
-const FILE_NAME: &str = "synced";
+pub(crate) const SYNC_MARKER_FILE: &str = "synced";
 
 pub(super) struct SyncMarker {
     path: PathBuf,
@@ -23,7 +23,7 @@ fn encode_position(position: u64) -> Vec<u8> {
 
 /// Returns 0 if the file is damaged, or missing as in format versions 1 and 2.
 pub(super) fn read_synced_position(directory: &Path) -> io::Result<u64> {
-    let path = directory.join(FILE_NAME);
+    let path = directory.join(SYNC_MARKER_FILE);
     let content = match fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         content => content.add_context("read", &path)?,
@@ -35,7 +35,7 @@ pub(super) fn read_synced_position(directory: &Path) -> io::Result<u64> {
 impl SyncMarker {
     /// The log in `directory` must be synced up to `position`.
     pub(super) fn open(directory: &Path, position: u64) -> io::Result<Self> {
-        let path = directory.join(FILE_NAME);
+        let path = directory.join(SYNC_MARKER_FILE);
         let marker = Self { file: build_write_options().open(&path).add_context("open", &path)?, path };
         marker.write_position(position)?;
         sync_directory(directory)?;

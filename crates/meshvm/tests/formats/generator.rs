@@ -245,8 +245,6 @@ impl Generator {
         }
         archive.append_dir_all("backup", test.sandbox.get_path("backup")).unwrap();
         for node in test.cluster.nodes() {
-            // With this file, the unpacked directories would count as copies, and wait for `accept-disks`.
-            std::fs::remove_file(node.data_directory.join("origin")).unwrap();
             archive.append_dir_all(format!("node-{}", node.id), &node.data_directory).unwrap();
         }
         archive.into_inner().unwrap().finish().unwrap();

@@ -107,6 +107,13 @@ impl RestoredCluster {
         let monitor = Monitor::new(addresses, credentials).unwrap();
         let is_healthy = || {
             cluster.check_nodes();
+            // From version 4 on, no unpacked directory passes for the original.
+            if metadata.format_version >= 4 {
+                let arguments = format!("cluster accept-disks --timeout=5 {}", cluster.client_options);
+                support::build_command(arguments.split_whitespace())
+                    .current_dir(cluster.sandbox.scope.directory())
+                    .output()?;
+            }
             Ok(monitor.get_health().is_ok_and(|health| health.is_healthy))
         };
         wait_until("the cluster is healthy", TIMEOUT, is_healthy).unwrap();

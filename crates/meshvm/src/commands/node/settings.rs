@@ -59,6 +59,9 @@ pub(super) struct Settings {
     /// Do not accept a Unix socket in place of loopback TCP, for example to apply firewall rules or delays
     #[arg(long = "tcp-only", value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     pub(super) is_tcp_only: Option<bool>,
+    /// Trust the data directory on another host; only for volumes that move between hosts and are never cloned
+    #[arg(long = "exclusive-volumes", value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    pub(super) has_exclusive_volumes: Option<bool>,
     #[arg(skip)]
     pub(super) credentials_directory: Option<PathBuf>,
 }
@@ -103,6 +106,7 @@ impl Settings {
         options.config.relay_threshold = self.relay_threshold.unwrap_or(options.config.relay_threshold);
         options.config.compresses_transfers = !self.is_uncompressed.unwrap_or_default();
         options.is_tcp_only = self.is_tcp_only.unwrap_or_default();
+        options.has_exclusive_volumes = self.has_exclusive_volumes.unwrap_or_default();
         options.has_io_thread = self.io_thread_count.map(|count| count > 0);
         options.credentials = self.credentials_directory.as_deref().map(Credentials::load_for_node).transpose()?;
         let config = &mut options.config;

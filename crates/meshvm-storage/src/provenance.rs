@@ -1,0 +1,220 @@
+//! Tells a data directory from a copy that `cp`, `rsync` or `tar` has made, and from a disk on another host. A block-level
+//! copy on the same host looks like the original.
+//!
+//! `provenance.json` names an empty marker file and its ctime, which no such tool can set. Each start creates another
+//! marker, because `rsync` skips a file that has not changed.
+
+use std::collections::BTreeMap;
+use std::fs::{self, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+
+use crate::files::{IoContext, build_write_options, remove_file_if_present, replace_file, sync_directory};
+use crate::log::SYNC_MARKER_FILE;
+
+pub(crate) const PROVENANCE_FILE: &str = "provenance.json";
+pub(crate) const MARKER_PREFIX: &str = "marker-";
+/// A write sets the mtime and the ctime of a file together, but a file system may read its clock twice.
+const WRITE_TIME_TOLERANCE: Duration = Duration::from_millis(10);
+
+/// Checksums of the host's identifiers, by their path. The default has none, and matches every host.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostId(BTreeMap<PathBuf, u32>);
+
+impl HostId {
+    /// Only root can read the DMI UUID, and a clone may keep the machine id, so this includes the addresses of network cards.
+    pub fn read() -> Self {
+        let interfaces = fs::read_dir("/sys/class/net").into_iter().flatten().flatten().map(|entry| entry.path());
+        let has_permanent_address = |interface: &PathBuf| {
+            interface.join("device").exists()
+                && fs::read(interface.join("addr_assign_type")).is_ok_and(|kind| kind == b"0\n")
+        };
+        let addresses = interfaces.filter(has_permanent_address).map(|interface| interface.join("address"));
+        let paths =
+            ["/sys/class/dmi/id/product_uuid", "/etc/machine-id"].map(PathBuf::from).into_iter().chain(addresses);
+        Self(paths.filter_map(|path| fs::read(&path).ok().map(|id| (path, crc32fast::hash(&id)))).collect())
+    }
+
+    fn conflicts_with(&self, other: &Self) -> bool {
+        self.0.iter().any(|(path, checksum)| other.0.get(path).is_some_and(|other| other != checksum))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Provenance {
+    marker_name: String,
+    marker_change_time: SystemTime,
+    host: HostId,
+    /// The verdict must outlast the next write to the log.
+    is_copy: bool,
+}
+
+/// A directory that may be an old copy, or a current one that was moved.
+pub struct CopiedDirectory {
+    path: PathBuf,
+    host: HostId,
+    /// What has shown the copy.
+    pub cause: &'static str,
+}
+
+impl CopiedDirectory {
+    /// Call before the log is opened.
+    pub(crate) fn detect(directory: &Path, log_directory: &Path, host: HostId) -> io::Result<Option<Self>> {
+        let path = directory.join(PROVENANCE_FILE);
+        let provenance = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            content => serde_json::from_slice::<Provenance>(&content.add_context("read", &path)?).ok(),
+        };
+        let cause = match &provenance {
+            Some(provenance) => provenance.find_copy_cause(directory, log_directory, &host),
+            None => log_directory.exists().then_some("provenance.json is missing or damaged"),
+        };
+        let is_recorded = provenance.is_some_and(|provenance| provenance.is_copy == cause.is_some());
+        match write_provenance(directory, &host, cause.is_some()) {
+            // A node must be able to start on a full disk.
+            Err(error) if is_recorded => tracing::warn!("{error}"),
+            result => result?,
+        }
+        Ok(cause.map(|cause| Self { path: directory.to_owned(), host, cause }))
+    }
+
+    /// Call once all replicas have caught up.
+    pub fn declare_original(self) -> io::Result<()> {
+        write_provenance(&self.path, &self.host, false)
+    }
+}
+
+impl Provenance {
+    fn find_copy_cause(&self, directory: &Path, log_directory: &Path, host: &HostId) -> Option<&'static str> {
+        let marker_change_time = directory.join(&self.marker_name).metadata().map(|file| get_change_time(&file)).ok();
+        // The node only ever writes to this file, whereas `rsync --inplace --times` sets its mtime back.
+        let has_restored_time = log_directory.join(SYNC_MARKER_FILE).metadata().is_ok_and(|file| {
+            let write_time = file.modified().map(|time| time + WRITE_TIME_TOLERANCE);
+            write_time.is_ok_and(|time| get_change_time(&file) > time.max(self.marker_change_time))
+        });
+        if self.is_copy {
+            Some("an earlier start has found that")
+        } else if marker_change_time != Some(self.marker_change_time) {
+            Some("its marker file has another ctime")
+        } else if has_restored_time || has_replaced_file(log_directory, Some(self.marker_change_time)) {
+            Some("files of its log were replaced")
+        } else {
+            self.host.conflicts_with(host).then_some("it was last used on another host")
+        }
+    }
+}
+
+/// `rsync` replaces only the files that differ. Those are then newer than their last modification.
+pub(crate) fn has_replaced_file(directory: &Path, verification_time: Option<SystemTime>) -> bool {
+    let is_replaced =
+        |file: Metadata| file.created().is_ok_and(|time| Some(time) > file.modified().ok().max(verification_time));
+    list_file_metadata(directory).any(is_replaced)
+}
+
+pub(crate) fn list_file_metadata(directory: &Path) -> impl Iterator<Item = Metadata> {
+    directory.read_dir().into_iter().flatten().flatten().filter_map(|file| file.metadata().ok())
+}
+
+fn get_change_time(file: &Metadata) -> SystemTime {
+    UNIX_EPOCH + Duration::new(file.ctime().try_into().unwrap_or(0), file.ctime_nsec().try_into().unwrap_or(0))
+}
+
+/// After a crash at any point, `provenance.json` names a marker that is durable and unchanged.
+pub(crate) fn write_provenance(directory: &Path, host: &HostId, is_copy: bool) -> io::Result<()> {
+    let marker_name = format!("{MARKER_PREFIX}{:x}", UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos());
+    let marker_path = directory.join(&marker_name);
+    let marker = build_write_options().open(&marker_path).and_then(|file| file.sync_all().and(file.metadata()));
+    let marker_change_time = get_change_time(&marker.add_context("create", &marker_path)?);
+    sync_directory(directory)?;
+    let provenance = Provenance { marker_name, marker_change_time, host: host.clone(), is_copy };
+    replace_file(directory, PROVENANCE_FILE, &serde_json::to_string(&provenance)?)?;
+    for entry in directory.read_dir().add_context("list", directory)? {
+        let path = entry?.path();
+        if path != marker_path && path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(MARKER_PREFIX))
+        {
+            remove_file_if_present(&path)?;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    fn build_host(identifiers: &[(&str, u32)]) -> HostId {
+        HostId(identifiers.iter().map(|&(path, checksum)| (path.into(), checksum)).collect())
+    }
+
+    fn start_node(directory: &Path, host: HostId) -> Option<CopiedDirectory> {
+        CopiedDirectory::detect(directory, &directory.join("wal"), host).unwrap()
+    }
+
+    /// Runs the shell `script` beside `node`, which has served after `copy` was taken, and returns the verdict on `node`.
+    fn is_copy_after(script: &str, has_restarted: bool) -> bool {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("node");
+        let run_script = |script: &str| {
+            assert!(Command::new("sh").args(["-ec", script]).current_dir(root.path()).status().unwrap().success())
+        };
+        run_script("mkdir node");
+        assert!(start_node(&directory, HostId::default()).is_none());
+        run_script("mkdir node/wal; echo 1 >node/wal/synced; cp -a node copy; sleep 0.05");
+        assert!(!has_restarted || start_node(&directory, HostId::default()).is_none());
+        run_script(&format!("echo 2 >node/wal/synced; sleep 0.05; {script}"));
+        let is_copy = start_node(&directory, HostId::default()).is_some();
+        run_script("echo 3 >node/wal/synced");
+        let copied_directory = start_node(&directory, HostId::default());
+        assert_eq!(copied_directory.is_some(), is_copy, "the verdict has changed after `{script}`");
+        copied_directory.into_iter().for_each(|directory| directory.declare_original().unwrap());
+        assert!(start_node(&directory, HostId::default()).is_none());
+        assert_eq!(directory.read_dir().unwrap().count(), 3, "an earlier marker remains");
+        is_copy
+    }
+
+    #[test]
+    fn copy_is_detected_however_it_is_put_back() {
+        for script in [
+            "rm -r node; mv copy node",
+            "rm -r node; cp -r copy node",
+            "cp -r copy/. node",
+            "cp -a copy/. node",
+            "tar -C copy -c . | tar -C node -x --overwrite",
+            "rm node/provenance.json",
+            // What `rsync -a` does, with and without `--inplace`.
+            "cp -a copy/wal/synced node/wal",
+            "rm node/wal/synced; cp -a copy/wal/synced node/wal",
+        ] {
+            assert_eq!([false, true].map(|has_restarted| is_copy_after(script, has_restarted)), [true; 2], "{script}");
+        }
+        // `rsync -r --inplace` writes only the files that differ, and keeps no times.
+        let script =
+            "for name in $(cd copy; find . -type f); do cmp -s copy/$name node/$name || cp copy/$name node/$name; done";
+        assert!(is_copy_after(script, true));
+    }
+
+    #[test]
+    fn directory_that_is_renamed_or_read_is_no_copy() {
+        assert!(!is_copy_after("mv node other; cp -a other backup; mv other node; touch node/marker-0", true));
+    }
+
+    #[test]
+    fn directory_on_another_host_is_a_copy_unless_a_side_has_no_id() {
+        let first_host = build_host(&[("uuid", 1), ("machine-id", 1)]);
+        for (host, is_copy) in [
+            (build_host(&[("uuid", 2), ("machine-id", 1)]), true),
+            (build_host(&[("machine-id", 1), ("address", 2)]), false),
+            (HostId::default(), false),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            assert!(start_node(directory.path(), first_host.clone()).is_none());
+            assert_eq!(start_node(directory.path(), host.clone()).is_some(), is_copy, "{host:?}");
+        }
+    }
+}
