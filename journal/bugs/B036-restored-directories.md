@@ -16,8 +16,11 @@ A second reader agreed: no fix exists without giving up the unattended restart a
 **Two detected copies.** A witness on other disks used to confirm them, although an import leaves no trace in another shard. Now the mark records that two disks
 of a quorum were copies, or one a copy and one lost, and only `accept-disks` or `recover` ends that. With one copy, the commit's other disk is current.
 
-**Tests.** `two_copied_directories_need_the_operator_despite_a_witness`, `copied_directories_need_a_witness_or_the_operator`, `replaced_log_files_need_a_witness_or_the_operator`. The open case is the expected failure
-`disks_that_are_restored_in_place_need_a_witness_or_the_operator`.
+**Tests.** `two_copied_directories_need_the_operator_despite_a_witness`, `copied_directories_need_a_witness_or_the_operator`, `replaced_log_files_need_a_witness_or_the_operator`.
+
+**Later.** The argument above holds only if no node has evidence, and nodes in other shards often had it (B478). A copy over the existing files does leave a trace (B479).
+[Watermarks](../decisions/watermarks.md) and `provenance.json` have replaced `origin`, and the rest is a contract in the manual, with the test
+`rollback_is_silent_if_no_other_node_has_heard_of_a_lost_position`. The first of the tests above is now `peers_in_other_shards_expose_two_disks_that_went_back`.
 
 **Cost.** Moving a stopped cluster's directories to another file system needs `cluster accept-disks` if every data shard has a replica among them,
 or if any shard has two. The mark has a fourth number, and so a new log record.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use meshvm_admin::{LocalCluster, LocalNode, wait_until};
-use meshvm_protocol::{NodeId, ShardId};
+use meshvm_protocol::{AuditState, NodeId, ShardId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -38,6 +38,8 @@ pub enum FaultKind {
     Wipe,
     /// Restart one node with an old copy of its data directory
     Rollback,
+    /// The same while a peer restarts, so that the audit must judge both disks
+    RollbackBesideRestart,
     /// SIGKILL all nodes at once, then restart them
     ClusterKill,
     /// SIGTERM one node, then restart it
@@ -94,12 +96,13 @@ impl Injector<'_> {
         let shards = self.cluster.monitor().get_health().map(|health| health.shards).unwrap_or_default();
         let hot_leader = shards.iter().find(|shard| shard.id == self.hot_shard).and_then(|shard| shard.leader);
         let node = if self.rng.random() { hot_leader.unwrap_or(random_node) } else { random_node };
-        if kind == FaultKind::Rollback {
+        let has_old_copy = matches!(kind, FaultKind::Rollback | FaultKind::RollbackBesideRestart);
+        if has_old_copy {
             self.cluster.get_node(node).kill()?;
             copy_directory(&self.cluster.get_node(node).data_directory, &self.directory.join("old-copy"))?;
             self.cluster.start_node(node)?;
         }
-        if matches!(kind, FaultKind::Wipe | FaultKind::Rollback | FaultKind::RestartBesideDead) {
+        if has_old_copy || matches!(kind, FaultKind::Wipe | FaultKind::RestartBesideDead) {
             // A second loss of data before the first is repaired exceeds what three replicas cover.
             self.cluster.wait_until_healthy(self.recovery_timeout)?;
         }
@@ -148,12 +151,13 @@ impl Injector<'_> {
                 thread::sleep(duration);
                 self.link_blocker.block_links(cluster, &[])
             }
-            FaultKind::Wipe | FaultKind::Rollback => {
-                target.wipe()?;
-                if kind == FaultKind::Rollback {
-                    fs_err::rename(self.directory.join("old-copy"), &target.data_directory)?;
-                }
-                self.restart_nodes([target], duration)
+            FaultKind::Wipe => target.wipe().and_then(|()| self.restart_nodes([target], duration)),
+            FaultKind::Rollback => self.restore_old_copy(target).and_then(|()| self.restart_nodes([target], duration)),
+            FaultKind::RollbackBesideRestart => {
+                let second_target = peers().choose(&mut self.rng).expect("a node has peers");
+                self.restore_old_copy(target)?;
+                self.restart_nodes([target, second_target], duration)?;
+                self.wait_for_confirmation()
             }
             FaultKind::ClusterKill => {
                 cluster.kill()?;
@@ -165,6 +169,23 @@ impl Injector<'_> {
         }
     }
 
+    fn restore_old_copy(&self, node: &LocalNode) -> Result<()> {
+        node.wipe()?;
+        Ok(fs_err::rename(self.directory.join("old-copy"), &node.data_directory)?)
+    }
+
+    /// Only a cluster without a shard on other disks asks the operator. Nothing is forced, because one disk is current.
+    fn wait_for_confirmation(&self) -> Result<()> {
+        let request = AuditState::AwaitingOperator.to_string();
+        wait_until("the shards are confirmed", self.recovery_timeout, || {
+            let health = self.cluster.get_health();
+            if health.shards.iter().flat_map(|shard| &shard.problems).any(|problem| problem.contains(&request)) {
+                self.run_accept_disks(None)?;
+            }
+            Ok(health.is_healthy)
+        })
+    }
+
     /// Returns once every shard serves without `dead_node`.
     fn accept_disks(&self, dead_node: NodeId) -> Result<()> {
         // Until the restarted node is heard, the leaders that it has left without a quorum may still seem to serve.
@@ -172,8 +193,12 @@ impl Injector<'_> {
             let mut problems = self.cluster.get_health().shards.into_iter().flat_map(|shard| shard.problems);
             Ok(problems.any(|problem| problem.contains("--without-node")))
         })?;
+        self.run_accept_disks(Some(dead_node))
+    }
+
+    fn run_accept_disks(&self, dead_node: Option<NodeId>) -> Result<()> {
         let mut command = self.cluster.build_client_command();
-        command.args(["cluster", "accept-disks", &format!("--without-node={dead_node}")]);
+        command.args(["cluster", "accept-disks"]).args(dead_node.map(|node| format!("--without-node={node}")));
         let output = command.arg(format!("--timeout={}", self.recovery_timeout.as_secs())).output()?;
         ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
         Ok(())

@@ -23,6 +23,8 @@ pub enum AuditState {
     AwaitingRecovery,
     /// Another shard, or a disk that was put back, has proved that this shard has lost committed entries.
     Contradicted,
+    /// Two of its disks lack log positions that other nodes have seen. The lost part may belong to other shards.
+    RolledBack,
 }
 
 impl fmt::Display for AuditState {
@@ -42,6 +44,12 @@ impl fmt::Display for AuditState {
                  programs; if it is an old copy, accept the loss with `meshvm cluster recover`"
             }
             Self::AwaitingRecovery => "unconfirmed: it has missed a recovery, so run `meshvm cluster recover` again",
+            Self::RolledBack => {
+                "unconfirmed: two of its disks are empty or have gone back in time, as other nodes show, so it may \
+                 lack committed writes; put the current data directories back, or accept the loss with `meshvm cluster \
+                 recover`; if this shard had no writes in that time, `meshvm cluster accept-disks --force` keeps all \
+                 programs"
+            }
             Self::Contradicted => {
                 "other nodes prove that it has lost committed writes, because two of its disks are empty or old \
                  copies; `meshvm cluster recover` accepts the loss"
@@ -63,11 +71,11 @@ pub struct DiskAcceptance {
 }
 
 impl DiskAcceptance {
-    /// Selects the shards that only the operator can confirm and, with `is_forced`, those that wait for other shards.
-    /// Also selects the restarted replicas that wait only for `absent_node`.
+    /// Selects the shards that only the operator can confirm and, with `is_forced`, those that wait for other shards
+    /// or have two old disks. Also selects the restarted replicas that wait only for `absent_node`.
     pub fn select_shards(state: &NodeRecoveryState, is_forced: bool, absent_node: Option<NodeId>) -> Option<Self> {
         let replicas = state.replicas.iter().filter(|replica| match replica.audit {
-            Some(AuditState::AwaitingShards { .. }) => is_forced,
+            Some(AuditState::AwaitingShards { .. } | AuditState::RolledBack) => is_forced,
             audit => audit == Some(AuditState::AwaitingOperator),
         });
         let shards: Vec<_> = replicas.map(|replica| (replica.shard, replica.mark_generation)).collect();
@@ -81,6 +89,8 @@ impl DiskAcceptance {
 pub enum AcceptanceError {
     #[error("the disks of shard {0} cannot be accepted: {state}", state = AuditState::Contradicted)]
     Contradicted(ShardId),
+    #[error("the disks of shard {0} are accepted only with --force: it is {state}", state = AuditState::RolledBack)]
+    RolledBack(ShardId),
     #[error("shard {shard} does not serve, and {cause}; `meshvm cluster status` says why")]
     Unfinished { shard: ShardId, cause: String },
 }
@@ -98,6 +108,9 @@ pub async fn accept_disks(
         let replicas = || states.values().flat_map(|state| &state.replicas);
         if let Some(replica) = replicas().find(|replica| replica.audit == Some(AuditState::Contradicted)) {
             return Err(AcceptanceError::Contradicted(replica.shard));
+        }
+        if !is_forced && let Some(replica) = replicas().find(|replica| replica.audit == Some(AuditState::RolledBack)) {
+            return Err(AcceptanceError::RolledBack(replica.shard));
         }
         let serving_shards: BTreeSet<_> =
             replicas().filter(|replica| replica.is_leader).map(|replica| replica.shard).collect();

@@ -106,7 +106,10 @@ impl RecoveryPlan {
         let leaders = replicas().filter(|replica| is_unconfirmed_leader(replica) && !is_overridden(replica.shard));
         let mut unconfirmed_leaders: Vec<_> = leaders.cloned().collect();
         let needs_operator = |leader: &ReplicaRecoveryState| {
-            matches!(leader.audit, Some(AuditState::AwaitingOperator | AuditState::AwaitingRecovery))
+            matches!(
+                leader.audit,
+                Some(AuditState::AwaitingOperator | AuditState::AwaitingRecovery | AuditState::RolledBack)
+            )
         };
         if survivors.is_empty() && is_finished && !unconfirmed_leaders.iter().any(needs_operator) {
             return Err(unconfirmed_leaders.first().map_or(RecoveryError::NothingToRecover, |leader| {

@@ -30,7 +30,7 @@ BUGS = {
         test_name="deposed_leader_does_not_confirm_the_revocation_of_a_token_that_it_lacks",
     ),
     "recovery-ignores-received-entries": Bug(
-        (Edit("raft/salvage.rs", "&& leader != context.node", "&& false"),),
+        (Edit("raft/salvage.rs", "has_quorum.then_some(epoch)", "has_quorum.then_some(epoch).and(None)"),),
         test_name="override_keeps_a_result_that_a_client_has_received",
     ),
     "mark-reuses-lost-epochs": Bug(

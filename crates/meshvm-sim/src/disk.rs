@@ -42,6 +42,11 @@ impl DiskImage {
         self.truncate_log(self.durable_end, kept_count);
     }
 
+    #[cfg(test)]
+    pub(crate) fn drop_unsynced_records(&mut self) {
+        self.truncate_log(self.durable_end, 0);
+    }
+
     /// Keeps `kept_count` records from `position`, and makes them durable.
     fn truncate_log(&mut self, position: LogPosition, kept_count: usize) {
         if let Some((&first_lost, _)) = self.records.range(position..).nth(kept_count) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshvm_protocol::{DiskAcceptance, NodeId, Request, ShardId};
+use meshvm_protocol::{AuditState, DiskAcceptance, NodeId, Request, ShardId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -265,8 +265,10 @@ impl Simulation<'_> {
             return;
         }
         for machine in self.machines.values_mut() {
-            let state = machine.get_node().and_then(|node| node.get_recovery_state().ok());
-            if let Some(acceptance) = state.and_then(|state| DiskAcceptance::select_shards(&state, false, None)) {
+            let Some(mut state) = machine.get_node().and_then(|node| node.get_recovery_state().ok()) else { continue };
+            // Two disks that were lost in turn need `--force`, which must not end the wait for other shards.
+            state.replicas.retain(|replica| !matches!(replica.audit, Some(AuditState::AwaitingShards { .. })));
+            if let Some(acceptance) = DiskAcceptance::select_shards(&state, true, None) {
                 let (call_id, _) = scheduler.open_call(Duration::ZERO);
                 machine.enqueue_request(scheduler, call_id, Request::AcceptDisks(acceptance));
             }

@@ -1,7 +1,8 @@
 //! Classifies the rollbacks of an unrestricted run by reading every disk, those of stopped nodes included.
 //!
 //! A shard is rolled back if no disk has its last committed entry. If it then serves, either some disk has evidence of
-//! the loss, which is a violation, or none has, and no protocol could tell the rollback from a power loss.
+//! the loss, which is a violation, or none has, and no protocol could tell the rollback from a power loss. Watermarks are
+//! evidence if the peers of two voters have logged positions that those voters lack.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +20,8 @@ pub(crate) struct Rollbacks {
     committed_entries: BTreeMap<ShardId, EntryId>,
     /// Of the shards that have not served since their rollback.
     lost_entries: BTreeMap<ShardId, EntryId>,
+    /// For those shards, the voters that lack a watermark of a peer.
+    old_voters: BTreeMap<ShardId, Vec<NodeId>>,
     serving_replicas: BTreeSet<(NodeId, ShardId)>,
     /// A shard has served after a rollback of which no disk had evidence.
     pub(crate) has_undetectable_rollback: bool,
@@ -39,6 +42,24 @@ fn list_last_entries(id: NodeId, node: &Node) -> Vec<(ShardId, EntryId)> {
         (shard, if is_learner { applied } else { replica.last_entry })
     });
     entries.collect()
+}
+
+/// Of the latest configuration of `shard` that any disk has, unless it is in a move.
+fn list_old_voters(shard: ShardId, copies: &BTreeMap<NodeId, Node>) -> Vec<NodeId> {
+    let configurations = Vec::from_iter(copies.values().flat_map(Node::iter_configurations));
+    let find_latest = |shard| {
+        let configurations = configurations.iter().filter(|(other, _)| *other == shard);
+        configurations.map(|(_, configuration)| configuration).max_by_key(|configuration| configuration.version)
+    };
+    let latest =
+        BTreeMap::from_iter(configurations.iter().filter_map(|&(shard, _)| Some((shard, find_latest(shard)?))));
+    let is_old = |voter: &NodeId| {
+        let own_configurations = latest.values().filter(|configuration| configuration.has_voter(*voter));
+        let mut peers = own_configurations.flat_map(|configuration| configuration.iter_voters());
+        peers.any(|peer| copies.get(voter).zip(copies.get(&peer)).is_some_and(|(own, peer)| own.lacks_watermark(peer)))
+    };
+    let configuration = latest.get(&shard).filter(|configuration| configuration.joiner.is_none());
+    configuration.into_iter().flat_map(|configuration| configuration.voters).filter(is_old).collect()
 }
 
 impl Simulation<'_> {
@@ -63,6 +84,15 @@ impl Simulation<'_> {
             }
             self.rollbacks.lost_entries.entry(shard).or_insert(entry);
         }
+        self.find_old_voters();
+    }
+
+    /// Call after a disk has lost data, synced or not. When a shard serves, its voters may have superseded the evidence.
+    pub(crate) fn find_old_voters(&mut self) {
+        if self.is_classifying_rollbacks() && !self.rollbacks.lost_entries.is_empty() {
+            let (copies, shards) = (self.open_disk_copies(), self.rollbacks.lost_entries.keys());
+            self.rollbacks.old_voters = shards.map(|&shard| (shard, list_old_voters(shard, &copies))).collect();
+        }
     }
 
     /// Call after each step of `node`.
@@ -84,6 +114,12 @@ impl Simulation<'_> {
                     evidence.is_none(),
                     RollbacksAreDetected,
                     "shard {shard} serves without {lost_entry:?}: {evidence:?}"
+                );
+                let old_voters = self.rollbacks.old_voters.remove(&shard).unwrap_or_default();
+                require!(
+                    old_voters.len() < 2,
+                    RollbacksAreDetected,
+                    "shard {shard} serves without {lost_entry:?}, although {old_voters:?} lack logged watermarks"
                 );
                 self.rollbacks.has_undetectable_rollback = true;
                 self.rollbacks.committed_entries.remove(&shard);

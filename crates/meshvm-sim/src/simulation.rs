@@ -490,6 +490,7 @@ impl<'a> Simulation<'a> {
         if let Some(status) = self.get_machine(node).lose_power(scheduler) {
             self.add_counters(status);
         }
+        self.find_old_voters();
     }
 
     pub(crate) fn list_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {

@@ -11,7 +11,7 @@ use crate::io::{RequestId, Timestamp};
 use crate::token::QueueKey;
 use crate::wire::{
     Acknowledgement, Body, CustodyMessage, GroupMessage, Lane, MembershipMessage, PayloadId, PeerMessage, RaftKind,
-    RelayHeader,
+    RelayHeader, Watermark,
 };
 
 /// The size at which a batch of consensus messages is closed.
@@ -45,6 +45,8 @@ pub(super) struct Outgoing {
     has_lasting_lag: bool,
     is_idle: bool,
     is_lagging: bool,
+    /// For the batches of this step.
+    watermark: Option<Watermark>,
 }
 
 impl Context {
@@ -143,6 +145,8 @@ impl Context {
             is_stopping,
             is_idle: self.outgoing.is_idle,
             is_lagging: self.outgoing.is_lagging,
+            watermark: self.outgoing.watermark,
+            disk_evidence: None,
             bypasses_entries,
             messages,
         }
@@ -162,6 +166,10 @@ impl Context {
 
     pub(crate) fn announce_checkpoint_lag(&mut self, is_lagging: bool) {
         self.outgoing.is_lagging = is_lagging;
+    }
+
+    pub(crate) fn announce_watermark(&mut self, watermark: Option<Watermark>) {
+        self.outgoing.watermark = watermark;
     }
 
     pub(crate) fn has_local_messages(&self) -> bool {
@@ -211,6 +219,7 @@ impl Context {
                 messages.push((node, self.build_consensus_batch(node, bypasses_entries, batch).into()));
             }
         }
+        self.outgoing.watermark = None;
         self.router.drain_due(messages, self.now);
     }
 }

@@ -57,6 +57,8 @@ pub(crate) struct Membership {
     next_poll: Option<Timestamp>,
     /// A message has named a node that joined after the current map.
     is_outdated: bool,
+    /// The latest version that a peer has announced.
+    peer_map_version: u64,
     /// The last announced version, and until when the node asks for it.
     announcement: (u64, Timestamp),
     /// The highest id that any message has named.
@@ -108,6 +110,11 @@ impl Membership {
         if version < context.map.version {
             self.send_map(peer, context);
         }
+        self.peer_map_version = self.peer_map_version.max(version);
+    }
+
+    pub(crate) fn has_seen_later_map(&self, context: &Context) -> bool {
+        self.peer_map_version > context.map.version
     }
 
     /// Takes note of a node id in a message.

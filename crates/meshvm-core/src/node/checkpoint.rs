@@ -22,7 +22,7 @@ use crate::raft::{LogRecord, RaftServices, Vote};
 use crate::replica::{Durability, Replica};
 use crate::state::{EntryId, Ledger};
 use crate::store::{FrozenTable, Key, LoggedValue, Memtable, TableId, UnpackedCommands, ValueRef, keys};
-use crate::wire::{Mark, ProcessId};
+use crate::wire::{Mark, ProcessId, Timeline, WatermarkTable};
 
 /// The version of the log records, commands, keys and checkpoints that the core writes. It reads all earlier ones.
 pub const DISK_FORMAT_VERSION: u32 = 4;
@@ -67,6 +67,10 @@ pub(crate) struct Manifest {
     pub recovery_history: RecoveryHistory,
     #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<3, _, _>")]
     pub founding: Option<FoundingId>,
+    #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<4, _, _>")]
+    pub timeline: Timeline,
+    #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<4, _, _>")]
+    pub watermarks: WatermarkTable,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -204,6 +208,7 @@ impl Checkpointer {
     pub(crate) fn poll(
         &mut self,
         replicas: &mut BTreeMap<ShardId, Replica>,
+        raft_services: &RaftServices,
         context: &mut Context,
     ) -> Option<Checkpoint> {
         context.memory.memtable_bytes = measure_memtables(replicas);
@@ -213,7 +218,7 @@ impl Checkpointer {
         }
         if matches!(self.phase, Phase::Idle) {
             self.current_requests.drain(..).for_each(|request| context.respond(request, Response::Done));
-            self.begin_if_due(replicas, context);
+            self.begin_if_due(replicas, raft_services, context);
         }
         // Large values take log but no memtable, so without this a slow checkpoint would let the log fill the disk.
         context.memory.remaining_log_bytes = self.log_end_max.saturating_sub(context.disk.log.end());
@@ -241,7 +246,12 @@ impl Checkpointer {
         lag.update_pacing(disk.synced_position, disk.log.end(), context.now) || has_ended
     }
 
-    fn begin_if_due(&mut self, replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) {
+    fn begin_if_due(
+        &mut self,
+        replicas: &mut BTreeMap<ShardId, Replica>,
+        raft_services: &RaftServices,
+        context: &mut Context,
+    ) {
         let end = context.disk.log.end();
         if context.now - self.last_growth.1 < BURST_END_DURATION {
             self.last_growth.0 = end;
@@ -271,7 +281,7 @@ impl Checkpointer {
         } else {
             end.saturating_sub(context.config.checkpoint_log_bytes)
         };
-        let checkpoint = freeze(replicas, keep_position, context);
+        let checkpoint = freeze(replicas, keep_position, raft_services, context);
         context.memory.memtable_bytes = measure_memtables(replicas);
         let kept_positions = replicas.values().filter_map(|replica| replica.shard.table.active.first_log_position());
         (self.log_position, self.referenced_position) = (end, kept_positions.fold(end, u64::min));
@@ -345,7 +355,12 @@ fn count_entries(replicas: &BTreeMap<ShardId, Replica>) -> usize {
 }
 
 /// Short-lived values that the log holds from `keep_position` on are left there.
-fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition, context: &mut Context) -> Checkpoint {
+fn freeze(
+    replicas: &mut BTreeMap<ShardId, Replica>,
+    keep_position: LogPosition,
+    raft_services: &RaftServices,
+    context: &mut Context,
+) -> Checkpoint {
     let mut manifest = Manifest {
         format_version: DISK_FORMAT_VERSION,
         log_position: context.disk.log.end(),
@@ -354,6 +369,8 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition,
         processes: context.processes.clone(),
         recovery_history: context.recovery_history.clone(),
         founding: context.founding,
+        timeline: raft_services.watermarks.timeline.clone(),
+        watermarks: raft_services.watermarks.table.clone(),
         ..Manifest::default()
     };
     let mut tables = Vec::new();

@@ -20,6 +20,12 @@ impl Node {
         self.replicas[&shard].find_contradiction(&evidence, witness.context.map.version)
     }
 
+    /// Whether `witness` has a watermark of this node that its disk lacks.
+    pub fn lacks_watermark(&self, witness: &Self) -> bool {
+        let watermarks = witness.raft_services.watermarks.list_watermarks(self.context.node);
+        self.raft_services.watermarks.timeline.lacks_any(&watermarks)
+    }
+
     /// Applies the logged entries up to `index`. The node must not be stepped afterwards.
     pub fn apply_logged_entries(&mut self, shard: ShardId, index: u64) -> Result<(), FatalError> {
         let Some(replica) = self.replicas.get_mut(&shard) else { return Ok(()) };

@@ -42,6 +42,7 @@ impl Node {
                         | Body::FindLeader(_)
                         | Body::Snapshot(..)
                         | Body::AuditRequest { .. }
+                        | Body::WatermarkQuery(_)
                         | Body::KnownProcess(_)
                 )
             {
@@ -104,7 +105,16 @@ impl Node {
             Body::MtuProbe { is_answer, is_behind, .. } => self.handle_mtu_probe(sender, is_answer, is_behind),
             Body::Admission(message) => self.handle_admission_message(sender, message)?,
             Body::Consensus {
-                process, recipient, map_version, is_stopping, is_idle, is_lagging, mut messages, ..
+                process,
+                recipient,
+                map_version,
+                is_stopping,
+                is_idle,
+                is_lagging,
+                watermark,
+                disk_evidence,
+                mut messages,
+                ..
             } => {
                 // A message for an earlier process may be from a history that both nodes have lost.
                 if recipient != context.process {
@@ -117,6 +127,12 @@ impl Node {
                 }
                 context.memory.checkpoint_lag.record_peer(sender, is_lagging, context.now);
                 self.raft_services.record_peer(sender, is_stopping);
+                if let Some(watermark) = watermark {
+                    self.raft_services.watermarks.record_watermark(sender, watermark);
+                }
+                if let Some(evidence) = disk_evidence {
+                    self.raft_services.watermarks.record_evidence(sender, process, *evidence, &context.disk);
+                }
                 self.membership.compare_versions(sender, map_version, context);
                 if self.raft_services.liveness.record_message(sender, process.boot_id, is_idle, context.now) {
                     replicas.values_mut().for_each(|replica| replica.group.reset_progress(sender));
@@ -196,11 +212,19 @@ impl Node {
                 for (&shard, epoch) in shards.iter().zip(epochs) {
                     context.routes.learn_leader(shard, epoch, sender, &context.map);
                 }
-                let response = AuditResponse::new(nonce, &shards, first_witness, replicas, context);
+                let response =
+                    AuditResponse::new(nonce, &shards, first_witness, replicas, &self.raft_services, context);
                 context.send(sender, Body::AuditResponse(response))
             }
             Body::AuditResponse(response) => {
                 self.auditor.handle_response(sender, response, replicas, &self.raft_services, context)?
+            }
+            Body::WatermarkQuery(query) => {
+                let is_rolled_back = self.raft_services.watermarks.detect_rollback(&query.watermarks, &context.disk);
+                context.send(sender, Body::WatermarkAnswer { query, is_rolled_back })
+            }
+            Body::WatermarkAnswer { query, is_rolled_back } => {
+                self.auditor.record_verdict(sender, &query, is_rolled_back)
             }
             Body::FindLeader(shard) => {
                 if let Some(replica) = replicas.get(&shard) {

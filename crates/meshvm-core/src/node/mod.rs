@@ -16,6 +16,7 @@ mod shutdown;
 mod startup;
 mod timeouts;
 mod timers;
+mod watermarks;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -154,15 +155,19 @@ impl Node {
             }
             replica.advance(&mut self.services, &self.raft_services, &mut self.context)?;
         }
+        self.update_timeline();
         let context = &mut self.context;
-        if let Some(checkpoint) = self.checkpointer.poll(&mut self.replicas, context) {
+        if let Some(checkpoint) = self.checkpointer.poll(&mut self.replicas, &self.raft_services, context) {
             effects.checkpoint = Some(checkpoint);
         }
         let has_lag_ended = self.checkpointer.update_lag(&mut self.replicas, context);
         self.return_responses(effects);
         let first_index = effects.messages.len();
         self.context.drain_messages(&mut effects.messages);
-        effects.messages[first_index..].iter_mut().for_each(|(_, message)| message.founding = self.context.founding);
+        for (recipient, message) in &mut effects.messages[first_index..] {
+            message.founding = self.context.founding;
+            self.attach_disk_evidence(*recipient, &mut message.body);
+        }
 
         let work_deadline = (has_more_work || has_lag_ended || self.context.has_local_messages()).then_some(now);
         self.schedule_timers();

@@ -19,11 +19,11 @@ use crate::error::FatalError;
 use crate::flow::Memory;
 use crate::io::{Log, LogPosition, StoreView, Timestamp};
 use crate::membership::reconcile_replicas;
-use crate::raft::{Group, LogRecord, RaftLog, RaftServices, Vote};
+use crate::raft::{Group, LogRecord, RaftLog, RaftServices, Vote, WatermarkTracker};
 use crate::replica::Replica;
 use crate::state::{EntryId, Shard};
 use crate::store::{Disk, Memtable, SharedLog, Table, Tables};
-use crate::wire::{Mark, ProcessId};
+use crate::wire::{Mark, ProcessId, Timeline, WatermarkTable};
 
 struct ReplayedReplica {
     shard: Shard,
@@ -62,6 +62,8 @@ pub struct Startup {
     processes: BTreeMap<NodeId, ProcessId>,
     recovery_history: RecoveryHistory,
     founding: Option<FoundingId>,
+    timeline: Timeline,
+    watermarks: WatermarkTable,
     /// See [`Memory::get_apply_limit`].
     apply_limit: usize,
     /// What replay has added to the memtables.
@@ -99,6 +101,8 @@ impl Startup {
             replicas,
             processes: manifest.processes,
             recovery_history: manifest.recovery_history,
+            timeline: manifest.timeline,
+            watermarks: manifest.watermarks,
             founding: manifest.founding.or(matches!(manifest.format_version, 1 | 2).then_some(FoundingId::UPGRADED)),
         })
     }
@@ -159,7 +163,12 @@ impl Startup {
                 }
                 self.apply_entries(shard, index)?;
             }
-            LogRecord::Founding(id) => (self.founding, self.recovery_history) = (Some(id), Default::default()),
+            LogRecord::Founding(id) => {
+                self.founding = Some(id);
+                (self.recovery_history, self.watermarks) = Default::default();
+            }
+            LogRecord::Timeline => self.timeline = decode(data)?,
+            LogRecord::Watermarks => self.watermarks.append(&mut decode(data)?),
             LogRecord::RecoveryHistory => self.recovery_history = decode(data)?,
             LogRecord::Entry { shard, id, committed_index } | LogRecord::QuorumEntry { shard, id, committed_index } => {
                 let replica = self.open_replica(shard);
@@ -220,6 +229,7 @@ impl Startup {
         self.replicas.values_mut().try_for_each(|replica| replica.apply_stored_entries(&*self.tables.store))?;
         self.replicas.values_mut().for_each(|replica| replica.shard.table.defer_records());
         let disk = Disk::new(SharedLog(Rc::new(RefCell::new(log))), self.tables, now);
+        let watermarks = WatermarkTracker::open(self.timeline, self.watermarks, &disk);
         let mut context = Context::new(self.identity, self.config, disk, now).with_saved_processes(self.processes);
         // Format version 2 has no history.
         for replica in self.replicas.values() {
@@ -229,7 +239,7 @@ impl Startup {
         let has_vote = self.replicas.values().any(|replica| replica.vote.is_some());
         let upgraded_founding = (has_vote || context.map.version > 0).then_some(FoundingId::UPGRADED);
         context.founding = self.founding.or(context.map.founding).or(upgraded_founding);
-        let mut raft_services = RaftServices::new(&context);
+        let mut raft_services = RaftServices::new(watermarks, &context);
         let replicas = self.replicas.into_iter().map(|(id, ReplayedReplica { shard, entries, vote, mark })| {
             (
                 id,

@@ -98,6 +98,7 @@ impl Node {
             context.route(homes[0], Body::FindFinished(homes));
         }
         self.tick_gateway();
+        self.publish_watermarks();
         self.announce_known_processes();
         self.send_mtu_probe();
         Ok(())

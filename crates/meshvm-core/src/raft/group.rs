@@ -90,6 +90,8 @@ pub(crate) struct Group {
     /// Of each recent `LogRecord::Commit`, the first index that it adds, and its end.
     pub(super) unsynced_commits: Vec<(u64, LogPosition)>,
     pub(super) barriers: Barriers,
+    /// The epoch and the sender of the last append.
+    pub(super) last_appender: Option<(Epoch, NodeId)>,
     /// The index and the position of each entry that the checkpoint in progress has logged again.
     entry_copies: Vec<(u64, LogPosition)>,
     /// Up to here, entries are both committed and durable on this node.
@@ -127,6 +129,7 @@ impl Group {
             unsynced: VecDeque::new(),
             unsynced_commits: Vec::new(),
             barriers: Barriers::default(),
+            last_appender: None,
             entry_copies: Vec::new(),
             has_apply_backlog: false,
             lag: LagDetector::default(),
@@ -275,6 +278,7 @@ impl Group {
                     return;
                 }
                 context.memory.reserve_log_bytes(message.entry_bytes());
+                self.record_appender(message.epoch, sender, context);
             }
             RaftKind::PreVote | RaftKind::Vote if !self.may_vote_for(&message, raft_services, context) => return,
             RaftKind::PreVote => self.replace_stale_candidate(&message),
@@ -513,10 +517,10 @@ impl Group {
 
     fn process_ready(&mut self, context: &mut Context) {
         let mut ready = self.raw.ready();
-        let has_quorum = self.forms_quorum(ready.entries(), context);
+        let quorum_epoch = self.find_quorum_epoch(ready.entries(), context);
         for entry in ready.take_entries() {
             let id = EntryId { epoch: Epoch(entry.term), index: entry.index };
-            let has_quorum = has_quorum && id.epoch == self.epoch();
+            let has_quorum = quorum_epoch == Some(id.epoch);
             let position = self.log_entry(id, entry.data.clone(), has_quorum, context);
             self.entries_mut().append(id, entry.data, position);
             if has_quorum {

@@ -74,6 +74,10 @@ pub(crate) enum LogRecord {
         shard: ShardId,
         mark: Mark,
     },
+    /// The node's `Timeline` follows.
+    Timeline,
+    /// The changed entries of the `WatermarkTable` follow.
+    Watermarks,
 }
 
 impl LogRecord {

@@ -20,6 +20,7 @@ mod raft_log;
 mod rejoin;
 mod salvage;
 mod snapshot;
+mod watermarks;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,6 +33,7 @@ use self::liveness::Liveness;
 pub(crate) use self::log_record::{LogRecord, Vote};
 pub(crate) use self::raft_log::RaftLog;
 pub(crate) use self::snapshot::Snapshots;
+pub(crate) use self::watermarks::WatermarkTracker;
 use crate::context::Context;
 use crate::flow::Throttle;
 use crate::io::Timestamp;
@@ -47,12 +49,13 @@ pub(crate) struct RaftServices {
     /// The peers that must take over before this node hears them, or the reverse, each with the expiry of that observation.
     pub disputed_peers: BTreeMap<NodeId, Timestamp>,
     pub failover_priority: FailoverPriority,
+    pub watermarks: WatermarkTracker,
     snapshot_download_count: usize,
     snapshot_throttle: Throttle,
 }
 
 impl RaftServices {
-    pub(crate) fn new(context: &Context) -> Self {
+    pub(crate) fn new(watermarks: WatermarkTracker, context: &Context) -> Self {
         Self {
             liveness: Liveness::new(&context.config, context.now),
             is_stopping: false,
@@ -60,6 +63,7 @@ impl RaftServices {
             stopping_peers: BTreeSet::new(),
             disputed_peers: BTreeMap::new(),
             failover_priority: FailoverPriority::default(),
+            watermarks,
             snapshot_download_count: 0,
             snapshot_throttle: Throttle::new(context.config.snapshot_bytes_per_second),
         }

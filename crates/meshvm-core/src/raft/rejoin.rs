@@ -22,7 +22,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshvm_protocol::{Configuration, Epoch, Incarnation, Joiner, NodeId};
+use meshvm_protocol::{Configuration, Epoch, Incarnation, Joiner, NodeId, REPLICA_COUNT};
 use raft::INVALID_ID;
 
 use super::{Group, RaftServices};
@@ -156,6 +156,11 @@ impl Group {
         pending.filter(|pending| pending.version > committed.version).chain([committed])
     }
 
+    /// Any two nodes of a set may have committed an entry alone.
+    pub(crate) fn list_voter_sets(&self) -> Vec<[NodeId; REPLICA_COUNT]> {
+        self.iter_possible_configurations().flat_map(Configuration::iter_voter_sets).collect()
+    }
+
     /// The nodes that must answer.
     fn list_witnesses(&self, context: &Context) -> BTreeSet<NodeId> {
         let members = self.iter_possible_configurations().flat_map(Configuration::iter_members);
@@ -273,7 +278,7 @@ impl Group {
             (self.describe_disk(nonce), self.list_witnesses(context), self.has_moved());
         let voters: BTreeSet<_> = self.iter_possible_configurations().flat_map(Configuration::iter_voters).collect();
         let is_lasting = |node| self.iter_possible_configurations().all(|configuration| configuration.has_voter(node));
-        let voter_sets: Vec<_> = self.iter_possible_configurations().flat_map(Configuration::iter_voter_sets).collect();
+        let voter_sets = self.list_voter_sets();
         let lasting_voters: Vec<_> = voters.iter().copied().filter(|&node| is_lasting(node)).collect();
         let rejoin = self.rejoin.as_mut().expect("the replica is rejoining");
         let mut required_witnesses = witnesses.iter().filter(|&&node| Some(node) != absent_node);

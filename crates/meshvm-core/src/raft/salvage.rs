@@ -32,10 +32,19 @@ pub(super) struct Barriers {
 }
 
 impl Group {
-    /// Whether the last of `entries` is from the current leader, which forms a quorum with this follower in the committed
-    /// configuration and in every later one.
-    pub(super) fn forms_quorum(&self, entries: &[Entry], context: &Context) -> bool {
-        let leader = NodeId(self.raw.raft.leader_id as u32);
+    /// Call before raft-rs takes an append. The replica acknowledges it even if its epoch or its leader changes before the
+    /// entries are logged, so their author is kept until then.
+    pub(super) fn record_appender(&mut self, epoch: Epoch, leader: NodeId, context: &mut Context) {
+        if self.last_appender != Some((epoch, leader)) {
+            self.log_pending_changes(context);
+            self.last_appender = Some((epoch, leader));
+        }
+    }
+
+    /// Returns the epoch of the last of `entries` if its author has sent it, and forms a quorum with this follower in the
+    /// committed configuration and in every later one.
+    pub(super) fn find_quorum_epoch(&self, entries: &[Entry], context: &Context) -> Option<Epoch> {
+        let (epoch, leader) = self.last_appender?;
         let configurations: Vec<_> = (entries.iter().filter_map(|entry| ControlEntry::read_configuration(&entry.data)))
             .chain(self.configurations.pending.iter().copied())
             .chain([self.configurations.committed])
@@ -46,10 +55,10 @@ impl Group {
             *index <= log.committed && log.match_term(*index, epoch.0)
         };
         let committed_version = configurations.iter().filter(is_committed).map(|committed| committed.version).max();
-        entries.last().is_some_and(|entry| entry.term == self.epoch().0)
-            && leader != context.node
+        let has_quorum = entries.last().is_some_and(|entry| entry.term == epoch.0)
             && (configurations.iter().filter(|configuration| Some(configuration.version) >= committed_version))
-                .all(|configuration| configuration.has_quorum(|node| [leader, context.node].contains(node)))
+                .all(|configuration| configuration.has_quorum(|node| [leader, context.node].contains(node)));
+        has_quorum.then_some(epoch)
     }
 
     /// Logs `committed_index` unless a recovery would apply the first unapplied entry anyway, which must be committed.

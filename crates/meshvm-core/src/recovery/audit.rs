@@ -7,7 +7,8 @@
 //! 2. every other marked shard has passed step 1, because shards on the same disks roll back together, and only some of
 //!    them may be contradicted;
 //! 3. if it has lost a disk, a data shard that has not is among those that answered;
-//! 4. no two of its disks are copies or lost, because a write that stays in one shard leaves no evidence.
+//! 4. no two of its disks are copies or lost, because a write that stays in one shard leaves no evidence;
+//! 5. no two of its disks lack a watermark (`raft::watermarks`). One that does is a lost disk in step 3.
 //!
 //! Otherwise it waits for `meshvm cluster accept-disks` or `meshvm cluster recover`. One round serves all shards that a
 //! node leads, and one answer covers many replicas of a node, so the traffic follows the node count.
@@ -21,7 +22,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::raft::RaftServices;
 use crate::replica::{Audit, Replica};
-use crate::wire::{AuditResponse, Body};
+use crate::wire::{AuditResponse, Body, WatermarkQuery};
 
 /// The pairs of an audited shard and a witness in one response. This bounds its size, and the delay of heartbeats.
 const PAIR_COUNT_MAX: usize = 1 << 16;
@@ -63,13 +64,24 @@ impl Auditor {
             context
                 .send(node, Body::AuditRequest { nonce: round.nonce, shards: shards.clone(), epochs, first_witness });
         }
+        if round.get_awaited_shards().is_empty() {
+            for voter in shards.iter().flat_map(|shard| replicas[shard].group.list_voter_sets()).flatten() {
+                round.rollback_check.poll_voter(voter, round.nonce, raft_services, context);
+            }
+        }
         replicas.values_mut().for_each(|replica| advance_audit(replica, round, context));
+    }
+
+    pub(crate) fn record_verdict(&mut self, sender: NodeId, query: &WatermarkQuery, is_rolled_back: bool) {
+        if let Some(round) = self.round.as_mut().filter(|round| round.nonce == query.nonce) {
+            round.rollback_check.record_verdict(sender, query, is_rolled_back);
+        }
     }
 
     pub(crate) fn handle_response(
         &mut self,
         sender: NodeId,
-        AuditResponse { nonce, first_witness, map_version, evidence, next_witness }: AuditResponse,
+        AuditResponse { nonce, first_witness, map_version, evidence, watermarks, next_witness }: AuditResponse,
         replicas: &mut Replicas,
         raft_services: &RaftServices,
         context: &mut Context,
@@ -84,6 +96,7 @@ impl Auditor {
             // A replica that is contradicted, or that misses an answer, leaves the round.
             replica.audit = replica.get_audit();
         }
+        round.rollback_check.add_watermarks(watermarks);
         evidence.iter().for_each(|evidence| round.add_evidence(sender, evidence));
         if let Some(next_witness) = next_witness {
             round.advance_cursor(sender, first_witness, next_witness);
@@ -96,12 +109,21 @@ fn advance_audit(replica: &mut Replica, round: &Round, context: &mut Context) {
     let mark = replica.group.get_mark();
     let (Some(audit), awaited) = (&mut replica.audit, round.get_awaited_shards()) else { return };
     audit.is_compared |= round.is_compared();
+    let voter_sets = replica.group.list_voter_sets();
+    let get_verdict = |node: &NodeId| round.rollback_check.is_rolled_back(*node);
+    let count_old_disks = |voters: &[NodeId]| voters.iter().filter(|node| get_verdict(node) == Some(true)).count();
+    let old_count = voter_sets.iter().map(|voters| count_old_disks(voters)).max().unwrap_or(0);
+    let has_lost_disk = mark.has_unconfirmed_loss() || old_count > 0;
     if round.last_incarnation > replica.shard.ledger.incarnation {
         // A recovery discards evidence.
         audit.state = AuditState::AwaitingRecovery;
     } else if let Some(&first_shard) = awaited.first() {
         audit.state = AuditState::AwaitingShards { first_shard, shard_count: awaited.len() };
-    } else if mark.has_unconfirmed_copies() || (mark.has_unconfirmed_loss() && !round.has_intact_witness) {
+    } else if old_count >= 2 {
+        audit.state = AuditState::RolledBack;
+    } else if voter_sets.iter().flatten().any(|node| get_verdict(node).is_none()) {
+        audit.state = AuditState::AwaitingShards { first_shard: replica.shard.id, shard_count: 1 };
+    } else if mark.has_unconfirmed_copies() || (has_lost_disk && !round.has_intact_witness()) {
         audit.state = AuditState::AwaitingOperator;
     } else {
         tracing::info!(shard = %replica.shard.id, "the other shards have confirmed the disks");
@@ -117,6 +139,7 @@ impl AuditResponse {
         audited_shards: &[ShardId],
         first_witness: ShardId,
         replicas: &Replicas,
+        raft_services: &RaftServices,
         context: &Context,
     ) -> Self {
         let mut witnesses = replicas.range(first_witness..).chain(replicas.range(..first_witness));
@@ -125,7 +148,8 @@ impl AuditResponse {
             replica.collect_evidence(audited_shards, replica.get_audit().is_some_and(|audit| audit.is_compared))
         });
         let (evidence, next_witness) = (evidence.collect(), witnesses.next().map(|(&shard, _)| shard));
-        Self { nonce, first_witness, map_version: context.map.version, evidence, next_witness }
+        let watermarks = raft_services.watermarks.table.clone();
+        Self { nonce, first_witness, map_version: context.map.version, evidence, watermarks, next_witness }
     }
 }
 

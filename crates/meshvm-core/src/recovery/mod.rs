@@ -3,6 +3,7 @@
 mod audit;
 mod evidence;
 mod history;
+mod rollback_check;
 mod round;
 mod shard_override;
 

@@ -371,6 +371,7 @@ impl Replica {
             Some(_) => ReplicaRole::Leader,
             None if is_copying || !self.group.has_caught_up(context) => ReplicaRole::Recovering,
             None if !self.is_founded() => ReplicaRole::Recovering,
+            None if !raft_services.watermarks.is_timeline_durable(&context.disk) => ReplicaRole::Recovering,
             None if self.group.is_follower() => ReplicaRole::Follower,
             None => ReplicaRole::Candidate,
         };

@@ -4,6 +4,7 @@ use meshvm_protocol::{Epoch, Incarnation, JobNumber, NodeId, REPLICA_COUNT, Shar
 use serde::{Deserialize, Serialize};
 
 use super::raft::Mark;
+use super::watermark::WatermarkTable;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct AuditResponse {
@@ -12,6 +13,7 @@ pub(crate) struct AuditResponse {
     pub first_witness: ShardId,
     pub map_version: u64,
     pub evidence: Vec<Evidence>,
+    pub watermarks: WatermarkTable,
     /// The first replica of the sender that `evidence` omits.
     pub next_witness: Option<ShardId>,
 }

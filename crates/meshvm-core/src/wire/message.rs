@@ -16,6 +16,7 @@ use super::offered_state::OfferedState;
 use super::process::{AdmissionMessage, FoundingRefusal, ProcessId};
 use super::raft::{Mark, RaftMessage, RejoinAnswer, RejoinQuery, SnapshotMessage};
 use super::run_ahead::RunAheadMessage;
+use super::watermark::{DiskEvidence, Watermark, WatermarkQuery};
 use crate::state::EntryId;
 use crate::store::LinkId;
 use crate::token::{AttemptId, FencingToken, InputHash, ProgramKey, QueueKey, TransferId};
@@ -77,6 +78,9 @@ pub(crate) enum Body {
         is_idle: bool,
         /// See `flow::CheckpointLag`.
         is_lagging: bool,
+        /// Only with heartbeats.
+        watermark: Option<Watermark>,
+        disk_evidence: Option<Box<DiskEvidence>>,
         /// Selects `Lane::Bypass` at the sender.
         #[serde(skip)]
         bypasses_entries: bool,
@@ -135,6 +139,11 @@ pub(crate) enum Body {
         first_witness: ShardId,
     },
     AuditResponse(AuditResponse),
+    WatermarkQuery(WatermarkQuery),
+    WatermarkAnswer {
+        query: WatermarkQuery,
+        is_rolled_back: bool,
+    },
     Gateway(GatewayMessage),
     RunAhead(RunAheadMessage),
     Admission(AdmissionMessage),
@@ -437,6 +446,7 @@ impl PeerMessage {
             Body::RunAhead(message) => message.get_kind(),
             Body::Membership(_) => "membership",
             Body::AuditRequest { .. } | Body::AuditResponse(..) => "audit",
+            Body::WatermarkQuery(_) | Body::WatermarkAnswer { .. } => "watermark_check",
         }
     }
 }

@@ -9,6 +9,7 @@ mod offered_state;
 mod process;
 mod raft;
 mod run_ahead;
+mod watermark;
 
 pub(crate) use self::audit::{AuditResponse, Evidence, Exchange, LeaderEvidence};
 pub(crate) use self::delegation::{
@@ -29,3 +30,4 @@ pub(crate) use self::raft::{
     LogSummary, Mark, RaftKind, RaftMessage, RejoinAnswer, RejoinQuery, SnapshotChunk, SnapshotMessage, SnapshotRequest,
 };
 pub(crate) use self::run_ahead::{PredictedStop, RunAheadMessage};
+pub(crate) use self::watermark::{DiskEvidence, Timeline, Watermark, WatermarkQuery, WatermarkTable, Watermarks};

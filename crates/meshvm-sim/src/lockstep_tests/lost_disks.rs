@@ -87,11 +87,14 @@ fn recover_running_nodes(cluster: &mut Cluster) {
     (0..60).for_each(|_| transport.advance_cluster());
 }
 
-fn create_job(cluster: &mut Cluster, name: &str) -> JobNumber {
+fn build_job_creation(cluster: &Cluster, name: &str) -> ShardRequest {
     let launch = cluster.build_launch(DATA_SHARD, "def main(value): pass", &1.into());
     let ShardRequest::Jobs(JobRequest::Launch { definition: Some(definition), .. }) = launch else { unreachable!() };
-    let request =
-        ShardRequest::Catalog(CatalogRequest::CreateJob { name: name.to_owned(), definition, created_at_ms: 0 });
+    ShardRequest::Catalog(CatalogRequest::CreateJob { name: name.to_owned(), definition, created_at_ms: 0 })
+}
+
+fn create_job(cluster: &mut Cluster, name: &str) -> JobNumber {
+    let request = build_job_creation(cluster, name);
     let response = cluster.call_shard(ShardId::METADATA, request);
     let Response::Catalog(CatalogResponse::Job(job)) = response else { panic!("CreateJob returned {response:?}") };
     job.number
@@ -174,4 +177,39 @@ fn recovery_names_the_nodes_that_remember_a_lost_member() {
     cluster.start_node(CANDIDATE);
     recover_running_nodes(&mut cluster);
     create_job(&mut cluster, "later");
+}
+
+/// The leader counts the acknowledgement, so this disk must be one of the two that can salvage the entry.
+#[test]
+fn follower_can_salvage_an_entry_whose_epoch_or_leader_it_drops_within_the_same_step() {
+    for has_later_epoch in [false, true] {
+        let mut cluster = Cluster::elect_first_leader();
+        let epoch = cluster.get_replica(VOTER).epoch;
+        let request = Request::Shard(ShardId::METADATA, build_job_creation(&cluster, "job"));
+        cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(2), request });
+        cluster.run_isolated(STEP_DURATION * 2);
+        let is_append =
+            |(_, recipient, message): &(_, _, _)| *recipient == VOTER && has_raft_message(message, "Append");
+        let (sender, _, append) = cluster.undelivered.drain(..).find(is_append).unwrap();
+        let entry = cluster.get_recovery_state(FIRST_LEADER).last_entry;
+        let mut inputs = vec![Input::Message { sender, message: append }];
+        if has_later_epoch {
+            cluster.get_member(FIRST_LEADER).node = None;
+            let is_vote = |message: &PeerMessage| has_raft_message(message, "Vote");
+            let has_vote = |cluster: &Cluster| cluster.undelivered.iter().any(|(_, _, message)| is_vote(message));
+            let is_voters_campaign =
+                |sender, message: &PeerMessage| sender == VOTER && has_raft_message(message, "PreVote");
+            cluster.run_until(has_vote, |sender, _, message| !is_vote(message) && !is_voters_campaign(sender, message));
+            let is_for_voter = |(_, recipient, message): &(_, _, _)| *recipient == VOTER && is_vote(message);
+            let (sender, _, message) = cluster.undelivered.drain(..).find(is_for_voter).unwrap();
+            inputs.push(Input::Message { sender, message });
+        } else {
+            inputs.push(Input::PeerUnreachable(FIRST_LEADER));
+        }
+        inputs.into_iter().for_each(|input| cluster.pass_input(VOTER, input));
+        cluster.run_isolated(STEP_DURATION * 2);
+        assert_eq!(cluster.get_replica(VOTER).epoch > epoch, has_later_epoch);
+        let state = cluster.get_recovery_state(VOTER);
+        assert_eq!((state.last_entry, state.salvageable_entry), (entry, entry), "has_later_epoch={has_later_epoch}");
+    }
 }

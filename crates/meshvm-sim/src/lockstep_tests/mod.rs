@@ -28,6 +28,7 @@ mod slow_disks;
 mod snapshots;
 mod stalled_loads;
 mod tokens;
+mod watermarks;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -241,10 +241,18 @@ fn empty_disk_outranks_all_earlier_processes_without_a_takeover() {
     }
 }
 
-/// To the clones and the first leader this is a restart of two nodes, and to the originals the failure of one.
 #[test]
-#[should_panic(expected = "two quorums have committed")]
-fn clones_of_two_running_nodes_form_no_second_quorum() {
+fn clones_of_two_running_nodes_on_other_hosts_form_no_second_quorum() {
+    assert!(!do_two_quorums_commit(true));
+}
+
+/// The contract: to the clones and the first leader this is a restart of two nodes, and to the originals the failure of one.
+#[test]
+fn clones_of_two_running_nodes_with_their_host_ids_form_a_second_quorum() {
+    assert!(do_two_quorums_commit(false));
+}
+
+fn do_two_quorums_commit(has_other_host_ids: bool) -> bool {
     let mut cluster = Cluster::elect_first_leader();
     let commit_setting = |cluster: &mut Cluster, day_count: u64| {
         cluster.run_for(SETTLING_DURATION, |_, _, _| true);
@@ -259,9 +267,13 @@ fn clones_of_two_running_nodes_form_no_second_quorum() {
     let (images, cloned_nodes) = (cluster.copy_disks(), [CANDIDATE, VOTER]);
     let originals = cloned_nodes.map(|id| (id, std::mem::take(cluster.get_member(id))));
     cloned_nodes.into_iter().for_each(|id| cluster.restart_from_copy(id, &images));
+    for id in cloned_nodes.into_iter().filter(|_| has_other_host_ids) {
+        cluster.get_member(id).node.as_mut().unwrap().distrust_disk();
+    }
     let have_clones_committed = commit_setting(&mut cluster, 1);
 
     cluster.get_member(FIRST_LEADER).node = None;
     originals.into_iter().for_each(|(id, member)| *cluster.get_member(id) = member);
-    assert!(!(have_clones_committed && commit_setting(&mut cluster, 2)), "two quorums have committed version 1");
+    assert!(commit_setting(&mut cluster, 2), "the originals do not commit");
+    have_clones_committed
 }

@@ -8,8 +8,8 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
 
-/// Keeps the identity of each file, as a block-level snapshot does.
-const RESTORE_IN_PLACE: &str = r#"cp -r "$1"/. "$2""#;
+/// Leaves no trace in the identities and times of the files, as a block-level snapshot does.
+const RESTORE_IN_PLACE: &str = r#"cp -r "$1"/wal "$1"/store "$2""#;
 /// Ends once the partition `gates` has the record `gate`.
 const GATE_PROGRAM: &str =
     "from meshvm import get, hop\ndef main(gate):\n    hop('gates')\n    while not get(gate):\n        hop('gates')\n";
@@ -86,31 +86,77 @@ fn copied_directories_need_a_witness_or_the_operator() {
     assert_restored_disks_need_the_operator(r#"rm -r "$2"; cp -r "$1" "$2""#);
 }
 
-/// Releases up to 0.2.0 wrote no `origin`.
 #[test]
-fn copied_directories_without_an_origin_need_the_operator() {
-    assert_restored_disks_need_the_operator(r#"rm -r "$2"; cp -a "$1" "$2"; rm "$2"/origin"#);
+fn copies_that_are_written_over_the_directories_need_the_operator() {
+    assert_restored_disks_need_the_operator(r#"cp -r "$1"/. "$2""#);
 }
 
-/// The lost import has left no trace in any other shard.
 #[test]
-fn two_copied_directories_need_the_operator_despite_a_witness() {
-    let test = &start_with_options(ClusterOptions { shard_count: Some(6), ..ClusterOptions::new(6) });
+fn disks_on_other_hosts_need_the_operator_unless_volumes_are_exclusive() {
+    let test = &start_cluster(3);
+    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+    let move_disks = |options: &[&str]| {
+        test.cluster.kill().unwrap();
+        Vec::from_iter(test.cluster.nodes().iter().map(|node| {
+            let path = node.data_directory.join("provenance.json");
+            let mut provenance: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+            provenance["host"] = serde_json::to_value(meshvm_storage::HostId::read()).unwrap();
+            let identifiers = provenance["host"].as_object_mut().unwrap();
+            assert!(!identifiers.is_empty(), "this host has no identifier");
+            identifiers.values_mut().for_each(|checksum| *checksum = (checksum.as_u64().unwrap() ^ 1).into());
+            std::fs::write(path, provenance.to_string()).unwrap();
+            let mut command = support::build_command(["node", "start"].iter().chain(options));
+            test.sandbox.spawn_command(command.arg("--data-dir").arg(&node.data_directory))
+        }))
+    };
+    let mut processes = move_disks(&[]);
+    let request = AuditState::AwaitingOperator.to_string();
+    test.wait_for_health("the shards wait", |health| health.shards.iter().all(|shard| has_problem(shard, &request)));
+    test.run_client(&["cluster", "accept-disks"]).assert_success();
+    test.run_client(&["cluster", "wait"]).assert_success();
+    processes.iter_mut().for_each(|process| drop((process.kill(), process.wait())));
+    let _processes = move_disks(&["--exclusive-volumes"]);
+    test.wait_for_health("the shards serve", |health| health.is_healthy);
+}
+
+/// While node 6 is down, nodes 4 and 5 commit an import in shard 3, and then lose it by `script`.
+fn lose_import(script: &str) -> TestCluster {
+    let test = start_with_options(ClusterOptions { shard_count: Some(6), ..ClusterOptions::new(6) });
     let map = test.cluster.monitor().get_cluster_map().unwrap();
     // Shard 3 is on nodes 4 to 6, and shard 6 on nodes 1 to 3.
     let partition = (0..).map(|index| format!("p{index}")).find(|name| map.locate_partition(name) == ShardId(3));
     test.sandbox
         .write_file("lost.jsonl", serde_json::json!({"partition": partition, "key": "k", "value": 1}).to_string());
     test.cluster.get_node(NodeId(6)).kill().unwrap();
-    copy_disks(test, [4, 5]);
+    copy_disks(&test, [4, 5]);
     test.run_client(&["import", "lost.jsonl"]).assert_success();
-    restore_disks(test, [4, 5], r#"rm -r "$2"; cp -r "$1" "$2""#);
-    let request = AuditState::AwaitingOperator.to_string();
-    let health = test
-        .wait_for_health("the audit has ended", |health| health.is_healthy || has_problem(&health.shards[3], &request));
-    assert!(!health.is_healthy, "shard 3 serves without a confirmed import");
-    test.run_client(&["cluster", "accept-disks"]).assert_success();
-    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+    // The peers receive heartbeats with the new positions.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    restore_disks(&test, [4, 5], script);
+    test
+}
+
+/// The lost import has left no trace in any other shard.
+#[test]
+fn peers_in_other_shards_expose_two_disks_that_went_back() {
+    for script in [RESTORE_IN_PLACE, r#"rm -r "$2"; cp -r "$1" "$2""#] {
+        let test = &lose_import(script);
+        let request = AuditState::RolledBack.to_string();
+        let health = test.wait_for_health("the audit has ended", |health| {
+            health.is_healthy || has_problem(&health.shards[3], &request)
+        });
+        assert!(!health.is_healthy, "shard 3 serves without a confirmed import");
+        test.run_client(&["cluster", "accept-disks"]).assert_error("only with --force");
+        let arguments = if script == RESTORE_IN_PLACE {
+            [&RECOVER[..], &["--forget-jobs"]].concat()
+        } else {
+            vec!["cluster", "accept-disks", "--force"]
+        };
+        test.run_client(&arguments).assert_success();
+        test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+        test.cluster.kill().unwrap();
+        test.cluster.start(TIMEOUT).unwrap();
+    }
 }
 
 /// `rsync -a` replaces only the files that have changed.
@@ -120,16 +166,8 @@ fn replaced_log_files_need_a_witness_or_the_operator() {
 }
 
 #[test]
-#[should_panic(expected = "the cluster serves without a finished job")]
-fn disks_that_are_restored_in_place_need_a_witness_or_the_operator() {
-    assert_restored_disks_need_the_operator(RESTORE_IN_PLACE);
-}
-
-/// B403: releases up to 0.2.0 wrote no `origin`, and the times of a small store do not show a `cp -r`.
-#[test]
-#[should_panic(expected = "the cluster serves without a finished job")]
-fn plain_copies_without_an_origin_need_the_operator() {
-    assert_restored_disks_need_the_operator(r#"rm -r "$2"; cp -r "$1" "$2"; rm "$2"/origin"#);
+fn plain_copies_without_a_provenance_need_the_operator() {
+    assert_restored_disks_need_the_operator(r#"rm -r "$2"; cp -r "$1" "$2"; rm "$2"/provenance.json"#);
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -1,0 +1,42 @@
+//! Connects the node's `WatermarkTracker` to its replicas and its messages.
+
+use meshvm_protocol::NodeId;
+
+use super::Node;
+use crate::replica::{Durability, Replica};
+use crate::wire::{Body, GroupMessage};
+
+impl Node {
+    pub(super) fn update_timeline(&mut self) {
+        let (tracker, context) = (&mut self.raft_services.watermarks, &self.context);
+        if tracker.has_caught_up(context.process) || self.replicas.values().all(|replica| replica.group.is_rejoining())
+        {
+            return;
+        }
+        let is_current = |replica: &Replica| {
+            replica.group.has_caught_up(context)
+                && replica.durability == Durability::Durable
+                && !replica.group.get_mark().is_unconfirmed()
+        };
+        // An old map may lack some of the node's replicas.
+        let has_caught_up = self.replicas.values().all(is_current) && !self.membership.has_seen_later_map(context);
+        tracker.record_process(context.process, has_caught_up, &context.disk);
+    }
+
+    pub(super) fn attach_disk_evidence(&self, recipient: NodeId, body: &mut Body) {
+        let is_rejoin = |(_, message): &(_, GroupMessage)| {
+            matches!(message, GroupMessage::RejoinQuery(_) | GroupMessage::RejoinAnswer(_))
+        };
+        if let Body::Consensus { disk_evidence, messages, .. } = body
+            && messages.iter().any(is_rejoin)
+        {
+            *disk_evidence = Some(Box::new(self.raft_services.watermarks.collect_evidence(recipient)));
+        }
+    }
+
+    pub(super) fn publish_watermarks(&mut self) {
+        let (tracker, context) = (&mut self.raft_services.watermarks, &mut self.context);
+        context.announce_watermark(tracker.get_own_watermark(context.process, &context.disk));
+        tracker.log_table(&context.map, &context.disk, context.now);
+    }
+}
