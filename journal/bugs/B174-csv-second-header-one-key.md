@@ -8,6 +8,7 @@
   `user,role,city`, `ada,admin,Oslo` and `bob,user,Kiel` are a valid file, and with `team,user,site` as the last they begin a
   second one. Only the meaning of the words differs. If most titles recur, the row is refused, and a title under a column of
   numbers gets a warning with its line.
-- **Test:** `second_header_with_the_key_title_in_another_case_is_refused`;
-  `second_header_with_the_key_title_in_another_column_is_refused` is expected to fail.
+- **Test:** `second_header_with_the_key_title_in_another_case_is_refused`.
 - **Second reading:** Confirmed. The same bytes are a valid file and a concatenation, so any rule is wrong for one of them.
+- **Resolution:** A contract. [`import` and `run` take several files](../decisions/several-files.md), each with its own header.
+  `file_has_one_header_and_each_file_has_its_own` tests both sides.

@@ -8,4 +8,6 @@
   fill the same cells as the title rows of the first. They are not skipped, because they can be data with empty cells.
 - **Tests:** `second_header_with_another_delimiter_is_refused` and `titles_of_a_second_file_are_refused`.
 - **Cost:** Such data before a repeated header is refused. Titles that end a block are stored before the error. Titles of another shape
-  than the first file's cannot be told from data (`titles_that_only_a_second_file_has_are_refused` is expected to fail).
+  than the first file's cannot be told from data.
+- **Resolution:** A contract. [`import` and `run` take several files](../decisions/several-files.md), each with its own header.
+  `file_has_one_header_and_each_file_has_its_own` tests both sides.

@@ -1,4 +1,4 @@
-# B422: the repeat of an earlier release's job ran rows twice if their ids now convert differently (partly fixed)
+# B422: the repeat of an earlier release's job ran rows twice if their ids now convert differently
 
 - **Found by:** the independent test of upgrades and restores.
 - **Symptom:** A job whose ids came from a Parquet ENUM column was interrupted under 0.2.0. Its repeat committed about 25 of
@@ -15,4 +15,11 @@
 
 The repeat of a *finished* job with other ids is the same request as a further batch for that job, which 0.2.0 documents. The repeat of an
 unnamed job of 0.1.0 is the same as any new job of that program, and 0.1.0 did not record which ids belong to a later batch. Only the converters of every earlier release could tell them apart.
-`finished_job_of_format_version_1_refuses_its_rows_with_other_ids` is expected to fail.
+
+## Resolution
+
+One rule replaces the guesses above: a job of an earlier release takes no new id from a table without `--add-programs`
+(`submission/converted_ids.rs`). It covers finished jobs, partly converted files and format version 3, whose conversions B481 and B483 have changed.
+A run without a job id is checked against each interrupted job with its definition, named or not. The cost is one read of the job's ids,
+and the option for each further batch from a table. The tests are `*_refuses_its_rows_with_other_ids` and
+`job_of_format_version_2_accepts_further_batches_of_equal_size`.

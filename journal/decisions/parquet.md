@@ -7,7 +7,8 @@ Arrow rows become flat JSON Lines, so templates, null markers, declared types an
 |---|---|
 | `value` is always JSON text | Exact, but every query parses it. |
 | A struct with the union of all keys | A missing key comes back as null, and 1 beside 1.5 as 1.0. |
-| Typed wherever that is exact, else the JSON type (chosen) | Needs every row first, and so a temporary file. |
+| Typed wherever that is exact, else the JSON type | Needs every row first, and so a temporary file. One record can change the schema (B486). |
+| The union, with a column of [shapes](#records-with-different-fields) (chosen) | Typed and exact. It needs the same temporary file. |
 
 Times are in seconds, for 2 million rows (352 MB of JSON Lines) and 3 local nodes, three runs each. The release build had
 no LTO, and the 32 cores had a load average of 35 to 75, so only large ratios count. With 1,000 rows, every import and
@@ -38,3 +39,21 @@ turned into arrays, or compressed as gzip members on 6 threads. The Parquet writ
 
 A node reads uploaded Parquet in its own process, where a panic is fatal. Of 5,200 files with one random byte replaced,
 none caused one, and neither did 6,000 more with nested, dictionary and delta encodings and one or two replaced bytes.
+
+## Records with different fields
+
+| How the union stays exact | Verdict |
+|---|---|
+| A column with the JSON of each inexact value | Stores those values twice, and an import would ignore edits of the typed column. |
+| The keys of each row in the file's metadata | Lost or wrong after any filter or sort. |
+| A column of shapes: the keys in their order, and which floats were ints (chosen) | Few distinct values. It survived a rewrite by DuckDB, and pandas. |
+| Also moving a value of another type, such as `"n/a"`, into the shape | Rejected: readers would see a null. Such a field stays JSON. |
+
+The table has client CPU seconds for 1 million records of 4 fields, in alternating runs of debug builds. In the second set, one more record has another field, so every row has a shape.
+
+| | Before | After |
+|---|---|---|
+| Export, equal fields | 3.7, 3.9, 4.2 | 3.7, 4.2, 4.2 |
+| Import, equal fields | 3.4, 3.0, 3.3 | 2.9, 3.3, 3.4 |
+| Export, different fields | 3.7, 3.6, 3.6 | 3.8, 4.2, 4.2 |
+| Import, different fields | Not measured | 8.0, 6.7, 7.8, at 5.1 to 6.6 s of wall time against about 5 |

@@ -12,8 +12,13 @@ pub(crate) const EXACT_SHAPE: &[u8] = b"0";
 /// Marks a float that stands for an integer.
 pub(crate) const INTEGER_SHAPE: &[u8] = b"1";
 
-pub(crate) fn format_shape_title(column_title: &str) -> String {
-    format!("_{column_title}_shape")
+/// Returns the title of the column with the shapes of `column_title`, if that has the values of users.
+pub(crate) fn get_shape_title(column_title: &str) -> Option<&'static str> {
+    match column_title {
+        "value" => Some("_value_shape"),
+        "writes" => Some("_writes_shape"),
+        _ => None,
+    }
 }
 
 /// Appends the document `value` as the document `shape` describes it. Another tool may have edited the value, so only

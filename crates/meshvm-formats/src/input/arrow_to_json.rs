@@ -1,6 +1,6 @@
 //! Converts Arrow record batches to JSON Lines, one line for each row.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use super::pandas_index::{append_range_levels, find_redundant_level, list_shadow
 use super::quota::QuotaShare;
 use super::rows::RowLayout;
 use super::template::find_column;
-use crate::shape::format_shape_title;
+use crate::shape::get_shape_title;
 use crate::{ColumnType, FormatError, Result};
 
 /// What a block is charged to a quota: the length of the largest record.
@@ -171,8 +171,7 @@ fn select_columns(schema: &Schema, layout: &RowLayout) -> Result<Vec<Column>, St
             .ok_or(format!("--column-type names the column {name:?}, which the table does not have"))
     });
     let declared_indexes: Vec<_> = declared_indexes.collect::<Result<_, _>>()?;
-    let indexes: HashMap<_, _> = titles.iter().copied().zip(0..).collect();
-    let shape_indexes = Vec::from_iter(titles.iter().map(|title| indexes.get(&format_shape_title(title)).copied()));
+    let shape_indexes = Vec::from_iter(titles.iter().map(|title| schema.index_of(get_shape_title(title)?).ok()));
     let omitted_indexes: HashSet<_> =
         shape_indexes.iter().flatten().copied().chain(find_redundant_level(schema)).collect();
     let (mut columns, mut used_titles) = (Vec::new(), HashSet::new());

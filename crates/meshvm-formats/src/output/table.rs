@@ -13,7 +13,7 @@ use meshvm_document::{DocumentError, Item, Reader, encode_json_fields};
 use super::pipeline::Pipeline;
 use super::value_type::{ValueType, split_columns};
 use crate::RecordBatches;
-use crate::shape::format_shape_title;
+use crate::shape::get_shape_title;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TableKind {
@@ -142,13 +142,12 @@ impl TableBuilder {
     }
 }
 
-/// The fields of an error are fixed, so a missing one means the same as a null.
 fn has_shapes((name, value_type): &(String, ValueType)) -> bool {
-    name != "error" && value_type.needs_shapes()
+    get_shape_title(name).is_some() && value_type.needs_shapes()
 }
 
 fn create_schema(columns: &[(String, ValueType)]) -> Schema {
-    let shape_titles = columns.iter().filter(|column| has_shapes(column)).map(|(name, _)| format_shape_title(name));
+    let shape_titles = columns.iter().filter(|column| has_shapes(column)).filter_map(|(name, _)| get_shape_title(name));
     let fields = columns.iter().map(|(name, value_type)| value_type.create_field(name));
     Schema::new(Vec::from_iter(fields.chain(shape_titles.map(|title| Field::new(title, DataType::Utf8, true)))))
 }

@@ -87,3 +87,12 @@ async fn shape_discards_no_edit_of_its_value() {
     let expected = format_records([r#"{"whole":3,"edited":2.5,"added":1.0}"#]);
     assert_eq!(import_bytes(&file, &FileOptions::default()).await, (expected, None));
 }
+
+#[tokio::test]
+async fn column_that_only_resembles_a_shape_is_data() {
+    let cells = [("partition", "p"), ("key", "000000"), ("image", "a"), ("_image_shape", "3x4")];
+    let file =
+        encode_parquet(cells.map(|(title, text)| (title, Arc::new(StringArray::from(vec![text])) as ArrayRef)).into());
+    let expected = format_records([r#"{"image":"a","_image_shape":"3x4"}"#]);
+    assert_eq!(import_bytes(&file, &FileOptions::default()).await, (expected, None));
+}
