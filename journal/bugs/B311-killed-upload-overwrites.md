@@ -16,7 +16,7 @@
 ## Remainder: rows in transit
 
 The kernel of a killed client, or a proxy, still sends its rows, and the end of the connection follows them. An import that does not
-stall stores them as they arrive. `test_rows_in_transit_at_a_disconnect_overwrite_no_later_write` is expected to fail.
+stall stores them as they arrive.
 
 No fix keeps the protocol. Until that end arrives, the node receives the same bytes as from a live client on a slow link, whose rows it
 must store. Only a round trip could tell them apart, and HTTP/1.1 has none within a request. A further `100 Continue` would make a
@@ -26,3 +26,5 @@ A second reader confirmed that argument for an import that does not stall and fo
 upload overwrote too, which [B416](B416-small-chunks-defeat-read-ahead.md) and [B441](B441-stalled-upload-on-slow-link.md) fix. And TLS 1.3 has a message
 that HTTP does not see, KeyUpdate, which would make a dead client's kernel reset the connection. That was not tried: it passes no proxy, and TLS libraries
 limit the number of such messages.
+
+**Resolution:** a [fencing token](../decisions/import-fencing-token.md). Without one, the manual states the behavior as a contract. Test: `test_rows_in_transit_of_a_lower_epoch_overwrite_no_later_write`.

@@ -210,3 +210,10 @@ def test_credentials_apply_also_to_a_pickled_client(start_cluster: StartCluster,
     client.import_records([{"partition": "p", "key": "k", "value": 1}])
     assert pickle.loads(pickle.dumps(client)).get("p", "k") == 1
     assert Client(address, environment={"MESHVM_CREDENTIALS": str(credentials)}).get("p", "k") == 1
+
+
+def test_import_with_a_lower_epoch_is_refused(client: Client) -> None:
+    client.import_records([], writer="python", epoch=2)
+    with pytest.raises(MeshvmError, match="has begun an import with epoch 2"):
+        client.import_records([{"partition": "fenced", "key": "key", "value": 1}], writer="python", epoch=1)
+    assert client.get("fenced", "key") is None

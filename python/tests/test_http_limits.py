@@ -306,45 +306,57 @@ class LostWriteError(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=LostWriteError, reason="B311: the end of a connection follows its rows")
-def test_rows_in_transit_at_a_disconnect_overwrite_no_later_write(node: Node) -> None:
-    node.send_request("POST /v1/records", ROW % 0)
-    feed = node.begin_feed(b"")
+def begin_paced_feed(node: Node, query: str, bytes_per_second: int, row_count: int) -> HTTPConnection:
+    """Return a feed whose `row_count` rows of 1 KB are mostly still in its socket buffer."""
+    feed = node.begin_request(f"POST /v1/records{query}", headers={"Transfer-Encoding": "chunked"})
     feed.sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
-    feed.sock.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 20_000)
+    feed.sock.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, bytes_per_second)
     feed.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     # The kernel does not pace the first segments.
     for _ in range(20):
         send_chunk(feed, ROW % 0)
         time.sleep(0.05)
-    send_chunk(feed, encode_rows("slow", 300, 1000))
-    feed.close()
+    send_chunk(feed, encode_rows("slow", row_count, 1000))
+    return feed
+
+
+def test_rows_in_transit_without_a_token_can_follow_a_later_write(node: Node) -> None:
+    node.send_request("POST /v1/records", ROW % 0)
+    begin_paced_feed(node, "", 20_000, 300).close()
     node.send_request("POST /v1/records", b'{"partition":"slow","key":"00200","value":"later"}')
     wait_until(lambda: node.send_request("GET /v1/records?partition=slow&prefix=00201"))
-    if node.send_request("GET /v1/record?partition=slow&key=00200") != b'"later"':
-        raise LostWriteError
+    assert node.send_request("GET /v1/record?partition=slow&key=00200") != b'"later"'
 
 
-@pytest.mark.xfail(strict=True, raises=LostWriteError, reason="B463: a backlog on a slow link looks like a slow feed")
-def test_import_to_a_paused_node_on_a_slow_link_overwrites_no_later_write(node: Node) -> None:
+@pytest.mark.parametrize(
+    ("is_paused", "bytes_per_second", "row_count", "key"), [(False, 20_000, 300, 200), (True, 100_000, 1000, 1)]
+)
+def test_rows_in_transit_of_a_lower_epoch_overwrite_no_later_write(
+    node: Node, is_paused: bool, bytes_per_second: int, row_count: int, key: int
+) -> None:
     node.send_request("POST /v1/records", ROW % 0)
-    os.kill(node.pid, signal.SIGSTOP)
-    feed = node.begin_feed(b"")
-    feed.sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
-    feed.sock.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 100_000)
-    feed.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    # The kernel does not pace the first segments.
-    for _ in range(20):
-        send_chunk(feed, ROW % 0)
-        time.sleep(0.05)
-    send_chunk(feed, encode_rows("slow", 1000, 1000))
-    feed.close()
-    node.peers[0].send_request("POST /v1/records", b'{"partition":"slow","key":"00001","value":"later"}')
+    if is_paused:
+        os.kill(node.pid, signal.SIGSTOP)
+    begin_paced_feed(node, "?writer=feed&epoch=1", bytes_per_second, row_count).close()
+    node.peers[0].send_request("POST /v1/records?writer=feed&epoch=2", b"")
+    node.peers[0].send_request("POST /v1/records", b'{"partition":"slow","key":"%05d","value":"later"}' % key)
     os.kill(node.pid, signal.SIGCONT)
     for _ in range(150):
-        if node.send_request("GET /v1/record?partition=slow&key=00001") != b'"later"':
-            raise LostWriteError
+        assert node.send_request(f"GET /v1/record?partition=slow&key={key:05}") == b'"later"'
         time.sleep(0.1)
+
+
+def test_lower_epoch_gets_a_conflict(node: Node) -> None:
+    feed = node.begin_request("POST /v1/records?writer=feed&epoch=1", headers={"Transfer-Encoding": "chunked"})
+    send_chunk(feed, ROW % 0)
+    wait_until(lambda: node.send_request("GET /v1/records?partition=feeds"))
+    node.send_request("POST /v1/records?writer=feed&epoch=2", b"")
+    send_chunk(feed, ROW % 1)
+    response = feed.getresponse()
+    assert (response.status, json.load(response)["error"]["code"]) == (409, "conflict")
+    node.send_request("POST /v1/records?writer=feed&epoch=1", ROW % 1, expected_status=409)
+    assert b"epoch" in node.send_request("POST /v1/records?writer=feed", ROW % 1, expected_status=400)
+    node.send_request("GET /v1/record?partition=feeds&key=1", expected_status=404)
 
 
 @pytest.mark.parametrize("suffix", [b"\r\n", b"x" * 1_000_000], ids=["line_break", "megabyte"])

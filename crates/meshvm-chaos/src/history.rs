@@ -18,6 +18,7 @@ pub(crate) struct History {
     pub undo_rounds: Vec<(UndoRound, UndoOutcome)>,
     /// An error describes a violation.
     pub pipeline_undos: Vec<Result<(), String>>,
+    pub fenced_feeds: Vec<FencedFeed>,
     pub commands: Vec<CommandRun>,
     pub reads: Vec<HeadRead>,
     pub faults: Vec<FaultRun>,
@@ -142,4 +143,13 @@ pub(crate) struct RepeatedCommand {
     pub outputs: Vec<Vec<Option<String>>>,
     /// By program id, how often its write was applied.
     pub run_counts: BTreeMap<String, u64>,
+}
+
+/// A feed that got further rows after its writer had begun a higher epoch.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct FencedFeed {
+    pub writer: String,
+    pub has_succeeded: bool,
+    /// Of the records of its partitions, after its end.
+    pub values: Vec<Value>,
 }

@@ -12,7 +12,7 @@
 //! | `lines`, `reference` | The lines that commands print, and the uninterrupted run that predicts them |
 //! | `workload`, `history`, `checks` | The main workload, what its clients received, and its checkers |
 //! | `clients` | Runs commands, and records them in the history |
-//! | `bad_programs`, `repeats`, `transactions`, `undo` | The other workloads, each with its checker |
+//! | `bad_programs`, `repeats`, `transactions`, `undo`, `writers` | The other workloads, each with its checker |
 //! | `report`, `load` | The outcome of a run, and the rounds that start the workloads |
 
 mod bad_programs;
@@ -31,6 +31,7 @@ mod report;
 mod transactions;
 mod undo;
 mod workload;
+mod writers;
 
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -99,6 +100,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
         .verdicts
         .push(bad_programs::check_bad_jobs(&history.bad_jobs, history.final_records.as_deref().unwrap_or_default()));
     report.verdicts.push(undo::check_undo_rounds(&history.undo_rounds, &history.pipeline_undos));
+    report.verdicts.push(writers::check_fenced_feeds(&history.fenced_feeds));
     report.passed = report.problems.is_empty() && report.verdicts.iter().all(|verdict| verdict.violation_count == 0);
     report.log_directory = options.log_directory.clone();
     if !report.passed && report.log_directory.is_none() {

@@ -16,6 +16,7 @@ use crate::faults::{FaultKind, Injector};
 use crate::history::{CommandKind, FaultRun, Operation, RepeatedCommand};
 use crate::transactions::Transactions;
 use crate::undo::run_undo_round;
+use crate::writers::run_fenced_feed;
 use crate::{ChaosOptions, Report};
 
 /// The jobs of a round start at even intervals within this time. A long fault extends the round.
@@ -158,6 +159,9 @@ impl<'a> Rounds<'a, '_> {
         let undo_prefix = format!("{}{round_index}-undo-", clients.repeat_prefix);
         let undo_rng = SmallRng::seed_from_u64(self.options.seed.rotate_left(48) ^ round_index as u64);
         threads.push(scope.spawn(move || run_undo_round(&undo_prefix, clients, undo_rng)));
+
+        let writer = format!("{}{round_index}-feed-", clients.repeat_prefix);
+        threads.push(scope.spawn(move || run_fenced_feed(writer, clients)));
 
         if self.options.faults.contains(&FaultKind::BadPrograms) {
             let job_id = format!("{}{round_index}-bad", clients.repeat_prefix);

@@ -84,6 +84,7 @@ fn describe_promise(promise: Promise) -> &'static str {
         Promise::SerializableTransactions => "Atomic programs are serializable",
         Promise::BadProgramsAreCancelled => "Endless programs can be cancelled",
         Promise::UndoIsExact => "An undo reverts only its job, once",
+        Promise::LowerEpochsStoreNothing => "A superseded import stores no row",
         Promise::RepeatsRunOnce => "A repeated command runs programs once",
     }
 }

@@ -63,7 +63,7 @@ pub enum ClientError {
     )]
     PartialImport { record_count: u64, cause: Box<ClientError> },
     /// The import stored at least `record_count` rows. Only `unfenced_shards` may still apply others.
-    #[error("{cause}\nImported at least {record_count} of the rows. {}", describe_fence(unfenced_shards))]
+    #[error("{cause}\nImported at least {record_count} of the rows. {}", describe_fence(unfenced_shards, cause))]
     ImportFailed { record_count: u64, unfenced_shards: Vec<u32>, cause: Box<ClientError> },
     #[error(
         "shard {0} has lost rows of this import, as it does when two of its disks are older copies. It stalls until \
@@ -131,7 +131,10 @@ impl From<FormatError> for ClientError {
     }
 }
 
-fn describe_fence(unfenced_shards: &[u32]) -> String {
+fn describe_fence(unfenced_shards: &[u32], cause: &ClientError) -> String {
+    if matches!(cause, ClientError::Refused(RequestError::WriterSuperseded { .. })) {
+        return "None is stored after the import with the higher epoch has succeeded.".to_owned();
+    }
     if unfenced_shards.is_empty() {
         return "The import is closed and writes nothing more. Import the file again.".to_owned();
     }

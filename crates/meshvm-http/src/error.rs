@@ -69,7 +69,9 @@ impl From<ClientError> for ApiError {
                 Self::new(StatusCode::GONE, "job_undone", message)
             }
             ClientError::Refused(RequestError::JobAbandoned) => Self::new(StatusCode::GONE, "job_abandoned", message),
-            ClientError::Refused(RequestError::JobConflict(_) | RequestError::LaunchConflict(_))
+            ClientError::Refused(
+                RequestError::JobConflict(_) | RequestError::WriterSuperseded { .. } | RequestError::LaunchConflict(_),
+            )
             | ClientError::JobOverlap { .. }
             | ClientError::JobTakenOver(_) => Self::new(StatusCode::CONFLICT, "conflict", message),
             ClientError::Compile { errors, .. } => errors.into(),

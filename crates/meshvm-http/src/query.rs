@@ -15,5 +15,10 @@ pub(crate) fn parse_arguments<T: clap::Args>(parameters: Vec<(String, String)>) 
         }
     }
     let arguments = command.try_get_matches_from(words).and_then(|matches| T::from_arg_matches(&matches));
-    arguments.map_err(|error| error.to_string().trim_start_matches("error: ").lines().take(1).collect())
+    arguments.map_err(|error| {
+        // The first paragraph has the cause, and the others the usage of a command.
+        let text = error.to_string();
+        let lines = text.trim_start_matches("error: ").lines().take_while(|line| !line.is_empty());
+        Vec::from_iter(lines.map(str::trim)).join(" ")
+    })
 }

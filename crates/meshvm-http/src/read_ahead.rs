@@ -403,10 +403,9 @@ async fn spool_empties_although_a_frame_is_always_ready() {
     assert_eq!(forwarder.spool.segments.len(), 0);
 }
 
-/// B475.
+/// Otherwise repeated pauses would starve a live feed.
 #[tokio::test]
-#[should_panic(expected = "the read-ahead ended before the backlog")]
-async fn read_ahead_after_a_second_stall_follows_a_backlog_on_a_slow_link() {
+async fn read_ahead_after_a_second_stall_ends_before_a_backlog_on_a_slow_link() {
     let directory = tempfile::tempdir().unwrap();
     let quota = SpoolQuota::new(directory.path().to_owned());
     let frames = futures_util::stream::iter(0..60).then(|index| async move {
@@ -419,5 +418,5 @@ async fn read_ahead_after_a_second_stall_follows_a_backlog_on_a_slow_link() {
     let mut forwarder = BodyForwarder::new(Body::from_stream(frames), ReadWaitClock::default(), &quota);
     forwarder.has_stalled = true;
     assert!(forwarder.read_ahead(Duration::ZERO).await.is_ok());
-    assert!(forwarder.frames.is_done(), "the read-ahead ended before the backlog");
+    assert!(!forwarder.frames.is_done());
 }

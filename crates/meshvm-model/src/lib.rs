@@ -16,6 +16,7 @@
 //! [`FoundingModel`] checks that the disks of two foundings stay apart, and [`SupersessionModel`] that one process of a node remains.
 //! [`WatermarkModel`] checks the evidence that a disk went back.
 //! [`LateBatchModel`] checks the batches of a killed import, and [`DelayedConfirmationModel`] the messages of a lost history.
+//! [`WriterFenceModel`] checks the fencing tokens of imports.
 
 mod atomic;
 mod confirmation;
@@ -37,6 +38,7 @@ mod state;
 mod supersession;
 mod transitions;
 mod watermarks;
+mod writer_fence;
 
 pub use atomic::{AtomicAction, AtomicCluster, AtomicDefect, AtomicModel, HISTORY_IS_SERIALIZABLE, Mode};
 pub use confirmation::{
@@ -60,6 +62,7 @@ pub use supersession::{
     ONE_PROCESS_REMAINS, SupersessionAction, SupersessionCluster, SupersessionDefect, SupersessionModel,
 };
 pub use watermarks::{CURRENT_DISK_IS_ACCEPTED, WITNESSED_LOSS_IS_DETECTED, WatermarkDefect, WatermarkModel};
+pub use writer_fence::{LOWER_EPOCH_STORES_NOTHING, WriterFenceDefect, WriterFenceModel};
 
 /// The bounds of the search, and the mechanism to leave out.
 #[derive(Clone, Copy, Debug)]

@@ -69,7 +69,7 @@ pub use requests::{
     BATCH_BYTES, Call, CatalogRequest, CatalogResponse, ClusterRequest, ClusterResponse, FORWARDED_PAGE_BYTES,
     HistoryId, JobRequest, JobResponse, MembershipChange, OPEN_IMPORT_COUNT_MAX, OperationRequest, OperationResponse,
     PageOrigin, Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse, Request, RequestError, Response,
-    ShardRequest, WIRE_VERSION,
+    ShardRequest, WIRE_VERSION, WRITER_COUNT_MAX, WRITER_NAME_BYTES_MAX, WriterEpoch,
 };
 pub use status::{HOT_PARTITION_COUNT_MAX, HotPartition, Initialization, NodeStatus, ReplicaRole, ReplicaStatus};
 pub use tokens::{CLUSTER_TOKEN_NAME, NamedToken, TokenHash, TokenRequest, TokenTable};

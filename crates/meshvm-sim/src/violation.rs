@@ -23,6 +23,8 @@ pub enum Promise {
     LateRequestsAreHarmless,
     /// A command of the production client succeeds or fails as its manual says, and reports what the cluster has.
     CommandsKeepPromises,
+    /// Once an import has succeeded, no row of its writer's lower epochs is stored.
+    LowerEpochsStoreNothing,
     /// Nothing remains of a deleted job.
     NothingLeaks,
     /// Each response is one that the protocol allows for its request.

@@ -49,6 +49,8 @@ class ImportOptions(FileOptions, total=False):
     key_template: str | None
     keep_key_columns: bool
     merge: bool
+    writer: str | None
+    epoch: int | None
 
 
 class OutputOptions(TypedDict, total=False):

@@ -35,6 +35,7 @@ pub enum Promise {
     RepeatsRunOnce,
     BadProgramsAreCancelled,
     UndoIsExact,
+    LowerEpochsStoreNothing,
 }
 
 #[derive(Clone, Debug, Serialize)]

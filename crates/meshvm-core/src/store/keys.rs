@@ -84,6 +84,8 @@ enum Space {
     IncompleteHistory = 60,
     /// The `CatalogId`.
     CatalogId = 64,
+    /// The name of a writer of imports: its `StoredWriter`.
+    Writer = 80,
 }
 
 #[inline(always)]
@@ -326,6 +328,10 @@ pub(crate) fn get_import_prefix() -> Key {
 
 pub(crate) fn encode_import(import_id: u128) -> Key {
     join(Space::Import, &[&import_id.to_be_bytes()])
+}
+
+pub(crate) fn encode_writer(name: &str) -> Key {
+    join(Space::Writer, &[name.as_bytes()])
 }
 
 pub(crate) fn encode_catalog(job_name: &str) -> Key {

@@ -48,7 +48,7 @@ impl FileArguments {
             allows_short_rows: self.allow_short_rows,
             ..columns
         };
-        FileOptions { format: self.format, encoding: self.encoding, csv, is_merge: false }
+        FileOptions { format: self.format, encoding: self.encoding, csv, ..FileOptions::default() }
     }
 }
 
@@ -57,6 +57,12 @@ pub struct ImportArguments {
     /// Set the fields of each row and keep the other fields of its record, creating the record as needed
     #[arg(long)]
     merge: bool,
+    /// Names the source of these rows. Once this import has succeeded, no row of that writer's lower epochs is stored
+    #[arg(long, value_name = "NAME", requires = "epoch", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    writer: Option<String>,
+    /// A number that rises whenever the writer starts again; an import with a lower one is refused
+    #[arg(long, value_name = "N", requires = "writer")]
+    epoch: Option<u64>,
     /// The column with the partition [default: partition]
     #[arg(long, value_name = "COLUMN")]
     partition_column: Option<String>,
@@ -86,6 +92,6 @@ impl ImportArguments {
             keeps_key_columns: self.keep_key_columns,
             ..Default::default()
         });
-        FileOptions { is_merge: self.merge, ..options }
+        FileOptions { is_merge: self.merge, writer_epoch: self.writer.zip(self.epoch), ..options }
     }
 }

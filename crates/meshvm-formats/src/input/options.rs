@@ -55,6 +55,8 @@ pub struct FileOptions {
     pub csv: CsvOptions,
     /// Whether an import sets the fields of each row in the stored record, instead of replacing that.
     pub is_merge: bool,
+    /// The fencing token of an import: the name of its writer, and its epoch.
+    pub writer_epoch: Option<(String, u64)>,
 }
 
 impl FileOptions {

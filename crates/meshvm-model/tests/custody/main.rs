@@ -6,6 +6,7 @@ mod late_batch;
 mod read_cache;
 mod salvage;
 mod watermarks;
+mod writer_fence;
 
 use meshvm_model::{
     CustodyModel, Defect, EACH_STOP_COMMITS_ONCE, GHOSTS_ARE_REBUILDABLE, RESULT_IS_REPORTED_ONCE,

@@ -52,6 +52,8 @@ pub enum RequestError {
          restore; some records are not imported, so repeat the command"
     )]
     ImportClosed(ShardId),
+    #[error("the import has epoch {epoch}, but writer {writer:?} has begun an import with epoch {highest_epoch}")]
+    WriterSuperseded { writer: String, epoch: u64, highest_epoch: u64 },
     /// Retry through another gateway, or at another replica. The request may or may not have taken effect.
     #[error("node {0} has not answered the gateway")]
     Unreachable(NodeId),

@@ -17,7 +17,10 @@ pub use self::cluster::{ClusterRequest, ClusterResponse, MembershipChange};
 pub use self::error::RequestError;
 pub use self::jobs::{Call, HistoryId, JobRequest, JobResponse, PageOrigin};
 pub use self::operations::{OperationRequest, OperationResponse};
-pub use self::records::{OPEN_IMPORT_COUNT_MAX, Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse};
+pub use self::records::{
+    OPEN_IMPORT_COUNT_MAX, Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse, WRITER_COUNT_MAX,
+    WRITER_NAME_BYTES_MAX, WriterEpoch,
+};
 use crate::{AccessRole, CatalogId, DiskAcceptance, FencedRequest, FoundingId, NodeId, ShardId, ShardOverride};
 
 /// The version of the requests in this crate and of the messages between nodes.

@@ -7,6 +7,16 @@ use crate::{AccessRole, Receipt};
 
 /// Beyond this, a shard closes its oldest import. So interrupted imports take bounded space.
 pub const OPEN_IMPORT_COUNT_MAX: usize = 1024;
+/// A shard refuses further writers. It never forgets one, because that would admit its lower epochs again.
+pub const WRITER_COUNT_MAX: usize = 10_000;
+pub const WRITER_NAME_BYTES_MAX: usize = 256;
+
+/// The fencing token of an import.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriterEpoch {
+    pub writer: String,
+    pub epoch: u64,
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RecordRequest {
@@ -30,6 +40,11 @@ pub enum RecordRequest {
     CloseImport { import_id: u128 },
     /// Returns `Records`, confirmed by a quorum.
     ReadRecords(RecordQuery),
+    /// Any shard. Stores the epoch, closes the writer's imports of lower ones, and returns `Done`. Fails with
+    /// `WriterSuperseded` if the shard has a higher epoch.
+    FenceWriter(WriterEpoch),
+    /// `FenceWriter` and `OpenImport` in one step. A higher epoch of the writer closes the import.
+    OpenFencedImport { nonce: u64, token: WriterEpoch },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,6 +128,8 @@ impl RecordRequest {
         match self {
             Self::ReadRecords(_) => AccessRole::Reader,
             Self::OpenImport { .. }
+            | Self::FenceWriter(_)
+            | Self::OpenFencedImport { .. }
             | Self::Import { .. }
             | Self::Merge { .. }
             | Self::ConfirmBatch { .. }

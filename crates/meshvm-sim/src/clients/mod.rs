@@ -16,6 +16,7 @@ mod recovery;
 mod transactions;
 mod undo;
 mod undo_pipelines;
+mod writers;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
@@ -101,6 +102,7 @@ impl Context {
             Box::pin(self.change_membership(scenario)),
             Box::pin(self.read_partitions(scenario)),
             Box::pin(self.import_versions(scenario)),
+            Box::pin(self.restart_writer(scenario)),
             Box::pin(self.access_transaction_records(scenario)),
         ];
         workloads.extend(scenario.jobs.iter().map(|plan| Box::pin(self.run_job(plan)) as _));

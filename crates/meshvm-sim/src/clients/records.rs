@@ -134,6 +134,14 @@ impl Context {
         batch_index: u64,
         records: Vec<Record>,
     ) -> Result<(), Violation> {
+        match self.send_batch(import_id, batch_index, records).await {
+            Response::Records(RecordResponse::BatchImported { .. }) => Ok(()),
+            response => Err(reject_response("Import", &response)),
+        }
+    }
+
+    /// Repeats the batch while it is outdated, and returns the last response.
+    pub(super) async fn send_batch(&self, import_id: u128, batch_index: u64, records: Vec<Record>) -> Response {
         let shard = self.map.locate_partition(&records[0].partition);
         let (mut known_index, mut is_retained) = (0, false);
         loop {
@@ -147,12 +155,11 @@ impl Context {
                 }),
             };
             match self.call_shard(shard, request).await {
-                Response::Records(RecordResponse::BatchImported { .. }) => return Ok(()),
                 Response::Records(RecordResponse::BatchOutdated { applied_index }) => {
                     (known_index, is_retained) = (applied_index, true)
                 }
                 Response::Records(RecordResponse::BatchMissing) => is_retained = false,
-                response => return Err(reject_response("Import", &response)),
+                response => return response,
             }
         }
     }

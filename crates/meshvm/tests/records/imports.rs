@@ -18,13 +18,13 @@ pub(crate) fn format_record(key: &str, value: Value) -> String {
     format!("{}\n", json!({"partition": "p", "key": key, "value": value}))
 }
 
-fn spawn_feed(cluster: &TestCluster, options: &[&str]) -> Child {
+pub(crate) fn spawn_feed(cluster: &TestCluster, options: &[&str]) -> Child {
     let mut command = cluster.cluster.build_client_command();
     command.args(["import", "-"]).args(options).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     cluster.sandbox.scope.spawn_process(&mut command).unwrap()
 }
 
-fn wait_for_record(cluster: &TestCluster, key: &str) -> Value {
+pub(crate) fn wait_for_record(cluster: &TestCluster, key: &str) -> Value {
     let get_record = || cluster.run_client(&["get", "p", key]);
     wait_until(&format!("{key} is stored"), TIMEOUT, || Ok(get_record().code == Some(0))).unwrap();
     get_record().parse_json()

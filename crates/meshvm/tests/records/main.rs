@@ -5,6 +5,7 @@ mod imports;
 mod merge;
 #[path = "../support/mod.rs"]
 mod support;
+mod writers;
 
 use meshvm_admin::ClusterOptions;
 use serde_json::json;

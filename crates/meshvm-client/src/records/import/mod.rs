@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_formats::{ChunkStream, FileOptions, RowShape, Source, SourceList, THREAD_COUNT_MAX};
-use meshvm_protocol::{BackupId, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, ShardId};
+use meshvm_protocol::{BackupId, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, ShardId, WriterEpoch};
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -122,7 +122,8 @@ impl Client {
         skipped_shards: &BTreeSet<ShardId>,
     ) -> Result<ImportSummary> {
         let started_at = Instant::now();
-        let guard = FenceGuard(ImportSession::new(self.clone(), progress.clone(), restored_backup));
+        let token = options.writer_epoch.clone().map(|(writer, epoch)| WriterEpoch { writer, epoch });
+        let guard = FenceGuard(ImportSession::new(self.clone(), progress.clone(), restored_backup, token));
         let hash_quota = progress.quota.as_ref().map(|quota| quota.hashes.clone());
         let mut duplicates = DuplicateCounter::new(self.options().unacknowledged_bytes_max as usize, hash_quota);
         let outcome = tokio::select! {
@@ -166,6 +167,7 @@ impl Client {
         skipped_shards: &BTreeSet<ShardId>,
         duplicates: &mut DuplicateCounter,
     ) -> Result<Result<u64>> {
+        session.fence_writer().await?;
         let bytes_max = self.options().unacknowledged_bytes_max as usize;
         let create_window = || Window::new(self.map().members.len(), self.map().count_hosts(), bytes_max);
         let window =

@@ -10,7 +10,7 @@ use futures_util::future::{join, join_all, try_join};
 use futures_util::stream::FuturesOrdered;
 use meshvm_protocol::{
     BackupId, ClusterRequest, ClusterResponse, OperationRequest, Receipt, Record, RecordRequest, RecordResponse,
-    RequestError, Response, RestoreRequest, ShardId, ShardRequest,
+    RequestError, Response, RestoreRequest, ShardId, ShardRequest, WriterEpoch,
 };
 use rand::Rng;
 use tokio::sync::Notify;
@@ -42,6 +42,7 @@ pub(super) struct ImportSession {
     client: Client,
     progress: ImportProgress,
     pub(super) restored_backup: Option<BackupId>,
+    token: Option<WriterEpoch>,
     /// `None` once the import is being fenced, after which no batch is sent.
     open_imports: Arc<Mutex<Option<BTreeMap<ShardId, OpenImport>>>>,
 }
@@ -69,21 +70,49 @@ impl OutdatedIndex {
 }
 
 impl ImportSession {
-    pub(super) fn new(client: Client, progress: ImportProgress, restored_backup: Option<BackupId>) -> Self {
+    pub(super) fn new(
+        client: Client,
+        progress: ImportProgress,
+        restored_backup: Option<BackupId>,
+        token: Option<WriterEpoch>,
+    ) -> Self {
         Self {
             client: client.pin_founding(),
             progress,
             restored_backup,
+            token,
             open_imports: Arc::new(Mutex::new(Some(BTreeMap::new()))),
         }
     }
 
+    /// Ends the lower epochs of the import's writer on all shards, also on those for which this import has no row.
+    pub(super) async fn fence_writer(&self) -> Result<()> {
+        let Some(token) = self.token.clone() else { return Ok(()) };
+        let request = ShardRequest::Records(RecordRequest::FenceWriter(token));
+        // The metadata shard is first, so it has the highest epoch of any shard, and every writer.
+        self.client.send_request(ShardId::METADATA, request.clone()).await?;
+        self.client.broadcast_request(self.client.map().data_shards().collect(), request).await.map(drop)
+    }
+
     pub(super) async fn import_shard(self, shard: ShardId, queue: BatchReceiver<Record>, is_merge: bool) -> Result<()> {
+        let outcome = self.send_batches(shard, queue, is_merge).await;
+        // A shard does not remember why it has closed an import.
+        if let (Err(ClientError::Refused(RequestError::ImportClosed(_))), Some(token)) = (&outcome, self.token.clone())
+        {
+            self.client.send_request(shard, ShardRequest::Records(RecordRequest::FenceWriter(token))).await?;
+        }
+        outcome
+    }
+
+    async fn send_batches(&self, shard: ShardId, queue: BatchReceiver<Record>, is_merge: bool) -> Result<()> {
         let (client, mut queue) = (&self.client, queue.limit_batch_length(IMPORT_BATCH_LENGTH_MAX));
         let nonce = Random.random();
         let request = match self.restored_backup {
             Some(backup) => {
                 ShardRequest::Operations(OperationRequest::Restore(backup, RestoreRequest::OpenImport { nonce }))
+            }
+            None if let Some(token) = self.token.clone() => {
+                ShardRequest::Records(RecordRequest::OpenFencedImport { nonce, token })
             }
             None => ShardRequest::Records(RecordRequest::OpenImport { nonce }),
         };

@@ -12,10 +12,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use meshvm_protocol::{
     KEY_BYTES_MAX, OPEN_IMPORT_COUNT_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, RecordResponse, RequestError,
-    Response, ShardId,
+    Response, ShardId, WriterEpoch,
 };
 
 use super::reads::measure_record;
+use super::writers::admit_writer;
 use crate::codec::{decode, decode_next, encode};
 use crate::context::Context;
 use crate::error::{Result, create_busy_error, create_progress_error};
@@ -292,15 +293,44 @@ impl Imports {
     ) -> Result<()> {
         let mut writes = Memtable::default();
         writes.delete(keys::encode_import(import_id));
-        self.end_protection(import_id, tail, context.now);
-        let mut response = Response::Done;
-        for import in self.blocked.iter_mut().filter(|import| import.batch.import_id == import_id) {
-            import.deadline = context.now;
-            response = Response::Records(RecordResponse::BlockedImportClosed {
-                reason: describe_lock(&import.batch.records[import.blocker.1]),
-            });
-        }
+        let response = match self.release_batches(import_id, tail, context.now) {
+            Some(reason) => Response::Records(RecordResponse::BlockedImportClosed { reason }),
+            None => Response::Done,
+        };
         tail.write_and_respond(writes, request, response, shard, context)
+    }
+
+    /// Ends the protections and the claims of a closed import. Returns the lock for which one of its batches was waiting.
+    fn release_batches(&mut self, import_id: u128, tail: &mut Tail, now: Timestamp) -> Option<String> {
+        self.end_protection(import_id, tail, now);
+        let mut reason = None;
+        for import in self.blocked.iter_mut().filter(|import| import.batch.import_id == import_id) {
+            import.deadline = now;
+            reason = Some(describe_lock(&import.batch.records[import.blocker.1]));
+        }
+        reason
+    }
+
+    /// Makes `token` the current epoch of its writer. With `nonce`, it also opens an import of that epoch.
+    pub(crate) fn fence_writer(
+        &mut self,
+        request: RequestId,
+        token: &WriterEpoch,
+        nonce: Option<u64>,
+        tail: &mut Tail,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        let mut writes = Memtable::default();
+        let opened_id = nonce.map(|nonce| create_import(nonce, &mut writes, tail, shard)).transpose()?;
+        let closed_ids = admit_writer(token, opened_id, &mut writes, &tail.read(shard))?;
+        for import_id in closed_ids {
+            self.release_batches(import_id, tail, context.now);
+        }
+        tail.preserve_catalog(&writes, shard, context)?;
+        let response =
+            opened_id.map_or(Response::Done, |import_id| Response::Records(RecordResponse::ImportOpened { import_id }));
+        Ok(tail.write_and_respond(writes, request, response, shard, context)?)
     }
 
     pub(crate) fn handle_import(
@@ -513,8 +543,6 @@ fn check_records(records: &[Record], shard: ShardId, context: &Context) -> Resul
     Ok(())
 }
 
-/// The id contains the applied index. A client learns it only once that index has grown, so a delayed copy of the
-/// request cannot open the same import again.
 pub(crate) fn open_import(
     request: RequestId,
     nonce: u64,
@@ -522,7 +550,21 @@ pub(crate) fn open_import(
     shard: &Shard,
     context: &mut Context,
 ) -> Result<()> {
-    let (mut open_keys, mut writes) = (Vec::new(), Memtable::default());
+    let mut writes = Memtable::default();
+    let import_id = create_import(nonce, &mut writes, tail, shard)?;
+    tail.write_and_respond(
+        writes,
+        request,
+        Response::Records(RecordResponse::ImportOpened { import_id }),
+        shard,
+        context,
+    )
+}
+
+/// Adds a new import to `writes`, and returns its id. That contains the applied index. A client learns it only once that
+/// index has grown, so a delayed copy of the request cannot open the same import again.
+fn create_import(nonce: u64, writes: &mut Memtable, tail: &mut Tail, shard: &Shard) -> Result<u128> {
+    let mut open_keys = Vec::new();
     tail.read(shard).scan(&keys::get_import_prefix(), &[], |key, _| {
         open_keys.push(Key::from_slice(key));
         Ok(ControlFlow::Continue(()))
@@ -531,14 +573,7 @@ pub(crate) fn open_import(
     tail.watches.imports.enable_tracking(shard.applied.index);
     let import_id = u128::from(shard.applied.index) << 64 | u128::from(nonce);
     writes.put(keys::encode_import(import_id), encode(&0u64)[..].into());
-    tail.write_and_respond(
-        writes,
-        request,
-        Response::Records(RecordResponse::ImportOpened { import_id }),
-        shard,
-        context,
-    )?;
-    Ok(())
+    Ok(import_id)
 }
 
 /// Returns `None` unless the import is open.

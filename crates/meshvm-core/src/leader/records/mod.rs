@@ -3,6 +3,7 @@
 mod imports;
 mod partition_list;
 mod reads;
+mod writers;
 
 pub(crate) use self::imports::{ImportBatch, Imports, open_import};
 pub(crate) use self::reads::{Reads, check_cursor, measure_record};

@@ -8,7 +8,7 @@ mod jobs;
 mod operations;
 mod records;
 
-use meshvm_protocol::{JobRequest, OperationRequest, RequestError, Response, ShardId, ShardRequest};
+use meshvm_protocol::{JobRequest, OperationRequest, RecordRequest, RequestError, Response, ShardId, ShardRequest};
 
 use super::Leader;
 use super::export::{check_catalog_fence, get_or_create_catalog_id};
@@ -89,6 +89,9 @@ impl Leader {
             }
             ShardRequest::Jobs(JobRequest::GetJobDefinition { job }) if is_metadata_shard => {
                 self.handle_definition_request(id, job, shard, context)
+            }
+            ShardRequest::Records(request @ RecordRequest::FenceWriter(_)) => {
+                self.handle_record_request(id, request, shard, context)
             }
             _ if is_metadata_shard => {
                 Err(create_invalid_failure("the metadata shard holds only the job catalog".to_owned()))

@@ -13,7 +13,10 @@ use crate::state::Shard;
 
 pub(super) fn get_admission(request: &RecordRequest) -> Admission {
     match request {
-        RecordRequest::OpenImport { .. } | RecordRequest::CloseImport { .. } => Admission::default(),
+        RecordRequest::OpenImport { .. }
+        | RecordRequest::CloseImport { .. }
+        | RecordRequest::FenceWriter(_)
+        | RecordRequest::OpenFencedImport { .. } => Admission::default(),
         RecordRequest::Import { .. }
         | RecordRequest::Merge { .. }
         | RecordRequest::ConfirmBatch { .. }
@@ -34,6 +37,14 @@ impl Leader {
             RecordRequest::OpenImport { nonce } => {
                 refuse_during_restore(&self.tail.read(shard), StoredRestore::is_loading)?;
                 open_import(id, nonce, &mut self.tail, shard, context)?
+            }
+            RecordRequest::FenceWriter(token) => {
+                refuse_during_restore(&self.tail.read(shard), StoredRestore::is_loading)?;
+                self.imports.fence_writer(id, &token, None, &mut self.tail, shard, context)?
+            }
+            RecordRequest::OpenFencedImport { nonce, token } => {
+                refuse_during_restore(&self.tail.read(shard), StoredRestore::is_loading)?;
+                self.imports.fence_writer(id, &token, Some(nonce), &mut self.tail, shard, context)?
             }
             RecordRequest::CloseImport { import_id } => {
                 self.imports.close_import(id, import_id, shard, &mut self.tail, context)?
