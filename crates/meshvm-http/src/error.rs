@@ -68,7 +68,9 @@ impl From<ClientError> for ApiError {
             ClientError::Refused(RequestError::JobUndone | RequestError::InputJobUndone(_)) => {
                 Self::new(StatusCode::GONE, "job_undone", message)
             }
-            ClientError::Refused(RequestError::JobAbandoned) => Self::new(StatusCode::GONE, "job_abandoned", message),
+            ClientError::Refused(RequestError::JobAbandoned | RequestError::JobLost(_)) => {
+                Self::new(StatusCode::GONE, "job_abandoned", message)
+            }
             ClientError::Refused(
                 RequestError::JobConflict(_) | RequestError::WriterSuperseded { .. } | RequestError::LaunchConflict(_),
             )

@@ -33,7 +33,8 @@ define_id!(
     Epoch(u64)
 );
 define_id!(
-    /// The number that the metadata shard assigns to a job. It is never reused.
+    /// The number that the metadata shard assigns to a job. It is never reused: a shard that may have lost entries skips a
+    /// random count of numbers.
     JobNumber(u64)
 );
 

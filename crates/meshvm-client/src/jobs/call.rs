@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    Call, JobDefinition, JobEvent, JobNumber, JobRecord, JobRequest, JobResponse, JobSource, RequestError, Response,
-    ShardId, ShardRequest, Status,
+    Call, JobDefinition, JobEvent, JobNumber, JobRecord, JobRequest, JobResponse, JobSource, Launch, RequestError,
+    Response, ShardId, ShardRequest, Status,
 };
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
@@ -19,9 +19,6 @@ use crate::{Client, ClientError, DefinitionArguments, Inputs, Result, ResultBatc
 /// Calls go on without the metadata shard. Their homes launch nothing for an outdated job number.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// A larger input is sent once, and not with each poll for the result.
-const REPEATED_INPUT_BYTES_MAX: usize = 64 << 10;
-
 /// The job of a call.
 #[derive(Clone, Debug, Default, serde::Serialize)]
 pub struct CallOptions {
@@ -30,6 +27,15 @@ pub struct CallOptions {
     pub source: Option<JobSource>,
     pub definition: DefinitionArguments,
     pub submitter: Option<String>,
+}
+
+struct OpenCall {
+    job_id: String,
+    /// The number of `job_id`. `request` may name one of its retries.
+    job: JobNumber,
+    home: ShardId,
+    request: Box<Call>,
+    definition: JobDefinition,
 }
 
 impl Client {
@@ -45,19 +51,21 @@ impl Client {
         id: String,
         input: &[u8],
     ) -> Result<impl Future<Output = Result<ResultBatch>> + use<>> {
-        let mut launch = encode_launch(id, input, &mut Vec::new())?;
+        let launch = encode_launch(id, input, &mut Vec::new())?;
         let (client, cell) = self.find_target(options).await;
         let Target { job, definition, .. } = cell.get_or_try_init(|| Box::pin(client.open_target(options))).await?;
         let home = self.map().locate_program(*job, &launch.program_id);
-        if launch.packed_input.len() > REPEATED_INPUT_BYTES_MAX {
-            let outcome =
-                Box::pin(client.launch_batch(home, *job, definition.clone(), vec![launch.clone()], None)).await;
-            client.explain_closed_job(&options.job_id, outcome).await?;
+        let request = Box::new(Call { job: *job, launch, definition: None, searched_indexes: None, history: None });
+        let (job_id, definition) = (options.job_id.clone(), definition.clone());
+        let mut call = OpenCall { job_id, job: *job, home, request, definition };
+        if call.request.has_large_input() {
+            let Response::Jobs(JobResponse::Launched { .. }) = Box::pin(client.send_call(&mut call)).await? else {
+                return Err(ClientError::unexpected_response("a launch acknowledgement"));
+            };
             // The launch is durable, so the home only compares `input_hash`.
-            launch.packed_input = Bytes::new();
+            call.request.launch.packed_input = Bytes::new();
         }
-        let call = Box::new(Call { job: *job, launch, definition: None, searched_indexes: None, history: None });
-        Ok(client.poll_latest_result(options.job_id.clone(), home, call, definition.clone()))
+        Ok(client.poll_latest_result(call))
     }
 
     /// Returns a handle for the current catalog, and a cell that is empty if that catalog is known to lack its job.
@@ -75,36 +83,32 @@ impl Client {
     }
 
     async fn has_lost_job(&self, job_id: &str, number: JobNumber) -> bool {
-        match timeout(CONFIRMATION_TIMEOUT, self.get_job(job_id)).await {
-            Ok(Ok(job)) => job.number != number,
-            Ok(Err(ClientError::Refused(RequestError::JobNotFound(_) | RequestError::CatalogReplaced))) => true,
-            _ => false,
-        }
+        matches!(
+            timeout(CONFIRMATION_TIMEOUT, self.get_numbered_job(job_id, number)).await,
+            Ok(Err(ClientError::Refused(RequestError::JobLost(_) | RequestError::CatalogReplaced)))
+        )
     }
 
     /// Returns the result of `call`, or of the latest retry that has launched its program again.
-    async fn poll_latest_result(
-        self,
-        job_id: String,
-        home: ShardId,
-        call: Box<Call>,
-        definition: JobDefinition,
-    ) -> Result<ResultBatch> {
-        let batch = self.poll_call(job_id.clone(), home, call.clone(), definition).await?;
+    async fn poll_latest_result(self, mut call: OpenCall) -> Result<ResultBatch> {
+        let batch = self.poll_call(&mut call).await?;
         if batch.programs[0].outcome.status == Status::Completed {
             return Ok(batch);
         }
         Box::pin(async {
-            let program_id = &call.launch.program_id;
-            let job = self.get_job(&job_id).await?;
+            let program_id = &call.request.launch.program_id.clone();
+            let job = self.get_numbered_job(&call.job_id, call.job).await?;
             let retries = self.get_retries(&job).await?;
             for retry in retries.iter().rev() {
                 let home = self.map().locate_program(retry.number, program_id);
                 if !self.find_launches(retry.number, vec![program_id.clone()]).await?.is_empty() {
                     // That home has the launch, so it needs no input. After a restore, it lacks the definition.
                     let definition = self.find_definition(retry.number).await?.ok_or(RequestError::JobDeleted)?;
-                    let call = Box::new(Call { job: retry.number, ..*call.clone() });
-                    let batch = self.poll_call(job_id, home, call, definition).await?;
+                    let launch = Launch { packed_input: Bytes::new(), ..call.request.launch };
+                    let request =
+                        Call { job: retry.number, launch, definition: None, searched_indexes: None, history: None };
+                    let batch =
+                        self.poll_call(&mut OpenCall { home, request: request.into(), definition, ..call }).await?;
                     return self.refuse_outdated_failure(retry, batch).await;
                 }
                 // After a recovery, the home may have lost the launch of a program that has run.
@@ -120,7 +124,7 @@ impl Client {
             }
             if !retries.is_empty() {
                 // A purged retry has no launches, which must not pass for a complete answer.
-                refuse_deleted(self.get_job(&job_id).await?)?;
+                refuse_deleted(self.get_numbered_job(&job.name, job.number).await?)?;
             }
             self.refuse_outdated_failure(&job, batch).await
         })
@@ -136,26 +140,36 @@ impl Client {
         Ok(batch)
     }
 
-    async fn poll_call(
-        &self,
-        job_id: String,
-        home: ShardId,
-        mut call: Box<Call>,
-        definition: JobDefinition,
-    ) -> Result<ResultBatch> {
+    async fn poll_call(&self, call: &mut OpenCall) -> Result<ResultBatch> {
         loop {
-            let response = self.send_request(home, ShardRequest::Jobs(JobRequest::Call(call.clone()))).await;
-            match self.explain_closed_job(&job_id, response).await? {
+            match self.send_call(call).await? {
                 Response::Jobs(JobResponse::Results(results, _)) if results.len() == 1 => {
                     return ResultBatch::unpack_from(&mut results.into_iter().map(|result| (result, None)).collect());
                 }
                 Response::Jobs(JobResponse::CallPending { searched_indexes, history }) => {
-                    (call.searched_indexes, call.history) = (Some(searched_indexes), history)
-                }
-                Response::Jobs(JobResponse::JobDefinition(None)) if call.definition.is_none() => {
-                    call.definition = Some(definition.clone())
+                    (call.request.searched_indexes, call.request.history) = (Some(searched_indexes), history)
                 }
                 _ => return Err(ClientError::unexpected_response("the result of a call")),
+            }
+        }
+    }
+
+    /// Sends the request of `call`, and again with the definition if its home lacks the job.
+    async fn send_call(&self, call: &mut OpenCall) -> Result<Response> {
+        let OpenCall { job_id, job, home, request, definition } = call;
+        loop {
+            let response = self.send_request(*home, ShardRequest::Jobs(JobRequest::Call(request.clone()))).await;
+            match self.explain_closed_job(job_id, response).await? {
+                Response::Jobs(JobResponse::UnknownJob { history })
+                    if request.definition.is_none() || request.history != history =>
+                {
+                    if history.is_some() {
+                        Box::pin(self.get_numbered_job(job_id, *job)).await?;
+                    }
+                    (request.definition, request.searched_indexes) = (Some(definition.clone()), None);
+                    request.history = history;
+                }
+                response => return Ok(response),
             }
         }
     }

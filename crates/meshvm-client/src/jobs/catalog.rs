@@ -39,6 +39,12 @@ impl Client {
         self.request_job(ShardRequest::Catalog(CatalogRequest::GetJob { name: job_id.to_owned() })).await
     }
 
+    /// Fails unless `job_id` still names the job `number`. After the loss of that job, another one can take its id.
+    pub(crate) async fn get_numbered_job(&self, job_id: &str, number: JobNumber) -> Result<JobRecord> {
+        let job = self.find_job(job_id).await?.filter(|job| job.number == number);
+        job.ok_or_else(|| RequestError::JobLost(job_id.to_owned()).into())
+    }
+
     pub async fn update_job(&self, job_id: &str, event: JobEvent) -> Result<JobRecord> {
         self.request_job(ShardRequest::Catalog(CatalogRequest::UpdateJob { name: job_id.to_owned(), event })).await
     }
@@ -87,7 +93,7 @@ impl Client {
     /// one, so a reader calls this after its last request.
     pub(crate) async fn refuse_new_deletion(&self, job: &JobRecord) -> Result<()> {
         if job.phase < JobPhase::Deleting {
-            refuse_deleted(self.get_job(&job.name).await?)?;
+            refuse_deleted(self.get_numbered_job(&job.name, job.number).await?)?;
         }
         Ok(())
     }

@@ -36,7 +36,7 @@ enum Space {
     Catalog,
     /// Fingerprint, job name: empty. Only format version 1 wrote these.
     Fingerprint,
-    /// The last job number.
+    /// The last job number, and the `HistoryId` in which it was assigned.
     JobCounter,
     /// Serial: what the home knows about the doomed attempts of an unfinished program.
     Attempt,

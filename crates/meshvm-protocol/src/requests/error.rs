@@ -74,4 +74,9 @@ pub enum RequestError {
          use `meshvm restore --abandon` if that is lost"
     )]
     RestoreIncomplete,
+    #[error(
+        "the cluster has lost job {0:?}, as it does when two disks of the metadata shard are older copies; the outcome is \
+         unknown: its programs may have run in part, in full or not at all, and a repeat runs them again"
+    )]
+    JobLost(String),
 }

@@ -39,7 +39,7 @@ pub enum JobRequest {
         pending_serials: Option<Range<u64>>,
     },
     /// Launches one program unless the shard has it, and returns `Results` with its result. It waits like
-    /// `ReadResults`, and then returns `CallPending`.
+    /// `ReadResults`, and then returns `CallPending`. It returns `Launched` instead if `Call::has_large_input`.
     Call(Box<Call>),
     /// Returns `Inputs` for as many of the first `program_ids` as fill a page. A home keeps the input of each program
     /// that has not completed.
@@ -80,6 +80,11 @@ pub enum JobResponse {
         searched_indexes: Range<u64>,
         history: HistoryId,
     },
+    /// The home needs `Call::definition`. With a `history`, it may have lost the job together with the catalog, so the client
+    /// first confirms that the catalog has the job.
+    UnknownJob {
+        history: HistoryId,
+    },
     /// `None` for an input that is not retained.
     Inputs(Vec<Option<Launch>>),
     JobProgress(JobProgress),
@@ -96,12 +101,21 @@ pub enum JobResponse {
 pub struct Call {
     pub job: JobNumber,
     pub launch: Launch,
-    /// If neither the request nor the shard has it, the response is `JobDefinition(None)`.
+    /// If neither the request nor the shard has it, the response is `UnknownJob`.
     pub definition: Option<JobDefinition>,
     /// From the last `CallPending`.
     pub searched_indexes: Option<Range<u64>>,
-    /// From the same response. In another history, other results may have taken `searched_indexes`.
+    /// From the last `CallPending` or `UnknownJob`. In another history, other results may have taken `searched_indexes`,
+    /// and the job may be lost.
     pub history: HistoryId,
+}
+
+impl Call {
+    /// Such an input is sent once, and not with each poll for the result.
+    pub fn has_large_input(&self) -> bool {
+        const REPEATED_INPUT_BYTES_MAX: usize = 64 << 10;
+        self.launch.packed_input.len() > REPEATED_INPUT_BYTES_MAX
+    }
 }
 
 /// A shard has lost nothing between two responses with equal ids. `None` if no two of its replicas have restarted together.

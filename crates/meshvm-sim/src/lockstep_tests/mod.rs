@@ -11,6 +11,7 @@ mod locks;
 mod long_stops;
 mod lost_disks;
 mod lost_histories;
+mod lost_jobs;
 mod marks;
 mod moves;
 mod overlapping_runs;

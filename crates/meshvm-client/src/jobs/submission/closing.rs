@@ -2,11 +2,11 @@
 
 use std::collections::HashSet;
 
-use meshvm_protocol::{JobPhase, JobRecord, Submission, SubmissionKey, SubmissionRequest};
+use meshvm_protocol::{JobPhase, JobRecord, RequestError, Submission, SubmissionKey, SubmissionRequest};
 
 use super::expect_submission;
 use crate::jobs::job_control::count_launches;
-use crate::{Client, Result};
+use crate::{Client, ClientError, Result};
 
 impl Client {
     /// Closes the submission `key`, whose launches are all acknowledged, and the earlier ones that these have completed.
@@ -14,7 +14,13 @@ impl Client {
     pub(crate) async fn close_submission(&self, opened_job: &JobRecord, key: SubmissionKey) -> Result<()> {
         let close = |key, launched_count| async move {
             let request = SubmissionRequest::Close { key, launched_count };
-            expect_submission(self.request_submission(&opened_job.name, request).await?)
+            match self.request_submission(&opened_job.name, request).await.and_then(expect_submission) {
+                Ok((job, submission)) if job.number == opened_job.number => Ok((job, submission)),
+                Ok(_) | Err(ClientError::Refused(RequestError::JobNotFound(_))) => {
+                    Err(RequestError::JobLost(opened_job.name.clone()).into())
+                }
+                Err(error) => Err(error),
+            }
         };
         if opened_job.submission_count == 1 && close(key, None).await?.1.is_closed {
             return Ok(());

@@ -12,7 +12,9 @@ mod retained_inputs;
 mod trace_requests;
 
 pub(crate) use self::calls::{Calls, WaitingCall};
-pub(crate) use self::catalog::{decide_catalog_request, decide_definition_request, decode_job, read_last_job};
+pub(crate) use self::catalog::{
+    LeaderProcess, decide_catalog_request, decide_definition_request, decode_job, read_last_job,
+};
 pub(crate) use self::launch_queries::{read_definition, read_launches};
 pub(crate) use self::launcher::Launcher;
 pub(crate) use self::launches::LaunchBatch;

@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::io::RequestId;
 use crate::leader::Leader;
 use crate::leader::failure::Failure;
-use crate::leader::jobs::{decide_catalog_request, decide_definition_request};
+use crate::leader::jobs::{LeaderProcess, decide_catalog_request, decide_definition_request};
 use crate::leader::tail::StoredRestore;
 use crate::state::Shard;
 
@@ -19,7 +19,8 @@ impl Leader {
         context: &mut Context,
     ) -> Result<(), Failure> {
         StoredRestore::check_catalog_request(&self.tail.read(shard), &request)?;
-        let (writes, response) = decide_catalog_request(request, shard, &self.tail.read(shard))?;
+        let process = LeaderProcess { boot_id: context.boot_id, history: context.get_history_id() };
+        let (writes, response) = decide_catalog_request(request, process, shard, &self.tail.read(shard))?;
         self.tail.preserve_catalog(&writes, shard, context)?;
         Ok(self.tail.write_and_respond(writes, id, response, shard, context)?)
     }

@@ -130,17 +130,30 @@ impl Leader {
     fn handle_call(
         &mut self,
         request: RequestId,
-        Call { job, launch, definition, searched_indexes, history }: Call,
+        call: Call,
         services: &mut LeaderServices,
         shard: &Shard,
         context: &mut Context,
     ) -> Result<(), Failure> {
-        if definition.is_none() && self.tail.read(shard).get(&keys::encode_job_definition(job))?.is_none() {
-            context.respond(request, Response::Jobs(JobResponse::JobDefinition(None)));
-            return Ok(());
+        let has_large_input = call.has_large_input();
+        let Call { job, launch, definition, searched_indexes, history } = call;
+        if self.tail.read(shard).get(&keys::encode_job_definition(job))?.is_none() {
+            // An abandoned job launches nothing in any case.
+            let current_history = context.get_history_id().filter(|_| !shard.ledger.is_abandoned(job));
+            let may_be_lost = current_history.is_some() && current_history != history;
+            if definition.is_none() || may_be_lost {
+                context.respond(request, Response::Jobs(JobResponse::UnknownJob { history: current_history }));
+                return Ok(());
+            }
         }
         let program_id = launch.program_id.clone();
         let batch = LaunchBatch { job, definition, launches: vec![launch], run_id: None };
+        if has_large_input {
+            return self
+                .launcher
+                .handle_launches(Some(request), batch, services, &mut self.tail, shard, context)
+                .map(drop);
+        }
         let is_new = self.launcher.handle_launches(None, batch, services, &mut self.tail, shard, context)? > 0;
         let searched_indexes = searched_indexes.filter(|_| history == context.get_history_id());
         Ok(self.calls.add_call(WaitingCall { request, job, program_id, is_new, searched_indexes }, shard, context)?)

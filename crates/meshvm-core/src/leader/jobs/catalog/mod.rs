@@ -1,5 +1,6 @@
 //! Client requests to the metadata shard, which names and numbers jobs. It is on no hop's path.
 
+mod job_numbers;
 mod retention;
 mod retries;
 mod submissions;
@@ -16,6 +17,7 @@ use meshvm_protocol::{
 };
 use twox_hash::XxHash3_128;
 
+pub(crate) use self::job_numbers::{LeaderProcess, read_last_job};
 use super::launch_queries::read_definition;
 use crate::codec::{decode, encode};
 use crate::error::FatalError;
@@ -32,10 +34,11 @@ const RECORD_MARKER: u8 = 0;
 /// Returns the writes that `request` makes, and the response to send once they are committed.
 pub(crate) fn decide_catalog_request(
     request: CatalogRequest,
+    process: LeaderProcess,
     shard: &Shard,
     reader: &TableReader<'_>,
 ) -> Result<(Memtable, Response), Failure> {
-    let mut catalog = Catalog::open(shard, reader)?;
+    let mut catalog = Catalog { process, ..Catalog::open(shard, reader)? };
     let response = match request {
         CatalogRequest::CreateJob { name, definition, created_at_ms } => {
             let job = match catalog.find_matching_job(&name, &definition)? {
@@ -86,12 +89,6 @@ pub(crate) fn decide_definition_request(
     Ok((Catalog::open(shard, reader)?.writes, read_definition(job, reader)?))
 }
 
-/// Returns the highest job number that the metadata shard may have assigned.
-pub(crate) fn read_last_job(shard: &Shard, reader: &TableReader<'_>) -> Result<JobNumber, FatalError> {
-    let counter = reader.get_inline(&keys::encode_job_counter())?.map_or(Ok(0), decode)?;
-    Ok(JobNumber(shard.ledger.incarnation.get_first_number().max(counter)).max(shard.ledger.last_job))
-}
-
 /// See `CatalogRequest::GetIntactIncarnation`. The log index names the last recovery that has restarted this shard. A backup
 /// does not say which shards its recoveries have restarted, so every recovery before a restore counts too.
 fn read_intact_incarnation(shard: &Shard, reader: &TableReader<'_>) -> Result<Incarnation, FatalError> {
@@ -119,11 +116,13 @@ struct Catalog<'a> {
     shard: &'a Shard,
     reader: TableReader<'a>,
     writes: Memtable,
+    process: LeaderProcess,
 }
 
 impl<'a> Catalog<'a> {
     fn open(shard: &'a Shard, reader: &'a TableReader<'_>) -> Result<Self, Failure> {
-        let mut catalog = Self { shard, reader: reader.overlay([]), writes: Memtable::default() };
+        let mut catalog =
+            Self { shard, reader: reader.overlay([]), writes: Memtable::default(), process: LeaderProcess::default() };
         catalog.migrate_restore()?;
         Ok(catalog)
     }
@@ -174,8 +173,7 @@ impl<'a> Catalog<'a> {
         if name.is_empty() {
             return Err(create_invalid_failure("the job id is empty".to_owned()));
         }
-        let number = JobNumber(1 + read_last_job(self.shard, &self.reader)?.0);
-        self.writes.put(keys::encode_job_counter(), encode(&number)[..].into());
+        let number = self.assign_job_number()?;
         let definition_hash = self.save_definition(number, definition)?;
         Ok(JobRecord {
             name,

@@ -54,7 +54,9 @@ mod tests {
             for incarnation in [expected, Incarnation(2)] {
                 shard.apply_recovery_step(incarnation, RecoveryStep::DropLocks).unwrap();
                 let request = CatalogRequest::GetIntactIncarnation;
-                let Ok((writes, response)) = decide_catalog_request(request, &shard, &shard.table.read()) else {
+                let Ok((writes, response)) =
+                    decide_catalog_request(request, Default::default(), &shard, &shard.table.read())
+                else {
                     panic!()
                 };
                 assert_eq!(

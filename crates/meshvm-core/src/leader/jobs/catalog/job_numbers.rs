@@ -1,0 +1,61 @@
+//! Assigns job numbers.
+//!
+//! All data of a job on other shards, and its module in the nodes' caches, is keyed by its number. A client can hold the
+//! number of a job that a rollback of this shard has lost. So the first job of each history skips a random count of numbers.
+
+use meshvm_protocol::{HistoryId, Incarnation, JobNumber};
+use twox_hash::XxHash3_64;
+
+use super::Catalog;
+use crate::codec::{decode, decode_next, encode};
+use crate::error::Result;
+use crate::state::Shard;
+use crate::store::{TableReader, keys};
+
+/// A skip takes at most this part of the incarnation's remaining numbers, which is at least 2^27 at first.
+const SKIP_DIVISOR: u64 = 1 << 16;
+
+/// The process that leads the metadata shard.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LeaderProcess {
+    pub boot_id: u64,
+    pub history: HistoryId,
+}
+
+/// Returns the last assigned number and the history in which it was assigned. Earlier format versions stored only the number.
+fn read_counter(reader: &TableReader<'_>) -> Result<(JobNumber, HistoryId)> {
+    let Some(mut stored) = reader.get_inline(&keys::encode_job_counter())? else { return Ok(Default::default()) };
+    Ok((decode_next(&mut stored)?, if stored.is_empty() { None } else { decode(stored)? }))
+}
+
+/// Returns the highest job number that the metadata shard may have assigned.
+pub(crate) fn read_last_job(shard: &Shard, reader: &TableReader<'_>) -> Result<JobNumber> {
+    Ok(JobNumber(shard.ledger.incarnation.get_first_number()).max(read_counter(reader)?.0).max(shard.ledger.last_job))
+}
+
+/// `boot_id` is random, and its process never loses the job that it has numbered after `last_job`.
+fn compute_skipped_count(last_job: JobNumber, boot_id: u64) -> u64 {
+    let next_incarnation = Incarnation(Incarnation::from_number(last_job.0).0.saturating_add(1));
+    let count_max = next_incarnation.get_first_number().saturating_sub(last_job.0) / SKIP_DIVISOR;
+    XxHash3_64::oneshot_with_seed(boot_id, &last_job.0.to_le_bytes()) % (count_max + 1)
+}
+
+impl Catalog<'_> {
+    pub(super) fn assign_job_number(&mut self) -> Result<JobNumber> {
+        let last_job = read_last_job(self.shard, &self.reader)?;
+        let is_new_history = read_counter(&self.reader)?.1 != self.process.history;
+        let skipped_count = if is_new_history { compute_skipped_count(last_job, self.process.boot_id) } else { 0 };
+        let number = JobNumber(last_job.0 + skipped_count + 1);
+        self.writes.put(keys::encode_job_counter(), encode(&(number, self.process.history))[..].into());
+        Ok(number)
+    }
+}
+
+#[test]
+fn skips_never_reach_the_next_incarnation() {
+    let mut last_job = JobNumber(Incarnation(1).get_first_number());
+    for boot_id in 0..500_000 {
+        last_job.0 += compute_skipped_count(last_job, boot_id) + 1;
+    }
+    assert_eq!(Incarnation::from_number(last_job.0), Incarnation(1));
+}
