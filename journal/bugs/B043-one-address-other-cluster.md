@@ -1,4 +1,4 @@
-# B43: a client with one address uses whichever cluster has that port (open)
+# B43: a client with one address uses whichever cluster has that port
 
 - **Found by:** the project (K10).
 - **Symptom:** A node is down, and a node of another cluster listens on its port. Neither has credentials. `run` writes to the other cluster.
@@ -23,4 +23,5 @@ A second reader confirmed the decision. A new client remembers nothing, so no ta
 [id of a founding](B206-directory-returns-after-restore.md) does not help either: it would also refuse a restore onto the same members. And without
 credentials, nodes listen only on loopback, where a new cluster on a used port is ordinary.
 
-**Expected failure:** `new_client_with_one_address_refuses_a_cluster_that_has_taken_it_over`.
+**Contract:** `docs/cli.md` states it with its reason. `new_client_with_one_address_and_no_credentials_uses_the_cluster_that_listens_there`
+tests it.

@@ -1,4 +1,4 @@
-# B137: a job that is repeated after the restore of a 0.1.0 backup writes again (open)
+# B137: a job that is repeated after the restore of a 0.1.0 backup writes again
 
 **Found by** the project itself.
 
@@ -20,3 +20,7 @@ were identical byte for byte, the duplicate showed, and the backup after an upgr
 records a limit: it could pass only by suppressing a legitimate first run. The reader also named a mitigation, a required flag
 like `--forget-jobs`. It is not built: a repeat would still write twice, and scripts written for 0.2.0 would fail. The reading
 found [B211](B211-repeated-restore-omits-warning.md).
+
+**Resolution.** `restore` now refuses such a backup without `--forget-jobs`, also in a repeat, so no job is forgotten unless the
+user has accepted that. Scripts that restore a backup of 0.1.0 need the option. `backup_of_format_version_1_needs_forget_jobs`
+replaces the expected failure.

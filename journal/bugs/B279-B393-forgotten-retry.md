@@ -19,3 +19,5 @@ known writes and then fails, because nothing shows whose the others are.
 
 The undo has no option to go on. It could revert only a part, and the lines of `job changes` already have the old values for an
 import.
+
+The links of [B432](B432-failures-of-forgotten-retry.md) have since ended this cost for jobs of format version 4.

@@ -41,6 +41,7 @@ mod task_stream;
 
 pub use admin::backup::{BackupBlock, BackupCounts, StoredBackup, VerifiedBackup};
 pub use admin::recovery::RecoveryClient;
+pub use admin::restore::plan::RestoreOptions;
 pub use admin::tokens::{TokenChange, TokenList, TokenListing};
 pub use arguments::{
     CallArguments, ExportArguments, ResultsArguments, RetryArguments, RunArguments, RunCommandArguments, ScanArguments,

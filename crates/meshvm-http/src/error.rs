@@ -58,7 +58,8 @@ impl From<ClientError> for ApiError {
                 RequestError::CatalogReplaced
                 | RequestError::RestoreIncomplete
                 | RequestError::CutClosed(_)
-                | RequestError::ImportClosed(_),
+                | RequestError::ImportClosed(_)
+                | RequestError::ImportLost(_),
             ) => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message),
             ClientError::Refused(RequestError::Forbidden(_)) => Self::new(StatusCode::FORBIDDEN, "forbidden", message),
             ClientError::Refused(RequestError::JobNotFound(_) | RequestError::TokenNotFound(_))

@@ -5,7 +5,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{HistoryBlock, HistoryPosition, Incarnation, JobDefinition, JobNumber, JobPhase, ProgramIdBlock, Status};
+use crate::{
+    HistoryBlock, HistoryPosition, Incarnation, JobDefinition, JobNumber, JobPhase, ProgramIdBlock, RetryOrigin, Status,
+};
 
 /// Random for each backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +37,8 @@ pub enum JobEntry {
     History(HistoryBlock),
     /// The numbers of jobs whose history may not match the records. Every data shard stores it.
     IncompleteHistory(Range<u64>),
+    /// Of a retry that is older than a recovery, which the catalog may therefore lack. Every data shard stores it.
+    RetryOrigin(RetryOrigin),
 }
 
 /// A key of the metadata shard, and its value.
@@ -127,8 +131,11 @@ pub enum RestoreRequest {
     LoadCatalog(Vec<CatalogEntry>),
     /// Metadata shard. Stores the definition unless the catalog has it, and returns `Done`.
     LoadDefinition(JobNumber, JobDefinition),
-    /// Stores the programs that the shard does not have yet, and returns `Done`. They never run.
+    /// Stores the programs that the shard does not have yet, and returns `Done`. They never run. In
+    /// `RestoreScope::Records`, it stores only those of abandoned jobs.
     LoadPrograms(Vec<(LaunchedProgram, Option<RestoredResult>)>),
+    /// Like `LoadPrograms`, for launches of abandoned jobs that the shard has without a result. Stores each result once.
+    LoadResults(Vec<(LaunchedProgram, Option<RestoredResult>)>),
     /// Like `RecordRequest::OpenImport`. The end of `RestorePhase::Loading` closes the import.
     OpenImport { nonce: u64 },
     /// Stores `JobEntry::ProgramIds`, `JobEntry::History` and `JobEntry::IncompleteHistory` entries, and returns `Done`.

@@ -81,6 +81,9 @@ pub struct JobRecord {
     /// Those of the latest complete undo. Earlier format versions did not record them.
     #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
     pub undo_counts: Option<UndoCounts>,
+    /// The jobs whose programs this one retries. Each data shard gets a [`RetryOrigin`] for them before any launch.
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub retried_numbers: Vec<JobNumber>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +121,16 @@ pub struct RetryLink {
     pub name: String,
     /// The earlier results that the retry replaces.
     pub replaced_counts: BTreeMap<Status, u64>,
+}
+
+/// What every data shard commits before a retry launches a program. So a shard that has a write of the retry can name its
+/// job, also after the catalog has lost the retry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RetryOrigin {
+    pub retry: JobNumber,
+    pub retry_of: JobNumber,
+    /// Whether the retry is an independent job, whose results replace none.
+    pub is_separate: bool,
 }
 
 /// The programs of a job, summed over its homes.
@@ -329,6 +342,11 @@ impl JobRecord {
         self.number.0 < self.incarnation.get_first_number()
     }
 
+    pub fn list_retry_origins(&self) -> Vec<RetryOrigin> {
+        let (retry, is_separate) = (self.number, self.retried_job.is_none());
+        self.retried_numbers.iter().map(|&retry_of| RetryOrigin { retry, retry_of, is_separate }).collect()
+    }
+
     pub fn is_closed_by_undo(&self) -> bool {
         self.history >= HistoryState::Undoing
     }
@@ -460,6 +478,9 @@ pub struct SubmissionOpening {
     /// States that no home has a launch of the job. If the catalog has no definition either, as in format version 1, the
     /// job takes `definition`.
     pub is_job_empty: bool,
+    /// States that the homes have all ids of the submission. Otherwise an abandoned job refuses a new one, which could
+    /// never be closed.
+    pub are_ids_launched: bool,
     pub program: ProgramIdentity,
     pub created_at_ms: u64,
     pub key: SubmissionKey,

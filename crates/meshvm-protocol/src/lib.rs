@@ -33,7 +33,8 @@ pub use backup::{
 pub use catalog::{
     HistoryState, ID_BLOCK_BYTES_MAX, IdBlock, IdList, IdUpload, JobClaim, JobCounts, JobEvent, JobPhase, JobRecord,
     JobSource, JobVersion, LAUNCH_PAGE_LENGTH, LaunchSelection, ProgramIdentity, RETRY_COUNT_MAX, RetentionSetting,
-    RetryClaim, RetryLink, RunPhase, Submission, SubmissionKey, SubmissionOpening, SubmissionRequest, UndoCounts,
+    RetryClaim, RetryLink, RetryOrigin, RunPhase, Submission, SubmissionKey, SubmissionOpening, SubmissionRequest,
+    UndoCounts,
 };
 pub use catalog_fence::{CatalogId, FencedRequest};
 pub use cluster_map::{ClusterMap, ClusterMapError, Member, NodeState, REPLICA_COUNT, extract_host};
@@ -74,5 +75,6 @@ pub use requests::{
 pub use status::{HOT_PARTITION_COUNT_MAX, HotPartition, Initialization, NodeStatus, ReplicaRole, ReplicaStatus};
 pub use tokens::{CLUSTER_TOKEN_NAME, NamedToken, TokenHash, TokenRequest, TokenTable};
 pub use trace::{
-    StopExit, StopWait, TraceEntry, TraceRequest, TraceResponse, TransferLocation, append_trace_entry, read_trace,
+    StopExit, StopWait, TraceEntry, TraceRequest, TraceResponse, TransferLocation, append_trace_entry,
+    has_unknown_shards, mark_unknown_shards, read_trace,
 };

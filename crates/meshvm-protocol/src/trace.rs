@@ -56,6 +56,26 @@ pub enum StopExit<'a> {
     /// A shard has passed the program on instead of running the next entry's stop on its cache. This entry has the
     /// `source_epoch` of that stop, and `read_trace` never yields it.
     Forward,
+    /// As the first entry: the partitions of the stops do not show their shards. `read_trace` never yields it.
+    UnknownShards,
+}
+
+/// Returns the finished `trace` for a cluster that may have another shard count than the one which made it.
+pub fn mark_unknown_shards(trace: Bytes) -> Bytes {
+    let Some((start_time, entries)) = trace.split_at_checked(START_TIME_BYTES).filter(|_| !has_unknown_shards(&trace))
+    else {
+        return trace;
+    };
+    let (stop_index, node, epoch, source_epoch, gas_used, write_count, running_us, caching_shard) = Default::default();
+    let exit = StopExit::UnknownShards;
+    let entry =
+        TraceEntry { stop_index, node, epoch, source_epoch, gas_used, write_count, exit, running_us, caching_shard };
+    [start_time, &postcard::to_stdvec(&(0_i64, entry)).expect("an entry is serializable"), entries].concat().into()
+}
+
+pub fn has_unknown_shards(trace: &[u8]) -> bool {
+    let first_entry = postcard::from_bytes::<(i64, TraceEntry<'_>)>(trace.get(START_TIME_BYTES..).unwrap_or_default());
+    first_entry.is_ok_and(|(_, entry)| entry.exit == StopExit::UnknownShards)
 }
 
 /// Appends `entry`, made at `unix_microseconds`, to the trace that is `buffer[start..]`, which may be empty.
@@ -119,6 +139,7 @@ fn iterate_entries(trace: &[u8]) -> impl Iterator<Item = (u64, TraceEntry<'_>, u
                 StopExit::RunningTime(time) => running_us = Some(time),
                 StopExit::CachingShard(shard) => caching_shard = Some(shard),
                 StopExit::Forward => source_epoch = Some(entry.source_epoch),
+                StopExit::UnknownShards => {}
                 StopExit::Hop(_) | StopExit::Finish | StopExit::Store => break (offset, entry),
             }
         };

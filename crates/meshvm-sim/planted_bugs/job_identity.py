@@ -2,6 +2,15 @@
 
 from . import Bug, Edit
 
+ORIGIN_TEST = "origin_of_a_retry_is_listed_from_its_first_write_until_the_purge_of_its_job"
+RELOAD_TEST = "restore_of_records_adds_a_result_once_and_only_to_an_abandoned_job"
+
+
+def plant_in_client(path: str, old: str, new: str, test_name: str) -> Bug:
+    edit = Edit(path, old, new, crate="meshvm-client")
+    return Bug((edit,), test_name=test_name, test_targets=("--package", "meshvm", "--test", "export"))
+
+
 BUGS = {
     "job-number-is-reused-after-a-rollback": Bug(
         (Edit("leader/jobs/catalog/job_numbers.rs", "if is_new_history {", "if is_new_history && false {"),),
@@ -10,5 +19,44 @@ BUGS = {
     "call-launches-a-lost-job": Bug(
         (Edit("leader/requests/jobs.rs", "|| may_be_lost {", "|| (may_be_lost && false) {"),),
         test_name="call_launches_again_after_a_rollback_only_once_its_client_has_confirmed_the_job",
+    ),
+    "purged-retry-loses-its-origin": Bug(
+        (Edit("leader/jobs/retry_origins.rs", "|| jobs_without_history", "|| false && jobs_without_history"),),
+        test_name=ORIGIN_TEST,
+    ),
+    "retry-launches-without-its-origin": plant_in_client(
+        "jobs/run/mod.rs",
+        "record_retry_origins(job.list_retry_origins())",
+        "record_retry_origins(Vec::new())",
+        "failures_that_a_forgotten_retry_has_replaced_are_unknown",
+    ),
+    "backup-omits-retry-origins": Bug(
+        (Edit("leader/export/job_pages.rs", "if page.shard.ledger.is_abandoned(origin.retry) {", "if false {"),),
+        test_name="failures_that_a_forgotten_retry_has_replaced_are_unknown",
+        test_targets=("--package", "meshvm", "--test", "export"),
+    ),
+    "restore-omits-lost-results": plant_in_client(
+        "admin/restore/lost_results.rs",
+        "if job_ids.is_empty() {",
+        "if true {",
+        "restore_into_the_original_cluster_loads_the_results_that_a_recovery_has_lost",
+    ),
+    "restore-loads-a-result-twice": Bug(
+        (
+            Edit(
+                "leader/export/restore.rs",
+                "if tail.read(shard).overlay([&writes]).get(&key)?",
+                "if are_new && tail.read(shard).overlay([&writes]).get(&key)?",
+            ),
+        ),
+        test_name=RELOAD_TEST,
+    ),
+    "restore-adds-programs-to-a-live-job": Bug(
+        (Edit("leader/export/restore.rs", "shard.ledger.is_abandoned(program.job) &&", "(shard.id.0 > 0) &&"),),
+        test_name=RELOAD_TEST,
+    ),
+    "import-outlives-a-recovery": Bug(
+        (Edit("leader/requests/records.rs", "refuse_recovered_import(import_id, shard)?;", "let _ = import_id;"),),
+        test_name="only_a_shard_that_a_recovery_has_restarted_refuses_to_close_an_earlier_import",
     ),
 }

@@ -8,6 +8,8 @@ mod backup;
 mod credits;
 #[path = "export/history.rs"]
 mod history;
+#[path = "export/lost_results.rs"]
+mod lost_results;
 #[path = "export/partial_catalogs.rs"]
 mod partial_catalogs;
 #[path = "export/restore.rs"]

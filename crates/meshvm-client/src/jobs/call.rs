@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout};
 use crate::connection::call_targets::{CONFIRMATION_INTERVAL, Target};
 use crate::jobs::catalog::{refuse_deleted, refuse_retry, refuse_undone};
 use crate::jobs::inputs::encode_launch;
+use crate::jobs::lost_retries::is_failure;
 use crate::{Client, ClientError, DefinitionArguments, Inputs, Result, ResultBatch, RunOptions};
 
 /// Calls go on without the metadata shard. Their homes launch nothing for an outdated job number.
@@ -109,7 +110,7 @@ impl Client {
                         Call { job: retry.number, launch, definition: None, searched_indexes: None, history: None };
                     let batch =
                         self.poll_call(&mut OpenCall { home, request: request.into(), definition, ..call }).await?;
-                    return self.refuse_outdated_failure(retry, batch).await;
+                    return self.replace_outdated_failure(&job, retry.number, batch).await;
                 }
                 // After a recovery, the home may have lost the launch of a program that has run.
                 let progress = self
@@ -126,18 +127,22 @@ impl Client {
                 // A purged retry has no launches, which must not pass for a complete answer.
                 refuse_deleted(self.get_numbered_job(&job.name, job.number).await?)?;
             }
-            self.refuse_outdated_failure(&job, batch).await
+            self.replace_outdated_failure(&job, job.number, batch).await
         })
         .await
     }
 
-    /// `batch` has the result of one program of `job`.
-    async fn refuse_outdated_failure(&self, job: &JobRecord, batch: ResultBatch) -> Result<ResultBatch> {
-        let is_failure = !matches!(batch.programs[0].outcome.status, Status::Completed | Status::Unknown);
-        if is_failure && self.may_have_outdated_failures(job).await? {
-            return Err(RequestError::JobAbandoned.into());
+    /// `batch` has the result of one program of `source`, which is `job` or one of its retries.
+    async fn replace_outdated_failure(
+        &self,
+        job: &JobRecord,
+        source: JobNumber,
+        batch: ResultBatch,
+    ) -> Result<ResultBatch> {
+        if !is_failure(&batch.programs[0].outcome.status) {
+            return Ok(batch);
         }
-        Ok(batch)
+        self.find_lost_retries(job).await?.replace_failures(source, batch)
     }
 
     async fn poll_call(&self, call: &mut OpenCall) -> Result<ResultBatch> {

@@ -59,7 +59,7 @@ impl Client {
         if let Some(retry_id) = &job.separate_retry {
             tracing::warn!("`run --retry-failed` has continued this job as job {retry_id}, which has its own changes");
         }
-        let may_lack_retry = job.retried_job.is_none() && self.may_have_forgotten_retry(&job).await?;
+        let may_lack_retry = self.find_lost_retries(&job).await?.has_replaced_results();
         let is_finished = self.count_unfinished_programs(&jobs).await? == 0;
         let homes: Vec<_> = self.map().data_shards().collect();
         let reads = stream::iter(homes).map(|home| self.read_program_ids(home, &jobs));

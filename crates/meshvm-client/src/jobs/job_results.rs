@@ -4,12 +4,13 @@ use std::collections::{HashSet, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use meshvm_protocol::{BATCH_BYTES, JobNumber, JobPhase, JobProgress, JobRecord, ShardId, Status};
+use meshvm_protocol::{BATCH_BYTES, JobNumber, JobPhase, JobProgress, JobRecord, ShardId};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::sleep;
 
 use crate::jobs::catalog::{JOB_POLL_INTERVAL, SILENT_POLL_COUNT, refuse_deleted};
 use crate::jobs::job_control::JobSnapshot;
+use crate::jobs::lost_retries::{LostRetries, is_failure};
 use crate::jobs::result_cursor::ResultCursor;
 use crate::jobs::rollback_check::RollbackChecks;
 use crate::{Client, FinishedProgram, Result, ResultBatch, ResultCounts, TaskStream};
@@ -31,12 +32,6 @@ pub struct JobResults {
     /// Describes the batches returned so far.
     pub counts: ResultCounts,
     batches: TaskStream<ResultBatch>,
-    /// Logged at the first unsuccessful result.
-    failure_warning: Option<String>,
-}
-
-fn is_failure(status: &Status) -> bool {
-    !matches!(status, Status::Completed | Status::Unknown)
 }
 
 impl JobResults {
@@ -44,10 +39,6 @@ impl JobResults {
     pub async fn next_batch(&mut self) -> Result<Option<ResultBatch>> {
         let Some(batch) = self.batches.next().await? else { return Ok(None) };
         self.counts.add_batch(&batch);
-        let has_failure = || batch.programs.iter().any(|program| is_failure(&program.outcome.status));
-        if let Some(warning) = self.failure_warning.take_if(|_| has_failure()) {
-            tracing::warn!("{warning}");
-        }
         Ok(Some(batch))
     }
 }
@@ -115,28 +106,19 @@ impl Client {
         if job.accepts_calls && snapshot.is_abandoned() {
             tracing::warn!("a recovery may have lost calls of job {job_id}, so it counts as interrupted");
         }
-        let latest = retries.first().map_or(&job, |(retry, _)| retry);
-        let has_failure = (retries.iter().map(|(_, snapshot)| snapshot).chain([&snapshot]))
-            .flat_map(|snapshot| &snapshot.shards)
-            .any(|(_, shard)| shard.finished_counts.keys().any(is_failure));
-        let failure_warning = (has_failure && self.may_have_outdated_failures(latest).await?).then(|| {
-            format!(
-                "a recovery has lost a job that may have been a retry of job {job_id}, so programs with an unsuccessful \
-                 result may have run again"
-            )
-        });
+        let lost_retries = self.find_lost_retries(&job).await?;
         interruption = self.find_interruption(&job, &snapshot).await?.or(interruption);
         let retry_records = Vec::from_iter(retries.iter().rev().map(|(retry, _)| retry.clone()));
         unknown_count = self.count_abandoned_ids(&job, &retry_records, unknown_count + snapshot.unknown_count).await?;
         let program_count =
             (count_final_results(&snapshot.shards) + snapshot.unknown_count).saturating_sub(unknown_count);
-        let batches = if retries.is_empty() {
+        let batches = if retries.is_empty() && !lost_retries.has_replaced_results() {
             self.stream_results(job.number, snapshot.shards)
         } else {
-            self.stream_latest_results(retries.into_iter().chain([(job, snapshot)]).collect())
+            self.stream_latest_results(retries.into_iter().chain([(job, snapshot)]).collect(), lost_retries)
         };
         let counts = ResultCounts::default();
-        Ok(JobResults { interruption, program_count, unknown_count, counts, batches, failure_warning })
+        Ok(JobResults { interruption, program_count, unknown_count, counts, batches })
     }
 
     /// `job` may be a retry. The caller has established that no client is launching it.
@@ -175,7 +157,7 @@ impl Client {
     /// Reads the latest result of each id among those that the homes have stored now.
     pub(crate) async fn stream_stored_results(&self, job_id: &str) -> Result<TaskStream<ResultBatch>> {
         let job = refuse_deleted(self.get_job(job_id).await?)?;
-        let mut snapshots = Vec::new();
+        let (lost_retries, mut snapshots) = (self.find_lost_retries(&job).await?, Vec::new());
         for job in self.get_retries(&job).await?.into_iter().rev().chain([job]) {
             let mut snapshot = self.read_job_snapshot(&job).await?;
             for (_, progress) in &mut snapshot.shards {
@@ -183,11 +165,15 @@ impl Client {
             }
             snapshots.push((job, snapshot));
         }
-        Ok(self.stream_latest_results(snapshots))
+        Ok(self.stream_latest_results(snapshots, lost_retries))
     }
 
     /// Takes the retries of a job, newest first, and then the job.
-    pub(crate) fn stream_latest_results(&self, jobs: Vec<(JobRecord, JobSnapshot)>) -> TaskStream<ResultBatch> {
+    pub(crate) fn stream_latest_results(
+        &self,
+        jobs: Vec<(JobRecord, JobSnapshot)>,
+        lost_retries: LostRetries,
+    ) -> TaskStream<ResultBatch> {
         let (client, (sender, mut latest_batches)) = (self.clone(), self.create_page_stream());
         latest_batches.spawn(async move {
             let (mut replaced_ids, mut may_replace_any_id) = (HashSet::new(), false);
@@ -203,6 +189,7 @@ impl Client {
                         is_latest && !(may_replace_any_id && is_failure(&outcome.status))
                     });
                     if !batch.programs.is_empty() {
+                        let batch = lost_retries.replace_failures(job.number, batch)?;
                         slot.send(ResultBatch { job_id: Some(job.name.clone()), ..batch });
                     }
                 }

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | What a job runs | `program_file`, `definition`, `inputs`, `job_inputs`, `partitions` |
 //! | Running it | `run_options`, `run`, `call`, `dry_run`, `latency` |
-//! | Repeated and concurrent runs | `submission`, `code_hash`, `retry`, `retry_counts` |
+//! | Repeated and concurrent runs | `submission`, `code_hash`, `retry`, `retry_counts`, `lost_retries` |
 //! | Results | `results`, `result_cursor`, `rollback_check`, `job_results`, `result_groups` |
 //! | Existing jobs | `catalog`, `job_list`, `job_control`, `duration`, `retention`, `trace`, `profile`, `changes`, `undo` |
 
@@ -21,6 +21,7 @@ pub(crate) mod job_inputs;
 pub(crate) mod job_list;
 pub(crate) mod job_results;
 pub(crate) mod latency;
+pub(crate) mod lost_retries;
 pub(crate) mod partitions;
 pub(crate) mod profile;
 pub(crate) mod program_file;

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use futures_util::TryStreamExt;
 use meshvm_protocol::{
-    CatalogRequest, CatalogResponse, JobCounts, JobDefinition, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX,
-    RequestError, Response, RetryClaim, RetryLink, RunPhase, ShardId, ShardRequest, Status,
+    JobCounts, JobDefinition, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX, RequestError, RetryClaim, RetryLink,
+    RunPhase, Status,
 };
 
 use crate::jobs::catalog::{generate_job_id, refuse_deleted, refuse_retry};
@@ -167,14 +167,14 @@ impl Client {
     /// Without `waits`, the programs that are running are left out, unless they are cancelled and so about to end.
     async fn find_failures(&self, job: &JobRecord, retries: &[JobRecord], waits: bool) -> Result<Failures> {
         let mut failures = self.read_failures(job, retries, waits).await?;
-        failures.may_have_lost_retry = self.may_lack_catalog_entries(job).await?;
+        failures.may_have_lost_retry = self.find_lost_retries(job).await?.may_hide_writes;
         if failures.may_have_lost_retry {
             failures.written_ids.extend(failures.statuses.keys().cloned());
         }
         let (mut names, mut visited_names) = (self.list_predecessors(job).await?, HashSet::new());
         while let Some(name) = names.pop() {
             let predecessor = self.get_job(&name).await?;
-            if predecessor.phase >= JobPhase::Deleting || self.may_lack_catalog_entries(&predecessor).await? {
+            if predecessor.phase >= JobPhase::Deleting || self.find_lost_retries(&predecessor).await?.may_hide_writes {
                 // Only its results, or a lost retry, showed which programs had written.
                 failures.written_ids.extend(failures.statuses.keys().cloned());
             } else if visited_names.insert(name) {
@@ -190,41 +190,10 @@ impl Client {
         Ok(failures)
     }
 
-    /// Whether a recovery may have lost entries of the catalog since `job` began. Only the catalog links a job to its
-    /// retries, so nothing then proves that a failed program has not run again.
-    async fn may_lack_catalog_entries(&self, job: &JobRecord) -> Result<bool> {
-        match self.send_request(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetIntactIncarnation)).await? {
-            Response::Catalog(CatalogResponse::Incarnation(incarnation)) => {
-                Ok(job.number.0 < incarnation.get_first_number())
-            }
-            _ => Err(ClientError::unexpected_response("an incarnation")),
-        }
-    }
-
     /// For a `retry` without recorded ids. Unless the catalog has lost them, it has launched nothing.
     pub(crate) async fn may_have_lost_ids(&self, retry: &JobRecord) -> Result<bool> {
         let shards = self.get_progress_by_shard(retry.number).await?;
         Ok(crate::jobs::job_control::count_launches(&shards) > 0 || self.may_lack_catalog_entries(retry).await?)
-    }
-
-    /// Whether the data shards have writes of a later job that the catalog has lost. Any such job may be a retry of `job`,
-    /// because the same recovery may have lost the failed programs.
-    pub(crate) async fn may_have_forgotten_retry(&self, job: &JobRecord) -> Result<bool> {
-        if !self.may_lack_catalog_entries(job).await? {
-            return Ok(false);
-        }
-        let mut forgotten_jobs = self.list_other_writing_jobs(job.number).await?.split_off(&job.number);
-        // A recovery can make a shard forget the purge of a deleted job.
-        let mut records = self.stream_all_job_records();
-        while let Some(record) = records.try_next().await? {
-            forgotten_jobs.remove(&record.number);
-        }
-        Ok(!forgotten_jobs.is_empty())
-    }
-
-    /// Whether a retry that the catalog has lost may have replaced the unsuccessful results of `job`, which may be a retry.
-    pub(crate) async fn may_have_outdated_failures(&self, job: &JobRecord) -> Result<bool> {
-        Ok(job.is_abandoned() && self.may_have_forgotten_retry(job).await?)
     }
 
     /// Returns the names of the jobs that `job` retries separately, except some whose retried programs had not written.

@@ -3,6 +3,7 @@
 use meshvm_protocol::{JobCounts, JobRecord, Status};
 
 use crate::jobs::job_results::count_final_results;
+use crate::jobs::lost_retries::{LostRetries, is_failure};
 use crate::{Client, Result, ResultCounts};
 
 /// A job and its first `retry_count` retries, which include all that a recovery has abandoned.
@@ -37,6 +38,11 @@ impl Client {
                 counts.unknown_count = missing_count + restored_count;
                 counts.status_counts = latest.status_counts;
             }
+        }
+        if counts.status_counts.keys().any(is_failure) {
+            self.find_lost_retries(job)
+                .await?
+                .replace_failure_counts(retries.last().unwrap_or(job).number, &mut counts);
         }
         if may_lack_results && !retries.is_empty() {
             self.refuse_new_deletion(job).await?;
@@ -77,7 +83,8 @@ impl Client {
         let (retry_count, snapshot) = (snapshots.len(), self.read_job_snapshot(job).await?);
         let id_count = count_final_results(&snapshot.shards) + snapshot.unknown_count;
         snapshots.push((job.clone(), snapshot));
-        let (mut batches, mut latest) = (self.stream_latest_results(snapshots), ResultCounts::default());
+        let (mut batches, mut latest) =
+            (self.stream_latest_results(snapshots, LostRetries::default()), ResultCounts::default());
         while let Some(batch) = batches.next().await? {
             latest.add_batch(&batch);
         }

@@ -6,12 +6,14 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use meshvm_protocol::{
     ClusterMap, Epoch, JobRecord, JobRequest, JobResponse, NodeId, ProgramError, ProgramResult, Response, ShardId,
-    ShardRequest, Status, StopExit, StopWait, TraceRequest, TraceResponse, TransferLocation, read_trace,
+    ShardRequest, Status, StopExit, StopWait, TraceRequest, TraceResponse, TransferLocation, has_unknown_shards,
+    read_trace,
 };
 use serde::Serialize;
 
 use crate::connection::Stopwatch;
 use crate::jobs::catalog::refuse_deleted;
+use crate::jobs::lost_retries::is_failure;
 use crate::{Client, ClientError, Result};
 
 /// A trace is needed most when a shard is down, so it does not wait for one as long as other requests do.
@@ -57,7 +59,8 @@ pub struct TracedStop {
     pub index: u32,
     /// `None` for stop 0, which runs at the home shard.
     pub partition: Option<String>,
-    pub shard: ShardId,
+    /// `None` if the stop ran in a cluster whose shard count was, or may have been, another one.
+    pub shard: Option<ShardId>,
     pub epoch: Epoch,
     /// The node that executed the stop: the shard's leader, or a node that fetched the partition.
     pub node: NodeId,
@@ -103,6 +106,7 @@ impl ProgramTrace {
     /// Sets `stops`, `gaps` and `finished_at_us`.
     pub(crate) fn add_stops(&mut self, trace: &[u8], map: &ClusterMap) {
         let entries: Vec<_> = read_trace(trace).collect();
+        let has_known_shards = !has_unknown_shards(trace);
         for (position, &(time_us, entry)) in entries.iter().enumerate() {
             let get_neighbor = |offset: i32| {
                 let (_, neighbor) = entries.get(position.checked_add_signed(offset as isize)?)?;
@@ -142,8 +146,7 @@ impl ProgramTrace {
                 partition: partition.map(str::to_owned),
                 shard: entry
                     .caching_shard
-                    .or_else(|| Some(map.locate_partition(partition?)))
-                    .unwrap_or(self.home_shard),
+                    .or(has_known_shards.then(|| partition.map_or(self.home_shard, |name| map.locate_partition(name)))),
                 epoch: entry.epoch,
                 node: entry.node,
                 gas_used,
@@ -167,9 +170,16 @@ impl Client {
                 break;
             }
         }
-        let trace = self.trace_launch(latest, program_id).await;
+        let (source, trace) = (latest.number, self.trace_launch(latest, program_id).await);
         self.refuse_new_deletion(&job).await?;
-        trace
+        let mut trace = trace?;
+        if let Some(status) = trace.status.filter(is_failure)
+            && let Some(outcome) =
+                self.find_lost_retries(&job).await?.find_replacement(source, status, trace.error.as_ref())
+        {
+            (trace.status, trace.error) = (Some(outcome.status), outcome.error);
+        }
+        Ok(trace)
     }
 
     pub(crate) async fn trace_launch(&self, job: JobRecord, program_id: &str) -> Result<ProgramTrace> {

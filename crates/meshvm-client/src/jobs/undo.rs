@@ -53,7 +53,7 @@ impl Client {
         let mut jobs = self.list_recorded_jobs(&job).await?;
         self.refuse_unfinished(&job, &jobs).await?;
         self.refuse_remaining_retry(&job).await?;
-        if !job.is_closed_by_undo() && self.may_have_forgotten_retry(&job).await? {
+        if !job.is_closed_by_undo() && self.find_lost_retries(&job).await?.has_any_retry() {
             return Err(ClientError::InvalidArgument(format!(
                 "job {job_id:?} cannot be undone, because a recovery has lost a job that has written and may have been a \
                  retry of it"

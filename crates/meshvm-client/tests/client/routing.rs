@@ -163,18 +163,17 @@ async fn cluster_that_takes_over_the_addresses_gets_no_launch() {
     assert_eq!(cluster.lock_state().received_launch_count, 0);
 }
 
+/// Nothing distinguishes this from a cluster that has replaced the intended one, as for a restore.
 #[tokio::test]
-#[should_panic(expected = "the address now leads to another cluster")]
-async fn new_client_with_one_address_refuses_a_cluster_that_has_taken_it_over() {
+async fn new_client_with_one_address_and_no_credentials_uses_the_cluster_that_listens_there() {
     let cluster = MockCluster::start().await;
     let addresses = &cluster.get_addresses()[..1];
     let mut other_map = Client::connect(addresses, Default::default()).await.unwrap().map().clone();
     other_map.cluster_id = ClusterId(0);
     cluster.lock_state().replacement_cluster_id = Some(other_map.cluster_id);
     cluster.lock_state().later_map = Some(other_map);
-    if let Ok(client) = Client::connect(addresses, Default::default()).await {
-        assert_eq!(client.map().cluster_id, cluster.map.cluster_id, "the address now leads to another cluster");
-    }
+    let client = Client::connect(addresses, Default::default()).await.unwrap();
+    assert_eq!(client.map().cluster_id, ClusterId(0));
 }
 
 #[tokio::test]

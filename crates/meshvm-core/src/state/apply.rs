@@ -108,9 +108,14 @@ impl Shard {
                 self.ledger.write_batch_count += u64::from(!writes.0.is_empty());
                 self.table.apply_writes(writes)?;
             }
-            Command::RestorePrograms { programs, writes } => self.restore_programs(programs, writes, &[], block)?,
+            Command::RestorePrograms { programs, writes } => {
+                self.restore_programs(programs, true, writes, &[], block)?
+            }
             Command::RestoreRetriedPrograms { programs, writes, retry_counts } => {
-                self.restore_programs(programs, writes, &retry_counts, block)?
+                self.restore_programs(programs, true, writes, &retry_counts, block)?
+            }
+            Command::RestoreResults { programs, writes, retry_counts } => {
+                self.restore_programs(programs, false, writes, &retry_counts, block)?
             }
             Command::History { key, block } => self.table.active.insert_new(Key::from_slice(key.0), block.0.into()),
             Command::Acknowledge(keys) => keys.iter().for_each(|key| _ = self.ledger.outbox.unacknowledged.remove(key)),
@@ -217,13 +222,14 @@ impl Shard {
     fn restore_programs(
         &mut self,
         programs: Vec<RestoredProgram<'_>>,
+        are_new: bool,
         writes: Slice<'_>,
         retry_counts: &[(JobNumber, u32)],
         block: &BlockReader<'_>,
     ) -> Result<()> {
         self.ledger.write_batch_count += 1;
         self.table.apply_writes(writes)?;
-        programs.into_iter().try_for_each(|program| self.restore_program(program, block))?;
+        programs.into_iter().try_for_each(|program| self.restore_program(program, are_new, block))?;
         for &(job, retry_count) in retry_counts {
             self.load_job(job)?.progress.retry_count += u64::from(retry_count);
         }
@@ -231,11 +237,11 @@ impl Shard {
         Ok(())
     }
 
-    fn restore_program(&mut self, program: RestoredProgram<'_>, block: &BlockReader<'_>) -> Result<()> {
+    fn restore_program(&mut self, program: RestoredProgram<'_>, is_new: bool, block: &BlockReader<'_>) -> Result<()> {
         let RestoredProgram { job, program_id, result } = program;
         self.ledger.last_job = self.ledger.last_job.max(job);
         let home_job = self.load_job(job)?;
-        home_job.progress.launched_count += 1;
+        home_job.progress.launched_count += u64::from(is_new);
         if let Some((status, outcome)) = result {
             let result_key = allocate_result(job, home_job, program_id, status);
             self.table.active.insert_new(result_key, block.resolve_payload(outcome)?);

@@ -91,6 +91,12 @@ pub(crate) enum Command<'a> {
     SealJob(JobNumber),
     /// Raises `Ledger::last_job` to the last job of a backup.
     RecordLastJob(JobNumber),
+    /// Like `RestoreRetriedPrograms`, for launches that the home has already.
+    RestoreResults {
+        programs: Vec<RestoredProgram<'a>>,
+        writes: Slice<'a>,
+        retry_counts: Vec<(JobNumber, u32)>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -72,6 +72,10 @@ enum Space {
     LatestClaim = 47,
     /// Job: its `HomeJob` when it last had no unfinished program. An entry in the ledger takes precedence.
     FinishedJob = 48,
+    /// Job, other job: the `RetryOrigin` that links them. The first is the retried job, or a separate retry.
+    RetryOrigin = 49,
+    /// Job, program id: the hash of the input. Present if a restore has loaded the result of a launch that the home had.
+    ReloadedResult = 50,
     /// `HistoryPosition`, and after a restore a hash: a block of the history (see `state::history`).
     History = 56,
     /// Job: its `HistorySpan`.
@@ -181,7 +185,7 @@ pub(crate) fn get_short_lived_range() -> Range<Key> {
 }
 
 /// The keys of which a shard has none once all jobs are deleted and all exports have ended.
-pub(crate) fn list_temporary_prefixes() -> [Key; 22] {
+pub(crate) fn list_temporary_prefixes() -> [Key; 24] {
     use Space::{Attempt, BeforeImage, Footprint, InputHash, JobDefinition, LaunchInput, Link, ProgramId};
     [
         Link,
@@ -202,6 +206,8 @@ pub(crate) fn list_temporary_prefixes() -> [Key; 22] {
         Space::RetainsInputs,
         Space::RestoredResultTime,
         Space::FinishedJob,
+        Space::RetryOrigin,
+        Space::ReloadedResult,
         Space::History,
         Space::HistorySpan,
         Space::ProgramIdBlock,
@@ -212,6 +218,22 @@ pub(crate) fn list_temporary_prefixes() -> [Key; 22] {
 
 pub(crate) fn encode_finished_job(job: JobNumber) -> Key {
     join(Space::FinishedJob, &[&job.0.to_be_bytes()])
+}
+
+pub(crate) fn get_retry_origin_prefix() -> Key {
+    join(Space::RetryOrigin, &[])
+}
+
+pub(crate) fn encode_retry_origin_prefix(job: JobNumber) -> Key {
+    join(Space::RetryOrigin, &[&job.0.to_be_bytes()])
+}
+
+pub(crate) fn encode_retry_origin(job: JobNumber, other_job: JobNumber) -> Key {
+    extend(&encode_retry_origin_prefix(job), &other_job.0.to_be_bytes())
+}
+
+pub(crate) fn encode_reloaded_result(job: JobNumber, program_id: &str) -> Key {
+    join(Space::ReloadedResult, &[&job.0.to_be_bytes(), program_id.as_bytes()])
 }
 
 pub(crate) fn get_link_prefix() -> Key {

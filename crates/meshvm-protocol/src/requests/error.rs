@@ -79,4 +79,9 @@ pub enum RequestError {
          unknown: its programs may have run in part, in full or not at all, and a repeat runs them again"
     )]
     JobLost(String),
+    #[error(
+        "`meshvm cluster recover` has restarted shard {0} since this import began, so the shard may have lost rows that it \
+         had confirmed; repeat the command"
+    )]
+    ImportLost(ShardId),
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccessRole, HistoryBlock, HistoryRequest, HistoryResponse, JobDefinition, JobNumber, JobProgress, Launch,
-    LaunchSelection, ProgramResult, Receipt, TraceRequest, TraceResponse, UndoMode,
+    LaunchSelection, ProgramResult, Receipt, RetryOrigin, TraceRequest, TraceResponse, UndoMode,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +59,11 @@ pub enum JobRequest {
     Trace(JobNumber, TraceRequest),
     /// Returns `History`.
     History(HistoryRequest),
+    /// Returns `Done` once they are durable. They are purged with their job.
+    RecordRetryOrigins(Vec<RetryOrigin>),
+    /// Returns `RetryOrigins`, confirmed by a quorum: those of the retries of `job`, and of `job` as a separate retry, if
+    /// that retry may have written on this shard.
+    ListRetryOrigins { job: JobNumber },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,6 +93,7 @@ pub enum JobResponse {
     /// `None` for an input that is not retained.
     Inputs(Vec<Option<Launch>>),
     JobProgress(JobProgress),
+    RetryOrigins(Vec<RetryOrigin>),
     Trace(TraceResponse),
     History(HistoryResponse),
     /// Once `pending_serials` is empty, the results of the requested programs all precede `end_index`.
@@ -138,8 +144,13 @@ impl JobRequest {
             | Self::ReadRetainedInputs { .. }
             | Self::GetJobProgress { .. }
             | Self::FindResultEnd { .. }
+            | Self::ListRetryOrigins { .. }
             | Self::Trace(..) => AccessRole::Reader,
-            Self::Launch { .. } | Self::Call(_) | Self::CancelJob { .. } | Self::CloseJob { .. } => AccessRole::Writer,
+            Self::Launch { .. }
+            | Self::Call(_)
+            | Self::RecordRetryOrigins(_)
+            | Self::CancelJob { .. }
+            | Self::CloseJob { .. } => AccessRole::Writer,
             Self::SealJob { .. } | Self::PurgeJob { .. } => AccessRole::Admin,
         }
     }

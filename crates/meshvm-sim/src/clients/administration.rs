@@ -134,6 +134,7 @@ impl Context {
             let opening = SubmissionOpening {
                 definition: scenario.jobs[0].build_definition(),
                 is_job_empty: false,
+                are_ids_launched: false,
                 program: ProgramIdentity { file_name: None, code_hash: 1, hash_version: ProgramIdentity::HASH_VERSION },
                 created_at_ms: 0,
                 key,

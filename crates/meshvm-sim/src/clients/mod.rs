@@ -9,6 +9,7 @@ mod job_inspection;
 mod job_rounds;
 mod jobs;
 mod late_requests;
+mod lost_retries;
 mod operator;
 mod process;
 mod records;

@@ -111,6 +111,8 @@ impl Context {
         if !self.history.borrow().has_forgotten_jobs {
             try_join_all(scenario.jobs.iter().map(|plan| self.retry_abandoned_job(plan))).await?;
             self.repeat_rounds_after_recovery().await;
+        } else {
+            self.retry_rounds_after_catalog_loss().await?;
         }
         self.delete_all_jobs().await?;
         let Some(template) = scenario.jobs.iter().find(|plan| plan.kind == ProgramKind::Walk) else { return Ok(()) };

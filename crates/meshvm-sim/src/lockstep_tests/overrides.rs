@@ -68,7 +68,7 @@ fn crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica() {
 }
 
 /// Returns a cluster that has completed its first recovery, which has overridden `shard`.
-fn recover_shard(shard: ShardId) -> Cluster {
+pub(super) fn recover_shard(shard: ShardId) -> Cluster {
     let mut cluster = Cluster::initialize(3, Config::default());
     cluster.members[0].unwritten_checkpoint = Some(cluster.override_shard(shard));
     for _ in 0..STEP_COUNT_MAX {
@@ -115,6 +115,7 @@ fn only_an_override_of_the_metadata_shard_voids_an_earlier_retry_claim() {
         let opening = SubmissionOpening {
             definition,
             is_job_empty: false,
+            are_ids_launched: false,
             program: ProgramIdentity { file_name: None, code_hash: 1, hash_version: ProgramIdentity::HASH_VERSION },
             created_at_ms: 0,
             key: SubmissionKey(0),

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Args;
-use meshvm_client::{BackupCounts, VerifiedBackup};
+use meshvm_client::{BackupCounts, RestoreOptions, VerifiedBackup};
 use serde::Serialize;
 
 use super::block_on;
@@ -34,8 +34,9 @@ pub(crate) struct RestoreArguments {
     /// End an interrupted restore whose backup is lost, and keep the part that it has loaded
     #[arg(long, conflicts_with_all = ["directory", "overwrite"])]
     abandon: bool,
-    /// With --abandon, accept that a job whose id is lost runs again if its command is repeated
-    #[arg(long, conflicts_with = "directory")]
+    /// Accept that a job whose id is lost runs again if its command is repeated; needed for a backup of format version 1,
+    /// which has no jobs, and for some uses of --abandon
+    #[arg(long)]
     forget_jobs: bool,
 }
 
@@ -83,7 +84,7 @@ pub(crate) fn create_backup(arguments: BackupArguments, options: &GlobalOptions)
 }
 
 pub(crate) fn restore_backup(arguments: RestoreArguments, options: &GlobalOptions) -> Result<ExitCode> {
-    let RestoreArguments { directory: Some(directory), overwrite, abandon: false, .. } = arguments else {
+    let RestoreArguments { directory: Some(directory), overwrite, abandon: false, forget_jobs } = arguments else {
         block_on(async { Ok(options.connect().await?.abandon_restore(arguments.forget_jobs).await?) })?;
         eprintln!("the restore is abandoned; each record has the value of the backup or its earlier one");
         return Ok(ExitCode::SUCCESS);
@@ -91,7 +92,8 @@ pub(crate) fn restore_backup(arguments: RestoreArguments, options: &GlobalOption
     let backup = VerifiedBackup::open(directory)?;
     let counts = block_on(async {
         let client = options.connect().await?;
-        Ok(client.restore_verified_backup(backup, overwrite, |notice| eprintln!("{notice}")).await?)
+        let restore_options = RestoreOptions { may_overwrite: overwrite, may_forget_jobs: forget_jobs };
+        Ok(client.restore_verified_backup(backup, restore_options, |notice| eprintln!("{notice}")).await?)
     })?;
     options.print_report(&Report { action: "restored", counts })?;
     Ok(ExitCode::SUCCESS)

@@ -65,6 +65,7 @@ impl fmt::Display for TraceReport {
         let mut next_index = 0;
         for stop in &trace.stops {
             let TracedStop { index, shard, epoch, node, gas_used, write_count, .. } = *stop;
+            let shard = shard.map_or("-".to_owned(), |shard| shard.to_string());
             if index > next_index {
                 writeln!(formatter, "      ({} not recorded)", format_count(index - next_index, "stop"))?;
             }

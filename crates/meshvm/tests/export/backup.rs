@@ -382,23 +382,28 @@ fn one_of_concurrent_backups_into_a_directory_succeeds() {
 fn backup_of_format_version_1_is_restored() {
     let test = &start_cluster(2, 0);
     let backup = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/export/backup-version-1");
-    test.run_client(&["restore", backup]).assert_success();
+    test.run_client(&["restore", backup, "--forget-jobs"]).assert_success();
     assert_eq!(export_lines(test), sort_lines(include_str!("backup-version-1/records.jsonl")));
-    test.run_client(&["restore", backup]).assert_error("the cluster has records");
-    test.run_client(&["restore", backup, "--overwrite"]).assert_success();
+    test.run_client(&["restore", backup, "--forget-jobs"]).assert_error("the cluster has records");
+    test.run_client(&["restore", backup, "--overwrite", "--forget-jobs"]).assert_success();
 }
 
 #[test]
-#[should_panic(expected = "the trace names another shard")]
-fn trace_keeps_its_shards_after_a_restore_into_another_shard_count() {
-    let (source, target) = (Bank::start_with_shards(2), Bank::start_with_shards(1));
+fn restored_trace_names_its_shards_only_while_the_shard_count_is_the_same() {
+    let mut source = Bank::start_with_shards(2);
     let input = json!(source.find_partition(ShardId(2)));
     source.run_command(&format!("run credit.py --job-id walk --input {input} --placement move")).assert_success();
-    target.test.run_client(&["restore", &source.create_backup("backup")]).assert_success();
-    let get_last_shard = |bank: &Bank| {
-        let trace = bank.run_command("program trace walk 0 --json").assert_success().parse_json();
-        trace["stops"].as_array().unwrap().last().unwrap()["shard"].as_u64().unwrap()
-    };
-    assert_eq!(get_last_shard(&source), 2);
-    assert_eq!(get_last_shard(&target), 2, "the trace names another shard");
+    let get_trace = |bank: &Bank| bank.run_command("program trace walk 0 --json").assert_success().parse_json();
+    let mut expected_stops = get_trace(&source)["stops"].clone();
+    assert_eq!(expected_stops[1]["shard"], 2);
+    // The last restore keeps the shard count of its backup, but not that of the trace.
+    for shard_count in [2, 1, 1] {
+        let target = Bank::start_with_shards(shard_count);
+        target.test.run_client(&["restore", &source.create_backup("backup")]).assert_success();
+        if shard_count == 1 {
+            expected_stops.as_array_mut().unwrap().iter_mut().for_each(|stop| stop["shard"] = json!(null));
+        }
+        assert_eq!(get_trace(&target)["stops"], expected_stops);
+        source = target;
+    }
 }

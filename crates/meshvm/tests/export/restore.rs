@@ -41,7 +41,7 @@ impl Bank {
     /// Kills a restore that has begun, and that cannot load `shard`.
     pub(crate) fn interrupt_restore(&self, backup: &str, shard: ShardId, is_due: impl Fn() -> bool) {
         self.defer_accesses(shard, || {
-            let mut restore = self.test.spawn_client(&["restore", backup, "--overwrite"]);
+            let mut restore = self.test.spawn_client(&["restore", backup, "--overwrite", "--forget-jobs"]);
             let has_begun = || {
                 self.send_request(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetRetention))
                     .is_err_and(|error| error.to_string().contains("incomplete restore"))
@@ -212,7 +212,9 @@ fn interrupted_restore_of_records_excludes_jobs_calls_imports_and_backups() {
     assert!(refuses_imports());
     bank.run_credit("other", "0").assert_error("incomplete restore");
     bank.run_command("backup partial").assert_error("incomplete restore");
-    bank.test.run_client(&["restore", VERSION_1_BACKUP, "--overwrite"]).assert_error("incomplete restore");
+    bank.test
+        .run_client(&["restore", VERSION_1_BACKUP, "--forget-jobs", "--overwrite"])
+        .assert_error("incomplete restore");
     bank.run_command("restore backup").assert_success();
     bank.call_credit("credits", program_id).unwrap();
     assert_eq!(bank.get_cents(), Some(2));
@@ -227,14 +229,14 @@ fn interrupted_restore_of_format_version_1_excludes_jobs_and_backups() {
     bank.interrupt_restore(VERSION_1_BACKUP, FIRST_SHARD, || true);
     bank.run_credit("credits", "0").assert_error("incomplete restore");
     bank.run_command("backup partial").assert_error("incomplete restore");
-    let report = bank.test.run_client(&["restore", VERSION_1_BACKUP, "--json"]).assert_success().parse_json();
+    let report =
+        bank.test.run_client(&["restore", VERSION_1_BACKUP, "--forget-jobs", "--json"]).assert_success().parse_json();
     assert_eq!(report["record_count"], 4);
     bank.run_credit("credits", "0").assert_success();
 }
 
 #[test]
-#[should_panic(expected = "the repeated job has written again")]
-fn job_that_precedes_a_backup_of_format_version_1_is_not_repeated() {
+fn backup_of_format_version_1_needs_forget_jobs() {
     let bank = Bank::start_with_shards(1);
     bank.run_credit("credits", "0").assert_success();
     let records = bank.run_command("export").assert_success().stdout;
@@ -243,9 +245,12 @@ fn job_that_precedes_a_backup_of_format_version_1_is_not_repeated() {
     bank.test.sandbox.write_file("backup.json", manifest.to_string());
     bank.test.sandbox.write_file("records.jsonl", records);
     bank.replace_cluster();
-    bank.run_command("restore .").assert_success();
-    bank.run_credit("credits", "0");
-    assert_eq!(bank.get_cents(), Some(1), "the repeated job has written again");
+    for command in ["restore .", "restore . --overwrite"] {
+        bank.run_command(command).assert_error("--forget-jobs");
+    }
+    assert_eq!(bank.get_cents(), None);
+    bank.run_command("restore . --forget-jobs").assert_success();
+    assert_eq!(bank.get_cents(), Some(1));
 }
 
 #[test]

@@ -90,11 +90,11 @@ fn interrupted_restore_completes_after_a_recovery() {
 }
 
 #[test]
-fn repeated_restore_of_format_version_1_warns_about_earlier_jobs() {
+fn repeated_restore_of_format_version_1_needs_forget_jobs() {
     let bank = Bank::start_with_shards(1);
     bank.interrupt_restore(VERSION_1_BACKUP, FIRST_SHARD, || true);
-    let stderr = bank.test.run_client(&["restore", VERSION_1_BACKUP]).assert_success().stderr;
-    assert!(stderr.contains("do not repeat"), "{stderr:?}");
+    bank.test.run_client(&["restore", VERSION_1_BACKUP]).assert_error("repeat none of those jobs");
+    bank.test.run_client(&["restore", VERSION_1_BACKUP, "--forget-jobs"]).assert_success();
 }
 
 #[test]

@@ -16,7 +16,7 @@ use crate::support::TIMEOUT;
 
 impl Bank {
     /// Nodes 1 to 3 have shards 0 and 6, and the others shard 3.
-    fn start_six_nodes() -> Self {
+    pub(crate) fn start_six_nodes() -> Self {
         Self::start_empty(ClusterOptions { shard_count: Some(6), ..ClusterOptions::new(6) })
     }
 
@@ -25,7 +25,12 @@ impl Bank {
     }
 
     /// Sends the requests with which the first restore of the cluster enters `phase`.
-    fn advance_restore(&self, backup: &str, scope: RestoreScope, phase: RestorePhase) -> meshvm_client::Result<()> {
+    pub(crate) fn advance_restore(
+        &self,
+        backup: &str,
+        scope: RestoreScope,
+        phase: RestorePhase,
+    ) -> meshvm_client::Result<()> {
         let request = RestoreRequest::Advance(RestoreRun { number: 1, scope }, phase);
         let request = ShardRequest::Operations(OperationRequest::Restore(read_backup_id(backup), request));
         self.client.map().all_shards().try_for_each(|shard| self.send_request(shard, request.clone()).map(drop))
@@ -478,7 +483,7 @@ fn abandoned_restore_keeps_all_of_the_catalog_or_none() {
     }
 }
 
-fn read_backup_id(backup: &str) -> BackupId {
+pub(crate) fn read_backup_id(backup: &str) -> BackupId {
     let manifest: Value = serde_json::from_slice(&std::fs::read(format!("{backup}/backup.json")).unwrap()).unwrap();
     BackupId(manifest["id"].as_u64().unwrap())
 }
@@ -491,19 +496,4 @@ fn failed_restore_does_not_advise_an_import() {
     let restore = bank.client.restore_records(id, RestoreRun { number: 1, scope: RestoreScope::Records }, records);
     let message = bank.runtime.block_on(restore).unwrap_err().to_string();
     assert!(message.contains("line 2") && !message.contains("again"), "{message}");
-}
-
-#[test]
-#[should_panic(expected = "the repeat omits results")]
-fn repeat_loads_the_results_of_a_shard_that_has_lost_the_whole_restore() {
-    let (source, bank) = (Bank::start_with_shards(1), Bank::start_six_nodes());
-    source.write_program("echo.py", "def main(n):\n return n");
-    source.write_lines("inputs.jsonl", (0..60).map(|index| json!({"id": index, "input": index})));
-    source.run_command("run echo.py --job-id echo --inputs inputs.jsonl").assert_success();
-    let backup = source.create_backup("backup");
-    bank.test.run_client(&["restore", &backup]).assert_success();
-    bank.run_command("cluster wait --timeout=180").assert_success();
-    bank.lose_nodes(3);
-    bank.test.run_client(&["restore", &backup, "--overwrite"]).assert_success();
-    assert_eq!(bank.run_command("job results echo").parse_json_lines().len(), 60, "the repeat omits results");
 }

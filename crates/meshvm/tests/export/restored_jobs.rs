@@ -1,6 +1,6 @@
 //! What commands report about jobs after a restore or a recovery.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use futures_util::FutureExt;
 use meshvm_admin::{ClusterOptions, wait_until};
@@ -10,7 +10,7 @@ use meshvm_protocol::{
     JobNumber, JobPhase, JobRequest, JobResponse, LaunchedProgram, ProgramState, RecoveryStep, Response, ShardId,
     ShardRequest, SubmissionKey, SubmissionOpening, SubmissionRequest,
 };
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::Bank;
 use crate::restore::assert_refused;
@@ -313,7 +313,7 @@ fn repeat_of_an_abandoned_separate_retry_returns_its_results() {
     let bank = Bank::start_with_shards(2);
     backup.restore_into(&bank).unwrap();
     bank.test.sandbox.write_file("pay.py", std::fs::read(source.test.sandbox.get_path("pay.py")).unwrap());
-    bank.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
+    bank.run_command("job retry pay --parameters true").assert_error("another retry would run them twice");
     assert_eq!(bank.run_command(SEPARATE_RETRY).assert_success().parse_json_lines().len(), 60);
 }
 
@@ -368,8 +368,9 @@ fn separate_retry_whose_link_and_launches_are_lost_does_not_run_again() {
     source.run_command(&format!("{command} --id other --input 99")).assert_success();
     let earlier_entries = MemoryBackup::read(&source, BackupId(1)).entries;
     source.run_command(&format!("{command} --retry-failed pay")).assert_success();
+    source.abandon_jobs();
     let mut backup = MemoryBackup::read(&source, BackupId(1));
-    backup.entries.retain(|entry| matches!(entry, JobEntry::History(_)));
+    backup.entries.retain(|entry| matches!(entry, JobEntry::History(_) | JobEntry::RetryOrigin(_)));
     backup.entries.splice(..0, earlier_entries.into_iter().filter(|entry| !matches!(entry, JobEntry::History(_))));
     // The backup follows the recovery that has lost the other entries.
     backup.incarnation = Incarnation(1);
@@ -495,38 +496,91 @@ fn recovery_that_loses_only_restored_ids_of_deleted_jobs_needs_forget_jobs() {
     bank.run_command("cluster recover --accept-data-loss").assert_error("--forget-jobs");
 }
 
+/// Checks that every command reports `expected_counts`, by status, for the job `pay`, and `status` for its program 7.
+fn assert_payment_statuses(bank: &Bank, expected_counts: Value, status: &str) {
+    let count_statuses = |command: &str| {
+        let mut counts = BTreeMap::<String, u64>::new();
+        for result in bank.run_command(command).parse_json_lines() {
+            *counts.entry(result["status"].as_str().unwrap().to_owned()).or_default() += 1;
+        }
+        json!(counts)
+    };
+    assert_eq!(count_statuses("job results pay"), expected_counts);
+    let jobs = bank.run_command("job list --json").parse_json();
+    let listing = jobs["jobs"].as_array().unwrap().iter().find(|job| job["id"] == "pay").unwrap().clone();
+    for mut summary in [bank.run_command("job status pay --json").parse_json(), listing] {
+        if summary["unknown_count"] != 0 {
+            summary["status_counts"]["unknown"] = summary["unknown_count"].clone();
+        }
+        assert_eq!(summary["status_counts"], expected_counts, "{summary}");
+    }
+    for command in [
+        "call pay --id 7 --input 7",
+        "run pay.py --job-id pay --id 7 --input 7 --parameters false",
+        "program trace pay 7 --json",
+    ] {
+        assert_eq!(bank.run_command(command).parse_json()["status"], status, "{command}");
+    }
+}
+
 #[test]
-fn call_does_not_return_a_failure_that_a_forgotten_retry_has_replaced() {
+fn failures_that_a_forgotten_retry_has_replaced_are_unknown() {
     let bank = Bank::start_with_payments(false);
     bank.run_and_forget_command("job retry pay --parameters true");
-    bank.run_command("call pay --id 7 --input 7").assert_error("abandoned");
-    let results = bank.run_command("job results pay");
-    assert!(results.stderr.contains("may have been a retry"), "{results:?}");
+    assert_payment_statuses(&bank, json!({"unknown": 60}), "unknown");
+    let copy = Bank::start_with_payments(false);
+    copy.replace_cluster();
+    copy.test.run_client(&["restore", &bank.create_backup("backup")]).assert_success();
+    assert_payment_statuses(&copy, json!({"unknown": 60}), "unknown");
     // No retry can have followed this one.
     bank.run_command("job retry pay --parameters false --repeat-writes");
-    assert_eq!(bank.run_command("call pay --id 7 --input 7").parse_json()["status"], "failed");
-    let results = bank.run_command("job results pay");
-    assert!(!results.stderr.contains("may have been a retry"), "{results:?}");
+    assert_payment_statuses(&bank, json!({"failed": 60}), "failed");
 }
 
 #[test]
-#[should_panic(expected = "programs that have completed are reported as failed")]
-fn results_omit_the_failures_that_a_forgotten_retry_has_replaced() {
+fn forgotten_job_or_retry_of_another_job_changes_nothing() {
     let bank = Bank::start_with_payments(false);
-    bank.run_and_forget_command("job retry pay --parameters true");
-    let records = bank.run_command("export").assert_success().parse_json_lines();
-    let mut results = bank.run_command("job results pay").parse_json_lines();
-    results.retain(|result| {
-        result["status"] == "failed" && records.iter().any(|record| record["partition"] == result["id"])
-    });
-    assert!(results.is_empty(), "{} programs that have completed are reported as failed", results.len());
+    let run_other = "run pay.py --job-id other --inputs inputs.jsonl --parameters";
+    assert_eq!(bank.run_command(&format!("{run_other} false")).code, Some(1));
+    bank.run_and_forget_commands(&[
+        "job retry other --parameters true",
+        "run pay.py --job-id third --inputs inputs.jsonl --parameters true",
+    ]);
+    assert_payment_statuses(&bank, json!({"failed": 60}), "failed");
+    for command in ["job changes pay", "job retry pay --parameters true", "job undo pay"] {
+        bank.run_command(command).assert_success();
+    }
+    bank.run_command("job retry other --parameters true").assert_error(LOST_CATALOG_ERROR);
 }
 
 #[test]
-fn unrelated_forgotten_job_hides_no_result() {
+fn forgotten_retry_without_writes_changes_nothing() {
     let bank = Bank::start_with_payments(false);
-    bank.run_and_forget_command("run pay.py --job-id other --inputs inputs.jsonl --parameters true");
-    assert_eq!(bank.run_command("job results pay").parse_json_lines().len(), 60);
+    bank.lose_catalog_entries(|| assert_eq!(bank.run_command("job retry pay").code, Some(1)));
+    bank.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
+    assert_payment_statuses(&bank, json!({"failed": 60}), "failed");
+    bank.run_command("job retry pay --parameters true").assert_success();
+}
+
+#[test]
+fn backup_omits_a_deleted_job_whose_purge_a_shard_has_lost() {
+    let bank = Bank::start_with_shards(1);
+    for job_id in ["kept", "deleted"] {
+        bank.run_credit(job_id, "0").assert_success();
+    }
+    let deleted_job = bank.get_job_number("deleted");
+    // As after a recovery that has lost the purge.
+    bank.runtime.block_on(bank.client.update_job("deleted", JobEvent::Advance(JobPhase::Deleted))).unwrap();
+    bank.abandon_jobs();
+    let backup = MemoryBackup::read(&bank, BackupId(1));
+    let has_deleted_job = |entry: &&JobEntry| match entry {
+        JobEntry::Program(LaunchedProgram { job, .. }, _) | JobEntry::ProgramIds(job, _) => *job == deleted_job,
+        JobEntry::History(block) => block.job == Some(deleted_job),
+        _ => false,
+    };
+    assert_eq!(backup.entries.iter().find(has_deleted_job), None);
+    let has_later_write = |entry: &JobEntry| matches!(entry, JobEntry::History(block) if block.job.is_none());
+    assert!(backup.entries.iter().any(has_later_write), "an undo of the earlier job needs the keys of the deleted one");
 }
 
 #[test]
@@ -572,14 +626,13 @@ fn undo_that_began_before_the_loss_of_a_retry_is_refused() {
 }
 
 #[test]
-fn results_warn_of_a_forgotten_retry_that_follows_a_successful_one() {
+fn forgotten_retry_leaves_the_results_of_an_earlier_one() {
     let (bank, retry) = (Bank::start_with_payments(false), "job retry pay --parameters true");
     bank.run_command(retry).assert_success();
     bank.write_lines("others.jsonl", (60..120).map(|index| json!({"id": index, "input": index})));
     assert_eq!(bank.run_command("run pay.py --job-id pay --inputs others.jsonl --parameters false").code, Some(1));
     bank.run_and_forget_command(retry);
-    let results = bank.run_command("job results pay");
-    assert_eq!(results.stderr.matches("may have been a retry").count(), 1, "{}", results.stderr);
+    assert_payment_statuses(&bank, json!({"completed": 60, "unknown": 60}), "completed");
 }
 
 /// The first retry of the job `pay` has recorded no ids, and a recovery that left the catalog intact has abandoned it.
@@ -595,6 +648,7 @@ fn start_with_retry_without_ids() -> Bank {
         partition_prefix: None,
         single_input_hash: None,
         is_job_empty: false,
+        are_ids_launched: false,
         first_upload: None,
         claim: None,
         allows_empty: false,
@@ -647,10 +701,10 @@ fn call_leaves_an_abandoned_job_completed() {
 }
 
 #[test]
-#[should_panic(expected = "the refused run has made the job incomplete")]
 fn refused_run_leaves_an_abandoned_job_completed() {
     let bank = start_with_abandoned_credit();
     bank.run_credit("credits", "1").assert_error("abandoned");
+    bank.run_command("run credit.py --job-id credits --partitions=").assert_error("abandoned");
     assert_eq!(bank.run_command("job results credits").code, Some(0), "the refused run has made the job incomplete");
 }
 

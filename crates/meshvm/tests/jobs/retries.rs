@@ -184,6 +184,7 @@ fn retry_without_recorded_ids_is_resumed_with_later_failures() {
         partition_prefix: None,
         single_input_hash: None,
         is_job_empty: false,
+        are_ids_launched: false,
         first_upload: Some(create_upload(1, false)),
         claim: None,
         allows_empty: false,

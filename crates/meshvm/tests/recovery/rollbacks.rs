@@ -491,3 +491,29 @@ fn check_rollback_to_before_the_job(reader_arguments: &str) {
     assert_results(reader, &["a"]).assert_error("has lost results or launches");
     test.wait_for_health("the shard stalls", |health| has_problem(&health.shards[1], "other nodes prove"));
 }
+
+#[test]
+fn call_whose_job_a_rollback_has_lost_fails_and_leaves_no_result() {
+    let test = &start_with_options(ClusterOptions { shard_count: Some(1), ..ClusterOptions::new(3) });
+    test.sandbox.write_file("gate.py", GATE_PROGRAM);
+    let run_command = |arguments: &str| test.run_client(&Vec::from_iter(arguments.split(' ')));
+    let run_gate =
+        |job_id| run_command(&format!(r#"run gate.py --job-id={job_id} --id=a --input="a""#)).assert_success();
+    open_gate(test, "a");
+    run_gate("earlier");
+    test.cluster.get_node(NodeId(3)).kill().unwrap();
+    copy_disks(test, [1, 2]);
+    let arguments = r#"call lost gate.py --id=b --input="b" --max-hops=100000000 --request-timeout=600"#;
+    let call = test.spawn_client(&Vec::from_iter(arguments.split(' ')));
+    let is_launched = || Ok(run_command("program trace lost b").code == Some(0));
+    wait_until("the call is launched", TIMEOUT, is_launched).unwrap();
+    kill_process(Pid::from_child(&call), Signal::STOP).unwrap();
+    restore_disks(test, [1, 2], r#"rm -r "$2"; cp -r "$1" "$2""#);
+    wait_until("the disks are accepted", TIMEOUT, || Ok(run_command("cluster accept-disks").code == Some(0))).unwrap();
+    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+    open_gate(test, "b");
+    run_gate("later");
+    kill_process(Pid::from_child(&call), Signal::CONT).unwrap();
+    wait_for_exit(call).assert_error("the outcome is unknown");
+    assert_eq!(run_command("job results later").assert_success().parse_json()["id"], "a");
+}

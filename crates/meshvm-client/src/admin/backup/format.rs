@@ -26,6 +26,8 @@ pub(crate) struct Manifest {
     pub format_version: u32,
     pub id: BackupId,
     pub incarnation: Incarnation,
+    /// `None` before format version 4.
+    pub data_shard_count: Option<usize>,
     #[serde(flatten)]
     pub counts: BackupCounts,
     /// The job with the highest number.

@@ -18,6 +18,10 @@ use crate::{ClientError, Source};
 pub trait StoredBackup {
     fn get_id(&self) -> BackupId;
     fn get_incarnation(&self) -> Incarnation;
+    /// Returns `None` if the backup does not record it.
+    fn get_data_shard_count(&self) -> Option<usize> {
+        None
+    }
     fn open_records(&self) -> Result<Source, ClientError>;
     fn read_job_blocks(&self) -> Result<impl Iterator<Item = Result<Vec<JobEntry>, ClientError>>, ClientError>;
 }
@@ -113,6 +117,10 @@ impl StoredBackup for Backup {
 
     fn get_incarnation(&self) -> Incarnation {
         self.manifest.incarnation
+    }
+
+    fn get_data_shard_count(&self) -> Option<usize> {
+        self.manifest.data_shard_count
     }
 
     fn open_records(&self) -> Result<Source, ClientError> {

@@ -1,12 +1,12 @@
 //! Reads the jobs and the records of one cut.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::OnceLock;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
-    CutRequest, CutScope, HistoryPosition, Incarnation, JobCursor, JobEntry, JobNumber, JobRecord, OperationResponse,
-    Response, ShardId,
+    Author, CutRequest, CutScope, HistoryPosition, Incarnation, JobCursor, JobEntry, JobNumber, JobPhase, JobRecord,
+    LaunchedProgram, OperationResponse, Response, RetryOrigin, ShardId, WriteEffect,
 };
 use tokio::sync::{Mutex, mpsc};
 
@@ -29,7 +29,7 @@ impl Client {
             let earlier_jobs = client.list_job_records().await?;
             let cut = Cut::open(&client, CutScope::RecordsAndJobs).await?;
             let reader =
-                JobReader { cut: &cut, output: &output, incarnation: OnceLock::new(), defined_jobs: Mutex::default() };
+                JobReader { cut: &cut, output: &output, incarnation: OnceLock::new(), filter: Mutex::default() };
             cut.renew_during(async {
                 // Now, because the history of a shard grows while it waits for its turn.
                 let statuses = cut.collect_statuses(client.map().data_shards().collect(), CutRequest::Start).await?;
@@ -54,8 +54,40 @@ struct JobReader<'a> {
     cut: &'a Cut,
     output: &'a mpsc::Sender<BackupBlock>,
     incarnation: OnceLock<Incarnation>,
-    /// The jobs whose definition is in the output.
-    defined_jobs: Mutex<HashSet<JobNumber>>,
+    filter: Mutex<EntryFilter>,
+}
+
+/// Removes what several shards repeat, and the data of deleted jobs, which a shard has if a recovery has lost their purge.
+#[derive(Default)]
+struct EntryFilter {
+    defined_jobs: HashSet<JobNumber>,
+    deleted_jobs: HashSet<JobNumber>,
+    retry_origins: BTreeSet<RetryOrigin>,
+}
+
+impl EntryFilter {
+    /// Gets the entries of the catalog first.
+    fn retain_entry(&mut self, entry: &mut JobEntry) -> bool {
+        match entry {
+            JobEntry::Summary(job) if job.phase == JobPhase::Deleted => _ = self.deleted_jobs.insert(job.number),
+            JobEntry::Definition(job, _) => return self.defined_jobs.insert(*job),
+            JobEntry::Program(LaunchedProgram { job, .. }, _) | JobEntry::ProgramIds(job, _) => {
+                return !self.deleted_jobs.contains(job);
+            }
+            JobEntry::RetryOrigin(origin) => {
+                return !self.deleted_jobs.contains(&origin.retry_of) && self.retry_origins.insert(*origin);
+            }
+            // As after a purge, the keys remain, so that the undo of an earlier job finds these writes.
+            JobEntry::History(block) if block.job.is_some_and(|job| self.deleted_jobs.contains(&job)) => {
+                block.job = None;
+                for write in &mut block.writes {
+                    (write.author, write.effect) = (Author::Other, WriteEffect::Untracked);
+                }
+            }
+            _ => {}
+        }
+        true
+    }
 }
 
 impl JobReader<'_> {
@@ -88,8 +120,8 @@ impl JobReader<'_> {
                 return Err(ClientError::InvalidArgument(message.to_owned()));
             }
             // Held until the page is sent, so that no program precedes its definition.
-            let mut defined_jobs = self.defined_jobs.lock().await;
-            page.entries.retain(|entry| !matches!(entry, JobEntry::Definition(job, _) if !defined_jobs.insert(*job)));
+            let mut filter = self.filter.lock().await;
+            page.entries.retain_mut(|entry| filter.retain_entry(entry));
             // A closed channel means that the stream was dropped, which aborts this task.
             let _ = self.output.send(BackupBlock::Jobs(page.incarnation, page.entries)).await;
             next_cursor = page.next;

@@ -32,7 +32,7 @@ impl Client {
         directory: PathBuf,
         on_progress: impl Fn(u64),
     ) -> Result<BackupCounts, ClientError> {
-        let writer = BackupWriter::create(directory).map_err(ClientError::Backup)?;
+        let writer = BackupWriter::create(directory, self.map().data_shards().count()).map_err(ClientError::Backup)?;
         let outcome = writer.write_blocks(self.read_backup(), on_progress).await;
         outcome.map_err(|error| error.downcast().unwrap_or_else(ClientError::Backup))
     }
@@ -67,6 +67,7 @@ impl DataFile {
 /// Holds a lock on the jobs file, which excludes other writers from the directory and ends with the process.
 struct BackupWriter {
     directory: PathBuf,
+    data_shard_count: usize,
     records: DataFile,
     jobs: DataFile,
     counts: BackupCounts,
@@ -75,7 +76,7 @@ struct BackupWriter {
 
 impl BackupWriter {
     /// Replaces the files of an interrupted backup.
-    fn create(directory: PathBuf) -> Result<Self> {
+    fn create(directory: PathBuf, data_shard_count: usize) -> Result<Self> {
         let [manifest_path, records_path, jobs_path] =
             [MANIFEST_FILE, RECORDS_FILE, JOBS_FILE].map(|name| directory.join(name));
         let refuse_existing = |path: &Path| {
@@ -105,7 +106,7 @@ impl BackupWriter {
         let records = DataFile::open(&records_path)?;
         records.file.set_len(0)?;
         jobs.file.set_len(0)?;
-        Ok(Self { directory, records, jobs, counts: BackupCounts::default(), last_job: None })
+        Ok(Self { directory, data_shard_count, records, jobs, counts: BackupCounts::default(), last_job: None })
     }
 
     async fn write_blocks(
@@ -156,6 +157,7 @@ impl BackupWriter {
             format_version: FORMAT_VERSION,
             id: BackupId(Random.random()),
             incarnation,
+            data_shard_count: Some(self.data_shard_count),
             counts: self.counts,
             last_job: self.last_job.take(),
             records_checksum: self.records.finish()?,

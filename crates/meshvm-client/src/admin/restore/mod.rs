@@ -4,9 +4,11 @@
 
 mod abandon;
 mod comparison;
-mod plan;
+mod lost_results;
+pub(crate) mod plan;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -14,9 +16,9 @@ use bytes::Bytes;
 use futures_util::{TryStreamExt, stream};
 use meshvm_protocol::{
     BackupId, ClusterMap, ClusterRequest, HistoryBlock, Incarnation, JobEntry, JobNumber, JobPhase, JobRecord,
-    JobRequest, Launch, LaunchedProgram, OperationRequest, OperationResponse, Outcome, ProgramError, ProgramResult,
-    ProgramState, RecoveryStep, RequestError, Response, RestorePhase, RestoreRequest, RestoreRun, RestoreStatus,
-    RestoredResult, ShardId, ShardRequest, Status, Usage,
+    JobRequest, Launch, LaunchedProgram, OperationRequest, OperationResponse, ProgramResult, ProgramState,
+    RecoveryStep, RequestError, Response, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, RestoreStatus,
+    RestoredResult, ShardId, ShardRequest, mark_unknown_shards,
 };
 use tokio::time::sleep;
 
@@ -24,6 +26,7 @@ use crate::admin::backup::StoredBackup;
 use crate::connection::batching::{BatchReceiver, ShardQueues, group_by_shard};
 use crate::connection::window::Window;
 use crate::jobs::catalog::JOB_POLL_INTERVAL;
+use crate::jobs::lost_retries::create_unknown_outcome;
 use crate::jobs::result_cursor::ResultCursor;
 use crate::records::EXPORT_CONCURRENCY;
 use crate::{Client, ClientError, FileOptions, ImportProgress, Result, Source};
@@ -89,6 +92,16 @@ impl Client {
             .filter(|status| status.is_incomplete))
     }
 
+    /// Returns the last restore if it is one of the jobs of the backup `id`, and a recovery has lost all of it or its end on
+    /// some shard.
+    async fn find_lost_job_restore(&self, id: BackupId) -> Result<Option<RestoreRun>> {
+        let statuses = self.list_restore_statuses(id).await?;
+        let last = statuses.iter().map(|(_, status)| status).max_by_key(|status| status.run.number);
+        let last = last.filter(|last| last.phase.is_some() && last.run.scope == RestoreScope::RecordsAndJobs);
+        let is_lost = |run: &RestoreRun| statuses.iter().any(|(_, status)| status.run != *run || status.is_incomplete);
+        Ok(last.map(|last| last.run).filter(is_lost))
+    }
+
     /// Whether any shard has had a job. A recovery can make the catalog forget all of them.
     pub async fn has_had_jobs(&self, id: BackupId) -> Result<bool> {
         Ok(self.list_restore_statuses(id).await?.iter().any(|(_, status)| status.last_job.is_some()))
@@ -96,6 +109,22 @@ impl Client {
 
     /// Begins or continues the restore of only the `records` of the backup `id`.
     pub async fn restore_records(&self, id: BackupId, run: RestoreRun, records: Source) -> Result<()> {
+        self.restore_records_after(id, run, records, async |_| Ok(())).await
+    }
+
+    /// Begins or continues the restore of `backup` into a cluster that has its jobs.
+    pub async fn restore_onto_jobs(&self, backup: &impl StoredBackup, run: RestoreRun) -> Result<()> {
+        let load_jobs = async |loaded_shards: &BTreeSet<ShardId>| self.load_lost_results(backup, loaded_shards).await;
+        self.restore_records_after(backup.get_id(), run, backup.open_records()?, load_jobs).await
+    }
+
+    async fn restore_records_after(
+        &self,
+        id: BackupId,
+        run: RestoreRun,
+        records: Source,
+        load_jobs: impl AsyncFnOnce(&BTreeSet<ShardId>) -> Result<()>,
+    ) -> Result<()> {
         let load = async |loaded_shards: &BTreeSet<ShardId>| {
             // They would read a mix of two states.
             let wait = async {
@@ -105,6 +134,7 @@ impl Client {
                 Ok(())
             };
             self.warn_during_wait(id, wait).await?;
+            load_jobs(loaded_shards).await?;
             self.load_records(id, records, loaded_shards).await
         };
         self.run_phases(id, run, async { Ok(()) }, load, async { Ok(()) }).await
@@ -195,7 +225,11 @@ impl Client {
             |phase| self.broadcast_request(self.map().data_shards().collect(), create_request(phase));
         advance_catalog(RestorePhase::Loading).await?;
         if self.get_restore_status(id).await?.phase == Some(RestorePhase::Complete)
-            && self.find_incomplete_restore(id).await?.is_none()
+            && self
+                .list_restore_statuses(id)
+                .await?
+                .iter()
+                .all(|(_, status)| status.run == run && !status.is_incomplete)
         {
             return Ok(());
         }
@@ -206,14 +240,40 @@ impl Client {
         let statuses = self.list_restore_statuses(id).await?;
         let loaded_statuses = statuses.iter().filter(|(_, status)| status.phase > Some(RestorePhase::Loading));
         let loaded_shards = BTreeSet::from_iter(loaded_statuses.map(|&(shard, _)| shard));
-        if loaded_shards.len() < statuses.len() {
-            load(&loaded_shards).await?;
+        if loaded_shards.len() < statuses.len()
+            && let Err(error) = load(&loaded_shards).await
+        {
+            return Err(self.explain_load_error(id, run, &loaded_shards, error).await);
         }
         advance_catalog(RestorePhase::Launching).await?;
         advance_data_shards(RestorePhase::Launching).await?;
         launch.await?;
         advance_data_shards(RestorePhase::Complete).await?;
         advance_catalog(RestorePhase::Complete).await.map(drop)
+    }
+
+    /// The refusal of an import advises a repeat. After another command has completed the restore, that is a new restore.
+    async fn explain_load_error(
+        &self,
+        id: BackupId,
+        run: RestoreRun,
+        loaded_shards: &BTreeSet<ShardId>,
+        error: ClientError,
+    ) -> ClientError {
+        let has_left_loading = |(shard, status): &(ShardId, RestoreStatus)| {
+            let is_later = (status.run.number, status.phase) > (run.number, Some(RestorePhase::Loading));
+            is_later && !loaded_shards.contains(shard)
+        };
+        if matches!(error, ClientError::Refused(_))
+            && self.list_restore_statuses(id).await.is_ok_and(|statuses| statuses.iter().any(has_left_loading))
+        {
+            return ClientError::InvalidArgument(
+                "another `meshvm restore` has loaded this backup meanwhile, or has replaced this restore; the outcome is \
+                 that of the other command, and a new restore would overwrite later writes"
+                    .to_owned(),
+            );
+        }
+        error
     }
 
     async fn load_records(&self, id: BackupId, records: Source, loaded_shards: &BTreeSet<ShardId>) -> Result<()> {
@@ -258,11 +318,7 @@ impl Client {
     /// The catalog precedes the programs. Otherwise their job numbers would prove that it has lost entries.
     async fn load_jobs(&self, backup: &impl StoredBackup, loaded_shards: &BTreeSet<ShardId>) -> Result<JobPhases> {
         let (id, mut jobs) = (backup.get_id(), JobPhases::new());
-        let window = Window::new(
-            self.map().members.len(),
-            self.map().count_hosts(),
-            self.options().unacknowledged_bytes_max as usize,
-        );
+        let (window, mut retry_origins) = (self.create_load_window(), Vec::new());
         let mut queues = ShardQueues::new(&window, |shard, queue| {
             load_shard(self.clone(), id, shard, queue, RestoreRequest::LoadPrograms)
         });
@@ -306,17 +362,8 @@ impl Client {
                             history.extend(shards.map(|shard| (shard, size_of::<JobEntry>(), entry.clone())));
                         }
                     }
-                    JobEntry::Program(program, state) => {
-                        let result = create_result(&program, state)?;
-                        let result_bytes = result.as_ref().map_or(0, |result| {
-                            result.packed_outcome.len()
-                                + result.trace.len()
-                                + result.retained_input.as_ref().map_or(0, Bytes::len)
-                        });
-                        let byte_count = size_of::<JobEntry>() + program.program_id.len() + result_bytes;
-                        let home = self.map().locate_program(program.job, &program.program_id);
-                        programs.push((home, byte_count, (program, result)));
-                    }
+                    JobEntry::RetryOrigin(origin) => retry_origins.push(origin),
+                    JobEntry::Program(program, state) => programs.push(self.route_program(backup, program, state)?),
                 }
             }
             if !catalog.is_empty() {
@@ -339,7 +386,31 @@ impl Client {
         }
         history_queues.finish().await?;
         queues.finish().await?;
+        self.record_retry_origins(retry_origins).await?;
         Ok(jobs)
+    }
+
+    fn create_load_window(&self) -> Arc<Window> {
+        let bytes_max = self.options().unacknowledged_bytes_max as usize;
+        Window::new(self.map().members.len(), self.map().count_hosts(), bytes_max)
+    }
+
+    /// Returns the home of `program`, and the size and the content of its load.
+    fn route_program(
+        &self,
+        backup: &impl StoredBackup,
+        program: LaunchedProgram,
+        state: ProgramState,
+    ) -> Result<(ShardId, usize, (LaunchedProgram, Option<RestoredResult>))> {
+        let mut result = create_result(&program, state)?;
+        let mut byte_count = size_of::<JobEntry>() + program.program_id.len();
+        if let Some(RestoredResult { packed_outcome, trace, retained_input, .. }) = &mut result {
+            if backup.get_data_shard_count() != Some(self.map().data_shards().count()) {
+                *trace = mark_unknown_shards(std::mem::take(trace));
+            }
+            byte_count += packed_outcome.len() + trace.len() + retained_input.as_ref().map_or(0, Bytes::len);
+        }
+        Ok((self.map().locate_program(program.job, &program.program_id), byte_count, (program, result)))
     }
 
     async fn launch_queued_programs(&self, backup: &impl StoredBackup) -> Result<()> {
@@ -440,16 +511,11 @@ fn create_result(program: &LaunchedProgram, state: ProgramState) -> Result<Optio
             })
         }
         ProgramState::Running => {
-            let error = ProgramError {
-                type_name: "UnknownOutcome".to_owned(),
-                message: "the program was running when the backup was made, so the restored records have the writes \
-                          of none, some or all of its stops; it is never run again"
+            let outcome = create_unknown_outcome(
+                "the program was running when the backup was made, so the restored records have the writes of none, some \
+                 or all of its stops; it is never run again"
                     .to_owned(),
-                traceback: Vec::new(),
-                limit: None,
-                partition: None,
-            };
-            let outcome = Outcome { error: Some(error), ..Outcome::new(Status::Unknown, Usage::default()) };
+            );
             Some(RestoredResult {
                 status: outcome.status,
                 retry_count: 0,

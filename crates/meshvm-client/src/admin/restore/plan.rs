@@ -5,35 +5,49 @@ use meshvm_protocol::{RequestError, RestorePhase, RestoreRun, RestoreScope, Rest
 use crate::admin::backup::{Backup, BackupContent, BackupCounts, RECORDS_FILE, StoredBackup, VerifiedBackup};
 use crate::{Client, ClientError, Result};
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RestoreOptions {
+    /// Accepts a cluster that has records.
+    pub may_overwrite: bool,
+    /// Accepts a backup of format version 1, which has no jobs.
+    pub may_forget_jobs: bool,
+}
+
 impl Client {
-    /// Begins or continues the restore of `backup`. `overwrite` accepts a cluster that has records. `on_notice` gets
-    /// messages for the user.
+    /// Begins or continues the restore of `backup`. `on_notice` gets messages for the user.
     pub async fn restore_verified_backup(
         &self,
         VerifiedBackup(backup): VerifiedBackup,
-        overwrite: bool,
+        options: RestoreOptions,
         on_notice: impl Fn(&str),
     ) -> Result<BackupCounts> {
-        let run = self.choose_run(&backup, overwrite, on_notice).await?;
-        let (id, record_count, records) = match backup {
-            BackupContent::Version1 { id, record_count, records } => (id, record_count, records),
+        if matches!(backup, BackupContent::Version1 { .. }) && !options.may_forget_jobs {
+            return Err(ClientError::InvalidArgument(
+                "a backup of format version 1 has no jobs, so a job that ran before it would write again if its command \
+                 were repeated; pass --forget-jobs, and repeat none of those jobs"
+                    .to_owned(),
+            ));
+        }
+        let run = self.choose_run(&backup, options.may_overwrite, on_notice).await?;
+        let record_count = match backup {
+            BackupContent::Version1 { id, record_count, records } => {
+                self.restore_records(id, run, records).await?;
+                record_count
+            }
             BackupContent::Current(backup) if run.scope == RestoreScope::Records => {
-                // Only that restore loads the results and the history that a recovery has lost.
-                if let Some(incomplete) = self.find_incomplete_restore(backup.get_id()).await?
-                    && incomplete.phase.is_some()
-                    && incomplete.run.scope == RestoreScope::RecordsAndJobs
-                {
-                    self.restore_backup(&backup, incomplete.run).await?;
+                // Only that restore loads the history that a recovery has lost.
+                if let Some(job_run) = self.find_lost_job_restore(backup.get_id()).await? {
+                    self.restore_backup(&backup, job_run).await?;
                 }
                 self.mark_lost_histories(&backup).await?;
-                (backup.get_id(), backup.manifest.counts.record_count, backup.open_records()?)
+                self.restore_onto_jobs(&backup, run).await?;
+                backup.manifest.counts.record_count
             }
             BackupContent::Current(backup) => {
                 self.restore_backup(&backup, run).await?;
                 return Ok(backup.manifest.counts);
             }
         };
-        self.restore_records(id, run, records).await?;
         Ok(BackupCounts { record_count, ..BackupCounts::default() })
     }
 
@@ -45,12 +59,7 @@ impl Client {
         on_notice: impl Fn(&str),
     ) -> Result<RestoreRun> {
         let (id, backup) = match backup {
-            BackupContent::Version1 { id, .. } => {
-                on_notice(
-                    "warning: a backup of format version 1 has no jobs, so do not repeat jobs that ran before it",
-                );
-                (*id, None)
-            }
+            BackupContent::Version1 { id, .. } => (*id, None),
             BackupContent::Current(backup) => (backup.get_id(), Some(backup)),
         };
         let status = self.get_restore_status(id).await?;

@@ -173,6 +173,11 @@ impl Client {
         if is_resumed {
             tracing::warn!("resuming job {}, which was interrupted", job.name);
         }
+        if !job.is_abandoned() {
+            Box::pin(self.record_retry_origins(job.list_retry_origins())).await?;
+        }
+        let has_lost_retry =
+            !options.is_detached && Box::pin(self.find_lost_retries(&job)).await?.has_replaced_results();
         let (_, mut heartbeats) = TaskStream::new();
         let (client, job_id, owner) = (self.clone(), job.name.clone(), options.job_id.is_none().then_some(run_id));
 
@@ -203,7 +208,7 @@ impl Client {
         state.rollback_checks.attach_to(&mut heartbeats);
         state.rollback_checks.attach_to(&mut batches);
         let (is_retry, missing_results) = (job.retried_job.is_some(), Arc::new(OnceLock::new()));
-        if !options.is_detached && (is_retry || !job.retries.is_empty()) {
+        if !options.is_detached && (is_retry || !job.retries.is_empty() || has_lost_retry) {
             let (own_sender, own_batches) = mpsc::channel(1);
             batches.spawn(self.clone().send_latest_results(
                 job.clone(),

@@ -59,6 +59,7 @@ impl Client {
             partition_prefix: inputs.partition_prefix().map(str::to_owned),
             single_input_hash: inputs.single_input_hash(),
             is_job_empty: false,
+            are_ids_launched: false,
             first_upload: None,
             claim: None,
             allows_empty: options.allows_empty,
@@ -246,7 +247,34 @@ impl Opener<'_> {
     }
 
     async fn send_opening(&self, job_id: &str) -> Result<Response> {
-        self.client.request_submission(job_id, SubmissionRequest::Open(Box::new(self.opening.clone()))).await
+        let open_submission = |are_ids_launched| {
+            let opening = SubmissionOpening { are_ids_launched, ..self.opening.clone() };
+            self.client.request_submission(job_id, SubmissionRequest::Open(Box::new(opening)))
+        };
+        match open_submission(false).await {
+            Err(ClientError::Refused(RequestError::JobAbandoned)) if self.are_ids_launched(job_id).await? => {
+                open_submission(true).await
+            }
+            response => response,
+        }
+    }
+
+    async fn are_ids_launched(&self, job_id: &str) -> Result<bool> {
+        let job = self.client.get_job(job_id).await?.number;
+        let are_launched =
+            async |ids: Vec<String>| Result::Ok(ids.len() == self.client.find_launches(job, ids).await?.len());
+        let Some(prefix) = self.inputs.partition_prefix() else {
+            return are_launched(self.inputs.iter_ids().cloned().collect()).await;
+        };
+        let mut lister = PartitionLister::new(self.client, prefix);
+        loop {
+            let names = lister.read_names().await?;
+            if names.is_empty() {
+                return Ok(true);
+            } else if !are_launched(names).await? {
+                return Ok(false);
+            }
+        }
     }
 }
 

@@ -202,8 +202,10 @@ impl ImportSession {
         }
         // Every record is stored, unless the cluster or a batch is lost. After another failure, later imports displace this one.
         let close = client.send_request(shard, ShardRequest::Records(RecordRequest::CloseImport { import_id }));
-        if let Err(error @ (ClientError::Refused(RequestError::CatalogReplaced) | ClientError::RowsLost(_))) =
-            try_join(close, self.verify_receipt(shard, last_receipt)).await
+        if let Err(
+            error @ (ClientError::Refused(RequestError::CatalogReplaced | RequestError::ImportLost(_))
+            | ClientError::RowsLost(_)),
+        ) = try_join(close, self.verify_receipt(shard, last_receipt)).await
         {
             return Err(error);
         }
@@ -261,13 +263,20 @@ impl ImportSession {
                     Some(Ok(Response::Records(RecordResponse::BlockedImportClosed { reason }))),
                     ClientError::ShardUnavailable { shard: failed_shard, causes, .. },
                 ) if shard == *failed_shard => *causes = reason,
-                (Some(Ok(_)), _) => {}
+                (Some(Ok(_) | Err(ClientError::Refused(RequestError::ImportLost(_)))), _) => {}
                 _ if import.unacknowledged_batch_count > 0 => unfenced_shards.push(shard.0),
                 _ => {}
             }
         }
         ClientError::ImportFailed {
-            record_count: if matches!(cause, ClientError::RowsLost(_)) { 0 } else { self.progress.record_count() },
+            record_count: if matches!(
+                cause,
+                ClientError::RowsLost(_) | ClientError::Refused(RequestError::ImportLost(_))
+            ) {
+                0
+            } else {
+                self.progress.record_count()
+            },
             unfenced_shards,
             cause: Box::new(cause),
         }

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use meshvm_protocol::{
     BATCH_BYTES, CatalogEntry, HistoryBlock, HistoryPosition, JobCursor, JobEntry, JobNumber, JobPage, JobRecord,
-    JobSummary, ProgramIdBlock, ProgramReference, ProgramState, ShardId,
+    JobSummary, ProgramIdBlock, ProgramReference, ProgramState, RetryOrigin, ShardId,
 };
 use rustc_hash::FxHashSet;
 
@@ -32,8 +32,15 @@ const KEY_OVERHEAD_BYTES: usize = 256;
 type Section = fn(&mut PageBuilder<'_>, &[u8]) -> Result<(), Failure>;
 
 const METADATA_SECTIONS: &[Section] = &[add_catalog];
-const HOME_SECTIONS: &[Section] =
-    &[add_unfinished_programs, add_results, add_abandoned_programs, add_program_ids, add_history, add_incomplete_jobs];
+const HOME_SECTIONS: &[Section] = &[
+    add_unfinished_programs,
+    add_results,
+    add_abandoned_programs,
+    add_program_ids,
+    add_history,
+    add_retry_origins,
+    add_incomplete_jobs,
+];
 
 struct PageBuilder<'a> {
     shard: &'a Shard,
@@ -240,6 +247,17 @@ fn add_program_ids(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), F
             return Ok(Visit::SkipTo(keys::encode_program_id_block(job, last_program)));
         }
         page.entries.push(JobEntry::ProgramIds(job, block));
+        Ok(Visit::Read { value_bytes: value.expect_inline().len() })
+    })
+}
+
+/// The catalog has every retry since the last recovery. The number of one that follows the cut is assigned again.
+fn add_retry_origins(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
+    page.scan_keys(&keys::get_retry_origin_prefix(), first_key, |page, _, value| {
+        let origin: RetryOrigin = decode(value.expect_inline())?;
+        if page.shard.ledger.is_abandoned(origin.retry) {
+            page.entries.push(JobEntry::RetryOrigin(origin));
+        }
         Ok(Visit::Read { value_bytes: value.expect_inline().len() })
     })
 }

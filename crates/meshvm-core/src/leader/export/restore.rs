@@ -12,7 +12,7 @@ use meshvm_protocol::{
 use super::job_pages::JOB_KEY_BYTES_MAX;
 use crate::codec::{decode, encode};
 use crate::context::Context;
-use crate::error::{Result, create_progress_error};
+use crate::error::{Result, create_busy_error, create_progress_error};
 use crate::io::RequestId;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
 use crate::leader::history::{load_history, mark_incomplete_jobs};
@@ -164,6 +164,16 @@ pub(crate) fn handle_restore_request(
         RestoreRequest::OpenImport { nonce } if !is_metadata => {
             return Ok(open_import(request_id, nonce, tail, shard, context)?);
         }
+        RestoreRequest::LoadPrograms(mut programs) if !is_metadata => {
+            if status.run.scope == RestoreScope::Records {
+                retain_abandoned_programs(&mut programs, tail, shard)?;
+            }
+            return load_programs(request_id, &programs, true, tail, shard, context);
+        }
+        RestoreRequest::LoadResults(mut programs) if !is_metadata => {
+            retain_abandoned_programs(&mut programs, tail, shard)?;
+            return load_programs(request_id, &programs, false, tail, shard, context);
+        }
         _ if status.run.scope == RestoreScope::Records => {
             return Err(create_refusal("the current restore loads only records"));
         }
@@ -191,9 +201,6 @@ pub(crate) fn handle_restore_request(
                 writes.put(key, encode(&definition)[..].into());
             }
         }
-        RestoreRequest::LoadPrograms(programs) if !is_metadata => {
-            return load_programs(request_id, &programs, tail, shard, context);
-        }
         RestoreRequest::RecordLastJob(job) if !is_metadata => {
             tail.update_ledger(&Command::RecordLastJob(job), Completion::Respond(request_id, Response::Done));
             return Ok(());
@@ -211,9 +218,26 @@ pub(crate) fn handle_restore_request(
     Ok(())
 }
 
+/// Only an abandoned job gets no further launch or result from its programs.
+fn retain_abandoned_programs(
+    programs: &mut Vec<(LaunchedProgram, Option<RestoredResult>)>,
+    tail: &Tail,
+    shard: &Shard,
+) -> Result<(), Failure> {
+    // Its records would lack the writes of these programs.
+    if tail.get_cuts().includes_jobs() {
+        return Err(Failure::Immediate(create_busy_error("a backup is reading the jobs")));
+    }
+    programs
+        .retain(|(program, _)| shard.ledger.is_abandoned(program.job) && !tail.get_job_flags().has_purge(program.job));
+    Ok(())
+}
+
+/// Adds launches and their results if `are_new`, and otherwise results to stored launches.
 fn load_programs(
     request_id: RequestId,
     programs: &[(LaunchedProgram, Option<RestoredResult>)],
+    are_new: bool,
     tail: &mut Tail,
     shard: &Shard,
     context: &mut Context,
@@ -225,7 +249,13 @@ fn load_programs(
         check_length("the restore batch", result_bytes + 2 * writes.memory_bytes(), REQUEST_BYTES_MAX)?;
         check_length("a program id", program_id.len(), NAME_BYTES_MAX)?;
         check_shard(program_id, context.map.locate_program(*job, program_id), shard.id)?;
-        let key = keys::encode_input_hash(*job, program_id);
+        let mut key = keys::encode_input_hash(*job, program_id);
+        if !are_new {
+            if result.is_none() || tail.read(shard).get_inline(&key)? != Some(&input_hash[..]) {
+                continue;
+            }
+            key = keys::encode_reloaded_result(*job, program_id);
+        }
         if tail.read(shard).overlay([&writes]).get(&key)?.is_some() {
             continue;
         }
@@ -263,7 +293,12 @@ fn load_programs(
                 program_id: &program.program_id,
                 result: result.as_ref().map(|(status, stored)| (*status, entry.add_payload(stored))),
             });
-            Command::RestoreRetriedPrograms { programs: programs.collect(), writes, retry_counts }
+            let programs = programs.collect();
+            if are_new {
+                Command::RestoreRetriedPrograms { programs, writes, retry_counts }
+            } else {
+                Command::RestoreResults { programs, writes, retry_counts }
+            }
         },
     )?;
     Ok(())

@@ -89,6 +89,8 @@ impl Purger {
             keys::encode_retained_input(job, ""),
             keys::encode_retains_inputs(job),
             keys::encode_restored_result_time(job),
+            keys::encode_retry_origin_prefix(job),
+            keys::encode_reloaded_result(job, ""),
             keys::encode_program_id_block_prefix(job),
             keys::encode_undo_plan_prefix(job),
         ] {

@@ -12,8 +12,8 @@ use crate::leader::Leader;
 use crate::leader::failure::{Failure, create_invalid_failure};
 use crate::leader::history::{list_other_jobs, read_program_ids, read_writes};
 use crate::leader::jobs::{
-    LaunchBatch, WaitingCall, answer_trace_request, find_result_end, read_definition, read_launches,
-    read_retained_launches,
+    LaunchBatch, WaitingCall, answer_trace_request, find_result_end, list_retry_origins, read_definition,
+    read_launches, read_retained_launches, store_retry_origins,
 };
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::Completion;
@@ -81,6 +81,14 @@ impl Leader {
                 context.respond(id, Response::Jobs(JobResponse::Trace(response)));
             }
             JobRequest::History(request) => self.handle_history_request(id, request, shard, context)?,
+            JobRequest::RecordRetryOrigins(origins) => {
+                let writes = store_retry_origins(&origins, &self.tail)?;
+                self.tail.write_and_respond(writes, id, Response::Done, shard, context)?
+            }
+            JobRequest::ListRetryOrigins { job } => {
+                let origins = list_retry_origins(job, shard, &self.tail.read(shard))?;
+                self.tail.respond_after_commit(id, Response::Jobs(JobResponse::RetryOrigins(origins)), 0, context);
+            }
             JobRequest::CancelJob { job } => self.flag_job(id, job, &Command::CancelJob { job, closes: false })?,
             JobRequest::CloseJob { job } => self.flag_job(id, job, &Command::CancelJob { job, closes: true })?,
             JobRequest::SealJob { job } => self.flag_job(id, job, &Command::SealJob(job))?,

@@ -1,6 +1,6 @@
 //! Dispatches reads and imports.
 
-use meshvm_protocol::{RecordRequest, RecordResponse, Response};
+use meshvm_protocol::{Incarnation, RecordRequest, RecordResponse, RequestError, Response};
 
 use super::Admission;
 use crate::context::Context;
@@ -24,6 +24,15 @@ pub(super) fn get_admission(request: &RecordRequest) -> Admission {
     }
 }
 
+/// The high half of `import_id` is the applied index at its opening. A log index names the last recovery that has restarted
+/// its shard, and that voids the import's receipts.
+fn refuse_recovered_import(import_id: u128, shard: &Shard) -> Result<(), Failure> {
+    if Incarnation::from_number((import_id >> 64) as u64) < Incarnation::from_number(shard.applied.index) {
+        return Err(Failure::Confirmed(RequestError::ImportLost(shard.id)));
+    }
+    Ok(())
+}
+
 impl Leader {
     pub(super) fn handle_record_request(
         &mut self,
@@ -32,6 +41,13 @@ impl Leader {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<(), Failure> {
+        if let RecordRequest::Import { import_id, .. }
+        | RecordRequest::Merge { import_id, .. }
+        | RecordRequest::ConfirmBatch { import_id, .. }
+        | RecordRequest::CloseImport { import_id } = request
+        {
+            refuse_recovered_import(import_id, shard)?;
+        }
         let is_merge = matches!(request, RecordRequest::Merge { .. });
         match request {
             RecordRequest::OpenImport { nonce } => {

@@ -268,6 +268,7 @@ impl Tail {
         match *command {
             Command::CancelJob { job, closes } => self.job_flags.cancel(job, closes),
             Command::SealJob(job) => self.job_flags.seal(job),
+            Command::PurgeJob(job) => self.job_flags.record_purge(job),
             _ => {}
         }
         self.proposals.open_batch().add(command, completion);

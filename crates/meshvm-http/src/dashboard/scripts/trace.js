@@ -24,7 +24,7 @@ function createStopTable(stops, startUs, durationUs) {
   const columns = [
     { heading: "Stop", className: "number", createCell: (stop) => stop.index },
     { heading: "Partition", className: "text", createCell: (stop) => stop.partition ?? "(launch)" },
-    { heading: "Shard", className: "number", createCell: (stop) => stop.shard },
+    { heading: "Shard", className: "number", createCell: (stop) => stop.shard ?? "-" },
     { heading: "Epoch", className: "number", createCell: (stop) => stop.epoch },
     { heading: "Node", className: "number", createCell: (stop) => stop.node },
     { heading: "Gas", className: "number", createCell: (stop) => formatCount(stop.gas_used) },

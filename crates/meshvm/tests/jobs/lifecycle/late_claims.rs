@@ -26,6 +26,7 @@ fn claim_from_before_a_finished_repeat_creates_no_job() {
             partition_prefix: None,
             single_input_hash: None,
             is_job_empty: false,
+            are_ids_launched: false,
             first_upload: None,
             allows_empty: false,
             source: None,

@@ -109,6 +109,9 @@ impl Catalog<'_> {
         if submission.is_none() && job.retried_job.is_some() && job.submission_count > 0 {
             self.discard_selection(&mut job, opening.retry_claim.as_ref())?;
         }
+        if submission.is_none() && job.retried_job.is_none() && job.is_abandoned() && !opening.are_ids_launched {
+            return Err(Failure::Confirmed(RequestError::JobAbandoned));
+        }
         let mut submission = submission.unwrap_or_else(|| job.add_submission(opening));
         if claim.is_some() {
             job.owner_submission_index = submission.index;

@@ -1,0 +1,91 @@
+//! The first phase of a restore into a cluster that has the jobs of the backup: each shard gets the launches and results
+//! that a recovery has lost. The records follow. Both phases are repeated until the shard leaves `RestorePhase::Loading`.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use meshvm_protocol::{
+    JobEntry, JobEvent, JobNumber, JobPhase, JobRecord, ProgramState, RequestError, RestoreRequest, ShardId,
+};
+
+use super::load_shard;
+use crate::admin::backup::StoredBackup;
+use crate::connection::batching::{ShardQueues, group_by_shard};
+use crate::{Client, ClientError, Result};
+
+impl Client {
+    pub(super) async fn load_lost_results(
+        &self,
+        backup: &impl StoredBackup,
+        loaded_shards: &BTreeSet<ShardId>,
+    ) -> Result<()> {
+        let is_selected = |job: &JobRecord| job.is_abandoned() && job.phase < JobPhase::Deleting;
+        let jobs = self.list_job_records().await?.into_iter().filter(is_selected);
+        let job_ids: BTreeMap<_, _> = jobs.map(|job| (job.number, job.name)).collect();
+        if job_ids.is_empty() {
+            return Ok(());
+        }
+        let (id, window) = (backup.get_id(), self.create_load_window());
+        let mut program_queues = ShardQueues::new(&window, |shard, queue| {
+            load_shard(self.clone(), id, shard, queue, RestoreRequest::LoadPrograms)
+        });
+        let mut result_queues = ShardQueues::new(&window, |shard, queue| {
+            load_shard(self.clone(), id, shard, queue, RestoreRequest::LoadResults)
+        });
+        // Read before the first load of each job, so that it has no launch that this command has added.
+        let (mut unfinished_ids, mut retry_origins) = (BTreeMap::new(), Vec::new());
+        for block in backup.read_job_blocks()? {
+            let (mut programs, mut results) = (Vec::new(), Vec::new());
+            for entry in block? {
+                match entry {
+                    JobEntry::RetryOrigin(origin) => retry_origins.push(origin),
+                    JobEntry::Program(_, ProgramState::Queued { .. }) => {}
+                    JobEntry::Program(program, state) if job_ids.contains_key(&program.job) => {
+                        if let Entry::Vacant(entry) = unfinished_ids.entry(program.job) {
+                            entry.insert(self.list_unfinished_ids(program.job).await?);
+                        }
+                        let has_launch = unfinished_ids[&program.job].contains(&program.program_id);
+                        let item @ (home, ..) = self.route_program(backup, program, state)?;
+                        if !loaded_shards.contains(&home) {
+                            if has_launch { &mut results } else { &mut programs }.push(item);
+                        }
+                    }
+                    _ => {}
+                }
+            }
+            for group in group_by_shard(programs) {
+                program_queues.push_group(group).await?;
+            }
+            for group in group_by_shard(results) {
+                result_queues.push_group(group).await?;
+            }
+        }
+        program_queues.finish().await?;
+        result_queues.finish().await?;
+        self.record_retry_origins(retry_origins).await?;
+        // This voids the counts that the catalog has cached.
+        for job in unfinished_ids.keys() {
+            self.update_job(&job_ids[job], JobEvent::Heartbeat).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the ids of the launches of `job` that have no result.
+    async fn list_unfinished_ids(&self, job: JobNumber) -> Result<HashSet<String>> {
+        let shards = self.get_progress_by_shard(job).await?;
+        if shards.iter().all(|(_, progress)| progress.finished_count() == progress.launched_count) {
+            return Ok(HashSet::new());
+        }
+        let mut ids = HashSet::from_iter(self.list_launches(job).await?.into_keys());
+        // After the launches, because a concurrent repeat of the restore adds launches with their results.
+        let mut batches = self.stream_results(job, self.get_progress_by_shard(job).await?);
+        loop {
+            match batches.next().await {
+                Ok(Some(batch)) => batch.programs.iter().for_each(|program| _ = ids.remove(&program.program_id)),
+                Ok(None) => return Ok(ids),
+                Err(ClientError::Refused(RequestError::JobDeleted)) => return Ok(HashSet::new()),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Finds the retries that a recovery has removed from the catalog, by their `RetryOrigin`s on the data shards.
+
+use std::collections::BTreeSet;
+
+use futures_util::TryStreamExt;
+use meshvm_protocol::{
+    CatalogRequest, CatalogResponse, JobCounts, JobNumber, JobRecord, JobRequest, JobResponse, Outcome, ProgramError,
+    Response, RetryOrigin, ShardId, ShardRequest, Status, Usage,
+};
+
+use crate::{Client, ClientError, FinishedProgram, Result, ResultBatch};
+
+/// The retries of one job that may have written, and that the catalog does not link to it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LostRetries {
+    /// The latest one whose results had replaced those of the job.
+    last_replacing: Option<JobNumber>,
+    has_separate: bool,
+    /// Whether a failed program of the job may have left writes in another job, by a lost link in either direction.
+    pub(crate) may_hide_writes: bool,
+}
+
+pub(crate) fn is_failure(status: &Status) -> bool {
+    !matches!(status, Status::Completed | Status::Unknown)
+}
+
+pub(crate) fn create_unknown_outcome(message: String) -> Outcome {
+    let type_name = "UnknownOutcome".to_owned();
+    let error = ProgramError { type_name, message, traceback: Vec::new(), limit: None, partition: None };
+    Outcome { error: Some(error), ..Outcome::new(Status::Unknown, Usage::default()) }
+}
+
+impl LostRetries {
+    pub(crate) fn has_replaced_results(self) -> bool {
+        self.last_replacing.is_some()
+    }
+
+    pub(crate) fn has_any_retry(self) -> bool {
+        self.has_replaced_results() || self.has_separate
+    }
+
+    /// `job` is the job itself or one of its retries.
+    fn follows_job(self, job: JobNumber) -> bool {
+        self.last_replacing > Some(job)
+    }
+
+    /// Returns the outcome to report instead of a stored one of `job`, if a lost retry may have replaced that.
+    pub(crate) fn find_replacement(
+        self,
+        job: JobNumber,
+        status: Status,
+        error: Option<&ProgramError>,
+    ) -> Option<Outcome> {
+        (self.follows_job(job) && is_failure(&status)).then(|| {
+            let cause = error.map(|error| format!(" ({}: {})", error.type_name, error.message)).unwrap_or_default();
+            create_unknown_outcome(format!(
+                "the program did not complete{cause}, but `meshvm cluster recover` has lost a later job that may have been \
+                 its retry, so it may have run again; only a retry with --repeat-writes launches it"
+            ))
+        })
+    }
+
+    /// `batch` has results of `job`.
+    pub(crate) fn replace_failures(self, job: JobNumber, batch: ResultBatch) -> Result<ResultBatch> {
+        if !self.follows_job(job) {
+            return Ok(batch);
+        }
+        let mut replaced = ResultBatch::default();
+        for FinishedProgram { program_id, outcome, latency } in batch.programs {
+            let replacement = self.find_replacement(job, outcome.status, outcome.error.as_ref());
+            replaced.push_outcome(program_id, replacement.unwrap_or(outcome), latency, &[])?;
+        }
+        Ok(replaced)
+    }
+
+    /// `counts` are of the latest results, up to the retry or job `latest`. A later retry has taken all earlier failures.
+    pub(crate) fn replace_failure_counts(self, latest: JobNumber, counts: &mut JobCounts) {
+        if self.follows_job(latest) {
+            let failures = counts.status_counts.extract_if(.., |status, _| is_failure(status));
+            let failure_count: u64 = failures.map(|(_, count)| count).sum();
+            counts.finished_count -= failure_count;
+            counts.unknown_count += failure_count;
+        }
+    }
+}
+
+impl Client {
+    /// Must precede the first launch of each of these retries.
+    pub(crate) async fn record_retry_origins(&self, origins: Vec<RetryOrigin>) -> Result<()> {
+        const BATCH_LENGTH: usize = 1000;
+        for origins in origins.chunks(BATCH_LENGTH) {
+            let request = ShardRequest::Jobs(JobRequest::RecordRetryOrigins(origins.to_vec()));
+            self.broadcast_request(self.map().data_shards().collect(), request).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends no request unless `job` is older than a recovery.
+    pub(crate) async fn find_lost_retries(&self, job: &JobRecord) -> Result<LostRetries> {
+        let mut lost = LostRetries::default();
+        if job.retried_job.is_some() || !self.may_lack_catalog_entries(job).await? {
+            return Ok(lost);
+        }
+        // An earlier release recorded no origins, so any later job that the catalog lacks may be a retry.
+        if job.created_format_version < 4 {
+            let last_replacing = self.list_forgotten_jobs(job.number).await?.pop_last();
+            return Ok(LostRetries { last_replacing, may_hide_writes: true, ..lost });
+        }
+        let origins = self.list_retry_origins(job.number).await?;
+        // After the origins, so that a retry which has begun since `job` was read does not count as lost.
+        let job = self.get_numbered_job(&job.name, job.number).await?;
+        let mut known_origins = job.list_retry_origins();
+        for name in job.retries.iter().map(|link| &link.name).chain(&job.separate_retry) {
+            known_origins.extend(self.get_job(name).await?.list_retry_origins());
+        }
+        for origin in origins.into_iter().filter(|origin| !known_origins.contains(origin)) {
+            lost.may_hide_writes = true;
+            if origin.is_separate {
+                lost.has_separate |= origin.retry_of == job.number;
+            } else {
+                lost.last_replacing = lost.last_replacing.max(Some(origin.retry));
+            }
+        }
+        Ok(lost)
+    }
+
+    /// Whether a recovery may have lost entries of the catalog since `job` began.
+    pub(crate) async fn may_lack_catalog_entries(&self, job: &JobRecord) -> Result<bool> {
+        if !job.is_abandoned() {
+            return Ok(false);
+        }
+        match self.send_request(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetIntactIncarnation)).await? {
+            Response::Catalog(CatalogResponse::Incarnation(incarnation)) => {
+                Ok(job.number.0 < incarnation.get_first_number())
+            }
+            _ => Err(ClientError::unexpected_response("an incarnation")),
+        }
+    }
+
+    async fn list_retry_origins(&self, job: JobNumber) -> Result<BTreeSet<RetryOrigin>> {
+        let (request, mut origins) = (ShardRequest::Jobs(JobRequest::ListRetryOrigins { job }), BTreeSet::new());
+        for (_, response) in self.broadcast_request(self.map().data_shards().collect(), request).await? {
+            let Response::Jobs(JobResponse::RetryOrigins(shard_origins)) = response else {
+                return Err(ClientError::unexpected_response("the origins of retries"));
+            };
+            origins.extend(shard_origins);
+        }
+        Ok(origins)
+    }
+
+    /// Returns the jobs after `job` that have writes on the data shards, and no record in the catalog.
+    async fn list_forgotten_jobs(&self, job: JobNumber) -> Result<BTreeSet<JobNumber>> {
+        let mut forgotten_jobs = self.list_other_writing_jobs(job).await?.split_off(&job);
+        // A recovery can make a shard forget the purge of a deleted job.
+        let mut records = self.stream_all_job_records();
+        while !forgotten_jobs.is_empty()
+            && let Some(record) = records.try_next().await?
+        {
+            forgotten_jobs.remove(&record.number);
+        }
+        Ok(forgotten_jobs)
+    }
+}

@@ -1,0 +1,43 @@
+//! A data shard's record of which job each retry belongs to (see `meshvm_protocol::RetryOrigin`).
+//!
+//! An origin precedes all writes of its retry in the shard's log, and a recovery keeps a prefix of that log.
+
+use std::ops::ControlFlow;
+
+use meshvm_protocol::{JobNumber, RetryOrigin};
+
+use crate::codec::{decode, encode};
+use crate::error::Result;
+use crate::leader::failure::{Failure, check_length};
+use crate::leader::history::list_incomplete_jobs;
+use crate::leader::tail::{REQUEST_BYTES_MAX, Tail, read_span};
+use crate::state::Shard;
+use crate::store::{Memtable, TableReader, keys};
+
+/// Returns the writes that store `origins`.
+pub(crate) fn store_retry_origins(origins: &[RetryOrigin], tail: &Tail) -> Result<Memtable, Failure> {
+    let mut writes = Memtable::default();
+    for origin @ &RetryOrigin { retry, retry_of, is_separate } in origins {
+        for (job, other_job) in [(retry_of, retry)].into_iter().chain(is_separate.then_some((retry, retry_of))) {
+            // Nothing would remove the key after the purge.
+            if !tail.get_job_flags().has_purge(job) {
+                writes.put(keys::encode_retry_origin(job, other_job), encode(origin)[..].into());
+            }
+        }
+    }
+    check_length("the batch of retry origins", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
+    Ok(writes)
+}
+
+/// See `JobRequest::ListRetryOrigins`.
+pub(crate) fn list_retry_origins(job: JobNumber, shard: &Shard, reader: &TableReader<'_>) -> Result<Vec<RetryOrigin>> {
+    let (jobs_without_history, mut origins) = (list_incomplete_jobs(shard)?, Vec::new());
+    reader.scan(&keys::encode_retry_origin_prefix(job), &[], |_, value| {
+        let origin: RetryOrigin = decode(value.expect_inline())?;
+        if read_span(origin.retry, reader)?.is_some() || jobs_without_history.contains(&origin.retry.0) {
+            origins.push(origin);
+        }
+        Ok(ControlFlow::Continue(()))
+    })?;
+    Ok(origins)
+}
