@@ -49,12 +49,21 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: meshvm}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          # DoNotSchedule would leave every pod pending in a Kubernetes cluster without zones.
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: meshvm}
       containers:
         - name: meshvm
           image: meshvm:latest
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
+            # Kubernetes 1.35 and later copy this label from the pod's host.
+            - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
             - {name: MESHVM_ADDRESS, value: "localhost:7400"}
             - {name: MESHVM_CREDENTIALS, value: /etc/meshvm/credentials}
             - {name: MESHVM_LOG_FORMAT, value: json}
@@ -66,6 +75,7 @@ spec:
               suffix=meshvm.$NAMESPACE.svc:7400
               founders=meshvm-0.$suffix,meshvm-1.$suffix,meshvm-2.$suffix
               if [ "${POD_NAME##*-}" -lt 3 ]; then set -- --peers "$founders" --shards 48; else set -- --join "$founders"; fi
+              if [ -n "$ZONE" ]; then set -- "$@" --failure-domain "$ZONE"; fi
               exec meshvm node start --data-dir /var/lib/meshvm/node --listen 0.0.0.0:7400 \
                   --advertise "$POD_NAME.$suffix" --memory-budget 1GiB --exclusive-volumes "$@"
           ports: [{name: meshvm, containerPort: 7400}]

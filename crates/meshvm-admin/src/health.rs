@@ -8,7 +8,9 @@ use meshvm_protocol::{
 };
 use serde::Serialize;
 
-const QUORUM_SIZE: usize = REPLICA_COUNT / 2 + 1;
+use crate::failure_domains::{FailureDomainHealth, assess_failure_domains};
+
+pub(crate) const QUORUM_SIZE: usize = REPLICA_COUNT / 2 + 1;
 const LISTED_SHARD_COUNT_MAX: usize = 20;
 /// A smaller lag is normal under load, because the nodes answer at different times.
 const REPORTED_LAG_ENTRY_COUNT_MIN: u64 = 100;
@@ -25,12 +27,16 @@ pub struct ClusterHealth {
     #[serde(skip)]
     pub nodes: Vec<NodeHealth>,
     pub shards: Vec<ShardHealth>,
+    pub failure_domains: Vec<FailureDomainHealth>,
 }
 
 #[derive(Clone, Debug, Serialize)]
 pub struct NodeHealth {
     pub id: NodeId,
     pub address: String,
+    pub failure_domain: String,
+    /// The node's `--failure-domain`, until the cluster map lists it.
+    pub pending_failure_domain: Option<String>,
     /// Why the node did not answer.
     pub error: Option<String>,
     pub state: NodeState,
@@ -80,14 +86,19 @@ impl ClusterHealth {
                 *replica_counts.entry(node).or_default() += 1;
             }
         }
+        let failure_domains = assess_failure_domains(map, |node| statuses.get(&node).is_some_and(Result::is_ok));
         let nodes: Vec<_> = (statuses.into_iter())
             .map(|(id, status)| {
                 let error = status.as_ref().err().map(|error| format!("{error:#}"));
+                let failure_domain = map.members[&id].failure_domain.clone();
+                let requested_domain = status.as_ref().ok().and_then(|status| status.requested_failure_domain.clone());
                 let (counters, gauges) = status.map(|status| (status.counters, status.gauges)).unwrap_or_default();
                 let leader_count = shards.iter().filter(|shard| shard.leader == Some(id)).count();
                 NodeHealth {
                     id,
                     address: map.members[&id].address.clone(),
+                    pending_failure_domain: requested_domain.filter(|name| *name != failure_domain),
+                    failure_domain,
                     error,
                     state: map.get_node_state(id),
                     is_dead: map.dead_nodes.contains(&id),
@@ -104,6 +115,7 @@ impl ClusterHealth {
             move_count: map.count_moves(),
             nodes,
             shards,
+            failure_domains,
         };
         health.is_healthy = health.has_healthy_replicas() && !health.has_incomplete_restore();
         health
@@ -115,6 +127,11 @@ impl ClusterHealth {
 
     fn has_incomplete_restore(&self) -> bool {
         self.nodes.iter().any(|node| node.gauges.get("restoring_shards") > Some(&0))
+    }
+
+    /// Whether no replica is moving, and no changed failure domain is about to move any.
+    pub fn has_final_placement(&self) -> bool {
+        self.move_count == 0 && self.nodes.iter().all(|node| node.pending_failure_domain.is_none())
     }
 
     /// Whether every shard is led by its preferred replica, so that no transfer of leadership is pending.

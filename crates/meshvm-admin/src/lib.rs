@@ -3,6 +3,7 @@
 
 mod catch_up;
 mod cluster;
+mod failure_domains;
 mod files;
 mod health;
 mod initializer;
@@ -15,6 +16,7 @@ pub use catch_up::CatchUpTracker;
 pub use cluster::{
     ClusterOptions, LocalCluster, LocalNode, STARTUP_TIMEOUT, bind_probe, choose_node_count, find_private_addresses,
 };
+pub use failure_domains::FailureDomainHealth;
 pub use files::replace_file;
 pub use health::{ClusterHealth, NodeHealth, ShardHealth};
 pub use initializer::{Initializer, InitializerProgress};

@@ -20,6 +20,8 @@ pub struct NodeStatus {
     pub histograms: BTreeMap<String, Histogram>,
     /// The silent nodes among those with which this one shares a shard.
     pub unreachable_peers: Vec<NodeId>,
+    /// The node's `--failure-domain`, which the cluster map may not list yet.
+    pub requested_failure_domain: Option<String>,
     /// Of the shards that the node leads, averaged over about 10 s.
     pub stops_per_second: f64,
     /// The partitions with the most of those stops, hottest first.

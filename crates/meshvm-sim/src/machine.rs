@@ -170,7 +170,9 @@ impl Machine {
     pub(crate) fn start_process(&mut self, scheduler: &mut Scheduler, scenario: &Scenario) -> Result<(), FatalError> {
         let boot_id = scheduler.random.random();
         let identity = Identity { node: self.id, boot_id, map: self.first_map.clone() };
-        let mut startup = Startup::new(identity, scenario.config.clone(), self.disk.open_store())?;
+        let mut config = scenario.config.clone();
+        config.failure_domain = scenario.choose_failure_domain(boot_id);
+        let mut startup = Startup::new(identity, config, self.disk.open_store())?;
         if std::mem::take(&mut self.has_corrupt_log) {
             self.disk.corrupt_log(startup.replay_position(), &mut scheduler.random);
         }

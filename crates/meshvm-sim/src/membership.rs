@@ -7,7 +7,11 @@ use meshvm_protocol::{ClusterMap, Member, NodeId, NodeState, REPLICA_COUNT};
 use crate::faults::Phase;
 use crate::simulation::Simulation;
 use crate::violation::require;
-use crate::{FaultKind, Violation};
+use crate::{FaultKind, Scenario, Violation};
+
+/// In one of this many consecutive seeds, the nodes of a scenario with operations choose failure domains.
+const FAILURE_DOMAIN_SEED_PERIOD: u64 = 3;
+const ZONE_COUNT: u64 = 4;
 
 /// All but `Join` apply to a random node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +28,18 @@ pub(crate) fn build_member(index: u32) -> Member {
 
 pub(crate) fn parse_address(address: &str) -> Option<NodeId> {
     Some(NodeId(address.strip_prefix("node")?.parse().ok()?))
+}
+
+impl Scenario {
+    fn has_failure_domains(&self) -> bool {
+        !self.operations.is_empty() && self.seed % FAILURE_DOMAIN_SEED_PERIOD == FAILURE_DOMAIN_SEED_PERIOD - 1
+    }
+
+    /// Boot ids are random, so most restarts move the node to another zone. Some starts name none.
+    pub(crate) fn choose_failure_domain(&self, boot_id: u64) -> Option<String> {
+        let zone = boot_id % (ZONE_COUNT + 1);
+        (self.has_failure_domains() && zone < ZONE_COUNT).then(|| format!("zone{zone}"))
+    }
 }
 
 impl Simulation<'_> {
@@ -78,6 +94,14 @@ impl Simulation<'_> {
             let Some(status) = machine.get_status() else { continue };
             let actual: BTreeSet<_> = status.replicas.iter().map(|replica| replica.shard).collect();
             require!(actual == expected, NothingLeaks, "node {node} has shards {actual:?}, expected {expected:?}");
+            let domains = status.requested_failure_domain.zip(map.members.get(&node));
+            let has_domain = domains.is_none_or(|(name, member)| member.failure_domain == name);
+            require!(has_domain, NodesStayHealthy, "node {node} lacks its failure domain in {map:?}");
+        }
+        if self.scenario.has_failure_domains() {
+            // Zones of unequal sizes permit no balance.
+            require!(is_spread(map, &usable_nodes), NodesStayHealthy, "replicas share a failure domain: {map:?}");
+            return Ok(());
         }
         let is_first_placement = map.version == map.tokens.change_count;
         require!(is_first_placement || is_balanced(map, &usable_nodes), NodesStayHealthy, "unbalanced: {map:?}");
@@ -88,4 +112,11 @@ impl Simulation<'_> {
 fn is_balanced(map: &ClusterMap, nodes: &[NodeId]) -> bool {
     let counts = || nodes.iter().map(|&node| map.iter_shards_of(node).count());
     counts().max() <= counts().min().map(|count| count + 1)
+}
+
+/// Whether each shard is in as many failure domains as `nodes` permit.
+fn is_spread(map: &ClusterMap, nodes: &[NodeId]) -> bool {
+    let count_domains =
+        |nodes: &[NodeId]| BTreeSet::from_iter(nodes.iter().map(|node| &map.members[node].failure_domain)).len();
+    map.all_shards().all(|shard| count_domains(map.get_replicas(shard)) == count_domains(nodes).min(REPLICA_COUNT))
 }

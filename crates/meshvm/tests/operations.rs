@@ -2,6 +2,8 @@
 
 #[path = "operations/credentials.rs"]
 mod credentials;
+#[path = "operations/failure_domains.rs"]
+mod failure_domains;
 #[path = "operations/outages.rs"]
 mod outages;
 mod support;

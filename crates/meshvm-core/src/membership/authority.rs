@@ -33,6 +33,8 @@ pub(crate) struct Authority {
     configurations: Vec<(ShardId, Configuration)>,
     /// Whether each reported node is alive.
     liveness: BTreeMap<NodeId, bool>,
+    /// A node repeats its report until the map has its domain, so a delayed report of an earlier process does no lasting harm.
+    failure_domains: BTreeMap<NodeId, String>,
     pub(super) outage_detector: OutageDetector,
     next_link_probe: Timestamp,
 }
@@ -55,6 +57,7 @@ impl Authority {
         self.configurations.extend(report.configurations);
         self.liveness.extend(report.dead_nodes.into_iter().map(|node| (node, false)));
         self.liveness.insert(sender, true);
+        self.failure_domains.extend(report.failure_domain.map(|name| (sender, name)));
     }
 
     /// Whether the node's map is the last one in the log of `replica`, and a successor can be proposed.
@@ -102,6 +105,7 @@ impl Authority {
         self.outage_detector.expire_reports(rebuild_timeout, context.now);
         let Some(replica) = replica.filter(|replica| replica.leader.is_some()) else {
             self.configurations.clear();
+            self.failure_domains.clear();
             return self.liveness.clear();
         };
         self.probe_cut_links(context);
@@ -123,6 +127,12 @@ impl Authority {
             let published = &mut map.get_replica_set_mut(shard).configuration;
             if configuration.version > published.version {
                 *published = configuration;
+            }
+        }
+        for (node, name) in mem::take(&mut self.failure_domains) {
+            if let Some(member) = map.members.get_mut(&node).filter(|member| member.failure_domain != name) {
+                tracing::info!(%node, "changing the failure domain from {:?} to {name:?}", member.failure_domain);
+                member.failure_domain = name;
             }
         }
         for (node, is_alive) in mem::take(&mut self.liveness) {

@@ -248,10 +248,20 @@ impl Membership {
         let is_disk_stalled = self.disk_stall_duration >= timeout / 2;
         let is_silence_due = (is_disk_stalled || !silent_nodes.is_empty()) && context.now >= self.next_silence_report;
         let is_suspected = mem::take(&mut self.is_report_requested) || context.map.dead_nodes.contains(&context.node);
-        if !configurations.is_empty() || is_silence_due || is_suspected {
+        let member = context.map.members.get(&context.node);
+        let failure_domain = context.config.failure_domain.as_ref();
+        let failure_domain =
+            failure_domain.filter(|&name| member.is_some_and(|own| own.failure_domain != *name)).cloned();
+        if !configurations.is_empty() || is_silence_due || is_suspected || failure_domain.is_some() {
             self.next_silence_report = context.now + timeout / SILENCE_REPORT_COUNT;
-            let report =
-                Report { map_version: context.map.version, configurations, silent_nodes, dead_nodes, is_disk_stalled };
+            let report = Report {
+                map_version: context.map.version,
+                configurations,
+                silent_nodes,
+                dead_nodes,
+                is_disk_stalled,
+                failure_domain,
+            };
             context.route(ShardId::METADATA, Body::Membership(MembershipMessage::Report(report)));
         }
     }

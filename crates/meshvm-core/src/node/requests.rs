@@ -214,6 +214,7 @@ impl Node {
             replicas,
             histograms: histograms.map(|(name, histogram)| (name.to_owned(), histogram.clone())).into(),
             unreachable_peers: unreachable_peers.into_iter().collect(),
+            requested_failure_domain: context.config.failure_domain.clone(),
             stops_per_second,
             hot_partitions: HotPartition::select_hottest(rates, stops_per_second),
             counters: context.counters.to_map(),

@@ -35,4 +35,6 @@ pub(crate) struct Report {
     pub dead_nodes: Vec<NodeId>,
     /// The sender's disk has been stalled for half the rebuild timeout.
     pub is_disk_stalled: bool,
+    /// The sender's setting, if its map lists another one.
+    pub failure_domain: Option<String>,
 }

@@ -136,7 +136,7 @@ fn wait_until_converged(monitor: &Monitor, deadline: Instant, options: &GlobalOp
     loop {
         let health = monitor.get_health();
         let has_converged =
-            health.as_ref().is_ok_and(|health| health.move_count == 0 && tracker.observe_health(health));
+            health.as_ref().is_ok_and(|health| health.has_final_placement() && tracker.observe_health(health));
         if has_converged || Instant::now() >= deadline {
             options.print_report(&StatusReport::new(options.address.join(","), health?))?;
             return Ok(exit_code::from_success(has_converged));

@@ -5,9 +5,12 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use meshvm_admin::{ClusterHealth, LocalCluster, NodeHealth};
+use meshvm_admin::{ClusterHealth, FailureDomainHealth, LocalCluster, NodeHealth};
 use meshvm_protocol::NodeState;
 use serde::Serialize;
+
+/// By default each host is a failure domain.
+const LISTED_DOMAIN_COUNT_MAX: usize = 10;
 
 #[derive(Serialize)]
 pub(super) struct StatusReport {
@@ -44,6 +47,27 @@ impl StatusReport {
     }
 }
 
+/// Lists the domains whose loss would stall the most shards. A cluster on one host has no choice, and gets no table.
+fn write_failure_domains(formatter: &mut fmt::Formatter<'_>, domains: &[FailureDomainHealth]) -> fmt::Result {
+    if domains.len() < 2 {
+        return Ok(());
+    }
+    let mut domains = Vec::from_iter(domains);
+    domains.sort_by_key(|domain| std::cmp::Reverse(domain.stalled_shard_count));
+    let omitted_domains = domains.split_off(domains.len().min(LISTED_DOMAIN_COUNT_MAX));
+    let heading = "FAILURE DOMAIN";
+    let width = domains.iter().map(|domain| domain.name.chars().count()).fold(heading.len(), usize::max);
+    writeln!(formatter, "\n{heading:<width$}  SHARDS THAT ITS LOSS WOULD STALL  NODES")?;
+    for FailureDomainHealth { name, nodes, stalled_shard_count } in domains {
+        let nodes = Vec::from_iter(nodes.iter().map(ToString::to_string)).join(",");
+        writeln!(formatter, "{name:<width$}  {stalled_shard_count:>32}  {nodes}")?;
+    }
+    if !omitted_domains.is_empty() {
+        writeln!(formatter, "and {} more failure domains", omitted_domains.len())?;
+    }
+    Ok(())
+}
+
 impl fmt::Display for StatusReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let width = self.nodes.iter().map(|node| node.health.address.len()).max().unwrap_or_default();
@@ -69,6 +93,7 @@ impl fmt::Display for StatusReport {
                 "{id:>4}  {address:<width$}  {pid:>7}  {replica_count:>8}  {leader_count:>5}  {memory:>10}  {membership}{state}"
             )?;
         }
+        write_failure_domains(formatter, &self.health.failure_domains)?;
         writeln!(formatter, "\n{}", self.health)?;
         if self.nodes.iter().any(|node| node.pid.is_some()) {
             write!(formatter, "\nexport MESHVM_ADDRESS={}", self.address)?;

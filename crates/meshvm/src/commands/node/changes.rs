@@ -29,9 +29,6 @@ pub(super) struct JoinArguments {
     #[arg(long = "join", value_delimiter = ',', value_name = "HOST:PORT[,...]")]
     #[arg(requires = "advertise", conflicts_with = "members")]
     pub(super) seed_addresses: Vec<String>,
-    /// The zone of a new node [default: the host of --advertise]
-    #[arg(long, requires = "seed_addresses", value_name = "NAME")]
-    failure_domain: Option<String>,
 }
 
 impl JoinArguments {
@@ -45,7 +42,7 @@ impl JoinArguments {
         let members =
             parse_entry(address).with_context(|| format!("--advertise is {address:?}, expected HOST:PORT"))?;
         let Ok([mut member]) = <[_; 1]>::try_from(members) else { bail!("--advertise must be one HOST:PORT") };
-        member.failure_domain = self.failure_domain.clone().unwrap_or(member.failure_domain);
+        member.failure_domain = settings.failure_domain.clone().unwrap_or(member.failure_domain);
         block_on(async {
             let client = Client::connect(&self.seed_addresses, options.load_client_options()?).await?;
             let mut node_options = NodeOptions::new(Default::default(), NodeId::default(), client.map().clone());

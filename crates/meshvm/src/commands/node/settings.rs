@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use meshvm_node::NodeOptions;
+use meshvm_protocol::NAME_BYTES_MAX;
 use meshvm_transport::Credentials;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -24,6 +25,9 @@ pub(super) struct Settings {
     /// The address to bind, if it differs from this node's address among the members
     #[arg(long, value_name = "HOST:PORT")]
     pub(super) listen: Option<String>,
+    /// This node's zone; a change moves replicas [default: the current one, and at first the host]
+    #[arg(long, value_name = "NAME", value_parser = parse_failure_domain)]
+    pub(super) failure_domain: Option<String>,
     /// The memory for queues and caches [default: 512MiB]
     #[arg(long = "memory-budget", value_name = "SIZE", value_parser = parse_byte_count)]
     pub(super) memory_budget_bytes: Option<u64>,
@@ -70,6 +74,11 @@ fn parse_byte_count(text: &str) -> Result<u64, String> {
     text.parse::<ByteSize>().map(|size| size.as_u64())
 }
 
+fn parse_failure_domain(name: &str) -> Result<String> {
+    ensure!((1..=NAME_BYTES_MAX).contains(&name.len()), "a failure domain must have 1 to {NAME_BYTES_MAX} bytes");
+    Ok(name.to_owned())
+}
+
 fn check_size(option: &str, byte_count: u64, size_min: ByteSize) -> Result<()> {
     let size = ByteSize(byte_count);
     ensure!(size >= size_min, "{option} is {size}, but the minimum is {size_min}");
@@ -110,6 +119,7 @@ impl Settings {
         options.has_io_thread = self.io_thread_count.map(|count| count > 0);
         options.credentials = self.credentials_directory.as_deref().map(Credentials::load_for_node).transpose()?;
         let config = &mut options.config;
+        config.failure_domain = self.failure_domain.clone();
         if let Some(byte_count) = self.memory_budget_bytes {
             check_size("--memory-budget", byte_count, MEMORY_BUDGET_MIN)?;
             config.memory_budget_bytes = byte_count.try_into()?;
