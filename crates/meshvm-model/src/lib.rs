@@ -17,6 +17,7 @@
 //! [`WatermarkModel`] checks the evidence that a disk went back.
 //! [`LateBatchModel`] checks the batches of a killed import, and [`DelayedConfirmationModel`] the messages of a lost history.
 //! [`WriterFenceModel`] checks the fencing tokens of imports.
+//! [`pins`] and [`stalled_witness`] check designs for restarts beside a dead node.
 
 mod atomic;
 mod confirmation;
@@ -27,6 +28,7 @@ mod founding;
 mod late_batch;
 mod moves;
 mod moving_salvage;
+pub mod pins;
 mod properties;
 mod reachability;
 mod read_cache;
@@ -34,6 +36,7 @@ mod recovery;
 mod rejoin;
 mod replacement;
 mod salvage;
+pub mod stalled_witness;
 mod state;
 mod supersession;
 mod transitions;

@@ -1,0 +1,86 @@
+# An audit beside a stalled shard
+
+**State: modelled, not built.** The model is `meshvm-model/src/stalled_witness.rs`.
+
+## Problem
+
+After a power cut every shard is [marked](unconfirmed-shards.md), and its audit waits for the leader of every shard. If 17 of 18 nodes return, the 12 shards of the
+missing node have no leader, so none of the 73 shards serves. The 61 that have all their disks should.
+
+The first design let two replicas of a stalled shard answer from their whole logs, if neither disk is blank, old, copied or uncertain, and never as the intact
+witness. The model refuted it three times. Rules 3, 4, 6 and 7 come from that.
+
+## Rules
+
+X is the audited shard, and W a shard whose leader has not answered the round. Everything else in `recovery/audit.rs` stays.
+
+1. **Evidence.** A replica of W reports the consumed and acknowledged sequence numbers of its applied ledger and of every later entry in its log, committed or not. By invariant 1, each
+   follows a commit in X. A contradiction from any disk counts, whatever its condition.
+2. **Which answers count for W.** Only those of disks that are not blank, not known to be old, not a copy and not uncertain.
+3. **How many.** Take the latest committed configuration that these answers name, and every later one in their logs. All voters of these configurations
+   but at most one must have answered. That is two of three, and three of four in a joint configuration.
+4. **Barrier.** Each such replica runs step 1 of the audit for W, with its whole log in place of the ledger, and reports whether it has heard every other shard without a contradiction.
+   At least one of the counted answers must say so. A contradiction here is not logged and is no regression: that replica may merely lag.
+5. **W is never the intact witness** until its leader has answered.
+6. **Deferred comparison.** X's confirmation is a log entry that lists each such W, with X's next sequence number for W. From then on X serves, but it sends W no offer and no
+   acknowledgement, and takes none from it. Programs for W wait in the outbox. Every leader of X repeats the audit request to the listed shards. When W's leader has
+   answered, with a second voter of its epoch as today, X compares its answer with the **logged** sequence number and with its consumed ranges, which cannot have changed. It then logs either that W is off the list, or a regression.
+7. **Fence.** That later request carries X's epoch and fences earlier ones, like the first. The fence of the first request is only in the memory of the nodes that answered it.
+
+The metadata shard's numbers need the same treatment as the sequence number: log `last_job` and the map version with the confirmation. The model does not have them.
+
+## Contract
+
+If a disk of W was rolled back in place together with those of X, the only evidence may be on the missing node. The running nodes are then in exactly the state of an ordinary
+power cut, so no rule can both serve and wait. X serves its old state until W has a leader, and then stalls before any transfer passes between them. Today it would
+not have served. The model reaches this state, and also the one in which the evidence is an uncommitted entry or a delayed offer.
+
+Rule 2 has a price: a real power cut under load leaves uncertain tails, and one on either disk of W keeps all shards waiting for the operator. A version in which uncertain disks count
+keeps the second property below, and loses the first.
+
+## Properties
+
+1. X is not confirmed after a rollback if an intact shard has evidence against it, or against a rollback of all of W's disks; if W has committed evidence that some disk still has, and none of its disks is silently old;
+   or if X has a blank disk, W is the only other shard and any of its disks has committed evidence.
+2. X exchanges no transfer with W while W has committed evidence against it, whenever W commits that.
+3. A shard that has lost nothing is never contradicted.
+4. With intact disks, X is confirmed without the missing node from every reachable state, and finishes the comparison once W resumes. With today's rule the first of these has a stuck state.
+
+## Refuted versions
+
+| Version | Counterexample |
+|---|---|
+| Applied entries only (rule 1) | W consumes X's transfer on the missing node and on one other, which has not applied it. |
+| A blank, old or uncertain disk counts (rule 2) | The same commit, and that other disk has lost it. |
+| One answer (rule 3) | The same commit, and the third replica answers. |
+| Two voters of the map's configuration (rule 3; **first design**) | W moves from {0, 1, 2} to {0, 1, 3}, and commits on 0 and 3. Replicas 1 and 2 answer. |
+| No barrier (rule 4; **first design**) | X and W are rolled back together. Only W's rollback has evidence, in an intact shard. X serves. |
+| W is an intact witness (rule 5) | X has a blank and an old disk. W's evidence is on that old disk's node and on the missing one. |
+| X's audit ends at its confirmation (rule 6; **first design**) | X loses a transfer. W resumes, and consumes the delayed offer, or commits it from the missing disk. X reuses the number, and W would drop that transfer as a duplicate. No disk of W is damaged. |
+| The later comparison uses X's current ledger (rule 6) | X has reused the number for a program that waits in its outbox, which hides the loss. |
+| No later fence (rule 7) | W consumes the delayed offer after its leader's answer. |
+
+## Bounds
+
+One transfer, in either direction between any two shards, and one power cut. X is rolled back to any earlier ledger or not, with or without a blank disk.
+
+| Intact shard | Move of W | Damaged disks of W | States | In CI |
+|---|---|---|---|---|
+| no | none | 1 | 18,022 | yes |
+| yes | none | 1 | 80,802 | yes |
+| no | up to the joint configuration | 0 | 98,533 | yes |
+| yes | none | 3 | 532,620 | no |
+| no | whole | 0 | 1,077,847 | no |
+| yes | up to the joint configuration | 1 | 7,229,106 | no |
+
+The whole move with a damaged disk had not ended after 5 minutes.
+
+The first version of the model took copies of all disks and tracked the applied entries. It had 5.1 million states for the second row, and passed too.
+
+## What the model omits
+
+- Raft within W: a log is a set, and any replicas may have an uncommitted entry. With several transfers, rule 4 needs one replica that has all commits. Of two voters, the one with the later log does.
+- The comparison of W's replicas in rule 4 is one step. It needs only step 1 of the other shards, so two stalled shards cannot wait for each other; the model has one stalled shard.
+- A second power cut or a recovery while W is on the list. The list is replicated state, so a second confirmation must keep the lower sequence number.
+- Programs that read W through caches or delegates, atomic programs, cuts, and the metadata shard. Every message that W's leader acts on needs the block of rule 6.
+- How a disk is recognized as old or uncertain, and the rejoin of X, which `RejoinModel` covers.
