@@ -7,7 +7,7 @@ each of those states, and runs each stop twice because of the input. With 40 KB 
 
 ## Design
 
-[The architecture](../../docs/architecture.md#delegates) has the protocol. A fetch is now its case with one stop, and trial runs
+[The architecture](../../docs/architecture/placement.md#delegates) has the protocol. A fetch is now its case with one stop, and trial runs
 replace the input prefetch. The decisions inside it:
 
 | Decision | Reason |

@@ -15,7 +15,7 @@ leaders of the tables received, checked, logged and replicated a link for each o
 | Log the stop as tentative, and confirm it while it commits | Not built: it saves a commit of latency, but a failed confirmation would have to void a log record. |
 | Refresh the cache after the hop, then run, and commit at the program's shard | Chosen. No run is ever voided. |
 
-[The architecture](../../docs/architecture.md#read-caches) has the protocol. The decisions inside it:
+[The architecture](../../docs/architecture/placement.md#read-caches) has the protocol. The decisions inside it:
 
 | Decision | Reason |
 |---|---|

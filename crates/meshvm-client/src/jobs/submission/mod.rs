@@ -1,5 +1,5 @@
 //! Submissions: which job a run belongs to, the ids that it records before it launches them, and when they are all
-//! launched. See "Submissions" in `docs/architecture.md`.
+//! launched. See `docs/architecture/jobs.md`.
 
 mod closing;
 mod converted_ids;
