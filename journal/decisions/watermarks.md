@@ -37,7 +37,7 @@ Otherwise idle nodes would log each other's records for ever.
 
 They do not prove that this shard has lost a commit, so they are not the lost quorum of a rejoin, which only `cluster recover` ends.
 A directory that is put back after its node has run on an empty one lacks that process's watermarks too. So the shard waits, says why, and
-`accept-disks --force` ends that as well as `recover`. One old disk counts as a lost one: the shard needs a witness on other disks.
+`accept-disks --force` ends that as well as `recover`. One old disk counts as a copy in its rejoin: beside another restart, the shard needs a witness on other disks.
 
 ## What failed
 
@@ -49,6 +49,9 @@ A directory that is put back after its node has run on an empty one lacks that p
   6 of the 7 failed seeds that were traced, of 10 in 800. A silent voter is now judged by the timeline in its last rejoin message.
 - **The audit ends once two voters are current.** A shard that waited for the operator was then confirmed when the old disk's node restarted
   (2 of 200 unrestricted seeds). It now needs a verdict on every voter.
+
+- **The audit treats one old disk as a lost one.** A disk that went back after a power cut, while its shard was still unconfirmed, then needed the operator although no
+  restart overlapped it. Leaders also disagreed on which shards were intact witnesses (seeds 574 and 909 of 1,000 unrestricted ones). Now only a rejoin decides that, and the mark carries it.
 
 ## The cost
 

@@ -50,6 +50,12 @@ BUGS = {
         "self.detect_rollback(&evidence.watermarks, disk);",
         "let _ = disk;",
     ),
+    "old-disk-needs-no-witness": plant_for_test(
+        "old_disk_beside_a_restart_needs_the_operator_on_three_nodes",
+        "node/messages.rs",
+        "if self.raft_services.watermarks.timeline.is_rolled_back {",
+        "if false {",
+    ),
     "silent-voter-counts-as-current": plant_for_test(
         "voter_that_fails_after_its_rejoin_is_judged_by_its_timeline",
         "recovery/rollback_check.rs",

@@ -132,6 +132,9 @@ impl Node {
                 }
                 if let Some(evidence) = disk_evidence {
                     self.raft_services.watermarks.record_evidence(sender, process, *evidence, &context.disk);
+                    if self.raft_services.watermarks.timeline.is_rolled_back {
+                        replicas.values_mut().for_each(|replica| replica.group.distrust_disk());
+                    }
                 }
                 self.membership.compare_versions(sender, map_version, context);
                 if self.raft_services.liveness.record_message(sender, process.boot_id, is_idle, context.now) {

@@ -4,6 +4,7 @@
 //! log has a *timeline*: the processes that have written it, and where each has ended, because a later process reuses
 //! lost positions. A disk whose timeline lacks a watermark is old. The node compares it with the watermarks of each
 //! rejoin message, and with those that an audit has collected (`recovery`), which then asks for the verdict.
+//! In a rejoin, an old disk counts as a copy.
 //!
 //! 1. A process sends a watermark only once its own entry in the timeline is durable.
 //! 2. Peers keep the watermarks of earlier processes, or the first heartbeat of an old disk would erase the evidence.

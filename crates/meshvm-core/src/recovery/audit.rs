@@ -8,7 +8,7 @@
 //!    them may be contradicted;
 //! 3. if it has lost a disk, a data shard that has not is among those that answered;
 //! 4. no two of its disks are copies or lost, because a write that stays in one shard leaves no evidence;
-//! 5. no two of its disks lack a watermark (`raft::watermarks`). One that does is a lost disk in step 3.
+//! 5. no two of its disks lack a watermark (`raft::watermarks`).
 //!
 //! Otherwise it waits for `meshvm cluster accept-disks` or `meshvm cluster recover`. One round serves all shards that a
 //! node leads, and one answer covers many replicas of a node, so the traffic follows the node count.
@@ -113,7 +113,6 @@ fn advance_audit(replica: &mut Replica, round: &Round, context: &mut Context) {
     let get_verdict = |node: &NodeId| round.rollback_check.is_rolled_back(*node);
     let count_old_disks = |voters: &[NodeId]| voters.iter().filter(|node| get_verdict(node) == Some(true)).count();
     let old_count = voter_sets.iter().map(|voters| count_old_disks(voters)).max().unwrap_or(0);
-    let has_lost_disk = mark.has_unconfirmed_loss() || old_count > 0;
     if round.last_incarnation > replica.shard.ledger.incarnation {
         // A recovery discards evidence.
         audit.state = AuditState::AwaitingRecovery;
@@ -123,7 +122,7 @@ fn advance_audit(replica: &mut Replica, round: &Round, context: &mut Context) {
         audit.state = AuditState::RolledBack;
     } else if voter_sets.iter().flatten().any(|node| get_verdict(node).is_none()) {
         audit.state = AuditState::AwaitingShards { first_shard: replica.shard.id, shard_count: 1 };
-    } else if mark.has_unconfirmed_copies() || (has_lost_disk && !round.has_intact_witness()) {
+    } else if mark.has_unconfirmed_copies() || (mark.has_unconfirmed_loss() && !round.has_intact_witness) {
         audit.state = AuditState::AwaitingOperator;
     } else {
         tracing::info!(shard = %replica.shard.id, "the other shards have confirmed the disks");

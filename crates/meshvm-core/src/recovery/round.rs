@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshvm_protocol::{Epoch, Incarnation, NodeId, REPLICA_COUNT, ShardId};
+use meshvm_protocol::{Epoch, Incarnation, NodeId, ShardId};
 
 use super::rollback_check::RollbackCheck;
 use crate::context::Context;
@@ -67,10 +67,8 @@ pub(super) struct Round {
     /// The shards that are not known to be consistent themselves. They include `uncompared_shards`.
     unverified_shards: BTreeSet<ShardId>,
     witnesses: BTreeMap<ShardId, Witness>,
-    /// A data shard that is not marked has answered.
-    has_confirmed_witness: bool,
-    /// Of the marked data shards that have answered, and whose rejoins have shown no lost disk.
-    witness_voters: BTreeSet<[NodeId; REPLICA_COUNT]>,
+    /// A data shard without a lost disk has answered.
+    pub has_intact_witness: bool,
     pub rollback_check: RollbackCheck,
     pub last_incarnation: Incarnation,
     /// For each node that was asked, the awaited shard, and the time from which the node may be asked again.
@@ -89,8 +87,7 @@ impl Round {
             uncompared_shards: context.map.all_shards().collect(),
             unverified_shards: context.map.all_shards().collect(),
             witnesses: BTreeMap::new(),
-            has_confirmed_witness: false,
-            witness_voters: BTreeSet::new(),
+            has_intact_witness: false,
             rollback_check: RollbackCheck::default(),
             last_incarnation: Incarnation::default(),
             requests: BTreeMap::new(),
@@ -107,12 +104,6 @@ impl Round {
         if self.is_compared() { &self.unverified_shards } else { &self.uncompared_shards }
     }
 
-    /// Whether a data shard without a lost disk has answered.
-    pub(super) fn has_intact_witness(&self) -> bool {
-        let is_intact = |node: &NodeId| self.rollback_check.is_rolled_back(*node) != Some(true);
-        self.has_confirmed_witness || self.witness_voters.iter().any(|voters| voters.iter().all(is_intact))
-    }
-
     /// `evidence` must have been compared with the audited shards.
     pub(super) fn add_evidence(&mut self, sender: NodeId, evidence: &Evidence) {
         let shard = evidence.witness;
@@ -123,10 +114,7 @@ impl Round {
         witness.add_answer(sender, evidence);
         let Some((leader, mark)) = witness.find_current_leader() else { return };
         self.last_incarnation = self.last_incarnation.max(leader.incarnation);
-        if shard != ShardId::METADATA && !mark.has_unconfirmed_loss() {
-            self.has_confirmed_witness |= !mark.is_unconfirmed();
-            self.witness_voters.insert(leader.voters);
-        }
+        self.has_intact_witness |= shard != ShardId::METADATA && !mark.has_unconfirmed_loss();
         if self.uncompared_shards.remove(&shard) && self.is_compared() {
             self.requests.clear();
         }

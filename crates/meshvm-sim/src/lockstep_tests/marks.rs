@@ -62,10 +62,7 @@ fn assert_leader_awaits_audit(leader: NodeId) {
     );
     assert!(cluster.is_leader(leader));
     assert!(is_unconfirmed(&cluster, VOTER), "the voter could serve after the next election");
-    // A watermark shows an old disk, and no shard is on other disks, so only the operator confirms the shard.
-    cluster.run_for(Duration::from_secs(2), |_, _, _| true);
-    assert_eq!(cluster.get_recovery_state(leader).audit, Some(meshvm_protocol::AuditState::AwaitingOperator));
-    cluster.accept_disks(false);
+    // No other shard has evidence of the loss, so the audit confirms the shard.
     cluster.run_until(
         |cluster| [FIRST_LEADER, CANDIDATE, VOTER].into_iter().all(|id| !is_unconfirmed(cluster, id)),
         |_, _, _| true,

@@ -11,7 +11,7 @@ const ROLLED_BACK_NODES: [NodeId; 2] = [FIRST_LEADER, CANDIDATE];
 const SETTLING_TIME: Duration = Duration::from_secs(4);
 
 impl Cluster {
-    pub(super) fn accept_disks(&mut self, is_forced: bool) {
+    fn accept_disks(&mut self, is_forced: bool) {
         self.accept_shards(is_forced, |_| true);
     }
 
@@ -193,6 +193,18 @@ fn old_disk_beside_a_restart_needs_the_operator_on_three_nodes() {
     cluster.start_node(CANDIDATE);
     cluster.run_connected();
     assert_eq!(cluster.get_audit(ShardId(1)), Some(AuditState::AwaitingOperator));
+}
+
+#[test]
+fn disk_that_goes_back_alone_in_an_unconfirmed_shard_needs_no_operator() {
+    let mut cluster = Cluster::elect_first_leader();
+    let images = cluster.copy_disks();
+    cluster.cut_power(&ALL_NODES);
+    cluster.run_for(SETTLING_TIME, |_, _, message| message.kind() != "audit");
+    cluster.restart_from_copy(VOTER, &images);
+    cluster.run_for(SETTLING_TIME, |_, _, message| message.kind() != "audit");
+    cluster.run_connected();
+    cluster.assert_all_shards_serve();
 }
 
 #[test]
