@@ -1,6 +1,6 @@
 """Planted bugs in the evidence that a disk has gone back in time, and in what a follower can salvage."""
 
-from . import Bug, Edit, plant_in_audit
+from . import Bug, Edit
 
 TRACKER = "raft/watermarks.rs"
 OUTLAST_TEST = "watermarks_outlast_a_power_cut_and_later_processes_of_the_old_disks"
@@ -12,8 +12,11 @@ def plant_for_test(test_name: str, path: str, old: str, new: str) -> Bug:
 
 
 BUGS = {
-    "audit-ignores-old-disks": plant_in_audit(
-        "recovery/audit.rs", ".map(|voters| count_old_disks(voters))", ".map(|voters| count_old_disks(voters).min(0))"
+    "audit-ignores-old-disks": plant_for_test(
+        "watermarks_from_other_shards_expose_two_old_disks",
+        "recovery/audit.rs",
+        ".map(|voters| count_old_disks(voters))",
+        ".map(|voters| count_old_disks(voters).min(0))",
     ),
     "latest-watermark-only": plant_for_test(
         OUTLAST_TEST, TRACKER, "!has_caught_up || other >= process", "other >= process"
