@@ -5,10 +5,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use meshvm_client::{BackupCounts, FinishedProgram};
 use meshvm_protocol::{JobEntry, Outcome, Record};
+use tempfile::TempDir;
 
 use crate::JobPlan;
-use crate::clients::{JobRound, Settings};
+use crate::clients::JobRound;
 
 pub(crate) type PartitionRecords = BTreeMap<String, Bytes>;
 
@@ -30,7 +32,17 @@ pub(crate) struct History {
     pub(crate) exports: Vec<ExportHistory>,
     /// The rounds of the undo workload that have passed their checks.
     pub(crate) undo_count: u64,
-    pub(crate) settings: Settings,
+    /// The index of the last round of `clients/settings.rs` whose changes are confirmed.
+    pub(crate) last_settings_round: Option<u32>,
+    /// The job of each run that has failed before its request arrived.
+    pub(crate) unclaimed_jobs: Vec<String>,
+    /// The ids of the results that were malformed, or whose program was never launched.
+    pub(crate) invalid_results: Vec<String>,
+    pub(crate) backup: Option<BackupHistory>,
+    /// The cluster has the whole backup of another one, and has lost nothing since.
+    pub(crate) is_restore_complete: bool,
+    /// By job: what its run has reported after a restore.
+    pub(crate) repeated_results: BTreeMap<String, Vec<FinishedProgram>>,
     /// The job rounds that have begun.
     pub(crate) job_rounds: Vec<JobRound>,
     /// By partition and key: what the import rounds have confirmed last.
@@ -79,4 +91,11 @@ pub(crate) struct ExportHistory {
     pub(crate) records: Vec<Record>,
     /// Present for a backup.
     pub(crate) job_entries: Option<Vec<JobEntry>>,
+}
+
+/// A backup in files.
+pub(crate) struct BackupHistory {
+    pub(crate) sent_time: Duration,
+    pub(crate) directory: TempDir,
+    pub(crate) counts: BackupCounts,
 }

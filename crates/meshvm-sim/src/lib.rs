@@ -1,7 +1,7 @@
 //! A deterministic simulator of a meshvm cluster.
 //!
-//! A seed selects a [`Scenario`]: a cluster, jobs and faults. [`run_scenario`] runs the production core in virtual
-//! time, with simulated disks, network and clients. It then heals every fault, requires that every program finishes
+//! A seed selects a [`Scenario`]: a cluster, jobs and faults. [`run_scenario`] runs the production core and client in
+//! virtual time, with simulated disks and network. It then heals every fault, requires that every program finishes
 //! and that nothing leaks, and checks what the clients sent and received against each [`Promise`].
 
 mod checks;
@@ -16,6 +16,8 @@ mod membership;
 mod move_faults;
 mod network;
 mod replacements;
+mod request_kinds;
+mod restore_run;
 mod rollbacks;
 mod scenario;
 mod scheduler;

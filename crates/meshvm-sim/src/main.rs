@@ -11,6 +11,9 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use meshvm_sim::{Mode, Promise, Report, Scenario, Violation, run_scenario};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs the meshvm core under simulated faults and checks its promises. Exits with 1 if a seed fails.
 #[derive(Parser)]
 struct Arguments {

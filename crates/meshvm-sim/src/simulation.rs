@@ -62,7 +62,7 @@ pub struct Report {
     /// The counters of all node processes, the injected faults, the messages by kind and the results by status.
     pub counters: BTreeMap<String, u64>,
     /// Every request of the production client, in its wire encoding.
-    pub client_requests: Vec<Vec<u8>>,
+    pub(crate) client_requests: Vec<Vec<u8>>,
     /// A hash of the time and the content of every message and response.
     pub trace_hash: u64,
     pub virtual_duration: Duration,
@@ -78,12 +78,37 @@ pub struct Report {
 
 /// Runs `scenario`. With `is_tracing`, prints every fault, message, request and response.
 pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Violation> {
+    let (mut report, history, has_rollback) = run_cluster(scenario, is_tracing, |simulation| simulation.run_phases())?;
+    // After a rollback without evidence, the backup may contradict what the clients have seen.
+    if history.backup.is_some() && !has_rollback {
+        let restore = |simulation: &mut Simulation<'_>| simulation.run_restore(&history);
+        let (restore_report, ..) =
+            run_cluster(&scenario.derive_restore_scenario(), is_tracing, restore).map_err(|violation| Violation {
+                description: format!("in the restored cluster, {}", violation.description),
+                ..violation
+            })?;
+        restore_report
+            .counters
+            .into_iter()
+            .for_each(|(name, count)| *report.counters.entry(name).or_default() += count);
+        report.client_requests.extend(restore_report.client_requests);
+        report.trace_hash ^= restore_report.trace_hash;
+    }
+    Ok(report)
+}
+
+/// Also returns the history, and whether a shard has had a rollback without evidence.
+fn run_cluster(
+    scenario: &Scenario,
+    is_tracing: bool,
+    run_phases: impl FnOnce(&mut Simulation<'_>) -> Result<(), Violation>,
+) -> Result<(Report, History, bool), Violation> {
     let members = (1..=scenario.node_count).map(build_member);
     let map = ClusterMap::new(ClusterId(1), members.collect(), Some(scenario.data_shard_count));
     let scheduler = Scheduler::new(scenario.seed, is_tracing);
     let context = Context::new(scheduler, scenario, map.expect("the scenario has a valid cluster"));
     let mut simulation = Simulation::new(scenario, &context);
-    let result = simulation.run_phases();
+    let result = run_phases(&mut simulation);
     for status in simulation.list_statuses() {
         let NodeStatus { node, replicas, counters, gauges, .. } = &status;
         let scheduler = context.get_scheduler();
@@ -107,9 +132,10 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Vio
     counters.extend(statuses.into_iter().map(|(status, count)| (format!("result {status:?}"), count)));
     counters.append(&mut context.history.borrow_mut().counters);
     let client_requests = std::mem::take(&mut context.history.borrow_mut().client_requests);
-    let History { programs, import_periods, .. } = &*context.history.borrow();
+    let history = context.history.take();
+    let History { programs, import_periods, .. } = &history;
     let result_times = programs.iter().filter_map(|(id, program)| Some((id.clone(), program.results.first()?.time)));
-    Ok(Report {
+    let report = Report {
         counters,
         client_requests,
         trace_hash: simulation.trace_hasher.finish(),
@@ -123,7 +149,8 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Vio
             .unwrap_or(0),
         result_times: result_times.collect(),
         import_duration_max: import_periods.iter().map(|period| period.end - period.start).max().unwrap_or_default(),
-    })
+    };
+    Ok((report, history, simulation.rollbacks.has_undetectable_rollback))
 }
 
 pub(crate) struct Simulation<'a> {
@@ -182,7 +209,7 @@ impl<'a> Simulation<'a> {
 
     fn run_phases(&mut self) -> Result<(), Violation> {
         let (scenario, context) = (self.scenario, self.context);
-        let workload = self.run_workload()?;
+        let workload = self.run_workload(context.run_workload(scenario))?;
         self.phase = Phase::Finished;
         checks::check_no_duplicates(scenario, &context.history.borrow())?;
         if self.has_exceeded_promise && workload.is_none() {
@@ -191,8 +218,7 @@ impl<'a> Simulation<'a> {
         }
         workload.unwrap_or_else(|| Err(self.describe_stall()))?;
         if scenario.has_late_requests {
-            let check = self.run_clients(context.check_late_requests(), context.get_time() + RUN_DURATION_MAX)?;
-            check.unwrap_or_else(|| Err(self.describe_stall()))?;
+            self.finish_clients(context.check_late_requests())?;
         }
         self.wait_for_collection()?;
         let export = self.run_clients(context.export_records(), context.get_time() + STALL_TIMEOUT)?;
@@ -200,9 +226,9 @@ impl<'a> Simulation<'a> {
         checks::check_history(scenario, &context.history.borrow())
     }
 
-    /// The operator's override must bring the cluster back, and run nothing twice.
-    fn run_recovery(&mut self) -> Result<(), Violation> {
-        let (scenario, context) = (self.scenario, self.context);
+    /// The operator's override must bring the cluster back.
+    pub(crate) fn recover_cluster(&mut self) -> Result<(), Violation> {
+        let context = self.context;
         (self.has_had_outage, self.rollbacks.is_loss_accepted) = (false, true);
         for node in self.list_nodes() {
             let scheduler = &mut *context.get_scheduler();
@@ -220,8 +246,14 @@ impl<'a> Simulation<'a> {
         } else {
             "recovered"
         });
-        let clients = self.run_clients(context.run_after_recovery(scenario), context.get_time() + RUN_DURATION_MAX)?;
-        clients.unwrap_or_else(|| Err(self.describe_stall()))?;
+        Ok(())
+    }
+
+    /// Nothing may run twice after a recovery.
+    fn run_recovery(&mut self) -> Result<(), Violation> {
+        let (scenario, context) = (self.scenario, self.context);
+        self.recover_cluster()?;
+        self.finish_clients(context.run_after_recovery(scenario))?;
         self.wait_for_collection()?;
         let export = self.run_clients(context.export_records(), context.get_time() + STALL_TIMEOUT)?;
         export.unwrap_or_else(|| Err(self.describe_stall()))?;
@@ -229,9 +261,11 @@ impl<'a> Simulation<'a> {
     }
 
     /// Returns `None` if the cluster stalls or exceeds a completion timeout.
-    fn run_workload(&mut self) -> Result<Option<Result<(), Violation>>, Violation> {
-        let (scenario, context) = (self.scenario, self.context);
-        let mut workload = pin!(context.run_workload(scenario));
+    pub(crate) fn run_workload(
+        &mut self,
+        workload: impl Future<Output = Result<(), Violation>>,
+    ) -> Result<Option<Result<(), Violation>>, Violation> {
+        let (scenario, mut workload) = (self.scenario, pin!(workload));
         let mut now = scenario.heal_time;
         let (mut stall_deadline, mut completion_deadline) = (now + STALL_TIMEOUT, now + COMPLETION_TIMEOUT);
         let (mut last_commit_count, mut last_checkpoint_count) = (0, 0);
@@ -273,7 +307,16 @@ impl<'a> Simulation<'a> {
         }
     }
 
-    fn describe_stall(&self) -> Violation {
+    /// Runs events until `clients` finishes, which is a stall after `RUN_DURATION_MAX`.
+    pub(crate) fn finish_clients(
+        &mut self,
+        clients: impl Future<Output = Result<(), Violation>>,
+    ) -> Result<(), Violation> {
+        let outcome = self.run_clients(clients, self.context.get_time() + RUN_DURATION_MAX)?;
+        outcome.unwrap_or_else(|| Err(self.describe_stall()))
+    }
+
+    pub(crate) fn describe_stall(&self) -> Violation {
         let lost = checks::check_no_program_is_lost(self.scenario, &self.context.history.borrow());
         let errors = self.context.last_errors.borrow();
         let stall =
@@ -281,7 +324,7 @@ impl<'a> Simulation<'a> {
         lost.err().unwrap_or(stall)
     }
 
-    fn wait_for_collection(&mut self) -> Result<(), Violation> {
+    pub(crate) fn wait_for_collection(&mut self) -> Result<(), Violation> {
         let deadline = self.context.get_time() + COLLECTION_TIMEOUT;
         loop {
             self.run_clients(std::future::pending::<()>(), self.context.get_time() + COLLECTION_POLL_INTERVAL)?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meshvm_protocol::{Budget, JobDefinition, Placement, Record};
 use serde::Serialize;
+use serde_json::Value;
 
 pub(crate) const TICKET_KEY: &str = "ticket";
 pub(crate) const TRAIL_PREFIX: &str = "trail/";
@@ -40,8 +41,10 @@ pub struct JobPlan {
     pub max_attempts: Option<NonZeroU32>,
     pub budget: Budget,
     pub placement: Placement,
-    /// The programs of each batch, and the time at which the client launches it.
+    /// The programs of each batch, and the time at which a run of its own launches it.
     pub batches: Vec<(Duration, Vec<ProgramInput>)>,
+    /// The `--rate` of each batch's run.
+    pub rate: Option<NonZeroU32>,
     /// The times at which the client crashes and runs the job again, ascending.
     pub client_crash_times: Vec<Duration>,
     /// What a second client does to the job, and when.
@@ -109,6 +112,14 @@ pub(crate) fn encode_document(value: &impl Serialize) -> Bytes {
     let json = serde_json::to_vec(value).expect("the value is serializable");
     meshvm_document::encode_json(&json, &mut document).expect("the value is a document");
     document.into()
+}
+
+pub(crate) fn decode_document(document: &[u8]) -> Value {
+    let mut json = Vec::new();
+    meshvm_document::write_json(document, &mut json)
+        .ok()
+        .and_then(|()| serde_json::from_slice(&json).ok())
+        .unwrap_or_default()
 }
 
 pub(crate) fn list_partitions(partition_count: u32) -> impl Iterator<Item = String> {

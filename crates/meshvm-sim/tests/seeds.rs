@@ -148,3 +148,14 @@ fn slow_checkpoints_do_not_cause_snapshots_for_ever() {
 fn outage_waits_for_a_voter_that_has_no_replica_yet() {
     assert!(run_seed(52570, Mode::WithinPromise).counters.contains_key("outage Crash"));
 }
+
+/// Hash tables and tokio draw their seeds once per process.
+#[test]
+fn seed_replays_in_another_process() {
+    let mut simulator = std::process::Command::new(env!("CARGO_BIN_EXE_meshvm-sim"));
+    let output = simulator.args(["--count", "12", "--threads", "2", "--trace-hashes"]).output().unwrap().stdout;
+    for seed in 0..12 {
+        let line = format!("hash of seed {seed}: {:016x}", run_seed(seed, Mode::WithinPromise).trace_hash);
+        assert!(String::from_utf8_lossy(&output).contains(&line), "the other process did not print {line:?}");
+    }
+}

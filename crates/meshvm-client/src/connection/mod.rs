@@ -148,7 +148,7 @@ impl Client {
     }
 
     /// Asks every node to free its memtables, and waits briefly for that. Nothing depends on the outcome.
-    pub(crate) async fn request_checkpoints(&self) {
+    pub async fn request_checkpoints(&self) {
         let topology = self.get_topology();
         let requests =
             topology.nodes.values().map(|links| links.data.send_within(&Request::Checkpoint, CHECKPOINT_TIMEOUT));

@@ -5,6 +5,7 @@ mod freshness;
 mod lost_updates;
 mod order;
 mod replay;
+mod restores;
 mod trail;
 mod transactions;
 
@@ -12,6 +13,7 @@ use std::collections::BTreeMap;
 
 use meshvm_protocol::Status;
 
+pub(crate) use self::restores::check_restore;
 use crate::history::{History, ProgramHistory};
 use crate::violation::require;
 use crate::workload::{encode_document, list_initial_records, list_partitions};
@@ -92,6 +94,8 @@ fn check_imported_records(history: &History) -> Result<(), Violation> {
 }
 
 fn check_results_are_unique(history: &History) -> Result<(), Violation> {
+    let ids = &history.invalid_results;
+    require!(ids.is_empty(), OneCorrectResult, "{ids:?} have a malformed result, or were never launched");
     for (id, program) in &history.programs {
         for pair in program.results.windows(2) {
             let [first, second] = [&pair[0], &pair[1]].map(|result| (result.index, &result.outcome));

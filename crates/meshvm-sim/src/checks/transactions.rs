@@ -2,19 +2,11 @@
 
 use meshvm_protocol::Status;
 use meshvm_serializability::{Export, IMPORTED_KEY, Program, ProgramEnding};
-use serde_json::Value;
 
 use crate::history::{ExportHistory, History, ReceivedResult};
 use crate::violation::{require, violation};
+use crate::workload::decode_document;
 use crate::{JobPlan, Scenario, Violation};
-
-fn decode_document(document: &[u8]) -> Value {
-    let mut json = Vec::new();
-    meshvm_document::write_json(document, &mut json)
-        .ok()
-        .and_then(|()| serde_json::from_slice(&json).ok())
-        .unwrap_or_default()
-}
 
 fn check_attempts(job: &JobPlan, id: &str, result: &ReceivedResult, history: &History) -> Result<(), Violation> {
     let outcome = &result.outcome;

@@ -1,13 +1,16 @@
 //! Commands of the production client. Each runs in a process of its own, which is paused and interrupted at random.
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::future::{Either, LocalBoxFuture, select};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use meshvm_client::{Client, ClientError, ClientOptions, TaskStream};
-use meshvm_protocol::{JobRequest, Request, RequestError, Response, ShardRequest};
+use meshvm_protocol::{
+    CutRequest, HistoryRequest, JobRequest, OperationRequest, Request, RequestError, Response, ShardId, ShardRequest,
+};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde::de::DeserializeOwned;
@@ -24,6 +27,8 @@ const IDLE_INTERVAL_MAX: Duration = Duration::from_millis(40);
 const PAUSE_PROBABILITY: f64 = 0.15;
 /// Longer than the silence after which a client is presumed dead.
 const PAUSE_DURATION_MAX: Duration = Duration::from_secs(4);
+/// Long enough for another command to run.
+const SHORT_PAUSE_DURATION_MAX: Duration = Duration::from_millis(500);
 const KILL_PROBABILITY: f64 = 0.4;
 const TIMEOUT_PROBABILITY: f64 = 0.1;
 const SHORT_REQUEST_TIMEOUT_MAX: Duration = Duration::from_secs(1);
@@ -35,15 +40,27 @@ const CUT_TIMEOUT: Duration = Duration::from_secs(6);
 const ADDRESS_COUNT_MAX: usize = 7;
 
 /// Gets each request to a shard when it is sent, and again with its response.
-pub(super) type Observer<'a> = &'a dyn Fn(&ShardRequest, Option<&Response>);
+pub(super) type Observer<'a> = &'a dyn Fn(ShardId, &ShardRequest, Option<&Response>);
 
-#[derive(Clone)]
+type Main<'a> = LocalBoxFuture<'a, Result<(), ClientError>>;
+
+/// See the methods of [`Command`] that have these names.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Policy {
+    Run,
+    Attempt,
+    Repeat,
+}
+
 pub(super) struct Command<'a> {
-    context: &'a Context,
+    pub(super) context: &'a Context,
     /// For traces and violations.
-    name: String,
+    pub(super) name: String,
     pub(super) options: ClientOptions,
-    observer: Option<Observer<'a>>,
+    pub(super) observer: Option<Observer<'a>>,
+    /// The process is suspended from its first launch until this time.
+    pub(super) launch_time: Duration,
+    pub(super) pause_probability: f64,
 }
 
 /// A command that has failed. `?` turns it into a violation.
@@ -83,13 +100,16 @@ pub(super) fn parse_lines<T: DeserializeOwned>(block: &[u8]) -> Result<Vec<T>, C
     lines.map_err(|error| ClientError::InvalidResponse(format!("the client has written an invalid line: {error}")))
 }
 
-fn find_shard_request(request: &mut Request) -> Option<&mut ShardRequest> {
+fn find_shard_request(request: &mut Request) -> Option<(ShardId, &mut ShardRequest)> {
     match request {
-        Request::Shard(_, request) | Request::Forward(.., request) => Some(match request {
-            ShardRequest::Fenced(fenced) => &mut fenced.request,
-            ShardRequest::InFounding(_, request) => request,
-            request => request,
-        }),
+        Request::Shard(shard, request) | Request::Forward(_, shard, request) => Some((
+            *shard,
+            match request {
+                ShardRequest::Fenced(fenced) => &mut fenced.request,
+                ShardRequest::InFounding(_, request) => request,
+                request => request,
+            },
+        )),
         _ => None,
     }
 }
@@ -102,7 +122,14 @@ impl Context {
             gateway_count: self.uses_gateways.then_some(1 + self.map.members.len() / 16),
             ..ClientOptions::default()
         };
-        Command { context: self, name: name.into(), options, observer: None }
+        Command {
+            context: self,
+            name: name.into(),
+            options,
+            observer: None,
+            launch_time: Duration::ZERO,
+            pause_probability: PAUSE_PROBABILITY,
+        }
     }
 
     /// Returns the number of the request after which a client fault begins. Short commands are as likely to get one as
@@ -111,6 +138,21 @@ impl Context {
         let random = &mut self.get_scheduler().random;
         let position_max = 4 << random.random_range(0..6);
         (self.has_client_faults && random.random_bool(probability)).then(|| random.random_range(2..=position_max))
+    }
+
+    /// Changes the sizes in `request`, so that small jobs and partitions reach the code for large ones.
+    fn scale_request(&self, request: &mut ShardRequest) {
+        let random = &mut self.get_scheduler().random;
+        match request {
+            ShardRequest::Jobs(JobRequest::Launch { planned_count, .. }) => *planned_count = self.planned_count,
+            ShardRequest::Jobs(JobRequest::History(HistoryRequest::Undo(undo))) => {
+                undo.page_bytes = [1, 1500, undo.page_bytes][random.random_range(0..3)]
+            }
+            ShardRequest::Operations(OperationRequest::Cut(_, CutRequest::Read { limit, .. })) => {
+                *limit = Some(random.random_range(1..=200))
+            }
+            _ => {}
+        }
     }
 
     /// Returns the addresses that a user would pass to a client.
@@ -124,14 +166,13 @@ impl Context {
 }
 
 impl<'a> Command<'a> {
-    #[expect(dead_code)]
     pub(super) fn with_observer(self, observer: Observer<'a>) -> Self {
         Self { observer: Some(observer), ..self }
     }
 
     /// Runs `main` to its end. Dropping the future kills the process.
     pub(super) async fn run<T>(&self, main: impl AsyncFn(Client) -> Result<T, ClientError>) -> Result<T, CommandError> {
-        self.run_client(self.options.clone(), None, &main).await.expect("the process is not killed")
+        Ok(self.collect_output(Policy::Run, main).await?.expect("the process is not interrupted"))
     }
 
     /// Returns `None` if the process is killed, or gives up after a timeout.
@@ -139,17 +180,7 @@ impl<'a> Command<'a> {
         &self,
         main: impl AsyncFn(Client) -> Result<T, ClientError>,
     ) -> Result<Option<T>, CommandError> {
-        let mut options = self.options.clone();
-        if self.context.draw_fault_position(TIMEOUT_PROBABILITY).is_some() {
-            options.request_timeout = self.context.get_scheduler().draw_duration(SHORT_REQUEST_TIMEOUT_MAX);
-        }
-        match self.run_client(options, self.context.draw_fault_position(KILL_PROBABILITY), &main).await {
-            Some(Err(error)) if is_timeout(&error.cause) => {
-                self.context.count_event("client timeouts");
-                Ok(None)
-            }
-            outcome => outcome.transpose(),
-        }
+        self.collect_output(Policy::Attempt, main).await
     }
 
     /// Runs `main` again after each interruption, as a scheduler would.
@@ -157,46 +188,65 @@ impl<'a> Command<'a> {
         &self,
         main: impl AsyncFn(Client) -> Result<T, ClientError>,
     ) -> Result<T, CommandError> {
-        for _ in 0..INTERRUPTION_COUNT_MAX {
-            if let Some(output) = self.attempt(&main).await? {
-                return Ok(output);
-            }
-        }
-        loop {
-            match self.run(&main).await {
-                // Some commands have a shorter timeout of their own.
-                Err(error) if is_timeout(&error.cause) => {}
-                outcome => return outcome,
-            }
-        }
+        Ok(self.collect_output(Policy::Repeat, main).await?.expect("the last attempt has succeeded"))
     }
 
-    async fn run_client<T>(
+    /// Erases the type of `main`, so that the rest is compiled once.
+    async fn collect_output<T>(
         &self,
-        options: ClientOptions,
-        kill_position: Option<u32>,
-        main: &impl AsyncFn(Client) -> Result<T, ClientError>,
-    ) -> Option<Result<T, CommandError>> {
-        let addresses = self.context.choose_addresses();
-        let main = Box::pin(async { main(Client::connect(&addresses, options).await?).await });
-        let outcome = self.run_process(kill_position, main).await?;
-        let error = outcome.as_ref().err();
-        self.context.get_scheduler().trace_event(format_args!("EXIT `{}`: {error:?}", self.name));
-        Some(outcome.map_err(|cause| CommandError { name: self.name.clone(), cause }))
+        policy: Policy,
+        main: impl AsyncFn(Client) -> Result<T, ClientError>,
+    ) -> Result<Option<T>, CommandError> {
+        let (output, main) = (Cell::new(None), &main);
+        let store_output = |value| output.set(Some(value));
+        Box::pin(self.run_attempts(policy, &|client| Box::pin(main(client).map_ok(store_output)))).await?;
+        Ok(output.take())
+    }
+
+    async fn run_attempts<'b>(&self, policy: Policy, main: &dyn Fn(Client) -> Main<'b>) -> Result<(), CommandError> {
+        let context = self.context;
+        for attempt_index in 0..if policy == Policy::Repeat { u32::MAX } else { 1 } {
+            let (mut options, mut kill_position) = (self.options.clone(), None);
+            if policy != Policy::Run && attempt_index < INTERRUPTION_COUNT_MAX {
+                kill_position = context.draw_fault_position(KILL_PROBABILITY);
+                if context.has_client_faults && context.draw_bool(TIMEOUT_PROBABILITY) {
+                    options.request_timeout = context.get_scheduler().draw_duration(SHORT_REQUEST_TIMEOUT_MAX);
+                }
+            }
+            let addresses = context.choose_addresses();
+            let process = Box::pin(async { main(Client::connect(&addresses, options).await?).await });
+            let Some(outcome) = self.run_process(kill_position, process).await else { continue };
+            context.get_scheduler().trace_event(format_args!("EXIT `{}`: {outcome:?}", self.name));
+            match outcome {
+                // Some commands have a timeout of their own, so this may also follow the last interruption.
+                Err(cause) if policy != Policy::Run && is_timeout(&cause) => context.count_event("client timeouts"),
+                outcome => return outcome.map_err(|cause| CommandError { name: self.name.clone(), cause }),
+            }
+        }
+        Ok(())
     }
 
     /// Returns `None` if the process is killed, which happens once it has sent `kill_position` requests.
-    pub(super) async fn run_process<T>(&self, kill_position: Option<u32>, main: impl Future<Output = T>) -> Option<T> {
+    pub(super) async fn run_process(
+        &self,
+        kill_position: Option<u32>,
+        mut main: Main<'_>,
+    ) -> Option<Result<(), ClientError>> {
         let context = self.context;
         let process = Process::start(context.get_time(), context.get_scheduler().random.random());
-        let (mut main, mut pause_position) = (pin!(main), context.draw_fault_position(PAUSE_PROBABILITY));
+        let mut pause_position = context.draw_fault_position(self.pause_probability);
         let (mut calls, mut responses) = (FuturesUnordered::new(), Vec::new());
         let (mut request_count, mut idle_interval) = (0, IDLE_INTERVAL_MIN);
         context.count_event("client processes");
         context.get_scheduler().trace_event(format_args!("COMMAND `{}`", self.name));
         loop {
             let output = process.run_step(context.get_time(), std::mem::take(&mut responses), main.as_mut());
-            for (call, connection, request) in process.take_requests() {
+            for (call, connection, mut request) in process.take_requests() {
+                if context.get_time() < self.launch_time
+                    && let Some((_, ShardRequest::Jobs(JobRequest::Launch { .. }))) = find_shard_request(&mut request)
+                {
+                    context.sleep_until(self.launch_time).await;
+                }
                 calls.push(self.send_request(connection, request).map(move |response| (call, response)));
                 (request_count, idle_interval) = (request_count + 1, IDLE_INTERVAL_MIN);
                 if output.is_none() && kill_position == Some(request_count) {
@@ -211,7 +261,9 @@ impl<'a> Command<'a> {
             if pause_position.take_if(|position| *position <= request_count).is_some() {
                 context.count_event("client pauses");
                 context.get_scheduler().trace_event(format_args!("PAUSE `{}`", self.name));
-                context.sleep_randomly(PAUSE_DURATION_MAX).await;
+                context
+                    .sleep_randomly(if context.draw_bool(0.3) { PAUSE_DURATION_MAX } else { SHORT_PAUSE_DURATION_MAX })
+                    .await;
             }
             let tick = pin!(context.sleep_until(process.get_time() + idle_interval));
             idle_interval = IDLE_INTERVAL_MAX.min(2 * idle_interval);
@@ -233,9 +285,7 @@ impl<'a> Command<'a> {
     /// Sends `request` at once. The future yields `None` if the connection is reset.
     fn send_request(&self, connection: ConnectionEnd, mut request: Request) -> impl Future<Output = Option<Response>> {
         let context = self.context;
-        if let Some(ShardRequest::Jobs(JobRequest::Launch { planned_count, .. })) = find_shard_request(&mut request) {
-            *planned_count = context.planned_count;
-        }
+        find_shard_request(&mut request).into_iter().for_each(|(_, request)| context.scale_request(request));
         self.observe_request(&mut request, None);
         let encoded = postcard::to_stdvec(&request).expect("a request is serializable");
         context.history.borrow_mut().client_requests.push(encoded.clone());
@@ -253,8 +303,8 @@ impl<'a> Command<'a> {
     }
 
     fn observe_request(&self, request: &mut Request, response: Option<&Response>) {
-        if let Some((observe, request)) = self.observer.zip(find_shard_request(request)) {
-            observe(request, response);
+        if let Some((observe, (shard, request))) = self.observer.zip(find_shard_request(request)) {
+            observe(shard, request, response);
         }
     }
 }

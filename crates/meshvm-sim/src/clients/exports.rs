@@ -1,23 +1,25 @@
 //! The clients that export consistent cuts while programs run.
 
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select, try_join_all};
-use meshvm_protocol::{
-    CutId, CutOpener, CutRequest, CutScope, JobCursor, JobEntry, OperationRequest, OperationResponse, Record,
-    RequestError, Response, ShardId, ShardRequest,
-};
+use meshvm_client::{BackupBlock, Client, ClientError};
+use meshvm_protocol::{CutRequest, CutScope, JobEntry, OperationRequest, Record, Response, ShardRequest};
 use rand::Rng;
+use tokio::time::sleep;
 
-use super::{Context, reject_response};
+use super::Context;
+use super::command::{Command, collect_lines, is_timeout, parse_lines};
+use super::records::Line;
 use crate::history::ExportHistory;
+use crate::workload::encode_document;
 use crate::{Scenario, Violation};
 
 /// An export begins up to this long before or after a launch, so that it meets programs in flight.
 const LAUNCH_OFFSET_MAX: Duration = Duration::from_millis(200);
 const READ_DELAY_MAX: Duration = Duration::from_millis(100);
-const CUT_TIMEOUT: Duration = Duration::from_secs(6);
 /// The probability that a client pauses for its whole timeout, after which a duplicate of its `Open` arrives.
 const PAUSE_PROBABILITY: f64 = 0.1;
 const PAUSING_CUT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -25,6 +27,36 @@ const CRASH_PROBABILITY: f64 = 0.2;
 const CRASH_DELAY_MAX: Duration = Duration::from_millis(500);
 /// A client that has not crashed by then is ended too, so that it does not outlast the programs.
 const EXPORT_DURATION_MAX: Duration = Duration::from_secs(15);
+
+/// More than the cuts that a shard keeps open.
+const BURST_EXPORT_COUNT: usize = 20;
+const BURST_PROBABILITY: f64 = 0.01;
+
+/// Returns the records of a cut, and the jobs if it has them. Waits for `delay` after each block.
+async fn read_cut(
+    client: &Client,
+    scope: CutScope,
+    delay: Duration,
+) -> Result<(Vec<Line>, Option<Vec<JobEntry>>), ClientError> {
+    let (client, mut lines, mut entries) = (client.limit_read_ahead(2), Vec::new(), Vec::new());
+    if scope == CutScope::Records {
+        let mut blocks = client.export_records("");
+        while let Some(block) = blocks.next().await? {
+            lines.extend(parse_lines(&block)?);
+            sleep(delay).await;
+        }
+        return Ok((lines, None));
+    }
+    let mut blocks = client.read_backup();
+    while let Some(block) = blocks.next().await? {
+        match block {
+            BackupBlock::Records(block) => lines.extend(parse_lines(&block)?),
+            BackupBlock::Jobs(_, block) => entries.extend(block),
+        }
+        sleep(delay).await;
+    }
+    Ok((lines, Some(entries)))
+}
 
 impl Context {
     /// Exports around the launch times until the faults end. Some clients crash, and leave their cut open.
@@ -35,6 +67,9 @@ impl Context {
             for &time in launch_times.iter().filter(|&&time| (self.get_time()..scenario.heal_time).contains(&time)) {
                 self.sleep_until(time.saturating_sub(LAUNCH_OFFSET_MAX)).await;
                 self.sleep_randomly(2 * LAUNCH_OFFSET_MAX).await;
+                if self.draw_bool(BURST_PROBABILITY) {
+                    self.export_in_burst().await?;
+                }
                 let crashes = self.get_scheduler().random.random_bool(CRASH_PROBABILITY);
                 let delay =
                     if crashes { self.get_scheduler().draw_duration(CRASH_DELAY_MAX) } else { EXPORT_DURATION_MAX };
@@ -48,100 +83,59 @@ impl Context {
         try_join_all(exporters).await.map(drop)
     }
 
+    async fn export_in_burst(&self) -> Result<(), Violation> {
+        let export = async |client: &Client| collect_lines::<Line>(client.export_records("p0")).await;
+        let exports = async |client: Client| {
+            let exports = try_join_all((0..BURST_EXPORT_COUNT).map(|_| export(&client)));
+            tokio::time::timeout(PAUSING_CUT_TIMEOUT, exports).await.ok().transpose()
+        };
+        Ok(self.prepare_command("burst of exports").attempt(exports).await.map(drop)?)
+    }
+
     async fn export_cut(&self, scope: CutScope) -> Result<(), Violation> {
-        let sent_time = self.get_time();
-        let pauses = self.get_scheduler().random.random_bool(PAUSE_PROBABILITY);
-        let timeout = if pauses { PAUSING_CUT_TIMEOUT } else { CUT_TIMEOUT };
-        let mut opener = CutOpener::new(CutId(self.get_scheduler().random.random()), scope, timeout);
-        let cut_shards = || scope.iter_shards(&self.map);
-        let mut open_request = None;
-        loop {
-            let request = ShardRequest::Operations(OperationRequest::Cut(opener.id, opener.request.clone()));
-            if matches!(opener.request, CutRequest::Open(..)) {
-                open_request = Some(request.clone());
+        let (sent_time, pauses) = (self.get_time(), self.draw_bool(PAUSE_PROBABILITY));
+        let (opened_time, open_request) = (Cell::new(None), RefCell::new(None));
+        let observe = |_, request: &ShardRequest, _: Option<&Response>| match request {
+            ShardRequest::Operations(OperationRequest::Cut(_, CutRequest::Open(..))) => {
+                drop(open_request.replace(Some(request.clone())))
             }
-            let calls = cut_shards().map(async |shard| match self.call_shard(shard, request.clone()).await {
-                Response::Operations(OperationResponse::CutStatus(status)) => Ok(status),
-                response => Err(reject_response("Cut", &response)),
-            });
-            if opener.finish_round(&try_join_all(calls).await?) {
-                break;
+            ShardRequest::Operations(OperationRequest::Cut(_, CutRequest::Read { .. } | CutRequest::ReadJobs(_))) => {
+                opened_time.set(opened_time.get().or(Some(self.get_time())))
             }
+            _ => {}
+        };
+        let mut command: Command<'_> = self.prepare_command(format!("export of {scope:?}")).with_observer(&observe);
+        let mut delay = self.get_scheduler().draw_duration(READ_DELAY_MAX / 2);
+        if pauses {
+            (command.options.cut_timeout, command.pause_probability) = (PAUSING_CUT_TIMEOUT, 1.0);
+            // The consumer of the output stalls too.
+            delay *= 30;
         }
-        let opened_time = self.get_time();
-        if let Some(request) = open_request.filter(|_| pauses) {
-            self.sleep_until(opened_time + timeout * 5 / 4).await;
-            join_all(cut_shards().map(|shard| self.call_shard(shard, request.clone()))).await;
-        }
-        let mut job_entries = None;
-        if scope == CutScope::RecordsAndJobs {
-            let shards = try_join_all(cut_shards().map(|shard| self.read_cut_jobs(opener.id, shard))).await?;
-            let Some(shards) = shards.into_iter().collect::<Option<Vec<_>>>() else { return Ok(()) };
-            job_entries = Some(shards.concat());
-        }
-        let shards = try_join_all(self.map.data_shards().map(|shard| self.read_cut(opener.id, shard))).await?;
-        if let Some(shards) = shards.into_iter().collect::<Option<Vec<_>>>() {
-            let export = ExportHistory {
-                sent_time,
-                opened_time,
-                received_time: self.get_time(),
-                records: shards.concat(),
-                job_entries,
-            };
-            self.history.borrow_mut().exports.push(export);
-        }
+        let duplicate_opening = async {
+            loop {
+                self.sleep_until(self.get_time() + PAUSING_CUT_TIMEOUT * 5 / 4).await;
+                if let Some(request) = open_request.clone().into_inner().filter(|_| pauses) {
+                    join_all(scope.iter_shards(&self.map).map(|shard| self.call_shard(shard, request.clone()))).await;
+                }
+            }
+        };
+        let export = pin!(command.run(async |client| read_cut(&client, scope, delay).await));
+        let Either::Left((outcome, _)) = select(export, pin!(duplicate_opening)).await;
+        let (lines, job_entries) = match outcome {
+            Err(error) if is_timeout(&error.cause) => return Ok(()),
+            outcome => outcome?,
+        };
+        let encode_line = |Line { partition, key, value }| Record { partition, key, value: encode_document(&value) };
+        let (records, received_time) = (lines.into_iter().map(encode_line).collect(), self.get_time());
+        let opened_time = opened_time.get().expect("the export has read a page");
+        self.count_event("exports");
+        self.history.borrow_mut().exports.push(ExportHistory {
+            sent_time,
+            opened_time,
+            received_time,
+            records,
+            job_entries,
+        });
         Ok(())
-    }
-
-    /// Returns `None` if the cut has timed out.
-    async fn read_cut_jobs(&self, id: CutId, shard: ShardId) -> Result<Option<Vec<JobEntry>>, Violation> {
-        let (mut entries, mut next_cursor) = (Vec::new(), Some(JobCursor::default()));
-        while let Some(cursor) = next_cursor {
-            self.sleep_randomly(READ_DELAY_MAX).await;
-            match self
-                .call_shard(shard, ShardRequest::Operations(OperationRequest::Cut(id, CutRequest::ReadJobs(cursor))))
-                .await
-            {
-                Response::Operations(OperationResponse::JobPage(page)) => {
-                    entries.extend(page.entries);
-                    next_cursor = page.next;
-                }
-                Response::Error(RequestError::CutClosed(_)) => return Ok(None),
-                response => return Err(reject_response("ReadJobs", &response)),
-            }
-        }
-        let request = if shard == ShardId::METADATA { CutRequest::Close } else { CutRequest::ReleaseJobs };
-        self.call_shard(shard, ShardRequest::Operations(OperationRequest::Cut(id, request))).await;
-        Ok(Some(entries))
-    }
-
-    /// Returns `None` if the cut has timed out.
-    async fn read_cut(&self, id: CutId, shard: ShardId) -> Result<Option<Vec<Record>>, Violation> {
-        let (mut all_records, mut start_after) = (Vec::new(), None);
-        loop {
-            let limit = Some(self.get_scheduler().random.random_range(1..=200));
-            match self
-                .call_shard(
-                    shard,
-                    ShardRequest::Operations(OperationRequest::Cut(
-                        id,
-                        CutRequest::Read { partition_prefix: String::new(), start_after, limit },
-                    )),
-                )
-                .await
-            {
-                Response::Operations(OperationResponse::CutPage { records, next }) => {
-                    all_records.extend(records);
-                    start_after = next;
-                }
-                Response::Error(RequestError::CutClosed(_)) => return Ok(None),
-                response => return Err(reject_response("Read", &response)),
-            }
-            if start_after.is_none() {
-                self.call_shard(shard, ShardRequest::Operations(OperationRequest::Cut(id, CutRequest::Close))).await;
-                return Ok(Some(all_records));
-            }
-            self.sleep_randomly(READ_DELAY_MAX).await;
-        }
     }
 }

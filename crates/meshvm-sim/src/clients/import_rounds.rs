@@ -16,13 +16,15 @@ use crate::workload::encode_document;
 use crate::{Scenario, Violation};
 
 const ROUND_INTERVAL_MAX: Duration = Duration::from_secs(3);
+/// The share of the seeds that have import rounds.
+const SEED_SHARE: f64 = 0.4;
 const PREFIX: &str = "import/";
 
 impl Context {
     /// Runs rounds on the same records until the faults end.
     pub(super) async fn run_import_rounds(&self, scenario: &Scenario) -> Result<(), Violation> {
         let (mut expected, attempt_count) = (BTreeMap::<_, Value>::new(), Cell::new(0));
-        for round_index in self.iter_rounds(scenario, scenario.has_client_rounds) {
+        for round_index in self.iter_rounds(scenario, scenario.has_client_rounds && self.draw_bool(SEED_SHARE)) {
             let draw_name = |_| {
                 let random = &mut self.get_scheduler().random;
                 (format!("{PREFIX}{}", random.random_range(0..3)), format!("k{}", random.random_range(0..4)))

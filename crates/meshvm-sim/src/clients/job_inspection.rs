@@ -50,6 +50,7 @@ impl Inspection {
         round: &JobRound,
         job_id: &str,
         program_id: &str,
+        is_undone: bool,
     ) -> Result<Option<String>, ClientError> {
         fn describe_unless<T: std::fmt::Debug>(answer: T, is_expected: impl Fn(&T) -> bool) -> Option<String> {
             (!is_expected(&answer)).then(|| format!("{answer:?}"))
@@ -68,8 +69,9 @@ impl Inspection {
                 let filter = JobFilter { prefix: Some(job_id.to_owned()), ..Default::default() };
                 let list = client.list_jobs(&JobQuery { filter, ..Default::default() }).await?;
                 describe_unless(list.jobs.into_iter().find(|job| job.id == job_id), |job| {
-                    use JobOutcome::{Completed, Deleting, Unavailable};
-                    job.as_ref().is_none_or(|job| matches!(job.outcome, Completed | Deleting | Unavailable))
+                    use JobOutcome::{Completed, Deleting, Unavailable, Undone};
+                    let expected = [if is_undone { Undone } else { Completed }, Deleting, Unavailable];
+                    job.as_ref().is_none_or(|job| expected.contains(&job.outcome))
                 })
             }
             Self::Trace => describe_unless(client.trace_program(job_id, program_id).await?, |trace| {
@@ -84,6 +86,9 @@ impl Inspection {
             Self::Source => describe_unless(client.get_job_source(job_id).await?.source, |text| {
                 *text == round.build_source().source
             }),
+            Self::ResultInputs if is_undone => {
+                client.read_result_inputs(job_id, false).await.ok().map(|_| "accepted".to_owned())
+            }
             Self::ResultInputs => {
                 let inputs = client.read_result_inputs(job_id, false).await?;
                 describe_unless(inputs.count_programs(), |&count| count == Some(program_count))
@@ -136,8 +141,14 @@ impl Context {
         let inspect = async |&inspection: &Inspection| {
             self.sleep_randomly(INSPECTION_DELAY_MAX).await;
             let (program_id, name) = (self.choose_program(round), format!("{inspection:?} of {job_id}"));
-            let find = async |client: Client| inspection.find_contradiction(&client, round, job_id, &program_id).await;
-            let answer = match self.prepare_command(&name).attempt(find).await {
+            let find = async |client: Client| {
+                inspection.find_contradiction(&client, round, job_id, &program_id, is_deleted && round.is_undone).await
+            };
+            let mut command = self.prepare_command(&name);
+            if is_deleted {
+                command.pause_probability = 0.8;
+            }
+            let answer = match command.attempt(find).await {
                 Err(CommandError {
                     cause: ClientError::Refused(RequestError::JobDeleted | RequestError::JobUndone),
                     ..

@@ -13,7 +13,7 @@ use meshvm_client::{
 };
 use meshvm_protocol::{JobSource, Placement, RequestError, Status};
 use rand::Rng;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::Context;
 use super::command::{CommandError, collect_lines};
@@ -22,6 +22,8 @@ use crate::violation::require;
 use crate::{Scenario, Violation};
 
 const SOURCE: &str = include_str!("../../programs/count.py");
+/// The share of the seeds that have job rounds.
+const SEED_SHARE: f64 = 0.6;
 const START_DELAY_MAX: Duration = Duration::from_millis(300);
 
 /// The id and the status of each result that a command has reported, in the order of the ids.
@@ -45,6 +47,7 @@ pub(crate) struct JobRound {
     is_atomic: bool,
     has_failures: bool,
     is_cancelled: bool,
+    pub(super) is_undone: bool,
     idle_hop_count: u32,
     placement: Placement,
     rate: Option<NonZeroU32>,
@@ -84,6 +87,7 @@ impl JobRound {
             has_failures: random.random_bool(0.7),
             // A cancelled plain program could have one of its two writes.
             is_cancelled: is_atomic && kind != Unnamed && random.random_bool(0.4),
+            is_undone: random.random_bool(0.4),
             idle_hop_count: [0, 1, 6][random.random_range(0..3)],
             placement: [Placement::Auto, Placement::Move, Placement::Fetch][random.random_range(0..3)],
             rate: NonZeroU32::new([0, 0, 30][random.random_range(0..3)]),
@@ -164,7 +168,7 @@ impl JobRound {
 impl Context {
     /// Runs rounds until the faults end.
     pub(super) async fn run_job_rounds(&self, scenario: &Scenario) -> Result<(), Violation> {
-        for index in self.iter_rounds(scenario, scenario.has_client_rounds) {
+        for index in self.iter_rounds(scenario, scenario.has_client_rounds && self.draw_bool(SEED_SHARE)) {
             let round = JobRound::generate(index, &mut self.get_scheduler().random);
             self.get_scheduler().trace_event(format_args!("ROUND {round:?}"));
             self.history.borrow_mut().job_rounds.push(round.clone());
@@ -189,7 +193,7 @@ impl Context {
         let retry = self.prepare_command(format!("job retry {job_id}"));
         retry.repeat(async |client| round.retry_job(&client, &job_id).await).await?;
         try_join(self.check_run_counts(round, round.list_ids()), self.inspect_round(round, &job_id, false)).await?;
-        if self.draw_bool(0.4) {
+        if round.is_undone {
             self.undo_round(round, &job_id).await?;
         }
         try_join(self.delete_round(&job_id), self.inspect_round(round, &job_id, true)).await.map(drop)
@@ -283,10 +287,8 @@ impl Context {
     }
 
     async fn undo_round(&self, round: &JobRound, job_id: &str) -> Result<(), Violation> {
-        let command = self.prepare_command(format!("job changes {job_id}"));
-        let changes: Vec<Value> =
-            command.repeat(async |client| collect_lines(client.read_changes(job_id).await?).await).await?;
-        let changed_ids: BTreeSet<_> = changes.iter().filter_map(|change| change["id"].as_str()).collect();
+        let changes = self.read_changes(job_id).await?;
+        let changed_ids: BTreeSet<_> = changes.iter().map(|change| change.id.clone()).collect();
         let record_count = 2 * u64::from(round.program_count);
         let is_complete = changes.len() as u64 == record_count && round.list_ids().eq(changed_ids);
         require!(is_complete, UndoIsExact, "{round:?} has the changes {changes:?}");
@@ -318,7 +320,7 @@ impl Context {
     }
 
     /// Repeats the commands of the last rounds, which may be refused. The final check requires that nothing ran twice.
-    pub(super) async fn repeat_rounds_after_recovery(&self) {
+    pub(super) async fn repeat_last_rounds(&self) {
         let rounds = self.history.borrow().job_rounds.clone();
         for round in rounds.iter().rev().take(2).filter(|round| round.kind != LaunchKind::Unnamed) {
             let command = self.prepare_command(format!("repeat of {}", round.name));
@@ -333,11 +335,7 @@ impl Context {
             let launch_outcome = command.repeat(launch).await;
             let retry_outcome = command.repeat(async |client| round.retry_job(&client, &round.name).await).await;
             for outcome in [launch_outcome, retry_outcome] {
-                self.count_event(if outcome.is_ok() {
-                    "repeats after a recovery"
-                } else {
-                    "refusals after a recovery"
-                });
+                self.count_event(if outcome.is_ok() { "repeated round commands" } else { "refused round commands" });
             }
         }
     }

@@ -1,82 +1,204 @@
-//! The clients that run, cancel and delete jobs.
+//! The users who run, cancel and delete the jobs of the scenario, and the hostile requests that accompany them.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::channel::mpsc;
 use futures::future::{Either, select, try_join, try_join_all};
-use meshvm_protocol::{
-    CatalogRequest, CatalogResponse, JobEvent, JobNumber, JobPhase, JobProgress, JobRequest, JobResponse, Launch,
-    RequestError, Response, ShardId, ShardRequest,
-};
+use futures::{StreamExt, TryStreamExt};
+use meshvm_client::{Client, ClientError, FinishedProgram, Inputs, RunOptions};
+use meshvm_protocol::{JobNumber, JobRequest, JobResponse, Launch, RequestError, Response, ShardId, ShardRequest};
 
-use super::{Context, reject_response};
+use super::command::{Command, CommandError};
+use super::{Context, reject_response, run_concurrently};
 use crate::history::{ProgramHistory, ReceivedResult};
 use crate::violation::{require, violation};
 use crate::workload::encode_document;
 use crate::{JobEnding, JobPlan, ProgramInput, Violation};
 
-const POLL_INTERVAL_MAX: Duration = Duration::from_millis(300);
+/// A run starts this long before the time of its batch, so that its launches meet the faults that aim at that time.
+const RUN_LEAD_TIME: Duration = Duration::from_millis(300);
 
-/// A job that the metadata shard has numbered.
-#[derive(Clone, Copy)]
-struct Job<'a> {
-    plan: &'a JobPlan,
-    number: JobNumber,
+/// Runs `programs` in the job of `plan`, and returns their results.
+pub(super) async fn run_programs<'a>(
+    client: &Client,
+    plan: &JobPlan,
+    programs: impl IntoIterator<Item = &'a ProgramInput>,
+) -> Result<Vec<FinishedProgram>, ClientError> {
+    let encode_input = |program: &ProgramInput| serde_json::to_vec(program).expect("an input is serializable");
+    let inputs = Inputs::from_json(programs.into_iter().map(|program| (program.id.clone(), encode_input(program))))?;
+    let options = RunOptions { job_id: Some(plan.name.clone()), rate: plan.rate, ..Default::default() };
+    let (mut run, mut results) = (client.start_run(plan.build_definition(), inputs, options).await?, Vec::new());
+    while let Some(batch) = run.next_batch().await? {
+        results.extend(batch.programs);
+    }
+    run.finish().await.map(|_| results)
 }
 
 impl Context {
-    /// Runs the job to its last result, through the crashes of its client and its planned ending.
+    /// Runs the job to its last result, through the crashes of its clients and its planned ending.
     pub(super) async fn run_job(&self, plan: &JobPlan) -> Result<(), Violation> {
-        let runner = async {
-            for &crash_time in &plan.client_crash_times {
-                let (attempt, crash) = (pin!(self.attempt_job(plan)), pin!(self.sleep_until(crash_time)));
-                if let Either::Left((result, _)) = select(attempt, crash).await {
+        let batches = plan.batches.iter().map(async |(time, programs)| {
+            self.sleep_until(time.saturating_sub(RUN_LEAD_TIME)).await;
+            for &crash_time in plan.client_crash_times.iter().filter(|&crash_time| crash_time > time) {
+                let (run, crash) = (pin!(self.run_batch(plan, *time, programs)), pin!(self.sleep_until(crash_time)));
+                if let Either::Left((result, _)) = select(run, crash).await {
                     result?;
                 }
             }
-            self.attempt_job(plan).await
-        };
-        try_join(runner, self.end_job(plan)).await.map(drop)
+            self.run_batch(plan, *time, programs).await
+        });
+        try_join(run_concurrently(batches), self.end_job(plan)).await.map(drop)
     }
 
-    /// Checks that the job has no further result, deletes it, and retries its launches.
-    pub(super) async fn retire_job(&self, plan: &JobPlan) -> Result<(), Violation> {
-        let Some(job) = self.create_job(plan).await? else { return Ok(()) };
-        for shard in self.map.data_shards() {
-            let expected = self.select_programs(job, shard, plan.list_programs()).count() as u64;
-            let progress =
-                self.get_progress(shard, ShardRequest::Jobs(JobRequest::GetJobProgress { job: job.number })).await?;
-            let counts = (progress.launched_count, progress.finished_count(), progress.queued_count);
-            require!(counts == (expected, expected, 0), OneCorrectResult, "{expected} programs have {progress:?}");
-            self.read_results(job, shard).await?;
+    /// Records when launches are sent and acknowledged, and the results that the homes send.
+    fn record_job_request(&self, _: ShardId, request: &ShardRequest, response: Option<&Response>) {
+        let (time, history) = (self.get_time(), &mut *self.history.borrow_mut());
+        match (request, response) {
+            (ShardRequest::Jobs(JobRequest::Launch { launches, .. }), _) => {
+                for launch in launches {
+                    let program = ProgramHistory { first_sent_time: time, ..ProgramHistory::default() };
+                    history.programs.entry(launch.program_id.clone()).or_insert(program).is_acknowledged |=
+                        matches!(response, Some(Response::Jobs(JobResponse::Launched { .. })));
+                }
+            }
+            (
+                ShardRequest::Jobs(JobRequest::ReadResults { first_index, .. }),
+                Some(Response::Jobs(JobResponse::Results(results, _))),
+            ) => {
+                for (result, index) in results.iter().zip(*first_index..) {
+                    match (history.programs.get_mut(&result.program_id), result.unpack_outcome()) {
+                        (Some(program), Ok(outcome)) => program.results.push(ReceivedResult { time, index, outcome }),
+                        _ => history.invalid_results.push(result.program_id.clone()),
+                    }
+                }
+            }
+            _ => {}
         }
-        self.purge_job(job).await
+    }
+
+    /// Returns `None` if the job was deleted on purpose.
+    fn excuse_deletion<T>(&self, plan: &JobPlan, outcome: Result<T, CommandError>) -> Result<Option<T>, Violation> {
+        match outcome {
+            Err(CommandError { cause: ClientError::Refused(RequestError::JobDeleted), .. })
+                if self.history.borrow().deleted_jobs.contains(&plan.name) =>
+            {
+                Ok(None)
+            }
+            outcome => Ok(Some(outcome?)),
+        }
+    }
+
+    /// Requires that a command has reported the result that the home has sent, once for each of `programs`.
+    fn check_reported_results<'a>(
+        &self,
+        programs: impl IntoIterator<Item = &'a ProgramInput>,
+        results: Vec<FinishedProgram>,
+    ) -> Result<(), Violation> {
+        let (history, result_count) = (self.history.borrow(), results.len());
+        let mut outcomes = BTreeMap::from_iter(results.into_iter().map(|result| (result.program_id, result.outcome)));
+        require!(outcomes.len() == result_count, OneCorrectResult, "a command repeats one of {:?}", outcomes.keys());
+        for ProgramInput { id, .. } in programs {
+            let received = history.programs.get(id).and_then(|program| program.results.first());
+            let (reported, received) = (outcomes.remove(id), received.map(|result| &result.outcome));
+            let is_equal = reported.is_some() && reported.as_ref() == received;
+            require!(is_equal, OneCorrectResult, "{id} is reported as {reported:?}, and was received as {received:?}");
+        }
+        require!(outcomes.is_empty(), OneCorrectResult, "a command also reports {:?}", outcomes.keys());
+        Ok(())
+    }
+
+    /// Runs `programs`, and checks meanwhile that each home refuses another input for an acknowledged launch.
+    async fn run_batch(&self, plan: &JobPlan, time: Duration, programs: &[ProgramInput]) -> Result<(), Violation> {
+        let (acknowledgements, acknowledged_launches) = mpsc::unbounded();
+        let observe = |shard, request: &ShardRequest, response: Option<&Response>| {
+            self.record_job_request(shard, request, response);
+            if let ShardRequest::Jobs(JobRequest::Launch { job, launches, .. }) = request
+                && let Some(Response::Jobs(JobResponse::Launched { .. })) = response
+            {
+                acknowledgements.unbounded_send((*job, launches[0].program_id.clone())).ok();
+            }
+        };
+        let run = async {
+            let name = format!("run {} at {time:?}", plan.name);
+            let command = Command { launch_time: time, ..self.prepare_command(name) }.with_observer(&observe);
+            let outcome = command.repeat(async |client| run_programs(&client, plan, programs).await).await;
+            acknowledgements.close_channel();
+            self.excuse_deletion(plan, outcome)?
+                .map_or(Ok(()), |results| self.check_reported_results(programs, results))
+        };
+        let conflicts = acknowledged_launches.map(Ok).try_for_each_concurrent(None, async |(job, id)| {
+            let program = ProgramInput { id, ..ProgramInput::default() };
+            match self.send_launches(plan, job, &[&program]).await {
+                Response::Error(RequestError::LaunchConflict(_)) => Ok(()),
+                Response::Error(RequestError::JobDeleted)
+                    if self.history.borrow().deleted_jobs.contains(&plan.name) =>
+                {
+                    Ok(())
+                }
+                response => Err(violation!(NoProgramIsLost, "another input for {} got {response:?}", program.id)),
+            }
+        });
+        try_join(run, conflicts).await.map(drop)
+    }
+
+    async fn end_job(&self, plan: &JobPlan) -> Result<(), Violation> {
+        let Some((time, ending)) = plan.ending else { return Ok(()) };
+        self.sleep_until(time).await;
+        let command = self.prepare_command(format!("{ending:?} {}", plan.name));
+        let job = command.repeat(async |client| client.create_job(&plan.name, plan.build_definition()).await).await?;
+        self.history.borrow_mut().cancelled_jobs.insert(plan.name.clone());
+        if ending == JobEnding::Delete {
+            self.history.borrow_mut().deleted_jobs.insert(plan.name.clone());
+            return self.delete_planned_job(plan, job.number).await;
+        }
+        Ok(command.repeat(async |client| client.cancel_job(&plan.name).await).await.map(drop)?)
+    }
+
+    /// Reads the results that the job has.
+    async fn read_results(&self, plan: &JobPlan) -> Result<Vec<FinishedProgram>, CommandError> {
+        let observe = |shard, request: &_, response: Option<&_>| self.record_job_request(shard, request, response);
+        let read = async |client: Client| {
+            let (mut stream, mut results) = (client.open_results(&plan.name).await?, Vec::new());
+            while let Some(batch) = stream.next_batch().await? {
+                results.extend(batch.programs);
+            }
+            Ok(results)
+        };
+        self.prepare_command(format!("job results {}", plan.name)).with_observer(&observe).repeat(read).await
+    }
+
+    /// Checks that the job has no further launch or result, and deletes it.
+    pub(super) async fn retire_job(&self, plan: &JobPlan) -> Result<(), Violation> {
+        let command = self.prepare_command(format!("job status {}", plan.name));
+        let read_status =
+            async |client: Client| Ok((client.get_job_status(&plan.name).await?, client.get_job(&plan.name).await?));
+        let Some((status, job)) = self.excuse_deletion(plan, command.repeat(read_status).await)? else { return Ok(()) };
+        let (counts, expected) = (&status.counts, plan.list_programs().count() as u64);
+        let has_counts = (counts.launched_count, counts.finished_count, counts.queued_count) == (expected, expected, 0);
+        require!(has_counts && counts.is_launch_complete, OneCorrectResult, "{expected} programs have {status:?}");
+        self.check_reported_results(plan.list_programs(), self.read_results(plan).await?)?;
+        self.delete_planned_job(plan, job.number).await
     }
 
     /// Launches all programs again, which must start none, reads the results that exist, and deletes the job.
     pub(super) async fn retry_abandoned_job(&self, plan: &JobPlan) -> Result<(), Violation> {
-        let Response::Catalog(CatalogResponse::Job(record)) = self
-            .call_shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetJob { name: plan.name.clone() }))
-            .await
-        else {
-            // The job is new, or is lost with all its effects. It runs now, and the records must show it once.
-            let plan = JobPlan { client_crash_times: Vec::new(), ending: None, ..plan.clone() };
-            self.history.borrow_mut().deleted_jobs.remove(&plan.name);
-            for program in plan.list_programs() {
-                let history = &mut *self.history.borrow_mut();
-                if history.programs.remove(&program.id).is_some() {
-                    history.reads.clear();
-                }
+        let command = self.prepare_command(format!("repeat of {}", plan.name));
+        let job = match command.repeat(async |client| client.get_job(&plan.name).await).await {
+            Err(CommandError { cause: ClientError::Refused(RequestError::JobNotFound(_)), .. }) => {
+                return self.run_forgotten_job(plan).await;
             }
-            self.run_job(&plan).await?;
-            return self.retire_job(&plan).await;
+            job => job?.number,
         };
-        let job = Job { plan, number: record.number };
         self.history.borrow_mut().deleted_jobs.insert(plan.name.clone());
         for shard in self.map.data_shards() {
             for (_, programs) in &plan.batches {
-                let programs: Vec<_> = self.select_programs(job, shard, programs).collect();
-                let response = self.send_launches(job, shard, &programs).await;
+                let programs = self.select_programs(job, shard, programs);
+                if programs.is_empty() {
+                    continue;
+                }
+                let response = self.send_launches(plan, job, &programs).await;
                 let has_started_none = matches!(
                     response,
                     Response::Jobs(JobResponse::Launched { new_count: 0, .. })
@@ -84,193 +206,78 @@ impl Context {
                 );
                 require!(has_started_none, WritesApplyOnce, "a launch after the recovery got {response:?}");
             }
-            self.read_results(job, shard).await?;
         }
-        self.purge_job(job).await
+        self.excuse_deletion(plan, self.read_results(plan).await)?;
+        self.delete_planned_job(plan, job).await
     }
 
-    async fn attempt_job(&self, plan: &JobPlan) -> Result<(), Violation> {
-        let Some(job) = self.create_job(plan).await? else { return Ok(()) };
-        let shards = self.map.data_shards().map(async |shard| {
-            let launches = plan.batches.iter().map(async |(time, programs)| {
-                self.sleep_until(*time).await;
-                self.launch_batch(job, shard, programs).await
-            });
-            try_join(try_join_all(launches), self.read_results(job, shard)).await
-        });
-        try_join_all(shards).await.map(drop)
-    }
-
-    async fn end_job(&self, plan: &JobPlan) -> Result<(), Violation> {
-        let Some((time, ending)) = plan.ending else { return Ok(()) };
-        self.sleep_until(time).await;
-        let Some(job) = self.create_job(plan).await? else { return Ok(()) };
-        self.history.borrow_mut().cancelled_jobs.insert(plan.name.clone());
-        if ending == JobEnding::Delete {
-            self.history.borrow_mut().deleted_jobs.insert(plan.name.clone());
-            return self.purge_job(job).await;
-        }
-        self.advance_job(job, JobPhase::Cancelled).await?;
-        let cancel_shard =
-            |shard| self.get_progress(shard, ShardRequest::Jobs(JobRequest::CancelJob { job: job.number }));
-        try_join_all(self.map.data_shards().map(cancel_shard)).await.map(drop)
-    }
-
-    /// Returns `None` if the job was deleted.
-    async fn create_job<'a>(&self, plan: &'a JobPlan) -> Result<Option<Job<'a>>, Violation> {
-        let (name, definition) = (plan.name.clone(), plan.build_definition());
-        let request = ShardRequest::Catalog(CatalogRequest::CreateJob { name, definition, created_at_ms: 0 });
-        match self.call_shard(ShardId::METADATA, request).await {
-            Response::Catalog(CatalogResponse::Job(record)) if record.phase < JobPhase::Deleting => {
-                Ok(Some(Job { plan, number: record.number }))
+    /// The job is new, or is lost with all its effects. It runs now, and the records must show it once.
+    async fn run_forgotten_job(&self, plan: &JobPlan) -> Result<(), Violation> {
+        let plan = JobPlan { client_crash_times: Vec::new(), ending: None, ..plan.clone() };
+        self.history.borrow_mut().deleted_jobs.remove(&plan.name);
+        for program in plan.list_programs() {
+            let history = &mut *self.history.borrow_mut();
+            if history.programs.remove(&program.id).is_some() {
+                history.reads.clear();
             }
-            response if self.confirms_deletion(plan, &response) => Ok(None),
-            response => Err(reject_response("CreateJob", &response)),
         }
+        self.run_job(&plan).await?;
+        self.retire_job(&plan).await
     }
 
-    fn confirms_deletion(&self, plan: &JobPlan, response: &Response) -> bool {
-        *response == Response::Error(RequestError::JobDeleted)
-            && self.history.borrow().deleted_jobs.contains(&plan.name)
-    }
-
+    /// Returns those of `programs` whose home is `shard`.
     fn select_programs<'a>(
         &self,
-        job: Job<'_>,
+        job: JobNumber,
         shard: ShardId,
         programs: impl IntoIterator<Item = &'a ProgramInput>,
-    ) -> impl Iterator<Item = &'a ProgramInput> {
-        programs.into_iter().filter(move |program| self.map.locate_program(job.number, &program.id) == shard)
+    ) -> Vec<&'a ProgramInput> {
+        programs.into_iter().filter(|program| self.map.locate_program(job, &program.id) == shard).collect()
     }
 
-    async fn send_launches(&self, job: Job<'_>, shard: ShardId, programs: &[&ProgramInput]) -> Response {
+    /// Sends `programs`, which have one home, without asking the catalog.
+    async fn send_launches(&self, plan: &JobPlan, job: JobNumber, programs: &[&ProgramInput]) -> Response {
         let launches =
             programs.iter().map(|program| Launch::new(program.id.clone(), &encode_document(program))).collect();
-        let is_acknowledged = |program: &ProgramInput| {
-            self.history.borrow().programs.get(&program.id).is_some_and(|program| program.is_acknowledged)
-        };
-        let has_definition = self.select_programs(job, shard, job.plan.list_programs()).any(is_acknowledged);
-        let definition = (!has_definition).then(|| job.plan.build_definition());
-        self.call_shard(
-            shard,
-            ShardRequest::Jobs(JobRequest::Launch {
-                job: job.number,
-                definition,
-                launches,
-                run_id: None,
-                planned_count: self.planned_count,
-            }),
-        )
-        .await
+        let is_acknowledged =
+            self.history.borrow().programs.get(&programs[0].id).is_some_and(|program| program.is_acknowledged);
+        let (definition, planned_count) = ((!is_acknowledged).then(|| plan.build_definition()), self.planned_count);
+        let request = JobRequest::Launch { job, definition, launches, run_id: None, planned_count };
+        self.call_shard(self.map.locate_program(job, &programs[0].id), ShardRequest::Jobs(request)).await
     }
 
-    /// Launches those of `programs` whose home is `shard`, then checks that the shard refuses another input.
-    async fn launch_batch(&self, job: Job<'_>, shard: ShardId, programs: &[ProgramInput]) -> Result<(), Violation> {
-        let programs: Vec<_> = self.select_programs(job, shard, programs).collect();
-        let Some(&first_program) = programs.first() else { return Ok(()) };
-        for program in &programs {
-            let history = ProgramHistory { first_sent_time: self.get_time(), ..ProgramHistory::default() };
-            self.history.borrow_mut().programs.entry(program.id.clone()).or_insert(history);
-        }
-        match self.send_launches(job, shard, &programs).await {
-            Response::Jobs(JobResponse::Launched { .. }) => {}
-            response if self.confirms_deletion(job.plan, &response) => return Ok(()),
-            response => return Err(reject_response("Launch", &response)),
-        }
-        for program in &programs {
-            self.history.borrow_mut().programs.entry(program.id.clone()).or_default().is_acknowledged = true;
-        }
-        let conflicting = ProgramInput { id: first_program.id.clone(), ..ProgramInput::default() };
-        match self.send_launches(job, shard, &[&conflicting]).await {
-            Response::Error(RequestError::LaunchConflict(_)) => Ok(()),
-            response if self.confirms_deletion(job.plan, &response) => Ok(()),
-            response => Err(violation!(NoProgramIsLost, "another input for {} got {response:?}", conflicting.id)),
-        }
-    }
-
-    /// Reads the results of `shard` from the first to the last.
-    async fn read_results(&self, job: Job<'_>, shard: ShardId) -> Result<(), Violation> {
-        let expected_count = self.select_programs(job, shard, job.plan.list_programs()).count() as u64;
-        let mut index = 0;
-        while index < expected_count {
-            let results = match self
-                .call_shard(shard, ShardRequest::Jobs(JobRequest::ReadResults { job: job.number, first_index: index }))
-                .await
+    /// Deletes the job, tries to purge it before its last result, and checks that late launches are refused.
+    async fn delete_planned_job(&self, plan: &JobPlan, job: JobNumber) -> Result<(), Violation> {
+        let (reports, unfinished_shards) = mpsc::unbounded();
+        let observe = |shard, request: &ShardRequest, response: Option<&Response>| {
+            if let ShardRequest::Jobs(JobRequest::CloseJob { .. }) = request
+                && let Some(Response::Jobs(JobResponse::JobProgress(progress))) = response
+                && progress.finished_count() < progress.get_final_result_count()
             {
-                Response::Jobs(JobResponse::Results(results, _)) => results,
-                response if self.confirms_deletion(job.plan, &response) => break,
-                Response::Error(RequestError::JobAbandoned) => break,
-                response => return Err(reject_response("ReadResults", &response)),
-            };
-            if results.is_empty() && self.history.borrow().deleted_jobs.contains(&job.plan.name) {
-                break;
+                reports.unbounded_send(shard).ok();
             }
-            for result in results {
-                let outcome = result.unpack_outcome().map_err(|error| violation!(OneCorrectResult, "{error}"))?;
-                let mut history = self.history.borrow_mut();
-                let program = history.programs.get_mut(&result.program_id);
-                let program =
-                    program.ok_or(violation!(OneCorrectResult, "{} was never launched", result.program_id))?;
-                program.results.push(ReceivedResult { time: self.get_time(), index, outcome });
-                index += 1;
+        };
+        let deletion = async {
+            let command = self.prepare_command(format!("job delete {}", plan.name)).with_observer(&observe);
+            let outcome = command.repeat(async |client| client.delete_job(&plan.name).await).await;
+            reports.close_channel();
+            Ok(outcome?)
+        };
+        // A shard must refuse this, unless its programs have finished meanwhile.
+        let early_purges = unfinished_shards.map(Ok).try_for_each_concurrent(None, async |shard| {
+            match self.call_shard(shard, ShardRequest::Jobs(JobRequest::PurgeJob { job })).await {
+                Response::Done | Response::Error(RequestError::Invalid(_)) => Ok(()),
+                response => Err(reject_response("PurgeJob", &response)),
             }
-        }
-        Ok(())
-    }
-
-    /// Closes the job on every shard, waits for its results, purges it, and checks that late launches are refused.
-    async fn purge_job(&self, job: Job<'_>) -> Result<(), Violation> {
-        self.advance_job(job, JobPhase::Deleting).await?;
-        let closings = self.map.data_shards().map(async |shard| {
-            let mut progress =
-                self.get_progress(shard, ShardRequest::Jobs(JobRequest::CloseJob { job: job.number })).await?;
-            while progress.finished_count() < progress.get_final_result_count() {
-                // The shard must refuse this, unless its programs have finished meanwhile.
-                match self.call_shard(shard, ShardRequest::Jobs(JobRequest::PurgeJob { job: job.number })).await {
-                    Response::Done | Response::Error(RequestError::Invalid(_)) => {}
-                    response => return Err(reject_response("PurgeJob", &response)),
-                }
-                self.sleep_randomly(POLL_INTERVAL_MAX).await;
-                progress =
-                    self.get_progress(shard, ShardRequest::Jobs(JobRequest::CloseJob { job: job.number })).await?;
-            }
-            Ok(())
         });
-        try_join_all(closings).await?;
-        let purges = self.map.data_shards().map(async |shard| {
-            let response = self.call_shard(shard, ShardRequest::Jobs(JobRequest::PurgeJob { job: job.number })).await;
-            require!(response == Response::Done, ResponsesAreValid, "PurgeJob was answered with {response:?}");
-            let Some(program) = self.select_programs(job, shard, job.plan.list_programs()).next() else {
-                return Ok(());
-            };
-            let response = self.send_launches(job, shard, &[program]).await;
+        try_join(deletion, early_purges).await?;
+        let late_launches = self.map.data_shards().map(async |shard| {
+            let Some(&program) = self.select_programs(job, shard, plan.list_programs()).first() else { return Ok(()) };
+            let response = self.send_launches(plan, job, &[program]).await;
             let is_refused = response == Response::Error(RequestError::JobDeleted);
             require!(is_refused, OneCorrectResult, "a launch of {} after its deletion got {response:?}", program.id);
             Ok(())
         });
-        try_join_all(purges).await?;
-        self.advance_job(job, JobPhase::Deleted).await
-    }
-
-    async fn advance_job(&self, job: Job<'_>, phase: JobPhase) -> Result<(), Violation> {
-        let request = ShardRequest::Catalog(CatalogRequest::UpdateJob {
-            name: job.plan.name.clone(),
-            event: JobEvent::Advance(phase),
-        });
-        match self.call_shard(ShardId::METADATA, request).await {
-            Response::Catalog(CatalogResponse::Job(record)) if record.number == job.number && record.phase >= phase => {
-                Ok(())
-            }
-            // An earlier attempt of this request took effect.
-            Response::Error(RequestError::JobDeleted) if phase == JobPhase::Deleted => Ok(()),
-            response => Err(reject_response("UpdateJob", &response)),
-        }
-    }
-
-    pub(super) async fn get_progress(&self, shard: ShardId, request: ShardRequest) -> Result<JobProgress, Violation> {
-        match self.call_shard(shard, request.clone()).await {
-            Response::Jobs(JobResponse::JobProgress(progress)) => Ok(progress),
-            response => Err(reject_response(&format!("{request:?}"), &response)),
-        }
+        try_join_all(late_launches).await.map(drop)
     }
 }

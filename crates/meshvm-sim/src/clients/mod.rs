@@ -1,6 +1,8 @@
-//! The simulated clients. They are futures that the simulation polls after each completed call.
+//! The simulated users. They are futures that the simulation polls after each completed call.
+//!
+//! They run commands of the production client (`command`). `call_shard` bypasses it, for the requests that it would not
+//! send, or not at that time or to that node.
 
-mod administration;
 mod command;
 mod exports;
 mod import_rounds;
@@ -8,12 +10,15 @@ mod job_commands;
 mod job_inspection;
 mod job_rounds;
 mod jobs;
+mod late_claims;
 mod late_requests;
 mod lost_retries;
 mod operator;
 mod process;
 mod records;
 mod recovery;
+mod restores;
+mod settings;
 mod transactions;
 mod undo;
 mod undo_pipelines;
@@ -30,7 +35,6 @@ use meshvm_protocol::{ClusterMap, NodeId, Request, RequestError, Response, Shard
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-pub(crate) use self::administration::Settings;
 pub(crate) use self::job_rounds::JobRound;
 use crate::history::History;
 use crate::scheduler::{Event, Scheduler};
@@ -100,6 +104,8 @@ impl Context {
             Box::pin(self.run_undo_rounds(scenario)),
             Box::pin(self.send_late_requests(scenario)),
             Box::pin(self.change_settings(scenario)),
+            Box::pin(self.send_late_claims(scenario)),
+            Box::pin(self.write_backup(scenario)),
             Box::pin(self.change_membership(scenario)),
             Box::pin(self.read_partitions(scenario)),
             Box::pin(self.import_versions(scenario)),
@@ -125,7 +131,7 @@ impl Context {
         self.get_scheduler().random.random_bool(probability)
     }
 
-    async fn sleep_until(&self, time: Duration) {
+    pub(crate) async fn sleep_until(&self, time: Duration) {
         let delay = time.saturating_sub(self.get_time());
         let (_, completion) = self.get_scheduler().open_call(delay);
         completion.await.ok();

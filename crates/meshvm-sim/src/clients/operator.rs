@@ -1,11 +1,11 @@
 //! The operator, who adds, drains and removes nodes.
 
-use meshvm_protocol::{
-    ClusterRequest, ClusterResponse, MembershipChange, NodeId, NodeState, RequestError, Response, ShardId, ShardRequest,
-};
+use meshvm_client::ClientError;
+use meshvm_protocol::{MembershipChange, NodeId, NodeState, RequestError};
 use rand::Rng;
 
-use super::{Context, reject_response};
+use super::Context;
+use super::command::CommandError;
 use crate::membership::{Operation, build_member};
 use crate::scheduler::Event;
 use crate::{Scenario, Violation};
@@ -22,32 +22,18 @@ impl Context {
                 Operation::Resume => MembershipChange::SetState(node, NodeState::Active),
                 Operation::Remove => MembershipChange::SetState(node, NodeState::Removing),
             };
-            let mut map_version = 0;
-            let response = loop {
-                match self
-                    .call_shard(
-                        ShardId::METADATA,
-                        ShardRequest::Cluster(ClusterRequest::ChangeMembership(change.clone(), map_version)),
-                    )
-                    .await
-                {
-                    Response::Cluster(ClusterResponse::ClusterMap(map)) if !change.is_applied_to(&map) => {
-                        map_version = map.version
-                    }
-                    response => break response,
-                }
-            };
-            match (operation, response) {
-                (Operation::Join, Response::Cluster(ClusterResponse::ClusterMap(map))) => {
+            let command = self.prepare_command(format!("{change:?}"));
+            match command.repeat(async |client| client.change_membership(change.clone()).await).await {
+                Ok(map) if operation == Operation::Join => {
                     node_count += 1;
                     let node = map.find_node(&build_member(node_count).address).expect("the node has joined");
                     let event = Event::Join { node, map: Box::new(map) };
                     self.get_scheduler().schedule_event(Default::default(), event);
                 }
-                (_, Response::Cluster(ClusterResponse::ClusterMap(_))) => {}
                 // The node is gone, or too few nodes would remain.
-                (_, Response::Error(RequestError::Invalid(_))) if operation != Operation::Join => {}
-                (_, response) => return Err(reject_response("ChangeMembership", &response)),
+                Err(CommandError { cause: ClientError::Refused(RequestError::Invalid(_)), .. })
+                    if operation != Operation::Join => {}
+                outcome => drop(outcome?),
             }
         }
         Ok(())

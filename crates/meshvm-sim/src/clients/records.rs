@@ -14,7 +14,9 @@ use serde_json::{Value, json};
 use super::{Context, reject_response};
 use crate::history::{PartitionRead, PartitionRecords};
 use crate::violation::require;
-use crate::workload::{FIRST_VERSION, VERSION_KEY, encode_document, list_initial_records, list_partitions};
+use crate::workload::{
+    FIRST_VERSION, VERSION_KEY, decode_document, encode_document, list_initial_records, list_partitions,
+};
 use crate::{Scenario, Violation};
 
 const READ_INTERVAL_MAX: Duration = Duration::from_millis(800);
@@ -48,8 +50,9 @@ impl Context {
 
     /// A duplicate of one of these batches that was applied would reset a ticket counter.
     pub(super) async fn import_partitions(&self, partitions: impl Iterator<Item = String>) -> Result<(), Violation> {
-        let imports = partitions.map(|partition| self.import_records(list_initial_records(&partition)));
-        try_join_all(imports).await.map(drop)
+        let decode_record = |Record { partition, key, value }| Line { partition, key, value: decode_document(&value) };
+        let records = partitions.flat_map(|partition| list_initial_records(&partition));
+        self.import_lines(&Vec::from_iter(records.map(decode_record))).await
     }
 
     /// Imports ascending versions into one partition until the faults end, and reads each back.
@@ -85,33 +88,24 @@ impl Context {
 
     /// Reads every data shard in pages.
     pub(crate) async fn export_records(&self) -> Result<(), Violation> {
-        let exports = self.map.data_shards().map(async |shard| {
-            let mut query = RecordQuery { limit: Some(50), ..RecordQuery::default() };
+        let read_shard = async |client: &Client, shard| {
+            let (mut query, mut records) = (RecordQuery { limit: Some(50), ..RecordQuery::default() }, Vec::new());
             loop {
-                let records = self.read_records(shard, query.clone()).await?;
-                if records.is_empty() {
-                    return Ok(());
-                }
-                let final_records = &mut self.history.borrow_mut().final_records;
-                for Record { partition, key, value } in records {
-                    let previous = final_records.entry(partition.clone()).or_default().insert(key.clone(), value);
-                    require!(previous.is_none(), ResponsesAreValid, "the export repeats {partition}/{key}");
-                    query.start_after = Some(RecordCursor { partition, key });
-                }
+                let (page, _) = client.read_records(shard, query.clone()).await?;
+                let Some(last) = page.last() else { return Ok(records) };
+                query.start_after = Some(RecordCursor { partition: last.partition.clone(), key: last.key.clone() });
+                records.extend(page);
             }
-        });
-        try_join_all(exports).await.map(drop)
-    }
-
-    /// Imports records of one partition, from the opening of the import to its closing.
-    pub(super) async fn import_records(&self, records: Vec<Record>) -> Result<(), Violation> {
-        let shard = self.map.locate_partition(&records[0].partition);
-        let import_id = self.open_import(&records[0].partition).await?;
-        self.import_batch(import_id, 0, records).await?;
-        match self.call_shard(shard, ShardRequest::Records(RecordRequest::CloseImport { import_id })).await {
-            Response::Done | Response::Records(RecordResponse::BlockedImportClosed { .. }) => Ok(()),
-            response => Err(reject_response("CloseImport", &response)),
+        };
+        let export =
+            async |client: Client| try_join_all(self.map.data_shards().map(|shard| read_shard(&client, shard))).await;
+        for Record { partition, key, value } in self.prepare_command("export").run(export).await?.into_iter().flatten()
+        {
+            let final_records = &mut self.history.borrow_mut().final_records;
+            let previous = final_records.entry(partition.clone()).or_default().insert(key.clone(), value);
+            require!(previous.is_none(), ResponsesAreValid, "the export repeats {partition}/{key}");
         }
+        Ok(())
     }
 
     pub(super) async fn open_import(&self, partition: &str) -> Result<u128, Violation> {

@@ -1,14 +1,16 @@
 //! The operator's recovery of lost shards, and the clients that come after it.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, join_all, select, try_join_all};
+use futures::future::{join_all, try_join_all};
+use meshvm_client::{Client, RecoveryClient};
 use meshvm_protocol::{
     ClusterMap, ClusterResponse, FoundingId, NodeId, RecoveryError, RecoveryPlan, RecoveryTransport, Request, Response,
     ShardId, ShardRequest,
 };
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Context;
 use crate::scheduler::Event;
@@ -21,17 +23,19 @@ const STEP_DELAY_MAX: Duration = Duration::from_secs(2);
 /// After this, the operator interrupts the command and starts it again.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 
-impl RecoveryTransport for Context {
+/// The production transport, with a random delay for each shard.
+struct DelayingTransport<'a> {
+    context: &'a Context,
+    transport: RecoveryClient,
+}
+
+impl RecoveryTransport for DelayingTransport<'_> {
     async fn call_nodes(
         &self,
-        _: &ClusterMap,
+        map: &ClusterMap,
         requests: Vec<(NodeId, Request)>,
     ) -> BTreeMap<NodeId, Result<Response, String>> {
-        let calls = requests.into_iter().map(async |(node, request)| {
-            let encoded = postcard::to_stdvec(&request).expect("a request is serializable");
-            (node, self.call_node(node, &encoded).await.ok_or_else(|| "no response".to_owned()))
-        });
-        join_all(calls).await.into_iter().collect()
+        self.transport.call_nodes(map, requests).await
     }
 
     async fn call_shards(
@@ -40,26 +44,34 @@ impl RecoveryTransport for Context {
         request: ShardRequest,
     ) -> Result<Vec<(ShardId, Response)>, String> {
         let calls = shards.into_iter().map(async |shard| {
-            self.sleep_randomly(STEP_DELAY_MAX).await;
-            (shard, self.call_shard(shard, request.clone()).await)
+            let delay = self.context.get_scheduler().draw_duration(STEP_DELAY_MAX);
+            sleep(delay).await;
+            self.transport.call_shards(vec![shard], request.clone()).await
         });
-        Ok(join_all(calls).await)
+        Ok(try_join_all(calls).await?.concat())
     }
 
     async fn wait_before_retry(&self) -> Result<(), String> {
-        self.sleep_randomly(RETRY_INTERVAL).await;
-        Ok(())
+        self.transport.wait_before_retry().await
     }
 }
 
 impl Context {
+    async fn call_nodes(&self, requests: Vec<(NodeId, Request)>) -> Vec<(NodeId, Option<Response>)> {
+        let calls = requests.into_iter().map(async |(node, request)| {
+            let encoded = postcard::to_stdvec(&request).expect("a request is serializable");
+            (node, self.call_node(node, &encoded).await)
+        });
+        join_all(calls).await
+    }
+
     /// The requests of a `cluster init` that has raced with the first writes. If each shard has an entry on one of its
     /// founding nodes, they must change nothing.
     async fn initialize_again(&self) {
         let requests = self.map.members.keys().map(|&node| (node, Request::GetRecoveryState)).collect();
         let (mut shards_with_entries, mut initializations) = (BTreeSet::new(), Vec::new());
-        for (node, response) in self.call_nodes(&self.map, requests).await {
-            if let Ok(Response::Cluster(ClusterResponse::RecoveryState(state))) = response {
+        for (node, response) in self.call_nodes(requests).await {
+            if let Some(Response::Cluster(ClusterResponse::RecoveryState(state))) = response {
                 let shards =
                     state.replicas.iter().filter(|replica| replica.last_entry.1 > 0).map(|replica| replica.shard);
                 shards_with_entries.extend(shards.filter(|&shard| self.map.get_replicas(shard).contains(&node)));
@@ -67,7 +79,7 @@ impl Context {
             }
         }
         if self.map.all_shards().all(|shard| shards_with_entries.contains(&shard)) {
-            self.call_nodes(&self.map, initializations).await;
+            self.call_nodes(initializations).await;
             self.sleep_randomly(STEP_DELAY_MAX).await;
         }
     }
@@ -75,42 +87,39 @@ impl Context {
     /// Repeats `cluster recover` until it has nothing left to do. Returns whether it has done anything.
     pub(crate) async fn recover_cluster(&self) -> bool {
         self.initialize_again().await;
-        let (mut has_recovered, mut map) = (false, self.map.clone());
-        loop {
-            let first_map = map.clone();
-            let attempt = pin!(async {
-                let plan = RecoveryPlan::create(self, first_map).await?;
-                has_recovered = true;
+        let has_recovered = Cell::new(false);
+        let recover = async |client: Client| {
+            let (map, deadline) = (client.map().clone(), Instant::now() + ATTEMPT_TIMEOUT);
+            let transport = DelayingTransport { context: self, transport: RecoveryClient { client, deadline } };
+            let recovery = async {
+                let plan = RecoveryPlan::create(&transport, map).await?;
+                has_recovered.set(true);
                 let may_forget_jobs = self.history.borrow().has_forgotten_jobs;
-                plan.execute(self, may_forget_jobs).await
-            });
-            let timeout = pin!(self.sleep_until(self.get_time() + ATTEMPT_TIMEOUT));
-            let result = match select(attempt, timeout).await {
-                Either::Left((result, _)) => Some(result),
-                Either::Right(_) => None,
+                plan.execute(&transport, may_forget_jobs).await
             };
+            Ok(timeout(ATTEMPT_TIMEOUT, recovery).await.ok())
+        };
+        loop {
+            let result = self.prepare_command("cluster recover").attempt(&recover).await.ok().flatten().flatten();
             self.get_scheduler().trace_event(format_args!("RECOVER {result:?}"));
             match result {
-                Some(Err(RecoveryError::NothingToRecover)) => break,
+                Some(Err(RecoveryError::NothingToRecover)) => return has_recovered.get(),
                 Some(Err(RecoveryError::ForgottenJobs)) => self.history.borrow_mut().has_forgotten_jobs = true,
+                // If that node has a machine, a later attempt has its address.
                 Some(Err(RecoveryError::UnknownNode { node, observers })) => {
-                    self.get_scheduler().schedule_event(Duration::ZERO, Event::RestartObservers { node, observers });
-                    let response = self.call_nodes(&map, vec![(node, Request::GetClusterMap)]).await.remove(&node);
-                    if let Some(Ok(Response::Cluster(ClusterResponse::ClusterMap(later_map)))) = response {
-                        map = later_map;
-                    }
+                    self.get_scheduler().schedule_event(Duration::ZERO, Event::RestartObservers { node, observers })
                 }
-                _ => self.sleep_until(self.get_time() + RETRY_INTERVAL).await,
+                _ => {}
             }
+            self.sleep_until(self.get_time() + RETRY_INTERVAL).await;
         }
-        has_recovered
     }
 
     /// Retries every launch of the earlier jobs, runs a new job on new partitions, and deletes all jobs.
     pub(crate) async fn run_after_recovery(&self, scenario: &Scenario) -> Result<(), Violation> {
         if !self.history.borrow().has_forgotten_jobs {
             try_join_all(scenario.jobs.iter().map(|plan| self.retry_abandoned_job(plan))).await?;
-            self.repeat_rounds_after_recovery().await;
+            self.repeat_last_rounds().await;
         } else {
             self.retry_rounds_after_catalog_loss().await?;
         }

@@ -7,6 +7,7 @@ use meshvm_protocol::{Record, RecordQuery};
 use meshvm_serializability::{IMPORTED_KEY, LOG_PREFIX, LogRead};
 
 use super::Context;
+use super::records::Line;
 use crate::workload::encode_document;
 use crate::{Scenario, Violation};
 
@@ -14,13 +15,9 @@ const REQUEST_INTERVAL_MAX: Duration = Duration::from_millis(300);
 
 impl Context {
     pub(super) async fn import_transaction_records(&self, scenario: &Scenario) -> Result<(), Violation> {
-        let records: Vec<_> = (scenario.transactions.build_initial_records().into_iter())
-            .map(|((partition, key), value)| Record { partition, key, value: encode_document(&value) })
-            .collect();
-        let imports = records
-            .chunk_by(|first, second| first.partition == second.partition)
-            .map(|records| self.import_records(records.to_vec()));
-        try_join_all(imports).await.map(drop)
+        let records = scenario.transactions.build_initial_records().into_iter();
+        let lines = Vec::from_iter(records.map(|((partition, key), value)| Line { partition, key, value }));
+        if lines.is_empty() { Ok(()) } else { self.import_lines(&lines).await }
     }
 
     /// Reads every partition's logs, exports, and imports a record that programs read, until the faults end.

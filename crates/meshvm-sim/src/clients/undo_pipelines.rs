@@ -1,7 +1,6 @@
 //! The client that runs and undoes a pipeline (see `meshvm_serializability::undo_pipeline`).
 
 use futures::future::try_join;
-use meshvm_protocol::{JobRequest, ShardRequest, UndoMode};
 use meshvm_serializability::undo_pipeline::{Records, UndoPipeline};
 
 use super::Context;
@@ -18,26 +17,24 @@ impl Context {
             if index == pipeline.import_index {
                 self.import_values(pipeline.list_imported_records()).await?;
             }
-            let (job, records) = try_join(self.create_undo_job(plan), read_records()).await?;
-            self.run_undo_job(&job).await?;
-            stages.push((job, records));
+            stages.push((&plan.name, read_records().await?));
+            self.run_undo_job(plan).await?;
         }
         // This stores a plan with conflicts, which the later undos must remove.
-        self.send_undo(stages[0].0.number, UndoMode::DryRun).await?;
+        self.undo_job(stages[0].0, true).await?;
         let mut kept_jobs = Vec::new();
         for (index, (job, before)) in stages.iter().enumerate().rev() {
-            self.await_results(ShardRequest::Jobs(JobRequest::CloseJob { job: job.number })).await?;
-            let undo = || self.send_undo(job.number, UndoMode::Revert);
+            let undo = || self.undo_job(job, false);
             let (first, second) = try_join(undo(), undo()).await?;
             require!(first == second, UndoIsExact, "two undos of stage {index} report {first:?} and {second:?}");
             let outcome = pipeline.check_undo(index, first.1, before, &read_records().await?);
             outcome.map_err(|description| violation!(UndoIsExact, "{prefix}: {description}"))?;
             if self.choose_item(&[false, true]) {
-                self.delete_undo_job(job).await?;
+                self.delete_job(job).await?;
             } else {
                 kept_jobs.push(job);
             }
         }
-        futures::future::try_join_all(kept_jobs.into_iter().map(|job| self.delete_undo_job(job))).await.map(drop)
+        futures::future::try_join_all(kept_jobs.into_iter().map(|job| self.delete_job(job))).await.map(drop)
     }
 }

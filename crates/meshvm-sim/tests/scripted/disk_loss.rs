@@ -166,6 +166,8 @@ fn old_copies_of_the_metadata_shard_are_detected_by_a_later_map() {
         });
         build_join_scenario(faults.chain([build_node_fault(950, 3, FaultKind::Isolate, 400)]))
     });
+    // It depends on the seed whether the data shard stays confirmed, without which the recovery needs `--forget-jobs`.
+    let scenarios = (1..=4).flat_map(|seed| scenarios.clone().map(|scenario| Scenario { seed, ..scenario }));
     check_scenarios(scenarios, &["regressions_detected", "recovered"]);
 }
 

@@ -70,8 +70,6 @@ fn check_small_jobs_beside_checkpoints(seed: u64) {
     (scenario.config.memory_budget_bytes, scenario.checkpoint_duration_max) = (16 << 20, Duration::from_secs(2));
     let program = ProgramInput { stop_count: 1, read_only_hops: vec![1], ..Default::default() };
     let programs = build_programs(40_000, program.clone());
-    scenario.jobs[0].batches =
-        (0..).zip(programs.chunks(20)).map(|(index, batch)| (get_time(2 * index), batch.to_vec())).collect();
     let launches = Vec::from_iter((1..=20).map(|index| (format!("small{index}"), get_time(300 * index))));
     for (name, time) in &launches {
         let programs = vec![ProgramInput { id: name.clone(), partition_count: 4, ..program.clone() }];
@@ -81,6 +79,7 @@ fn check_small_jobs_beside_checkpoints(seed: u64) {
             ..scenario.jobs[0].clone()
         });
     }
+    (scenario.jobs[0].batches, scenario.jobs[0].rate) = (vec![(LAUNCH_TIME, programs)], 10_000.try_into().ok());
     scenario.heal_time = get_time(7000);
     let report = run_scenario(&scenario, false).unwrap();
     for (name, time) in launches {

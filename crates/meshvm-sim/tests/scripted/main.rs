@@ -76,6 +76,7 @@ fn build_scenario(program_count: u32, faults: impl IntoIterator<Item = Fault>) -
             budget: Budget::default(),
             placement: Placement::Auto,
             batches,
+            rate: None,
             client_crash_times: Vec::new(),
             ending: None,
         }],

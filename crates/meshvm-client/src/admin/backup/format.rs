@@ -44,7 +44,7 @@ pub(super) fn compute_manifest_checksum(mut manifest: serde_json::Value) -> Stri
     format_checksum(&hasher)
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupCounts {
     pub record_count: u64,
     /// Excludes deleted jobs.

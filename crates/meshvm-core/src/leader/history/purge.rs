@@ -54,10 +54,17 @@ pub(crate) fn purge_history(
 ) -> Result<Option<usize>> {
     /// With a tiny memory budget, each part waits for a checkpoint, and a job can have a block for each of its stops.
     const BLOCK_COUNT_MIN: usize = 256;
-    let Some(mut span) = read_span(job, reader)? else { return Ok(None) };
+    let other_jobs = list_other_jobs(job, reader)?;
+    let mut span = match read_span(job, reader)? {
+        Some(span) => span,
+        // A restore also brings the keys of deleted jobs to shards on which no job of the backup has written.
+        None if other_jobs.is_empty() => {
+            HistorySpan::extend(None, keys::get_history_prefix(), keys::get_history_prefix())
+        }
+        None => return Ok(None),
+    };
     // A span is extended in advance, but the job writes no more.
     span.last_key = span.last_key.min(keys::encode_history(history_end));
-    let other_jobs = list_other_jobs(job, reader)?;
     let first_needed_key = other_jobs.values().min();
     let is_needed = |key: &[u8]| first_needed_key.is_some_and(|first_key| key >= &first_key[..]);
     if !span.is_purging && !is_needed(&span.first_key) {

@@ -1,37 +1,25 @@
-//! The clients that change the retention and the tokens, claim unnamed jobs and restore records. Each checks that no late
-//! request has changed what it has confirmed.
+//! Claims of unnamed runs and requests of restores that arrive after their command has ended and was repeated.
 
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use meshvm_protocol::{
-    AccessRole, BackupId, CatalogRequest, CatalogResponse, ClusterRequest, ClusterResponse, IdBlock, IdList, IdUpload,
-    JobClaim, JobEvent, JobPhase, NamedToken, OperationRequest, OperationResponse, ProgramIdentity, Record,
-    RecordQuery, RecordRequest, RecordResponse, RequestError, Response, RestorePhase, RestoreRequest, RestoreRun,
-    RestoreScope, RetentionSetting, RunPhase, ShardId, ShardRequest, SubmissionKey, SubmissionOpening,
-    SubmissionRequest, TokenHash, TokenRequest,
+    BackupId, CatalogRequest, CatalogResponse, IdBlock, IdList, IdUpload, JobClaim, JobEvent, JobPhase,
+    OperationRequest, OperationResponse, ProgramIdentity, Record, RecordQuery, RecordRequest, RecordResponse,
+    RequestError, Response, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, RunPhase, ShardId, ShardRequest,
+    SubmissionKey, SubmissionOpening, SubmissionRequest,
 };
 use rand::Rng;
 
+use super::records::Line;
 use super::{Context, reject_response};
 use crate::violation::require;
 use crate::workload::encode_document;
 use crate::{Scenario, Violation};
 
 const ROUND_INTERVAL_MAX: Duration = Duration::from_secs(1);
-/// Fewer than the revoked tokens that a cluster remembers.
-const ROUND_COUNT_MAX: u8 = 50;
 const BACKUP: BackupId = BackupId(1);
 const RESTORED_PARTITION: &str = "restored";
-
-/// What the last round has confirmed.
-#[derive(Default)]
-pub(crate) struct Settings {
-    retention: RetentionSetting,
-    token: Option<NamedToken>,
-    /// The job of each run that has failed before its request arrived.
-    unclaimed_jobs: Vec<String>,
-}
 
 fn build_restored_record(value: &str) -> Record {
     Record { partition: RESTORED_PARTITION.to_owned(), key: "key".to_owned(), value: encode_document(&value) }
@@ -39,31 +27,18 @@ fn build_restored_record(value: &str) -> Record {
 
 impl Context {
     /// Runs rounds until the faults end.
-    pub(super) async fn change_settings(&self, scenario: &Scenario) -> Result<(), Violation> {
-        let mut settings = Settings::default();
-        let is_due = |&index: &u8| scenario.has_late_requests && (index == 0 || self.get_time() < scenario.heal_time);
-        for round_index in (0..ROUND_COUNT_MAX).take_while(is_due) {
-            let duration = Some(Duration::from_secs(round_index.into()));
-            settings.retention = RetentionSetting { duration, version: settings.retention.version + 1 };
-            self.call_shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::SetRetention(settings.retention)))
-                .await;
-            let (name, hash) = ("token".to_owned(), TokenHash([round_index; 32]));
-            let token = NamedToken { name, role: AccessRole::Writer, hash, created_at_ms: 0 };
-            let revocation = settings.token.replace(token.clone()).map(|earlier| TokenRequest::Revoke(earlier.hash));
-            for request in revocation.into_iter().chain([TokenRequest::Create(token)]) {
-                self.call_shard(ShardId::METADATA, ShardRequest::Cluster(ClusterRequest::Tokens(request))).await;
-            }
-            settings.unclaimed_jobs.push(self.repeat_unnamed_run(scenario, round_index).await?);
+    pub(super) async fn send_late_claims(&self, scenario: &Scenario) -> Result<(), Violation> {
+        for round_index in self.iter_rounds(scenario, scenario.has_late_requests) {
+            let job_id = self.repeat_unnamed_run(scenario, round_index).await?;
+            self.history.borrow_mut().unclaimed_jobs.push(job_id);
             self.sleep_randomly(ROUND_INTERVAL_MAX).await;
-            self.check_settings(&settings).await?;
+            self.check_unclaimed_jobs().await?;
         }
-        self.history.borrow_mut().settings = settings;
         Ok(())
     }
 
     /// Repeats an interrupted restore, writes the restored record, and then delivers every request of the run again.
     pub(crate) async fn check_late_requests(&self) -> Result<(), Violation> {
-        let settings = std::mem::take(&mut self.history.borrow_mut().settings);
         let shard = self.map.locate_partition(RESTORED_PARTITION);
         let records = vec![build_restored_record("restored")];
         for number in [1, 2] {
@@ -85,7 +60,12 @@ impl Context {
             self.advance_restore(run, RestorePhase::Complete).await?;
         }
         let expected = vec![build_restored_record("later")];
-        self.import_records(expected.clone()).await?;
+        self.import_lines(&[Line {
+            partition: RESTORED_PARTITION.to_owned(),
+            key: "key".to_owned(),
+            value: "later".into(),
+        }])
+        .await?;
         self.replay_requests().await;
         let records = self.read_records(shard, RecordQuery::for_partition(RESTORED_PARTITION, "", None, None)).await?;
         require!(records == expected, LateRequestsAreHarmless, "the restored partition has {records:?}");
@@ -99,22 +79,12 @@ impl Context {
             let is_complete = matches!(&response, Response::Operations(OperationResponse::RestoreStatus(status)) if !status.is_incomplete);
             require!(is_complete, LateRequestsAreHarmless, "shard {shard} has {response:?} after the last restore");
         }
-        self.check_settings(&settings).await
+        self.check_settings().await?;
+        self.check_unclaimed_jobs().await
     }
 
-    async fn check_settings(&self, settings: &Settings) -> Result<(), Violation> {
-        let Settings { retention, token, unclaimed_jobs } = settings;
-        let response = self.call_shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetRetention)).await;
-        require!(
-            response == Response::Catalog(CatalogResponse::Retention(*retention)),
-            LateRequestsAreHarmless,
-            "{retention:?} is {response:?}"
-        );
-        let response =
-            self.call_shard(ShardId::METADATA, ShardRequest::Cluster(ClusterRequest::Tokens(TokenRequest::List))).await;
-        let has_token =
-            matches!(&response, Response::Cluster(ClusterResponse::Tokens(table)) if table.valid == token.as_slice());
-        require!(has_token, LateRequestsAreHarmless, "only {token:?} should be valid in {response:?}");
+    async fn check_unclaimed_jobs(&self) -> Result<(), Violation> {
+        let unclaimed_jobs = self.history.borrow().unclaimed_jobs.clone();
         let lookups = unclaimed_jobs.iter().map(async |name| {
             let response = self
                 .call_shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetJob { name: name.clone() }))
@@ -127,7 +97,7 @@ impl Context {
     }
 
     /// A run fails before its claim arrives, and its repeat succeeds. Returns the name of the first run's job.
-    async fn repeat_unnamed_run(&self, scenario: &Scenario, round_index: u8) -> Result<String, Violation> {
+    async fn repeat_unnamed_run(&self, scenario: &Scenario, round_index: u32) -> Result<String, Violation> {
         let (owner, key) = (self.get_scheduler().random.random(), SubmissionKey(0));
         let list = IdList { run_id: owner, block_count: 1, program_count: 0 };
         let build_request = |job_name: &str, checked_jobs: &[_]| {

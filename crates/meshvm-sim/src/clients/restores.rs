@@ -1,0 +1,170 @@
+//! The administrator who writes a backup while jobs run, and who restores it into another cluster.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{Either, join_all, select};
+use meshvm_client::{BackupCounts, Client, ClientError, RestoreOptions, VerifiedBackup, enforce_retention};
+use meshvm_protocol::{BackupId, RequestError, RestorePhase};
+use rand::seq::IndexedRandom;
+
+use super::command::CommandError;
+use super::jobs::run_programs;
+use super::{Context, run_concurrently};
+use crate::history::{BackupHistory, History};
+use crate::violation::require;
+use crate::{JobPlan, ProgramKind, Scenario, Violation};
+
+/// The restore doubles the cost of a seed.
+const BACKUP_PROBABILITY: f64 = 0.12;
+const BACKUP_DELAY_MAX: Duration = Duration::from_millis(500);
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+async fn restore_backup(client: &Client, backup: &BackupHistory, overwrite: bool) -> Result<BackupCounts, ClientError> {
+    let options = RestoreOptions { may_overwrite: overwrite, ..Default::default() };
+    client.restore_verified_backup(VerifiedBackup::open(backup.directory.path().into())?, options, |_| {}).await
+}
+
+fn list_walks(scenario: &Scenario) -> impl Iterator<Item = &JobPlan> {
+    scenario.jobs.iter().filter(|plan| plan.kind == ProgramKind::Walk)
+}
+
+impl Context {
+    /// May write a backup soon after one of the launches.
+    pub(super) async fn write_backup(&self, scenario: &Scenario) -> Result<(), Violation> {
+        if !scenario.has_client_rounds || !self.draw_bool(BACKUP_PROBABILITY) {
+            return Ok(());
+        }
+        let launch_times = Vec::from_iter(scenario.jobs.iter().flat_map(|job| &job.batches).map(|&(time, _)| time));
+        let launch_time = *launch_times.choose(&mut self.get_scheduler().random).expect("a job has a batch");
+        self.sleep_until(launch_time).await;
+        self.sleep_randomly(BACKUP_DELAY_MAX).await;
+        let (sent_time, directory) =
+            (self.get_time(), tempfile::tempdir().expect("a temporary directory is available"));
+        let write = async |client: Client| client.write_backup(directory.path().into(), drop).await;
+        let counts = self.prepare_command("backup").repeat(write).await?;
+        self.history.borrow_mut().backup = Some(BackupHistory { sent_time, directory, counts });
+        Ok(())
+    }
+
+    /// Restores the backup of `source`, and repeats the commands of its users, which must run nothing twice.
+    pub(crate) async fn run_restore(&self, scenario: &Scenario, source: &History) -> Result<(), Violation> {
+        let backup = source.backup.as_ref().expect("the source has a backup");
+        let command = self.prepare_command("restore");
+        if self.draw_bool(0.3)
+            && command.attempt(async |client| restore_backup(&client, backup, false).await).await?.is_none()
+            && command.run(async |client| client.abandon_restore(false).await).await.is_ok()
+        {
+            self.count_event("abandoned restores");
+            return self.repeat_jobs_after_loss(scenario).await;
+        }
+        let is_repeat = Cell::new(false);
+        let restore = async |client: Client| match restore_backup(&client, backup, false).await {
+            // The repeat of a restore that was interrupted after its last request finds records, and may be refused.
+            Err(ClientError::InvalidArgument(_)) if is_restore_complete(&client, backup).await? => {
+                is_repeat.set(true);
+                Ok(backup.counts)
+            }
+            outcome => outcome,
+        };
+        let counts = command.repeat(restore).await?;
+        require!(counts == backup.counts, CommandsKeepPromises, "{:?} was restored as {counts:?}", backup.counts);
+        self.history.borrow_mut().is_restore_complete = true;
+        self.count_event(if is_repeat.get() { "restores, refused repeat" } else { "restores" });
+        let repeats = list_walks(scenario).map(async |plan| match self.repeat_job(plan).await {
+            Err(CommandError { cause: ClientError::Refused(RequestError::JobDeleted), .. })
+                if source.deleted_jobs.contains(&plan.name) =>
+            {
+                Ok(())
+            }
+            outcome => Ok(outcome?),
+        });
+        run_concurrently(repeats).await?;
+        self.repeat_last_rounds().await;
+        Ok(())
+    }
+
+    /// Runs all programs of `plan`, and records their results.
+    async fn repeat_job(&self, plan: &JobPlan) -> Result<(), CommandError> {
+        let command = self.prepare_command(format!("repeat of {}", plan.name));
+        let results = command.repeat(async |client| run_programs(&client, plan, plan.list_programs()).await).await?;
+        self.history.borrow_mut().repeated_results.insert(plan.name.clone(), results);
+        Ok(())
+    }
+
+    /// The cluster may refuse these commands.
+    async fn repeat_jobs_after_loss(&self, scenario: &Scenario) -> Result<(), Violation> {
+        self.history.borrow_mut().is_restore_complete = false;
+        join_all(list_walks(scenario).map(|plan| self.repeat_job(plan))).await;
+        self.repeat_last_rounds().await;
+        Ok(())
+    }
+
+    /// Repeats a restore that a recovery may have interrupted, or else abandons it.
+    pub(crate) async fn restore_after_recovery(&self, scenario: &Scenario, source: &History) -> Result<(), Violation> {
+        let backup = source.backup.as_ref().expect("the source has a backup");
+        let command = self.prepare_command("restore after the recovery");
+        let is_restored = command.repeat(async |client| restore_backup(&client, backup, false).await).await.is_ok();
+        self.count_event(if is_restored { "restores after a recovery" } else { "refused restores after a recovery" });
+        if !is_restored {
+            // This fails if no restore is incomplete.
+            command.run(async |client| client.abandon_restore(true).await).await.ok();
+        }
+        self.history.borrow_mut().is_restore_complete = false;
+        if is_restored && !self.history.borrow().has_forgotten_jobs {
+            self.repeat_jobs_after_loss(scenario).await?;
+        }
+        Ok(())
+    }
+
+    /// May restore the records once more, lets the retention delete the jobs that were repeated, and deletes the others.
+    pub(crate) async fn clean_up_restore(&self, source: &History) -> Result<(), Violation> {
+        let backup = source.backup.as_ref().expect("the source has a backup");
+        if self.history.borrow().is_restore_complete {
+            let command = self.prepare_command("restore --overwrite");
+            match command.repeat(async |client| restore_backup(&client, backup, true).await).await {
+                // Programs of the backup are still running.
+                Err(CommandError { cause: ClientError::InvalidArgument(_), .. }) => {
+                    self.count_event("refused overwrites")
+                }
+                outcome => outcome.map(|_| self.count_event("restores with --overwrite"))?,
+            }
+            self.wait_for_expiry().await?;
+        }
+        self.delete_all_jobs().await
+    }
+
+    async fn wait_for_expiry(&self) -> Result<(), Violation> {
+        let job_ids = BTreeSet::from_iter(self.history.borrow().repeated_results.keys().cloned());
+        let command = self.prepare_command("retention");
+        let sweepers =
+            self.map.members.values().map(|member| enforce_retention(member.address.clone(), command.options.clone()));
+        let wait = async |client: Client| {
+            client.set_retention("1s".parse()?).await?;
+            while client.list_job_records().await?.iter().any(|job| job_ids.contains(&job.name)) {
+                tokio::time::sleep(EXPIRY_POLL_INTERVAL).await;
+            }
+            Ok(())
+        };
+        match select(
+            pin!(command.repeat(wait)),
+            pin!(command.run_process(None, Box::pin(join_all(sweepers).map(|_| Ok(()))))),
+        )
+        .await
+        {
+            Either::Left((outcome, _)) => Ok(outcome?),
+            Either::Right(_) => unreachable!("a sweeper does not end"),
+        }
+    }
+}
+
+async fn is_restore_complete(client: &Client, backup: &BackupHistory) -> Result<bool, ClientError> {
+    let manifest = std::fs::read(backup.directory.path().join("backup.json")).expect("the backup has a manifest");
+    let mut manifest: serde_json::Value = serde_json::from_slice(&manifest).expect("the manifest is JSON");
+    let id: BackupId = serde_json::from_value(manifest["id"].take()).expect("the manifest has an id");
+    Ok(client.get_restore_status(id).await?.phase == Some(RestorePhase::Complete)
+        && client.find_incomplete_restore(id).await?.is_none())
+}

@@ -1,0 +1,45 @@
+//! The second run of a seed, which restores the backup of the first into a new cluster with the same faults.
+
+use meshvm_protocol::ShardId;
+
+use crate::faults::Phase;
+use crate::history::History;
+use crate::simulation::Simulation;
+use crate::{Scenario, Target, Violation, checks};
+
+impl Scenario {
+    /// Returns the scenario of the new cluster, which usually has another number of shards.
+    pub(crate) fn derive_restore_scenario(&self) -> Self {
+        let data_shard_count = 1 + (self.seed / 13 % 5) as u32;
+        let mut scenario = Self { seed: !self.seed, data_shard_count, has_late_requests: false, ..self.clone() };
+        (scenario.operations, scenario.move_fault_duration, scenario.outage) = Default::default();
+        scenario
+            .faults
+            .retain(|fault| !matches!(fault.target, Target::Replicas(ShardId(shard)) if shard > data_shard_count));
+        scenario
+    }
+}
+
+impl Simulation<'_> {
+    pub(crate) fn run_restore(&mut self, source: &History) -> Result<(), Violation> {
+        let (scenario, context) = (self.scenario, self.context);
+        context.history.borrow_mut().job_rounds = source.job_rounds.clone();
+        let workload = self.run_workload(async {
+            context.run_restore(scenario, source).await?;
+            context.sleep_until(scenario.heal_time).await;
+            context.export_records().await
+        })?;
+        self.phase = Phase::Finished;
+        if self.has_exceeded_promise && workload.is_none() {
+            self.recover_cluster()?;
+            self.finish_clients(context.restore_after_recovery(scenario, source))?;
+            context.history.borrow_mut().final_records.clear();
+            self.finish_clients(context.export_records())?;
+        } else {
+            workload.unwrap_or_else(|| Err(self.describe_stall()))?;
+        }
+        checks::check_restore(scenario, source, &context.history.borrow())?;
+        self.finish_clients(context.clean_up_restore(source))?;
+        self.wait_for_collection()
+    }
+}
