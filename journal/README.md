@@ -38,7 +38,9 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Naming the hottest partitions](decisions/hot-partition-metrics.md)
 - [Non-finite floats over HTTP](decisions/http-non-finite-floats.md)
 - [The cost of an idle node](decisions/idle-cost.md)
+- [A fencing token for imports](decisions/import-fencing-token.md)
 - [Previews: requesting a stop's input while the stop before it commits](decisions/input-previews.md)
+- [The identity of jobs across rollbacks, recoveries and restores](decisions/job-identity.md)
 - [Keepalives](decisions/keepalives.md)
 - [Small jobs beside millions of programs](decisions/large-jobs.md)
 - [Stores that are larger than memory](decisions/large-stores.md)
@@ -52,8 +54,10 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Moving replicas when no disk can be trusted](decisions/membership.md)
 - [Holding a node within its memory budget](decisions/memory-budget.md)
 - [Exhaustive models of custody transfer and of rejoin](decisions/model.md)
+- [Replacing an output file](decisions/output-files.md)
 - [Parquet and compressed files](decisions/parquet.md)
 - [One-machine measurements of the first release](decisions/performance-first-release.md)
+- [Pins: a restart beside a dead node](decisions/pins.md)
 - [Retries, parameters, the job list and profiles](decisions/pipelines.md)
 - [Moving the state or fetching the partition](decisions/placement.md)
 - [The Python client as an extension module](decisions/python-binding.md)
@@ -65,8 +69,10 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Run-ahead: the home finds the parts of an input before the stops need them](decisions/run-ahead.md)
 - [Scale: relays and retry rates](decisions/scale.md)
 - [Scans, the library, and the three interfaces](decisions/scans-and-library.md)
+- [Several input files](decisions/several-files.md)
 - [The deterministic simulator](decisions/simulator.md)
 - [Slices that overrun](decisions/slice-overruns.md)
+- [An audit beside a stalled shard](decisions/stalled-witnesses.md)
 - [Storage: the log's write path, and LMDB](decisions/storage.md)
 - [Submissions](decisions/submissions.md)
 - [Where the time of the main job goes](decisions/time-account.md)
@@ -75,11 +81,15 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Running the top level once](decisions/top-level-snapshot.md)
 - [Program traces](decisions/traces.md)
 - [Transport and the node's threads](decisions/transport.md)
+- [Names that may be unbound](decisions/unbound-names.md)
 - [Unconfirmed shards](decisions/unconfirmed-shards.md)
+- [Undoing jobs in reverse order](decisions/undo-in-reverse-order.md)
 - [VM: the interpreter](decisions/vm-interpreter.md)
 - [VM: packed images](decisions/vm-packed-images.md)
+- [The read set: checking writes by key](decisions/vm-read-set.md)
 - [VM: the cost of a stop for programs of other shapes](decisions/vm-shapes.md)
 - [VM: the format of the execution state](decisions/vm-state.md)
+- [Watermarks: evidence per node that a disk has gone back in time](decisions/watermarks.md)
 - [Workers for long stops](decisions/workers.md)
 - [Detecting a stale write-back](decisions/write-conflicts.md)
 
@@ -127,7 +137,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B40: late launches left a running job listed as interrupted](bugs/B040-late-launch-outdates-list.md)
 - [B41: a late request of a failed run created a job](bugs/B041-late-claim-creates-job.md)
 - [B42: `job undo --dry-run` misses a conflict with a committed atomic program](bugs/B042-dry-run-misses-commit.md)
-- [B43: a client with one address uses whichever cluster has that port (open)](bugs/B043-one-address-other-cluster.md)
+- [B43: a client with one address uses whichever cluster has that port](bugs/B043-one-address-other-cluster.md)
 - [B44: after a restore, a surviving client runs another job's program](bugs/B044-job-number-after-restore.md)
 - [B45: an incomplete restore accepts calls and overwrites their writes](bugs/B045-call-during-restore.md)
 - [B46: a restore reopens undone and deleted jobs](bugs/B046-restore-reopens-jobs.md)
@@ -221,9 +231,9 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B134: old figures of the dashboard look current](bugs/B134-dashboard-old-figures.md)
 - [B135: shared traces, unusual ids and tracebacks after a retry](bugs/B135-dashboard-links.md)
 - [B136: `cluster init` founds a shard that has lost its first commit](bugs/B136-founding-over-a-lost-commit.md)
-- [B137: a job that is repeated after the restore of a 0.1.0 backup writes again (open)](bugs/B137-repeat-after-version-1-restore.md)
+- [B137: a job that is repeated after the restore of a 0.1.0 backup writes again](bugs/B137-repeat-after-version-1-restore.md)
 - [B138: a panic of the VM dropped writes of a program that was not reported aborted](bugs/B138-panic-drops-writes.md)
-- [B139: an upgrade changes the semantics and gas of programs in flight (open)](bugs/B139-upgrade-changes-programs-in-flight.md)
+- [B139: an upgrade changes the semantics and gas of programs in flight](bugs/B139-upgrade-changes-programs-in-flight.md)
 - [B141: an atomic program's budgets apply to each attempt](bugs/B141-budget-per-attempt.md)
 - [B142: A stop on a read cache misses a write that precedes its arrival](bugs/B142-cached-stop-misses-write.md)
 - [B143: a repeated call reported `aborted` after a retry had applied its writes](bugs/B143-call-ignores-retry.md)
@@ -458,7 +468,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B400: an upload that waited for a paused node overwrote later writes](bugs/B400-upload-to-paused-node.md)
 - [B401: a copy of a merge with a reduced stale record overwrote newer entries](bugs/B401-reduced-stale-record-loses-update.md)
 - [B402: with TLS, an import on a slow link timed out](bugs/B402-slow-link-with-tls.md)
-- [B403: a `cp -r` copy that was made under 0.2.0 counts as the original (open for small stores)](bugs/B403-plain-copy-from-before-upgrade.md)
+- [B403: a `cp -r` copy that was made under 0.2.0 counts as the original](bugs/B403-plain-copy-from-before-upgrade.md)
 - [B404: an HTTP feed with one row per chunk stored nothing for 5 to 14 s](bugs/B404-feed-of-small-chunks-delayed.md)
 - [B405: `restore --overwrite` applied another cluster's history marks to this cluster's jobs](bugs/B405-foreign-marks-refuse-undo.md)
 - [B406: a retry that had recorded no ids hid all failed results after any recovery](bugs/B406-retry-without-ids-hides-results.md)
@@ -477,17 +487,17 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B419: `except ImportError` did not catch a circular import](bugs/B419-circular-import-error.md)
 - [B420: slots showed as entries and in `vars`](bugs/B420-slots-leak.md)
 - [B421: two uses of `datetime` ended with an `UnsupportedError` that the manual did not list](bugs/B421-unlisted-datetime-refusals.md)
-- [B422: the repeat of an earlier release's job ran rows twice if their ids now convert differently (partly fixed)](bugs/B422-converted-ids-run-twice.md)
+- [B422: the repeat of an earlier release's job ran rows twice if their ids now convert differently](bugs/B422-converted-ids-run-twice.md)
 - [B423: the upgrade step for converted rows left a job interrupted](bugs/B423-converted-rows-step.md)
-- [B424: a restored trace names the shards of the new cluster (open)](bugs/B424-restored-trace-shard.md)
+- [B424: a restored trace names the shards of the new cluster](bugs/B424-restored-trace-shard.md)
 - [B425: on a slow link, a node closed the connection of a response that kept moving](bugs/B425-slow-response-disconnects-client.md)
 - [B426: many small copies of records end with `MemoryError`, where 0.2.0 completes](bugs/B426-small-copies-exceed-limits.md)
-- [B427: a false `ConflictError` after updating the current record with a sum that includes it (partly fixed)](bugs/B427-sum-with-current-record.md)
+- [B427: a false `ConflictError` after updating the current record with a sum that includes it](bugs/B427-sum-with-current-record.md)
 - [B428: a retry that was planned before a recovery repeated one that the recovery had lost](bugs/B428-retry-planned-before-recovery.md)
 - [B429: a recovery forgot the restored ids of deleted jobs without `--forget-jobs`](bugs/B429-restored-deleted-ids-forgotten.md)
 - [B430: `job undo` reverted a part of a job whose retry and interrupted deletion a recovery had lost](bugs/B430-undo-after-lost-interrupted-deletion.md)
 - [B431: a repeated restore loaded the results and history of a deleted job](bugs/B431-repeated-restore-reloads-deleted-job.md)
-- [B432: results show a failure that a forgotten retry has replaced (open except for calls)](bugs/B432-failures-of-forgotten-retry.md)
+- [B432: results show a failure that a forgotten retry has replaced](bugs/B432-failures-of-forgotten-retry.md)
 - [B433: a `Decimal` in a Series was read as text if another row lacked its field](bugs/B433-series-decimal-is-text.md)
 - [B435: a program with `put` that keeps scanned records takes twice the CPU time](bugs/B435-kept-records-double-cpu.md)
 - [B436: imports that waited for a lock blocked the requests of other partitions](bugs/B436-waiting-batches-fill-memory.md)
@@ -499,7 +509,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B442: on Python 3.13, a `run` statement with keyword arguments kept its results in memory](bugs/B442-statement-keeps-results-on-3-13.md)
 - [B443: readers starved a plain stop while the memory for locks was full](bugs/B443-full-lock-pool-starves-stop.md)
 - [B444: an abandoned retry without ids kept its job interrupted for ever](bugs/B444-abandoned-retry-keeps-job-interrupted.md)
-- [B445: a refused `run` or a `call` makes an abandoned job interrupted (open for `run`)](bugs/B445-refused-run-reopens-abandoned-job.md)
+- [B445: a refused `run` or a `call` makes an abandoned job interrupted](bugs/B445-refused-run-reopens-abandoned-job.md)
 - [B446: the refused repeat of an abandoned retry hid all failed results](bugs/B446-abandoned-retry-records-ids.md)
 - [B447: an alias of a submodule kept `for` from closing the package's generator of that name](bugs/B447-alias-stops-closing-generator.md)
 - [B448: `from money import round` bound the builtin during a circular import](bugs/B448-builtin-hides-unassigned-member.md)
@@ -509,7 +519,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B454: a file below a cycle of imports lost its constants](bugs/B454-file-below-cycle.md)
 - [B455: an early `from . import settings` binds the class that the package assigns later](bugs/B455-early-import-binds-class.md)
 - [B456: `shop.settings.TIMEOUT` raised a false `AttributeError`](bugs/B456-false-attribute-error.md)
-- [B457: B422 remained for a job with another batch (partly fixed)](bugs/B457-converted-ids-beside-other-batch.md)
+- [B457: B422 remained for a job with another batch](bugs/B457-converted-ids-beside-other-batch.md)
 - [B458: a job of 0.2.0 refused later batches of equal size](bugs/B458-equal-batches-refused.md)
 - [B459: `job results` did not warn of a forgotten retry that followed a successful one](bugs/B459-missing-warning-of-forgotten-retry.md)
 - [B460: an interrupted job of 0.1.0 with two launchers refused both repeats](bugs/B460-two-launchers-cannot-resume.md)
@@ -523,10 +533,44 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B468: B443 remained once 16 stops waited on the shard](bugs/B468-sixteen-waiters-starve-stop.md)
 - [B469: waiting imports sent their batches again at 750 MB/s](bugs/B469-waiting-imports-resend.md)
 - [B470: a batch without room got no claim](bugs/B470-waiting-imports-starve-small-import.md)
-- [B471: a repeated restore omits the results of a shard that has lost the whole restore (open)](bugs/B471-shard-without-restore.md)
+- [B471: a repeated restore omits the results of a shard that has lost the whole restore](bugs/B471-shard-without-restore.md)
 - [B472: slow exports made a scan on a fast link fail](bugs/B472-slow-exports-block-fast-client.md)
 - [B473: an HTTP feed with one row per chunk dropped to 2,000 rows/s](bugs/B473-feed-creates-file-per-chunk.md)
-- [B474: a `run` that launches during an undo says that its job was deleted (open)](bugs/B474-undone-job-reported-as-deleted.md)
-- [B475: after two pauses of its node, a killed HTTP feed overwrites later writes (open)](bugs/B475-second-pause-ends-read-ahead.md)
+- [B474: a `run` that launches during an undo said that its job was deleted](bugs/B474-undone-job-reported-as-deleted.md)
+- [B475: after two pauses of its node, a killed HTTP feed overwrites later writes](bugs/B475-second-pause-ends-read-ahead.md)
 - [B476: an overtaken import keeps atomic programs from its unlocked keys (open)](bugs/B476-overtaken-import-blocks-unlocked-keys.md)
 - [B477: a directory that was moved under 0.2.0 counted as a copy although it had served since](bugs/B477-served-directory-counts-as-copy.md)
+- [B478: Two disks go back silently, although running nodes have evidence](bugs/B478-evidence-of-other-shards.md)
+- [B479: A copy that is written over a data directory is not detected](bugs/B479-copy-over-directory.md)
+- [B480: A second upgrade moves intact data aside, and `cluster init` then founds an empty cluster](bugs/B480-second-upgrade.md)
+- [B481: an appended DataFrame row changed the ids and values of the others](bugs/B481-cells-depend-on-other-rows.md)
+- [B482: a failed export destroyed the earlier file, or left one that imported](bugs/B482-failed-output-destroys-earlier-file.md)
+- [B483: quoted CSV cells were trimmed, and matched against `--null`](bugs/B483-quoted-cells-trimmed.md)
+- [B484: `--inputs-from` accepted an undone job](bugs/B484-undone-job-feeds-next-job.md)
+- [B485: an undo succeeded while the writes of its `--retry-failed` job remained](bugs/B485-undo-skips-separate-retry.md)
+- [B486: one record with another field turned a Parquet export into JSON text](bugs/B486-one-record-changes-export-schema.md)
+- [B487: `job profile` showed 116 of 1,001 stops as `(all)`](bugs/B487-profile-omits-stops.md)
+- [B488: resizing an `OrderedDict` in a loop's last iteration raised](bugs/B488-ordered-dict-last-iteration.md)
+- [B489: undoing two jobs in reverse order conflicted](bugs/B489-undo-in-reverse-order.md)
+- [B490: valid files and parameters were refused](bugs/B490-valid-files-refused.md)
+- [B491: A starting node ignores SIGTERM as PID 1, and systemd restarts a superseded node for ever](bugs/B491-stop-signals-during-the-start.md)
+- [B492: `--failure-domain` is ignored at a rejoin, and the Kubernetes manifest sets no zones](bugs/B492-failure-domain-is-ignored.md)
+- [B493: a dry run with `update` was 17 times slower than with `put`](bugs/B493-dry-run-with-update.md)
+- [B494: the dashboard's result groups were out of date without a mark](bugs/B494-outdated-result-groups.md)
+- [B495: an undo that had reverted nothing was shown as `undone`](bugs/B495-undone-without-counts.md)
+- [B496: an interrupted retry gave wrong source lines and wrong advice](bugs/B496-interrupted-retry.md)
+- [B497: gaps of the dashboard](bugs/B497-dashboard-gaps.md)
+- [B498: Both processes of a replaced node exit as superseded](bugs/B498-both-processes-superseded.md)
+- [B499: of two concurrent `job retry --retry-number 1`, one was refused](bugs/B499-concurrent-retry-number.md)
+- [B500: `job changes` of a running job omitted changes between others](bugs/B500-changes-with-gaps.md)
+- [B520: A follower acknowledges an entry that it cannot salvage](bugs/B520-omitted-salvage-mark.md)
+- [B521: The file `superseded` may not survive a power cut](bugs/B521-superseded-file-not-durable.md)
+- [B530: a submodule was an attribute of its package before its import](bugs/B530-submodule-before-its-import.md)
+- [B531: a cycle of imports lost type aliases and `TYPE_CHECKING`](bugs/B531-aliases-in-a-cycle.md)
+- [B540: a CSV cell that mentioned two titles was refused as a second header](bugs/B540-text-with-titles-taken-as-header.md)
+- [B550: the client restarted its timeout when the text of a refusal changed](bugs/B550-timeout-restarts-on-text.md)
+- [B560: a restore that another one has overtaken advises a repeat](bugs/B560-overtaken-restore-advises-a-repeat.md)
+- [B561: an import that is open across a recovery succeeds without its rows](bugs/B561-import-across-a-recovery.md)
+- [B562: a backup has the results of a deleted job](bugs/B562-backup-has-a-deleted-job.md)
+- [B570: during a deletion, the source of a job was reported as never stored](bugs/B570-source-of-a-deleted-job.md)
+- [B571: a restored shard kept the history of a deleted job](bugs/B571-restored-history-of-a-deleted-job.md)
