@@ -84,3 +84,24 @@ Those without a row only follow a changed interface, gain cases, or are expected
 | K40: any violation is accepted after a rollback without evidence | Confirmed. No protocol can detect that rollback, and a repeated program carries its effects to every shard, so the exemption cannot be per shard. Later rollbacks with evidence must still be detected. The classifier shares `find_contradiction` with the audit, so it misses what that misses. After a recovery, earlier jobs are checked only for duplicates and budgets. |
 | K42: the variant with a large heap | It is in no commit of `placement.rs`. A new one, with 512 KiB of hashes and 24 seeds, has ratios of 0.98 to 1.01 against the limit of 1.5. But it takes 290 s, and fails the test's other limits: a run sends 650 MB, against 790 MB when always moving, and up to 93 more states than it has hops. The traffic is the custody chain, which logs a whole state after each 48 deltas: with one seed, 6.9 MB of links under `auto` and `move` alike, which two followers make 14 MB of `auto`'s 21 to 25 MB (`move`: 145 MB). The kept tests' padding compresses to almost nothing. The extra states did not occur in that seed. The variant is not kept. |
 | K43: at most 2,000 programs in the isolation benchmark (9c542de) | Confirmed. It is a benchmark, and an open loop above capacity cannot end. At the limit, its latencies omit the delay of the launch. Why the measured job starved was not investigated. |
+
+## The check of writes by key
+
+A reader who did not write [that change](vm-read-set.md) ran the old `conflicts.rs`, `copies.rs` and `origin_costs.rs` of 027f131 against it, with a
+second program as the writer in the copy tests, and compared each assertion. Every conflict that is gone follows a read of the current record or the
+program's own write, which the design gives up. The only new conflicts are three values computed from a stale record and one `delete` after a stale `get`, as designed.
+
+| Change | Outcome |
+|---|---|
+| `merging_records_takes_bounded_gas_and_state_for_each` and `origins_of_a_small_value_leave_the_state_small` were deleted | Both still hold. Restored as `merging_records_takes_bounded_gas_for_each_and_a_small_state`, with 4 KiB in all instead of 48 bytes per record. |
+| `origins_of_many_small_values_leave_the_memory_to_a_later_stop` was deleted | Restored, as a second case of the test with one value. |
+| The two tests `put_of_a_temporary_*`, and the repeated merge into the current record | They had the only lone programs that put a copy repeatedly. Restored with a second writer. |
+| `copy_of_a_merge_with_a_reduced_stale_record_conflicts` was deleted | Three of its seven copies are plain, and are back. The others follow a reread. |
+| Two statements that must not conflict: an emptied work queue, and a list with appended tuples | Restored. |
+| The other deleted tests of rereads, sums, groups and pruning | Confirmed. They test limits that no longer exist, and `check_covers_each_of_many_records_beside_a_full_state` is stricter. |
+| `merged_value_is_checked_against_each_of_its_records` gained a `get_many` | Confirmed. After only the scan, all 100 keys would conflict. |
+| `image_of_format_version_1_resumes_with_the_same_outcome` is atomic | Confirmed. A flat image has no read set, so the gas of a plain program would differ. The fixtures still resume plain programs. |
+| Python: the tests of `ConflictError` in `Store` | Confirmed, as the contract of B249. The cluster's side of the deleted agreement cases is in the VM's tests. |
+| The serializability program and the chaos program catch `ConflictError` | Confirmed. Both write after an earlier stop's read on purpose. The handler reads and writes in the same stop, so the stop has the same effect, and the checks are unchanged. The handlers would also hide a false conflict, which only the VM's tests detect. |
+| `walk.py` and the chaos program increment counters across hops | Confirmed. They only add work and a check. |
+| `changed_semantics.tar.zst` | Less strict, and not restored: both releases now give the same result, so its test no longer tells whose rules applied. |

@@ -47,8 +47,8 @@ Three refinements of 0.2.0's ETags keep programs of 027f131 working. `stale[:] =
 | In the heap | Reasoned. It would count against the state limit of programs that fit today, cost a code per word, and could not be passed to another program. |
 | **A log, with each stop's part before its segment** | A link has the stop's own bytes. When the segments are replaced, the log comes first, and so keeps its offsets. |
 
-A stop decodes only its own partition. Scans are kept in layers of disjoint ranges, so a write among 10,000 scanned prefixes is one search.
-A program whose ranges overlap deeply pays gas for each layer. Any valid covering entry is not enough: a record can return to the content
+A stop decodes only its own partition. Scans were first kept in layers of disjoint ranges, which made overlapping ranges cubic; [B600](../bugs/B600-read-set-cubic-gas.md) has
+the structure that replaced them. Any valid covering entry is not enough: a record can return to the content
 of an older read, so entries have sequence numbers.
 
 The log is a value without references to the heap or a shard. Concatenating two logs gives the second one's `get` of a key precedence. A

@@ -18,6 +18,12 @@ BUGS = {
         "read_set/partition.rs", "read.is_changed = true;", "read.is_changed = true; read.is_current = true;"
     ),
     "own-write-hides-change": plant_in_vm(CHECKS, "None if etag.is_some() =>", "None =>"),
+    "scan-gets-earlier-writes": plant_in_vm(
+        "read_set/own_writes.rs",
+        "*number >= sequence_number",
+        "*number + 1 >= sequence_number",
+        "long_stops_lose_no_update_and_have_no_false_conflict",
+    ),
     "read-set-does-not-travel": plant_in_vm("read_set/mod.rs", "|| !self.entry_buffer.is_empty()", ""),
     "delete-not-checked": plant_in_vm(
         CHECKS,

@@ -62,8 +62,9 @@ pub(super) fn prepare_write(
     let stored = read_digest(host)?;
     let digest = stored.unwrap_or(0);
     match range {
-        Some(range) if is_checked_put && !read.is_current => {
-            if compute_range_digest(heap, host, range)? != read.digest {
+        Some((range, own_writes)) if is_checked_put && !read.is_current => {
+            if compute_range_digest(heap, host, range)? != read.digest.wrapping_add(own_writes.sum_range(heap, range)?)
+            {
                 return Err(new_error(
                     "is in a range of keys that has changed since this program scanned it in an earlier stop",
                 ));

@@ -4,8 +4,11 @@
 //! the entries of its partition that it has added or changed. So consecutive images share all earlier bytes. Compaction
 //! leaves one record per partition, and evicts partitions beyond the limit (journal/decisions/vm-read-set.md).
 
+mod gets;
 mod key_range;
+mod own_writes;
 mod partition;
+mod scans;
 
 use rapidhash::v3::{DEFAULT_RAPID_SECRETS, RapidSecrets, rapidhash_v3_micro_inline};
 use rustc_hash::FxHashMap;
@@ -25,6 +28,28 @@ const EMPTY_RECORD_BYTES: usize = size_of::<u64>() + 1;
 const REPEATED_BYTES_MIN: usize = 256;
 /// The cost of carrying the log through a stop, which copies it three times and visits each record.
 const CARRIED_BYTES_PER_GAS: usize = 32;
+/// A stop indexes the entries of earlier stops after this many searches through them, which cost about as much.
+const LINEAR_SEARCH_COUNT_MAX: usize = 16;
+
+/// A `get` or a `scan`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Read {
+    /// The digest that its record or range would have if only the program itself had written since.
+    pub digest: u64,
+    /// Whether this stop has made or validated the read, so that no other writer has changed its records.
+    pub is_current: bool,
+    /// Whether the log lacks this version of the entry.
+    is_changed: bool,
+    /// The number of scans of the partition up to and including this read.
+    sequence_number: u64,
+}
+
+impl Read {
+    fn add_own_write(&mut self, difference: u64) {
+        self.digest = self.digest.wrapping_add(difference);
+        self.is_changed |= difference != 0;
+    }
+}
 
 /// States store the results, so the function is part of their format.
 #[inline(always)]
@@ -157,7 +182,7 @@ impl ReadSet {
         let kind = if self.current.has_overflowed {
             RecordKind::Evicted
         } else {
-            self.current.encode_changes(&mut self.entry_buffer);
+            self.current.encode_changes(heap, &mut self.entry_buffer)?;
             if statistics.has_current_partition { RecordKind::Repeated } else { RecordKind::Initial }
         };
         if kind == RecordKind::Evicted || !self.entry_buffer.is_empty() {
@@ -204,7 +229,7 @@ fn compact_log(heap: &Heap, mut log: &[u8]) -> Result<Vec<u8>> {
     for (partition_hash, (_, records)) in partitions {
         let (mut reads, mut entries) = (PartitionReads::default(), Vec::new());
         records.into_iter().try_for_each(|record| apply_record(heap, record, &mut reads))?;
-        reads.encode_entries(&mut entries);
+        reads.encode_entries(heap, &mut entries)?;
         let remaining_bytes = free_bytes.checked_sub(EMPTY_RECORD_BYTES + entries.len());
         if reads.is_evicted || remaining_bytes.is_none() {
             evicted_hashes.push(partition_hash);

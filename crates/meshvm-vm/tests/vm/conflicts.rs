@@ -100,6 +100,30 @@ fn only_the_last_read_of_a_key_counts() {
     check_writes("scan()", CHANGE, &["scan('k'); put('list', 1)"], "conflict");
 }
 
+/// The first writes search the earlier reads linearly, and the later ones use an index.
+#[test]
+fn each_of_many_writes_is_checked_against_the_last_read_of_its_key() {
+    let reads = [
+        "get(key)",
+        "scan(key)",
+        "scan(start_after=f'{index - 1:03}'); scan(key)",
+        "scan(start_after=f'{index - 1:03}', end_before=f'{min(index + 5, 199):03}.')\n        if index % 2: get(key)\n        else: scan(key)",
+    ];
+    for (read, order) in reads.into_iter().zip(["keys", "keys[::-1]"].into_iter().cycle()) {
+        let body = format!(
+            "
+    keys = [f'{{index:03}}' for index in range(200)]
+    put_many(dict.fromkeys(keys, 0))
+    for index, key in [*enumerate(keys)] * 2:
+        {read}
+        add('other', 'count', 1); put(key, index); hop('a')
+    run_writer(\"put_many({{f'{{index:03}}': -1 for index in range(0, 200, 7)}})\")
+    return [sorted(key for key in {order} if conflicts(key, count)) == keys[::7] for count in range(2)]"
+        );
+        assert_eq!(evaluate(&body), "[true,true]", "{read}");
+    }
+}
+
 #[test]
 fn delete_of_an_existing_record_is_checked_only_after_a_get() {
     check_writes("get('key')", CHANGE, &["delete('key')"], "conflict");
@@ -212,6 +236,24 @@ fn put_refreshes_the_etag() {
 }
 
 #[test]
+fn repeated_put_of_a_temporary_conflicts_only_with_another_writer() {
+    let merge = "parcel['count'] += 1; put('key', {**get('key'), **parcel})";
+    assert_eq!(write_back("dict(get('key').items())", "pass", &[merge; 3].join("; hop('a'); ")), "written");
+    for (key, copy, write) in [
+        ("list", "[*get('list')]", "parcel.append(2); put('list', parcel[-9:])"),
+        ("list", "[9, *get('list')]", "parcel.append(2); put_many({'list': list(parcel)})"),
+        ("key", "dict([*get('rate').items(), *get('key').items()])", "parcel['count'] += 1; put('key', {**parcel})"),
+    ] {
+        let writes = format!("{write}; {write}; hop('b'); hop('a'); {write}");
+        assert_eq!(write_back(copy, "pass", &writes), "written", "{copy}");
+        for change in [format!("put('{key}', [7])"), format!("delete('{key}')")] {
+            let writes = format!("{writes}; run_writer({change:?}); {write}");
+            assert_eq!(write_back(copy, "pass", &writes), "conflict", "{copy}; {change}");
+        }
+    }
+}
+
+#[test]
 fn check_covers_each_of_many_records_beside_a_full_state() {
     for read in ["scan()", "zip(keys, get_many(keys))"] {
         let body = format!(
@@ -253,6 +295,20 @@ fn evicted_partition_needs_a_read_before_a_write() {
         let expected = "[[false,true,true,false,false,false,false,false],\"the record 'other' of partition 'a' may have changed \
              since this program read it in an earlier stop, because the program's reads exceed the limit of 1048576 bytes\"]";
         assert_eq!(evaluate(&body), expected, "{read_count}");
+    }
+}
+
+#[test]
+fn stop_forgets_its_own_reads_beyond_their_limit() {
+    for (read_count, expected) in [(200_000, "[false,false]"), (300_000, "[true,false]")] {
+        let body = format!(
+            "
+    for _ in range(2):
+        hop('a')
+        get_many(map(str, range({read_count})))
+    return conflicts('0', 1), conflicts('0', get('0'))"
+        );
+        assert_eq!(evaluate(&body), expected);
     }
 }
 

@@ -110,6 +110,11 @@ fn plain_copy_conflicts_after_a_reread() {
         "value = dict(get('key')); value.clear(); value.update(stale)",
     ];
     check_copies("{'weight': 1}", "{'weight': 2}", &statements);
+    let merge = "account = get('key'); del stale['note']; hop('a'); merged = {**account, **stale}";
+    let statements = ["value = merged", "value = {**account, **merged}", "value = get('other'); value.update(merged)"]
+        .map(|copy| format!("{merge}; {copy}"));
+    let (initial, changed) = ("{'weight': 1, 'note': ''}", "{'weight': 2, 'note': ''}");
+    check_copies(initial, changed, &statements.each_ref().map(String::as_str));
 }
 
 #[track_caller]
@@ -152,6 +157,8 @@ fn value_that_receives_the_current_items_does_not_conflict() {
         "value = [item for item in get('key') if item]; value.extend(stale)",
         "value = [*stale]\n    for item in scan('key')[0][1]: value.append(item)",
         "value = stale[::-1] + get('key')",
+        "value = get('key'); value.append(('retry', 1)); stale.append(('retry', 2)); value = value + stale",
+        "work = []; work += stale; del work[:]; work += [item for item in get('key')]; value = list(work)",
         "work = deque(); work += stale; work.popleft(); work += get('key'); value = list(work)",
     ];
     check_written("[1]", "[2]", &statements);
@@ -175,7 +182,7 @@ fn value_that_receives_the_current_items_does_not_conflict() {
     check_written("{'weight': 1}", "{'weight': 2}", &statements);
 }
 
-const MERGES: [(&str, &str, &str); 4] = [
+pub(crate) const MERGES: [(&str, &str, &str); 4] = [
     ("{}", "{'count': 0}", "merged.update(record)"),
     ("{}", "{'count': 0}", "merged = merged | record"),
     ("{}", "{'count': 0}", "merged = {**record, **merged}"),

@@ -169,7 +169,12 @@ impl Program {
     }
 }
 
-fn run_seeds(default_seed_count: u64, program_count: usize, has_fillers: bool) -> Statistics {
+fn run_seeds(
+    default_seed_count: u64,
+    program_count: usize,
+    operation_count_max: usize,
+    has_fillers: bool,
+) -> Statistics {
     let seed_count = std::env::var("SEED_COUNT").map_or(default_seed_count, |count| count.parse().unwrap());
     let (module, mut machine, mut statistics) = (load_module(SOURCE), Machine::new(), Statistics::default());
     let run_stop = |machine: &mut Machine, records: &mut Partition| match machine.run(records, u64::MAX) {
@@ -180,7 +185,9 @@ fn run_seeds(default_seed_count: u64, program_count: usize, has_fillers: bool) -
         let rng = &mut StdRng::seed_from_u64(seed);
         let start_program = |_| {
             let draw_stop = |_| {
-                let operations = (0..rng.random_range(1..4)).map(|_| Operation::draw(rng, has_fillers)).collect();
+                let operations = (0..rng.random_range(1..operation_count_max + 1))
+                    .map(|_| Operation::draw(rng, has_fillers))
+                    .collect();
                 (*PARTITIONS.choose(rng).unwrap(), operations)
             };
             let stops: Vec<(_, Vec<_>)> = (0..STOP_COUNT).map(draw_stop).collect();
@@ -220,18 +227,24 @@ fn run_seeds(default_seed_count: u64, program_count: usize, has_fillers: bool) -
 
 #[test]
 fn interleaved_programs_lose_no_update() {
-    let statistics = run_seeds(1000, 3, false);
+    let statistics = run_seeds(1000, 3, 3, false);
     assert!(statistics.prevented_loss_count > 1000 && statistics.written_count > 10_000, "{statistics:?}");
 }
 
 #[test]
 fn interleaved_programs_lose_no_update_beyond_the_limit_of_the_read_set() {
-    let statistics = run_seeds(12, 3, true);
+    let statistics = run_seeds(12, 3, 3, true);
     assert!(statistics.prevented_loss_count > 20 && statistics.written_count > 100, "{statistics:?}");
 }
 
 #[test]
+fn long_stops_lose_no_update_and_have_no_false_conflict() {
+    assert!(run_seeds(100, 3, 40, false).prevented_loss_count > 1000);
+    assert_eq!(run_seeds(100, 1, 40, false).other_conflict_count, 0);
+}
+
+#[test]
 fn lone_program_conflicts_only_beyond_the_limit_of_the_read_set() {
-    assert_eq!(run_seeds(1000, 1, false).other_conflict_count, 0);
-    assert!(run_seeds(3, 1, true).other_conflict_count > 0);
+    assert_eq!(run_seeds(1000, 1, 3, false).other_conflict_count, 0);
+    assert!(run_seeds(3, 1, 3, true).other_conflict_count > 0);
 }

@@ -1,5 +1,6 @@
 //! The gas and memory that ordinary programs pay for the detection of conflicts.
 
+use crate::copies::MERGES;
 use crate::support::{Runner, format_result, measure_heap};
 
 const HEADER: &str = "
@@ -65,19 +66,43 @@ fn merged_dicts_that_only_views_reach_do_not_fill_the_state() {
 }
 
 #[test]
-fn small_merged_value_leaves_the_memory_to_a_later_stop() {
+fn merging_records_takes_bounded_gas_for_each_and_a_small_state() {
+    const RECORD_COUNT: u64 = 5000;
+    let sum = ("Counter()", "{'count': 1}", "merged.update(record)");
+    for ((empty, record, merge), pass_count) in MERGES.into_iter().chain([sum]).zip([3, 3, 3, 3, 1]) {
+        let mut runner = Runner::new(&format!(
+            "{HEADER}
+    put_many({{str(index): {record} for index in range({RECORD_COUNT})}})
+    merged = {empty}
+    for _, record in scan() * {pass_count}:
+        {merge}
+    hop('a')
+    return merged"
+        ));
+        let outcome = runner.run("null");
+        assert!(outcome.error.is_none() && outcome.usage.gas_used < 1000 * RECORD_COUNT, "{merge}: {outcome:?}");
+        let byte_count = runner.states[1].image.len();
+        assert!(byte_count < 4096, "{merge}: {byte_count}");
+    }
+}
+
+#[test]
+fn small_merged_values_leave_the_memory_to_a_later_stop() {
     let body = "
-    latest = {}
+    groups = [{} for _ in range(request)]
     for batch in range(6):
         put_many({f'{batch}/{index}': {'count': index} for index in range(20_000)})
-        for _, record in scan(f'{batch}/'):
-            latest.update(record)
+        for index, (_, record) in enumerate(scan(f'{batch}/')):
+            groups[index % request].update(record)
         hop('a')
     text = 'x' * 62_000_000
     for _ in range(20):
-        garbage = 'y' * (2_000_000 + len(latest))
-    return len(latest), len(text)";
-    assert_eq!(format_result(&Runner::new(&format!("{HEADER}{body}")).run("null")), "[1,62000000]");
+        garbage = 'y' * (2_000_000 + len(groups))
+    return len(groups), len(text)";
+    for group_count in ["1", "40"] {
+        let outcome = Runner::new(&format!("{HEADER}{body}")).run(group_count);
+        assert_eq!(format_result(&outcome), format!("[{group_count},62000000]"));
+    }
 }
 
 #[test]
@@ -164,6 +189,53 @@ fn scanned_range_is_validated_once_per_stop() {
     for index in range(request):
         put(str(index), 1)";
     assert!(measure_gas_growth(body) < 2.5, "{}", measure_gas_growth(body));
+}
+
+#[test]
+fn writing_among_many_overlapping_ranges_takes_linear_gas() {
+    let body = "
+    for index in range(request):
+        put(f'{index:05}', 0)
+        scan(start_after=f'{index - 3:05}')
+    hop('a')
+    put(f'{request:05}', 0)";
+    assert!(measure_gas_growth(body) < 2.5, "{}", measure_gas_growth(body));
+}
+
+/// Each stop carries the reads of the earlier ones, so this bounds the gas per stop and earlier read.
+#[test]
+fn returning_to_a_partition_costs_little_for_each_earlier_read() {
+    const STOP_COUNT: u64 = 1000;
+    let page = "page = scan('row/', f'row/{2 * index - 1:05}', 2)";
+    let stops = [
+        ("scan('log/', f'log/{index:05}'); put('cursor', index)".to_owned(), 12),
+        ("scan('log/', f'log/{index:05}'); put(f'log/{index + 1:05}', 0)".to_owned(), 140),
+        (format!("{page}; put_many({{key: 1 for key, _ in page}})"), 12),
+        (format!("{page}; put_many({{f'sum/{{count}}': 1 for count in range(30)}})"), 25),
+        ("[put(key, get(key)) for key in [f'{index}/{count}' for count in range(10)]]".to_owned(), 27),
+    ];
+    for (stop, gas_per_earlier_stop_max) in stops {
+        let body = format!(
+            "
+    put_many({{f'row/{{index:05}}': 0 for index in range(2 * request)}})
+    for index in range(request):
+        hop('a'); {stop}"
+        );
+        let outcome = Runner::new(&format!("{HEADER}{body}")).run(&STOP_COUNT.to_string());
+        assert!(outcome.error.is_none(), "{stop}: {outcome:?}");
+        let gas_per_earlier_stop = outcome.usage.gas_used / (STOP_COUNT * STOP_COUNT / 2);
+        assert!(gas_per_earlier_stop <= gas_per_earlier_stop_max, "{stop}: {gas_per_earlier_stop}");
+    }
+}
+
+#[test]
+fn repeating_scans_within_a_stop_evicts_nothing() {
+    let body = "
+    for index in range(6000):
+        scan('ab'[index % 2] * 1000)
+    hop('a')
+    put('unread', 1)";
+    assert_eq!(crate::interleaving::evaluate(body), "null");
 }
 
 /// The lengths of the images of a program with `header`, which executes `stop` at each of 1,000 hops.
