@@ -4,7 +4,6 @@ from collections.abc import Callable
 from typing import Any
 
 from _native import (
-    MISSING,
     SLOT,
     bind_method,
     drain,
@@ -95,13 +94,30 @@ def collect_slots(name: str, namespace: dict[str, Any], bases: tuple[type, ...])
     return None if "__dict__" in slots else tuple(slots)
 
 
-def separate_slots(cls: type) -> None:
-    """Keep the slots of an instance of `cls`, which has a `__dict__`, out of that."""
+def has_member(classes: tuple[type, ...], name: str) -> bool:
+    """Return whether one of `classes` itself defines `name`, other than as a slot."""
+    return any(find_own_member(cls, name, SLOT) is not SLOT for cls in classes)
+
+
+def resolve_slots(cls: type) -> None:
+    """Give the slots of `cls` their precedence in its resolution order.
+
+    They become members with separate storage if an instance has a `__dict__`, or if one of them hides an inherited member.
+    """
+    visible_slots, hidden_slots, attribute_names = [], [], find_own_member(cls, "<slots>", None)
+    are_separate = attribute_names is None
     for index, owner in enumerate(ancestors := cls.__mro__):
         for slot in find_own_member(owner, "<own slots>", ()):
-            if all(find_own_member(subclass, slot, MISSING) is MISSING for subclass in ancestors[:index]):
-                store_attribute(cls, slot, SLOT)
-                store_attribute(cls, "<separate slots>", True)
+            if not has_member(ancestors[:index], slot):
+                visible_slots.append(slot)
+                are_separate = are_separate or has_member(ancestors[index + 1 :], slot)
+            elif slot not in visible_slots:
+                hidden_slots.append(slot)
+    if attribute_names is not None and hidden_slots:
+        store_attribute(cls, "<slots>", tuple(name for name in attribute_names if name not in hidden_slots))
+    for slot in visible_slots if are_separate else ():
+        store_attribute(cls, slot, SLOT)
+        store_attribute(cls, "<separate slots>", True)
 
 
 def create_class(name: str, bases: tuple[type, ...], options: dict[str, Any], namespace: dict[str, Any]) -> Any:
@@ -127,8 +143,8 @@ def create_class(name: str, bases: tuple[type, ...], options: dict[str, Any], na
             namespace[key] = classmethod(namespace[key])
     members = [part for member in namespace.items() for part in member]
     cls = new_class(metaclass, name, linearize_bases(bases), members, builtin_base)
-    if namespace["<slots>"] is None and (bases != (object,) or "__slots__" in namespace):
-        separate_slots(cls)
+    if bases != (object,) or (namespace["<slots>"] is None and "__slots__" in namespace):
+        resolve_slots(cls)
     return cls
 
 

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from copy import deepcopy
 from typing import Any
 
-from _classes import collect_slots, list_annotations, separate_slots
+from _classes import collect_slots, list_annotations, resolve_slots
 from _containers import apply_comparison, guard_repr
 from _native import MISSING as OMITTED
 from _native import (
@@ -284,8 +284,8 @@ def dataclass(
         for name, member in members.items():
             if name not in own_members:
                 _set_member(cls, name, member)
-        if slots and members["<slots>"] is None:
-            separate_slots(cls)
+        if slots:
+            resolve_slots(cls)
         if order:
             for name, symbol in ("__lt__", "<"), ("__le__", "<="), ("__gt__", ">"), ("__ge__", ">="):
                 _add_method(cls, name, _build_comparison(symbol, compared_names))

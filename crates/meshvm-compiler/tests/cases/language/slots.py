@@ -1,6 +1,7 @@
 import copy
+from abc import ABC, abstractmethod
 from collections import defaultdict, deque
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from functools import cached_property
 
 
@@ -136,3 +137,42 @@ def test_special_methods_of_computed_types_check_their_receiver():
         object.__eq__([], []),
         ValueError.__eq__ is object.__eq__,
     ]
+
+
+def test_slot_and_inherited_member_follow_the_resolution_order():
+    class Shape(ABC):
+        __slots__ = ()
+        color = "red"
+
+        @property
+        @abstractmethod
+        def area(self): ...
+
+    class Square(Shape):
+        __slots__ = ("area", "color")
+
+    class Sides:
+        __slots__ = ("color", "count")
+
+    class Mixed(Sides, Shape):
+        __slots__ = ()
+        area = 1
+
+    class Triangle(Sides):
+        __slots__ = ()
+        count = 3
+
+    class Polygon(Triangle):
+        __slots__ = ("count",)
+
+    @dataclass(slots=True)
+    class Circle(Shape):
+        area: int = field()
+
+    square, polygon = Square(), Polygon()
+    square.area = polygon.count = 4
+    try:
+        Triangle().count = 4
+    except AttributeError:
+        colors = [getattr(shape, "color", None) for shape in (square, Mixed())]
+        return colors, copy.deepcopy(square).area, polygon.count, hasattr(Polygon(), "count"), Circle(2).area
