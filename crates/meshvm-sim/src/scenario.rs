@@ -42,6 +42,8 @@ pub struct Scenario {
     pub has_lying_disks: bool,
     /// Further clients run rounds of commands, and all client processes are killed and paused at random.
     pub has_client_rounds: bool,
+    /// A client writes a backup, and the run continues in a second cluster that restores it.
+    pub has_backup: bool,
     /// A further client runs and undoes jobs of its own. Only for `Mode::WithinPromise`.
     pub has_undo_rounds: bool,
     /// Further clients change settings and restore records, and every request arrives again later. Only for
@@ -102,6 +104,7 @@ impl Scenario {
             checkpoint_duration_max: generator.draw_duration(1_000..=500_000),
             has_lying_disks: false,
             has_client_rounds: true,
+            has_backup: seed % 17 < 2,
             has_undo_rounds: false,
             has_late_requests: false,
             uses_gateways: false,

@@ -2,6 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Wake;
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -83,6 +86,22 @@ pub(crate) enum ProcessEvent {
     ReportTask(Box<meshvm_core::TaskResult>, Duration),
 }
 
+/// Whether the clients must be polled before the next event.
+#[derive(Default)]
+pub(crate) struct WakeFlag(AtomicBool);
+
+impl WakeFlag {
+    pub(crate) fn take(&self) -> bool {
+        self.0.swap(false, Relaxed)
+    }
+}
+
+impl Wake for WakeFlag {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
+}
+
 pub(crate) struct Scheduler {
     pub(crate) now: Duration,
     pub(crate) random: SmallRng,
@@ -147,10 +166,12 @@ impl Scheduler {
         self.connection_calls.contains(&call_id)
     }
 
-    /// Returns whether a client was waiting for the call.
-    pub(crate) fn complete_call(&mut self, call_id: RequestId, response: Option<Response>) -> bool {
+    pub(crate) fn complete_call(&mut self, call_id: RequestId, response: Option<Response>) {
         self.connection_calls.remove(&call_id);
-        self.calls.remove(&call_id).is_some_and(|sender| sender.send(response).is_ok())
+        if let Some(sender) = self.calls.remove(&call_id) {
+            // The receiver is gone if its client has crashed.
+            sender.send(response).ok();
+        }
     }
 
     pub(crate) fn draw_duration(&mut self, duration_max: Duration) -> Duration {

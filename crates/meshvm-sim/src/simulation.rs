@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hasher;
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::{self, Poll, Waker};
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use crate::move_faults::MoveFaultStage;
 use crate::network::{ConnectionEnd, Partitions};
 use crate::replacements::Replacement;
 use crate::rollbacks::Rollbacks;
-use crate::scheduler::{Event, Scheduler};
+use crate::scheduler::{Event, Scheduler, WakeFlag};
 use crate::violation::{require, violation};
 use crate::{Fault, Promise, Scenario, Violation, checks};
 
@@ -171,7 +172,7 @@ pub(crate) struct Simulation<'a> {
     pub(crate) rollbacks: Rollbacks,
     pub(crate) move_fault_stage: MoveFaultStage,
     counters: BTreeMap<String, u64>,
-    has_woken_client: bool,
+    wake_flag: Arc<WakeFlag>,
     peer_message_bytes: u64,
     trace_hasher: XxHash3_64,
 }
@@ -201,7 +202,7 @@ impl<'a> Simulation<'a> {
             rollbacks: Rollbacks::default(),
             move_fault_stage: MoveFaultStage::AwaitingPromotion,
             counters: BTreeMap::new(),
-            has_woken_client: false,
+            wake_flag: Arc::default(),
             peer_message_bytes: 0,
             trace_hasher: XxHash3_64::new(),
         }
@@ -295,12 +296,12 @@ impl<'a> Simulation<'a> {
 
     /// Runs events until `clients` finishes, or returns `None` at `deadline`.
     fn run_clients<T>(&mut self, clients: impl Future<Output = T>, deadline: Duration) -> Result<Option<T>, Violation> {
-        let mut clients = pin!(clients);
+        let (mut clients, waker) = (pin!(clients), Waker::from(self.wake_flag.clone()));
         loop {
-            if let Poll::Ready(output) = clients.as_mut().poll(&mut task::Context::from_waker(Waker::noop())) {
+            if let Poll::Ready(output) = clients.as_mut().poll(&mut task::Context::from_waker(&waker)) {
                 return Ok(Some(output));
             }
-            while !std::mem::take(&mut self.has_woken_client) {
+            while !self.wake_flag.take() {
                 let Some(event) = self.context.get_scheduler().pop_event(deadline) else { return Ok(None) };
                 self.handle_event(event)?;
             }
@@ -366,8 +367,7 @@ impl<'a> Simulation<'a> {
                 self.deliver_request(recipient, call_id, &encoded, connection)
             }
             Event::Completion { call_id, response } => {
-                self.has_woken_client |=
-                    context.get_scheduler().complete_call(call_id, response.map(|response| *response));
+                context.get_scheduler().complete_call(call_id, response.map(|response| *response));
             }
             Event::ConnectionRefused { node, peer } => {
                 self.get_machine(node).enqueue_input(&mut context.get_scheduler(), Input::PeerUnreachable(peer));

@@ -8,8 +8,15 @@ use meshvm_sim::{Mode, Scenario, run_scenario};
 
 const SEED_COUNT_MAX: u64 = 400;
 
-/// The kinds that `meshvm-client` never sends.
-const KINDS_OF_OTHER_CRATES: [&str; 2] = ["Request::GetInitialization", "Request::Initialize"];
+const EXEMPT_KINDS: [&str; 4] = [
+    // `meshvm-admin` sends these, and `machine.rs` stands in for it.
+    "Request::GetInitialization",
+    "Request::Initialize",
+    // The operator in `faults.rs` sends it, because only the simulation knows which disks are current.
+    "Request::AcceptDisks",
+    // It follows a rollback of which no node has evidence, and so a broken promise.
+    "ClusterRequest::ReportLostResults",
+];
 
 /// Returns the variants of the enums below `directory` whose names end with `Request`.
 fn list_declared_kinds(directory: &Path) -> BTreeSet<String> {
@@ -32,11 +39,12 @@ fn list_declared_kinds(directory: &Path) -> BTreeSet<String> {
 #[test]
 fn production_client_sends_every_kind_of_request() {
     let mut unsent_kinds = list_declared_kinds(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../meshvm-protocol/src"));
-    for kind in KINDS_OF_OTHER_CRATES {
+    for kind in EXEMPT_KINDS {
         assert!(unsent_kinds.remove(kind), "{kind} is not declared");
     }
     for seed in 0..SEED_COUNT_MAX {
         let scenario = Scenario::from_seed(seed, [Mode::WithinPromise, Mode::BeyondPromise][(seed / 2 % 2) as usize]);
+        let scenario = Scenario { has_backup: scenario.mode == Mode::BeyondPromise, ..scenario };
         let report = run_scenario(&scenario, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         let sent_kinds = report.list_request_kinds();
         println!("seed {seed} adds {:?}", &unsent_kinds & &sent_kinds);

@@ -2,12 +2,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select, try_join_all};
 use meshvm_client::{BackupBlock, Client, ClientError};
 use meshvm_protocol::{CutRequest, CutScope, JobEntry, OperationRequest, Record, Response, ShardRequest};
 use rand::Rng;
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use super::Context;
@@ -30,7 +32,8 @@ const EXPORT_DURATION_MAX: Duration = Duration::from_secs(15);
 
 /// More than the cuts that a shard keeps open.
 const BURST_EXPORT_COUNT: usize = 20;
-const BURST_PROBABILITY: f64 = 0.01;
+const BURST_PROBABILITY: f64 = 0.02;
+const BURST_DURATION: Duration = Duration::from_secs(2);
 
 /// Returns the records of a cut, and the jobs if it has them. Waits for `delay` after each block.
 async fn read_cut(
@@ -67,7 +70,7 @@ impl Context {
             for &time in launch_times.iter().filter(|&&time| (self.get_time()..scenario.heal_time).contains(&time)) {
                 self.sleep_until(time.saturating_sub(LAUNCH_OFFSET_MAX)).await;
                 self.sleep_randomly(2 * LAUNCH_OFFSET_MAX).await;
-                if self.draw_bool(BURST_PROBABILITY) {
+                if scenario.has_client_rounds && self.draw_bool(BURST_PROBABILITY) {
                     self.export_in_burst().await?;
                 }
                 let crashes = self.get_scheduler().random.random_bool(CRASH_PROBABILITY);
@@ -83,11 +86,14 @@ impl Context {
         try_join_all(exporters).await.map(drop)
     }
 
+    /// Opens more cuts than the shards keep, and reads them only after a delay.
     async fn export_in_burst(&self) -> Result<(), Violation> {
-        let export = async |client: &Client| collect_lines::<Line>(client.export_records("p0")).await;
         let exports = async |client: Client| {
-            let exports = try_join_all((0..BURST_EXPORT_COUNT).map(|_| export(&client)));
-            tokio::time::timeout(PAUSING_CUT_TIMEOUT, exports).await.ok().transpose()
+            let start_export = |_| client.read_on_demand(Arc::new(Semaphore::new(1))).export_records("p0");
+            let streams = Vec::from_iter((0..BURST_EXPORT_COUNT).map(start_export));
+            sleep(BURST_DURATION).await;
+            let exports = try_join_all(streams.into_iter().map(collect_lines::<Line>));
+            tokio::time::timeout(BURST_DURATION, exports).await.ok().transpose()
         };
         Ok(self.prepare_command("burst of exports").attempt(exports).await.map(drop)?)
     }

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use futures::future::{try_join, try_join_all, try_join3};
 use meshvm_client::{
-    CallOptions, Client, ClientError, DefinitionArguments, Inputs, JobFilter, JobRetry, JobRun, ResultBatch, RunOptions,
+    CallOptions, Client, ClientError, DefinitionArguments, Inputs, JobFilter, JobOutcome, JobRetry, JobRun,
+    ResultBatch, RunOptions,
 };
 use meshvm_protocol::{JobSource, Placement, RequestError, Status};
 use rand::Rng;
@@ -303,8 +304,12 @@ impl Context {
         let command = self.prepare_command(format!("job delete {job_id}"));
         self.sleep_randomly(START_DELAY_MAX / 4).await;
         if self.draw_bool(0.3) {
-            let filter =
-                JobFilter { prefix: Some(job_id.to_owned()), older_than: Some(Duration::ZERO), ..Default::default() };
+            let filter = JobFilter {
+                outcome: vec![JobOutcome::Completed],
+                prefix: Some(job_id.to_owned()),
+                older_than: Some(Duration::ZERO),
+                ..Default::default()
+            };
             let expire = async |client: Client| {
                 let mut jobs = client.list_expired_jobs(&filter).await?;
                 jobs.retain(|job| job.id == job_id);

@@ -236,7 +236,7 @@ impl Context {
     }
 
     /// Sends `programs`, which have one home, without asking the catalog.
-    async fn send_launches(&self, plan: &JobPlan, job: JobNumber, programs: &[&ProgramInput]) -> Response {
+    pub(super) async fn send_launches(&self, plan: &JobPlan, job: JobNumber, programs: &[&ProgramInput]) -> Response {
         let launches =
             programs.iter().map(|program| Launch::new(program.id.clone(), &encode_document(program))).collect();
         let is_acknowledged =

@@ -1,10 +1,11 @@
-//! The simulated users. They are futures that the simulation polls after each completed call.
+//! The simulated users. They are futures that the simulation polls when a completed call has woken them.
 //!
 //! They run commands of the production client (`command`). `call_shard` bypasses it, for the requests that it would not
 //! send, or not at that time or to that node.
 
 mod command;
 mod exports;
+mod id_lists;
 mod import_rounds;
 mod job_commands;
 mod job_inspection;
@@ -106,6 +107,7 @@ impl Context {
             Box::pin(self.change_settings(scenario)),
             Box::pin(self.send_late_claims(scenario)),
             Box::pin(self.write_backup(scenario)),
+            Box::pin(self.record_long_id_list(scenario)),
             Box::pin(self.change_membership(scenario)),
             Box::pin(self.read_partitions(scenario)),
             Box::pin(self.import_versions(scenario)),

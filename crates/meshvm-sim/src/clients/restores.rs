@@ -16,10 +16,8 @@ use super::jobs::run_programs;
 use super::{Context, run_concurrently};
 use crate::history::{BackupHistory, History};
 use crate::violation::require;
-use crate::{JobPlan, ProgramKind, Scenario, Violation};
+use crate::{JobPlan, ProgramInput, ProgramKind, Scenario, Violation};
 
-/// The restore doubles the cost of a seed.
-const BACKUP_PROBABILITY: f64 = 0.12;
 const BACKUP_DELAY_MAX: Duration = Duration::from_millis(500);
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -33,13 +31,14 @@ fn list_walks(scenario: &Scenario) -> impl Iterator<Item = &JobPlan> {
 }
 
 impl Context {
-    /// May write a backup soon after one of the launches.
+    /// Writes a backup soon after one of the launches.
     pub(super) async fn write_backup(&self, scenario: &Scenario) -> Result<(), Violation> {
-        if !scenario.has_client_rounds || !self.draw_bool(BACKUP_PROBABILITY) {
+        if !scenario.has_backup {
             return Ok(());
         }
         let launch_times = Vec::from_iter(scenario.jobs.iter().flat_map(|job| &job.batches).map(|&(time, _)| time));
         let launch_time = *launch_times.choose(&mut self.get_scheduler().random).expect("a job has a batch");
+        let old_job = self.launch_job_of_version_1(&scenario.jobs[0]).await?;
         self.sleep_until(launch_time).await;
         self.sleep_randomly(BACKUP_DELAY_MAX).await;
         let (sent_time, directory) =
@@ -47,7 +46,16 @@ impl Context {
         let write = async |client: Client| client.write_backup(directory.path().into(), drop).await;
         let counts = self.prepare_command("backup").repeat(write).await?;
         self.history.borrow_mut().backup = Some(BackupHistory { sent_time, directory, counts });
-        Ok(())
+        self.delete_job(&old_job.name).await
+    }
+
+    /// Only its homes have the definition of such a job.
+    async fn launch_job_of_version_1(&self, template: &JobPlan) -> Result<JobPlan, Violation> {
+        let plan = JobPlan { name: "version1".to_owned(), ..template.clone() };
+        let create = async |client: Client| client.create_job(&plan.name, plan.build_definition()).await;
+        let job = self.prepare_command("create a job").repeat(create).await?;
+        self.send_launches(&plan, job.number, &[&ProgramInput { id: plan.name.clone(), ..Default::default() }]).await;
+        Ok(plan)
     }
 
     /// Restores the backup of `source`, and repeats the commands of its users, which must run nothing twice.
@@ -107,7 +115,9 @@ impl Context {
     pub(crate) async fn restore_after_recovery(&self, scenario: &Scenario, source: &History) -> Result<(), Violation> {
         let backup = source.backup.as_ref().expect("the source has a backup");
         let command = self.prepare_command("restore after the recovery");
-        let is_restored = command.repeat(async |client| restore_backup(&client, backup, false).await).await.is_ok();
+        let restore =
+            async |overwrite| command.repeat(async |client| restore_backup(&client, backup, overwrite).await).await;
+        let is_restored = restore(false).await.is_ok() || restore(true).await.is_ok();
         self.count_event(if is_restored { "restores after a recovery" } else { "refused restores after a recovery" });
         if !is_restored {
             // This fails if no restore is incomplete.
@@ -143,6 +153,10 @@ impl Context {
         let sweepers =
             self.map.members.values().map(|member| enforce_retention(member.address.clone(), command.options.clone()));
         let wait = async |client: Client| {
+            // A job of format version 1 may be a retry, which keeps the earlier jobs with failures.
+            for job in client.list_job_records().await?.iter().filter(|job| job.program.is_none()) {
+                client.delete_job(&job.name).await?;
+            }
             client.set_retention("1s".parse()?).await?;
             while client.list_job_records().await?.iter().any(|job| job_ids.contains(&job.name)) {
                 tokio::time::sleep(EXPIRY_POLL_INTERVAL).await;

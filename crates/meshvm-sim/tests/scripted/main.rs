@@ -61,6 +61,7 @@ fn build_scenario(program_count: u32, faults: impl IntoIterator<Item = Fault>) -
         checkpoint_duration_max: Duration::from_millis(5),
         has_lying_disks: false,
         has_client_rounds: false,
+        has_backup: false,
         has_undo_rounds: false,
         has_late_requests: false,
         uses_gateways: false,
