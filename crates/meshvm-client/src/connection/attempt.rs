@@ -9,7 +9,7 @@ use meshvm_protocol::{NodeId, ReplicaRole, Request, RequestError, Response, Shar
 use tokio::time::sleep;
 
 use super::Client;
-use super::link::{PROBE_INTERVAL, PendingConnection};
+use super::channel::{PROBE_INTERVAL, PendingConnection};
 use super::topology::Topology;
 
 /// How long a request is outstanding before the other replicas are asked whether they lead.
@@ -57,9 +57,9 @@ pub(super) struct Attempt<'a> {
     pub uses_gateway: bool,
     /// The replica that forwards the request to `node`.
     pub detour: Option<NodeId>,
-    /// Whether unanswered probes end the attempt. A repeated one waits, in case the client's own link is slow.
+    /// Whether unanswered probes end the attempt. A repeated one waits, in case the client's own network is slow.
     pub detects_disconnection: bool,
-    /// The connection that carries the request, which its link may have replaced since. Unset with `uses_gateway`.
+    /// The connection that carries the request, which its channel may have replaced since. Unset with `uses_gateway`.
     pub connection: OnceLock<PendingConnection>,
 }
 
@@ -95,16 +95,16 @@ impl Attempt<'_> {
         let is_long_poll = request.is_long_poll();
         let delay =
             if is_long_poll { client.map().get_result_poll_timeout() + LONG_POLL_PROBE_DELAY } else { PROBE_DELAY };
-        let (link, first_node, request) = match self.detour {
+        let (channel, first_node, request) = match self.detour {
             Some(gateway) => {
-                (topology.get_link(shard, gateway, &request), gateway, Request::Forward(node, shard, request))
+                (topology.get_channel(shard, gateway, &request), gateway, Request::Forward(node, shard, request))
             }
-            None => (topology.get_link(shard, node, &request), node, Request::Shard(shard, request)),
+            None => (topology.get_channel(shard, node, &request), node, Request::Shard(shard, request)),
         };
         // A node that answers other requests would also answer this one if it no longer led the shard.
         let wait_until_leader = |replica| async move {
             loop {
-                link.wait_for_silence(PROBE_DELAY).await;
+                channel.wait_for_silence(PROBE_DELAY).await;
                 if self.probe_leadership(replica).await {
                     return replica;
                 }
@@ -117,32 +117,32 @@ impl Attempt<'_> {
             select_all(others.map(|&replica| Box::pin(wait_until_leader(replica)))).await.0
         };
         let disconnection = async {
-            let (control_link, pacer) = (&topology.nodes[&first_node].control, &client.shared.probe_pacer);
+            let (control_channel, pacer) = (&topology.nodes[&first_node].control, &client.shared.probe_pacer);
             loop {
                 sleep(KEEPALIVE_INTERVAL.max(delay)).await;
-                link.wait_for_silence(KEEPALIVE_INTERVAL).await;
+                channel.wait_for_silence(KEEPALIVE_INTERVAL).await;
                 // The first probe may wait behind a large request.
-                if let (None, None) = tokio::join!(link.probe_status(pacer), control_link.probe_status(pacer))
+                if let (None, None) = tokio::join!(channel.probe_status(pacer), control_channel.probe_status(pacer))
                     && !self.is_transferring(TRANSFER_IDLE_TIMEOUT)
                 {
                     if self.detects_disconnection {
                         return;
                     }
                     // After a partition, TCP's retransmission backoff keeps a connection silent for many seconds.
-                    link.replace_connection().await;
+                    channel.replace_connection().await;
                 }
             }
         };
         let replacement = async {
-            link.replacements.notified().await;
+            channel.replacements.notified().await;
             while self.is_transferring(TRANSFER_IDLE_TIMEOUT) {
                 sleep(KEEPALIVE_INTERVAL).await;
             }
         };
-        let connection = self.connection.get_or_init(|| link.get_connection()).clone();
+        let connection = self.connection.get_or_init(|| channel.get_connection()).clone();
         tokio::select! {
             biased;
-            response = link.call_on_connection(connection, &request) => {
+            response = channel.call_on_connection(connection, &request) => {
                 response.map_err(|error| Retry::Disconnected(error.to_string()))
             }
             leader = successor => Err(Retry::Superseded(leader)),

@@ -11,7 +11,7 @@ use meshvm_transport::TransportError;
 use tokio::time::sleep;
 
 use super::ClientOptions;
-use super::link::Link;
+use super::channel::Channel;
 use super::stopwatch::Stopwatch;
 use crate::{ClientError, Result};
 
@@ -117,9 +117,9 @@ async fn query_map<'a>(
     if index > 0 {
         sleep(SEED_STAGGER * index.min(10)).await;
     }
-    let link = Link::new(address, None, &options.credentials);
+    let channel = Channel::new(address, None, &options.credentials);
     let (cause, is_cut_off) =
-        match Stopwatch::start().run_with_timeout(timeout, link.call(&Request::GetClusterMap)).await {
+        match Stopwatch::start().run_with_timeout(timeout, channel.call(&Request::GetClusterMap)).await {
             Some(Ok(Response::Cluster(ClusterResponse::ClusterMap(map)))) => return (address, Ok(map)),
             Some(Ok(Response::Error(error))) => (error.to_string(), false),
             Some(Ok(_)) => ("the response is not a cluster map".to_owned(), false),

@@ -14,7 +14,7 @@ use rand::Rng;
 use tokio::time::Instant;
 
 use super::ClientOptions;
-use super::link::Link;
+use super::channel::Channel;
 use crate::environment::Random;
 
 /// With fewer hosts, direct connections cost the client less than forwarding costs the gateways.
@@ -23,7 +23,7 @@ const DEFAULT_GATEWAY_COUNT: usize = 20;
 /// How long small requests wait for others, so that they share a packet.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(2);
 const PING_DELAY: Duration = Duration::from_millis(100);
-/// Doubles for a gateway whose predecessor was silent soon after its start, because the client's own link may be slow.
+/// Doubles for a gateway whose predecessor was silent soon after its start, because the client's own network may be slow.
 const INITIAL_PING_TIMEOUT: Duration = Duration::from_millis(400);
 const PING_TIMEOUT_MAX: Duration = Duration::from_secs(5);
 /// Shorter than a gateway's own timeout, so one that is cut off from the other nodes is replaced at its first failure.
@@ -46,7 +46,7 @@ struct Load {
 struct Gateway {
     /// In the `members` of its group.
     member_index: usize,
-    link: Link,
+    channel: Channel,
     started_at: Instant,
     ping_timeout: Duration,
     load: Mutex<Load>,
@@ -63,9 +63,9 @@ impl Gateway {
     async fn wait_until_silent(&self) {
         let _guard = self.ping_lock.lock().await;
         while !self.is_silent.load(Relaxed) {
-            self.link.wait_for_silence(PING_DELAY).await;
-            let has_failed = self.link.send_within(&Request::Ping, self.ping_timeout).await.is_err();
-            self.is_silent.store(has_failed && self.link.get_silence() >= self.ping_timeout, Relaxed);
+            self.channel.wait_for_silence(PING_DELAY).await;
+            let has_failed = self.channel.send_within(&Request::Ping, self.ping_timeout).await.is_err();
+            self.is_silent.store(has_failed && self.channel.get_silence() >= self.ping_timeout, Relaxed);
         }
     }
 }
@@ -146,7 +146,7 @@ impl Gateways {
     }
 
     pub(super) fn open_connections(&self) {
-        self.groups.iter().for_each(|group| group.get_gateway().link.open_connection());
+        self.groups.iter().for_each(|group| group.get_gateway().channel.open_connection());
     }
 
     /// Sends `request`, a `Forward` to `node` with `byte_count` bytes of launches. The error says why its gateway has
@@ -157,7 +157,7 @@ impl Gateways {
         let outstanding = OutstandingRequest::new(gateway.clone(), byte_count);
         let outcome = tokio::select! {
             biased;
-            outcome = gateway.link.send(request) => outcome,
+            outcome = gateway.channel.send(request) => outcome,
             () = gateway.wait_until_silent() => Err("no response".to_owned()),
         };
         let gateway_node = group.members[gateway.member_index].0;
@@ -216,10 +216,10 @@ impl Gateways {
         member_index: usize,
         ping_timeout: Duration,
     ) -> Arc<Gateway> {
-        let link = Link::new(&members[member_index].1, Some(self.cluster_id), &self.credentials);
-        let (link, started_at) = (link.with_flush_interval(FLUSH_INTERVAL), Instant::now());
+        let channel = Channel::new(&members[member_index].1, Some(self.cluster_id), &self.credentials);
+        let (channel, started_at) = (channel.with_flush_interval(FLUSH_INTERVAL), Instant::now());
         let (load, ping_lock, is_silent) = Default::default();
-        Arc::new(Gateway { member_index, link, started_at, ping_timeout, load, ping_lock, is_silent })
+        Arc::new(Gateway { member_index, channel, started_at, ping_timeout, load, ping_lock, is_silent })
     }
 }
 

@@ -4,9 +4,9 @@ mod attempt;
 pub(crate) mod batching;
 pub(crate) mod call_targets;
 mod catalog_fence;
+mod channel;
 mod discovery;
 mod gateways;
-mod link;
 mod read_ahead;
 mod shard_requests;
 mod stopwatch;
@@ -23,8 +23,8 @@ use tokio::time::Instant;
 
 use self::call_targets::CallTargets;
 use self::catalog_fence::CatalogView;
+use self::channel::{Channel, ProbePacer};
 use self::discovery::discover_cluster;
-use self::link::{Link, ProbePacer};
 use self::shard_requests::Route;
 pub(crate) use self::stopwatch::Stopwatch;
 use self::topology::Topology;
@@ -97,8 +97,8 @@ struct Shared {
 
 /// Asks the node at `address` for its status, without retries and within `options.connect_timeout`.
 pub async fn query_node_status(address: &str, options: &ClientOptions) -> Result<NodeStatus> {
-    let link = Link::new(address, None, &options.credentials);
-    match link.send_within(&Request::GetNodeStatus, options.connect_timeout).await {
+    let channel = Channel::new(address, None, &options.credentials);
+    match channel.send_within(&Request::GetNodeStatus, options.connect_timeout).await {
         Ok(Response::Cluster(ClusterResponse::NodeStatus(status))) => Ok(status),
         Ok(Response::Error(error)) => Err(error.into()),
         Ok(_) => Err(ClientError::unexpected_response("a node status")),
@@ -151,7 +151,7 @@ impl Client {
     pub async fn request_checkpoints(&self) {
         let topology = self.get_topology();
         let requests =
-            topology.nodes.values().map(|links| links.data.send_within(&Request::Checkpoint, CHECKPOINT_TIMEOUT));
+            topology.nodes.values().map(|channels| channels.data.send_within(&Request::Checkpoint, CHECKPOINT_TIMEOUT));
         futures_util::future::join_all(requests).await;
     }
 
@@ -170,8 +170,8 @@ impl Client {
         time_limit: Duration,
     ) -> Result<Response, String> {
         let topology = self.get_topology();
-        let links = topology.nodes.get(&node).ok_or_else(|| format!("there is no node {node}"))?;
-        links.control.send_within(request, time_limit).await
+        let channels = topology.nodes.get(&node).ok_or_else(|| format!("there is no node {node}"))?;
+        channels.control.send_within(request, time_limit).await
     }
 
     /// The map at the time of `connect`. Its members may be outdated, but its shards are not.

@@ -77,7 +77,7 @@ impl Client {
                 detects_disconnection: !disconnected_nodes.contains(&node),
                 connection: Default::default(),
             };
-            // On a slow link, a request or its response waits behind the client's other ones.
+            // On a slow network, a request or its response waits behind the client's other ones.
             let is_progressing = || attempt.is_transferring(time_limit / 2);
             let retry =
                 match stopwatch.run_until_stalled(time_limit, attempt.send_request(request), is_progressing).await {
@@ -86,7 +86,7 @@ impl Client {
                     Some(Err(retry)) => retry,
                     None => {
                         attempt_timeout *= 2;
-                        topology.get_link(shard, node, request).disconnect();
+                        topology.get_channel(shard, node, request).disconnect();
                         Retry::Disconnected("no response".to_owned())
                     }
                 };
@@ -94,9 +94,9 @@ impl Client {
                 Retry::NotLeader(leader) => {
                     if leader.is_some_and(|leader| disconnected_nodes.contains(&leader))
                         && stopwatch.read_elapsed() >= DETOUR_DELAY
-                        && let Some(links) = leader.and_then(|leader| topology.nodes.get(&leader))
+                        && let Some(channels) = leader.and_then(|leader| topology.nodes.get(&leader))
                     {
-                        *links.detour.lock().unwrap() = Some((node, Instant::now() + DETOUR_DURATION));
+                        *channels.detour.lock().unwrap() = Some((node, Instant::now() + DETOUR_DURATION));
                     }
                     (leader, None)
                 }

@@ -1,4 +1,4 @@
-//! The latest cluster map that the client knows, and its links to the members.
+//! The latest cluster map that the client knows, and its channels to the members.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -11,9 +11,9 @@ use meshvm_protocol::{
 use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
+use super::channel::Channel;
 use super::discovery::discover_cluster;
 use super::gateways::Gateways;
-use super::link::Link;
 use super::{Client, ClientOptions};
 use crate::Result;
 use crate::environment::Random;
@@ -22,23 +22,23 @@ use crate::environment::Random;
 const REFRESH_INTERVAL: Duration = Duration::from_millis(300);
 
 /// Catalog requests, renewals and probes have their own connection, so that they never wait behind launches or records.
-pub(super) struct NodeLinks {
-    pub control: Link,
-    pub data: Link,
+pub(super) struct NodeChannels {
+    pub control: Channel,
+    pub data: Channel,
     /// A node that reaches this one while the client does not, and the time until which it forwards all requests.
     pub detour: Mutex<Option<(NodeId, Instant)>>,
 }
 
-impl NodeLinks {
+impl NodeChannels {
     fn new(address: &str, cluster_id: ClusterId, options: &ClientOptions) -> Arc<Self> {
-        let create_link = || Link::new(address, Some(cluster_id), &options.credentials);
-        Arc::new(Self { control: create_link(), data: create_link(), detour: Mutex::default() })
+        let create_channel = || Channel::new(address, Some(cluster_id), &options.credentials);
+        Arc::new(Self { control: create_channel(), data: create_channel(), detour: Mutex::default() })
     }
 }
 
 pub(super) struct Topology {
     pub map: ClusterMap,
-    pub nodes: BTreeMap<NodeId, Arc<NodeLinks>>,
+    pub nodes: BTreeMap<NodeId, Arc<NodeChannels>>,
     pub gateways: Gateways,
 }
 
@@ -46,23 +46,23 @@ impl Topology {
     /// Keeps the connections of `old_nodes` that are still members.
     pub(super) fn new(
         map: ClusterMap,
-        old_nodes: &BTreeMap<NodeId, Arc<NodeLinks>>,
+        old_nodes: &BTreeMap<NodeId, Arc<NodeChannels>>,
         options: &ClientOptions,
     ) -> Arc<Self> {
         let nodes = map.members.iter().map(|(&node, member)| {
-            let create_links = || NodeLinks::new(&member.address, map.cluster_id, options);
-            (node, old_nodes.get(&node).cloned().unwrap_or_else(create_links))
+            let create_channels = || NodeChannels::new(&member.address, map.cluster_id, options);
+            (node, old_nodes.get(&node).cloned().unwrap_or_else(create_channels))
         });
         Arc::new(Self { nodes: nodes.collect(), gateways: Gateways::new(&map, options), map })
     }
 
-    pub(super) fn get_link(&self, shard: ShardId, node: NodeId, request: &ShardRequest) -> &Link {
-        let links = &self.nodes[&node];
+    pub(super) fn get_channel(&self, shard: ShardId, node: NodeId, request: &ShardRequest) -> &Channel {
+        let channels = &self.nodes[&node];
         let is_renewal = matches!(
             request.strip_fence(),
             ShardRequest::Operations(OperationRequest::Cut(_, CutRequest::Renew | CutRequest::RenewStalled))
         );
-        if shard == ShardId::METADATA || is_renewal { &links.control } else { &links.data }
+        if shard == ShardId::METADATA || is_renewal { &channels.control } else { &channels.data }
     }
 
     pub(super) fn describe_causes(&self, causes: &BTreeMap<NodeId, String>) -> String {
@@ -99,13 +99,14 @@ impl Client {
         *last_refresh_at = Some(Instant::now());
         let topology = self.get_topology();
         let seed_address = self.shared.seed_addresses.iter().choose(&mut Random);
-        let seed_links = seed_address.filter(|address| topology.map.find_node(address).is_none());
-        let seed_links = seed_links.map(|address| NodeLinks::new(address, topology.map.cluster_id, self.options()));
-        let member_links = topology.nodes.get(&node).into_iter().chain(topology.nodes.values().choose(&mut Random));
-        for links in member_links.cloned().chain(seed_links) {
+        let seed_channels = seed_address.filter(|address| topology.map.find_node(address).is_none());
+        let seed_channels =
+            seed_channels.map(|address| NodeChannels::new(address, topology.map.cluster_id, self.options()));
+        let member_channels = topology.nodes.get(&node).into_iter().chain(topology.nodes.values().choose(&mut Random));
+        for channels in member_channels.cloned().chain(seed_channels) {
             let client = self.clone();
             tokio::spawn(async move {
-                let response = links.control.send_within(&Request::GetClusterMap, client.options().connect_timeout);
+                let response = channels.control.send_within(&Request::GetClusterMap, client.options().connect_timeout);
                 if let Ok(Response::Cluster(ClusterResponse::ClusterMap(map))) = response.await {
                     client.adopt_map(map);
                 }
@@ -120,12 +121,12 @@ async fn renewal_of_a_cut_does_not_share_the_connection_of_its_pages() {
     let map = ClusterMap::new(ClusterId(1), [1, 2, 3].map(member).into(), Some(2)).unwrap();
     let topology = Topology::new(map, &BTreeMap::new(), &ClientOptions::default());
     let read = CutRequest::Read { partition_prefix: String::new(), start_after: None, limit: None };
-    let [page_link, renewal_link] = [read, CutRequest::Renew].map(|request| {
-        topology.get_link(
+    let [page_channel, renewal_channel] = [read, CutRequest::Renew].map(|request| {
+        topology.get_channel(
             ShardId(1),
             NodeId(1),
             &ShardRequest::Operations(OperationRequest::Cut(meshvm_protocol::CutId(1), request)),
         )
     });
-    assert!(!std::ptr::eq(page_link, renewal_link));
+    assert!(!std::ptr::eq(page_channel, renewal_channel));
 }

@@ -242,11 +242,11 @@ const PART_COUNT_MAX: usize = 7;
 pub(crate) fn estimate_input_request_cost(unfinished_count: u64, context: &Context) -> usize {
     let program_count = unfinished_count * u64::from(context.map.data_shard_count());
     // With relays, the requests of all of a node's programs leave in the same rounds, on few connections.
-    let link_count =
+    let channel_count =
         context.map.members.len().pow(if context.router.has_relays() && unfinished_count > 1 { 1 } else { 2 });
-    let programs_per_link = program_count as f64 / link_count as f64;
+    let programs_per_channel = program_count as f64 / channel_count as f64;
     let unbatched_bytes = context.config.input_request_cost_bytes;
-    let bytes = unbatched_bytes as f64 * (UNBATCHED_PROGRAM_COUNT / programs_per_link).min(1.0);
+    let bytes = unbatched_bytes as f64 * (UNBATCHED_PROGRAM_COUNT / programs_per_channel).min(1.0);
     (bytes as usize).max(INPUT_COST_FACTOR_MIN * unbatched_bytes / BATCHED_COST_DIVISOR).max(1)
 }
 

@@ -107,14 +107,14 @@ mod tests {
 
     impl Grid {
         /// Returns the first two nodes of each line.
-        pub(crate) fn list_first_links(&self) -> Vec<[NodeId; 2]> {
-            let list_links = |&(stride, length): &(usize, usize)| {
+        pub(crate) fn list_first_legs(&self) -> Vec<[NodeId; 2]> {
+            let list_legs = |&(stride, length): &(usize, usize)| {
                 let starts = (0..self.len()).step_by(stride * length).flat_map(move |base| base..base + stride);
                 starts.filter_map(move |start| {
                     self.members.get(start + stride).map(|&second| [self.members[start], second])
                 })
             };
-            self.dimensions.iter().flat_map(list_links).collect()
+            self.dimensions.iter().flat_map(list_legs).collect()
         }
     }
 

@@ -4,7 +4,7 @@
 //! Programs hop between all pairs of nodes, and messages share packets only on few connections. So they can take the
 //! `grid`. A relay has no authority and promises nothing: the custody protocol repeats what it loses.
 //!
-//! Pings accompany the traffic of a link. Messages avoid a link whose pings stay unanswered.
+//! Pings accompany the traffic of a channel. Messages avoid a channel whose pings stay unanswered.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,11 +23,11 @@ use crate::wire::{Body, PeerMessage, RelayHeader};
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 /// After this wait for a pong, another path of the same length is preferred.
 const PONG_TIMEOUT: Duration = Duration::from_millis(150);
-/// How long a message that no program waits for may wait for another one on its link.
+/// How long a message that no program waits for may wait for another one on its channel.
 const DEFERRAL_TIME: Duration = Duration::from_millis(20);
 /// This many deferred messages are worth a packet.
 const DEFERRED_COUNT_MAX: usize = 16;
-/// The messages for which an empty link keeps room.
+/// The messages for which an empty channel keeps room.
 const PENDING_CAPACITY_MAX: usize = 32;
 /// Allows the longest path and two detours. The last relay sends directly.
 const RELAY_COUNT_MAX: u8 = 5;
@@ -42,11 +42,11 @@ const ROUND_DURATION_PER_RATE: Duration = Duration::from_micros(2);
 const ROUND_DURATION_MAX: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
-struct Link {
+struct Channel {
     /// `None` unless the peer is a neighbour in the grid.
     dimension: Option<usize>,
     pending: Vec<PeerMessage>,
-    /// When `pending` leaves at the latest; `None` if it is empty or the link is due.
+    /// When `pending` leaves at the latest; `None` if it is empty or the channel is due.
     deferral_end: Option<Timestamp>,
     has_urgent_message: bool,
     next_ping: Timestamp,
@@ -57,10 +57,10 @@ struct Link {
 pub(crate) struct Router {
     node: NodeId,
     grid: Grid,
-    links: FxHashMap<NodeId, Link>,
-    due_links: Vec<NodeId>,
-    /// The oldest first. An entry is stale unless its time is the link's `deferral_end`.
-    deferred_links: VecDeque<(Timestamp, NodeId)>,
+    channels: FxHashMap<NodeId, Channel>,
+    due_channels: Vec<NodeId>,
+    /// The oldest first. An entry is stale unless its time is the channel's `deferral_end`.
+    deferred_channels: VecDeque<(Timestamp, NodeId)>,
     message_rate: MessageRate,
     /// The message rate from which the node uses `grid`.
     relaying_rate: f64,
@@ -86,10 +86,10 @@ impl Router {
         };
         self.grid = Grid::new(map.members.keys().copied().collect(), dimension_count);
         self.relaying_rate = if is_large { 0.0 } else { BUSY_MESSAGE_RATE };
-        self.links.values_mut().for_each(|link| link.dimension = None);
+        self.channels.values_mut().for_each(|channel| channel.dimension = None);
         for &peer in map.members.keys().filter(|_| dimension_count > 1) {
             if let Some(dimension) = self.grid.find_dimension(self.node, peer) {
-                self.links.entry(peer).or_default().dimension = Some(dimension);
+                self.channels.entry(peer).or_default().dimension = Some(dimension);
             }
         }
     }
@@ -101,8 +101,8 @@ impl Router {
         self.schedule.advance(now);
     }
 
-    fn count_phases_until(&self, link: &Link) -> u64 {
-        let dimension = link.dimension.filter(|_| self.is_scheduled);
+    fn count_phases_until(&self, channel: &Channel) -> u64 {
+        let dimension = channel.dimension.filter(|_| self.is_scheduled);
         dimension.map_or(0, |dimension| self.schedule.count_phases_until(dimension, self.grid.count_dimensions()))
     }
 
@@ -132,10 +132,10 @@ impl Router {
         ROUND_DURATION_PER_RATE.mul_f64(excess_rate).min(ROUND_DURATION_MAX)
     }
 
-    /// Sends a message of this node. A link that is silent for `detour_timeout` is avoided even by a longer path.
+    /// Sends a message of this node. A channel that is silent for `detour_timeout` is avoided even by a longer path.
     pub(crate) fn send(&mut self, destination: NodeId, body: Body, detour_timeout: Duration, now: Timestamp) {
         if self.message_rate.get_messages_per_second(now) < self.relaying_rate
-            && self.probe_link(destination, now) < detour_timeout
+            && self.probe_channel(destination, now) < detour_timeout
         {
             return self.enqueue(destination, body.into(), now);
         }
@@ -160,10 +160,10 @@ impl Router {
             return None;
         }
         let mut next_nodes: SmallVec<[_; 4]> = self.grid.iter_next_nodes(self.node, header.destination).collect();
-        next_nodes.sort_by_key(|node| self.links.get(node).map_or(0, |link| self.count_phases_until(link)));
+        next_nodes.sort_by_key(|node| self.channels.get(node).map_or(0, |channel| self.count_phases_until(channel)));
         let mut least_silent = None;
         for next_node in next_nodes {
-            let silence = self.probe_link(next_node, now);
+            let silence = self.probe_channel(next_node, now);
             if silence < PONG_TIMEOUT {
                 return Some(next_node);
             }
@@ -173,22 +173,22 @@ impl Router {
         if silence < detour_timeout {
             return Some(next_node);
         }
-        // The grid has no path, so the destination gets a connection of its own, unless that link is silent too.
+        // The grid has no path, so the destination gets a connection of its own, unless that channel is silent too.
         let next_node = header.destination;
-        if self.probe_link(next_node, now) < detour_timeout {
+        if self.probe_channel(next_node, now) < detour_timeout {
             return None;
         }
         // The candidates take turns, in case one of them cannot reach the destination either.
         let turn = (self.node.0 as usize + now.0.as_secs() as usize) % self.grid.len();
         let detour = (self.grid.iter_detours(self.node, next_node, turn))
             .find(|&node| node != header.source && self.get_silence(node, now) < PONG_TIMEOUT);
-        // The grid would lead from a node outside the line back to the silent link, so that node is the last relay.
+        // The grid would lead from a node outside the line back to the silent channel, so that node is the last relay.
         if detour.is_some_and(|node| self.grid.find_dimension(node, next_node).is_none())
             && self.grid.find_dimension(self.node, next_node).is_some()
         {
             header.relay_count = RELAY_COUNT_MAX;
         }
-        Some(detour.inspect(|&node| _ = self.probe_link(node, now)).unwrap_or(next_node))
+        Some(detour.inspect(|&node| _ = self.probe_channel(node, now)).unwrap_or(next_node))
     }
 
     /// Returns the neighbours that answer pings.
@@ -202,15 +202,18 @@ impl Router {
 
     /// How long `peer` has owed this node a pong.
     fn get_silence(&self, peer: NodeId, now: Timestamp) -> Duration {
-        self.links.get(&peer).and_then(|link| link.first_unanswered_ping).map_or(Duration::ZERO, |sent| now - sent)
+        self.channels
+            .get(&peer)
+            .and_then(|channel| channel.first_unanswered_ping)
+            .map_or(Duration::ZERO, |sent| now - sent)
     }
 
-    /// Sends a ping if one is due, and returns the link's silence.
-    fn probe_link(&mut self, peer: NodeId, now: Timestamp) -> Duration {
-        let link = self.links.entry(peer).or_default();
-        if now >= link.next_ping {
-            link.next_ping = now + PING_INTERVAL;
-            link.first_unanswered_ping.get_or_insert(now);
+    /// Sends a ping if one is due, and returns the channel's silence.
+    fn probe_channel(&mut self, peer: NodeId, now: Timestamp) -> Duration {
+        let channel = self.channels.entry(peer).or_default();
+        if now >= channel.next_ping {
+            channel.next_ping = now + PING_INTERVAL;
+            channel.first_unanswered_ping.get_or_insert(now);
             self.enqueue(peer, Body::Ping(self.schedule.read_clock(now)).into(), now);
         }
         self.get_silence(peer, now)
@@ -222,7 +225,7 @@ impl Router {
     }
 
     pub(crate) fn record_pong(&mut self, peer: NodeId) {
-        self.links.entry(peer).or_default().first_unanswered_ping = None;
+        self.channels.entry(peer).or_default().first_unanswered_ping = None;
     }
 
     /// Counts a part of a long message from `peer` as the ping and the pong that wait behind it.
@@ -235,41 +238,41 @@ impl Router {
         if !message.is_deferrable() {
             self.message_rate.record_message(now);
         }
-        let link = self.links.entry(peer).or_default();
-        if !message.is_deferrable() || link.pending.len() >= DEFERRED_COUNT_MAX {
-            if link.deferral_end.take().is_some() || link.pending.is_empty() {
-                self.due_links.push(peer);
+        let channel = self.channels.entry(peer).or_default();
+        if !message.is_deferrable() || channel.pending.len() >= DEFERRED_COUNT_MAX {
+            if channel.deferral_end.take().is_some() || channel.pending.is_empty() {
+                self.due_channels.push(peer);
             }
-        } else if link.pending.is_empty() {
-            self.deferred_links.push_back((*link.deferral_end.insert(now + DEFERRAL_TIME), peer));
+        } else if channel.pending.is_empty() {
+            self.deferred_channels.push_back((*channel.deferral_end.insert(now + DEFERRAL_TIME), peer));
         }
-        link.has_urgent_message |= message.is_urgent();
-        link.pending.push(message);
+        channel.has_urgent_message |= message.is_urgent();
+        channel.pending.push(message);
     }
 
-    /// Moves the messages that are due to `messages`, link by link.
+    /// Moves the messages that are due to `messages`, channel by channel.
     pub(crate) fn drain_due(&mut self, messages: &mut Vec<(NodeId, PeerMessage)>, now: Timestamp) {
-        while let Some(&(end, peer)) = self.deferred_links.front() {
-            let link = self.links.get_mut(&peer).expect("links are never removed");
-            if link.deferral_end == Some(end) {
+        while let Some(&(end, peer)) = self.deferred_channels.front() {
+            let channel = self.channels.get_mut(&peer).expect("channels are never removed");
+            if channel.deferral_end == Some(end) {
                 if end > now {
                     break;
                 }
-                link.deferral_end = None;
-                self.due_links.push(peer);
+                channel.deferral_end = None;
+                self.due_channels.push(peer);
             }
-            self.deferred_links.pop_front();
+            self.deferred_channels.pop_front();
         }
-        for peer in std::mem::take(&mut self.due_links) {
-            let link = &self.links[&peer];
-            if !link.has_urgent_message && self.count_phases_until(link) > 0 {
-                self.due_links.push(peer);
+        for peer in std::mem::take(&mut self.due_channels) {
+            let channel = &self.channels[&peer];
+            if !channel.has_urgent_message && self.count_phases_until(channel) > 0 {
+                self.due_channels.push(peer);
                 continue;
             }
-            let link = self.links.get_mut(&peer).expect("links are never removed");
-            link.has_urgent_message = false;
-            messages.extend(link.pending.drain(..).map(|message| (peer, message)));
-            link.pending.shrink_to(PENDING_CAPACITY_MAX);
+            let channel = self.channels.get_mut(&peer).expect("channels are never removed");
+            channel.has_urgent_message = false;
+            messages.extend(channel.pending.drain(..).map(|message| (peer, message)));
+            channel.pending.shrink_to(PENDING_CAPACITY_MAX);
         }
         if self.is_scheduled {
             self.schedule.use_phase();
@@ -278,10 +281,10 @@ impl Router {
 
     /// When `drain_due` must be called at the latest.
     pub(crate) fn get_deadline(&self, now: Timestamp) -> Option<Timestamp> {
-        if !self.due_links.is_empty() || !self.may_propose() {
+        if !self.due_channels.is_empty() || !self.may_propose() {
             return Some(self.schedule.get_phase_end(now));
         }
-        self.deferred_links.front().map(|&(end, _)| end)
+        self.deferred_channels.front().map(|&(end, _)| end)
     }
 }
 
@@ -289,22 +292,24 @@ impl Router {
 mod tests {
     use super::*;
 
-    /// Follows a message while the link between the nodes `cut` is silent, and returns whether it arrives.
+    /// Follows a message while the channel between the nodes `cut` is silent, and returns whether it arrives.
     fn is_delivered(router: &mut Router, source: NodeId, destination: NodeId, cut: [NodeId; 2]) -> bool {
         let (mut header, now) =
             (RelayHeader { source, destination, relay_count: 0 }, Timestamp(Duration::from_secs(9)));
         router.node = source;
         while router.node != destination {
             let peer = cut.iter().position(|&node| node == router.node).map(|index| cut[1 - index]);
-            router.links.clear();
-            router.links.extend(
-                peer.map(|peer| (peer, Link { first_unanswered_ping: Some(Timestamp::default()), ..Link::default() })),
-            );
-            router.due_links.clear();
-            router.deferred_links.clear();
+            router.channels.clear();
+            router.channels.extend(peer.map(|peer| {
+                (peer, Channel { first_unanswered_ping: Some(Timestamp::default()), ..Channel::default() })
+            }));
+            router.due_channels.clear();
+            router.deferred_channels.clear();
             router.forward(header, Body::Pong, Duration::from_secs(1), now);
-            let mut messages =
-                router.links.iter().flat_map(|(node, link)| link.pending.iter().map(move |message| (*node, message)));
+            let mut messages = router
+                .channels
+                .iter()
+                .flat_map(|(node, channel)| channel.pending.iter().map(move |message| (*node, message)));
             let (next_node, message) = messages.find(|(_, message)| matches!(message.body, Body::Pong)).unwrap();
             if Some(next_node) == peer {
                 return false;
@@ -314,9 +319,9 @@ mod tests {
         true
     }
 
-    /// In larger grids it cuts one link of each line, whose other links are equivalent.
+    /// In larger grids it cuts one channel of each line, whose other channels are equivalent.
     #[test]
-    fn every_cut_link_has_a_detour_in_every_grid() {
+    fn every_cut_path_has_a_detour_in_every_grid() {
         for (node_count, dimension_count) in
             (3..=4000).flat_map(|count| (1..=4).map(move |dimensions| (count, dimensions)))
         {
@@ -330,7 +335,7 @@ mod tests {
                     assert!(is_delivered(&mut router, source, destination, cut), "{node_count} nodes, {cut:?}");
                 }
             } else if dimension_count == (node_count - 1).ilog(SIDE_LENGTH_MAX as u32) + 1 {
-                for cut in router.grid.list_first_links() {
+                for cut in router.grid.list_first_legs() {
                     assert!(is_delivered(&mut router, cut[0], cut[1], cut), "{node_count} nodes, {cut:?}");
                     assert!(is_delivered(&mut router, cut[1], cut[0], cut), "{node_count} nodes, {cut:?}");
                 }

@@ -1,7 +1,7 @@
 //! The cycle in which busy nodes use the dimensions of the grid, one per phase (journal/decisions/routing.md).
 //!
 //! All nodes are in the same phase, so a message that arrives in one phase leaves in the next, and crosses the grid in
-//! one cycle, while each link carries one packet per cycle. Nodes that disagree on the phase only delay messages.
+//! one cycle, while each channel carries one packet per cycle. Nodes that disagree on the phase only delay messages.
 
 use std::time::Duration;
 
@@ -48,7 +48,7 @@ impl Schedule {
         Timestamp(end - self.clock_offset)
     }
 
-    /// Later messages wait for the next phase, so that a link carries only one packet in this one.
+    /// Later messages wait for the next phase, so that a channel carries only one packet in this one.
     pub(super) fn use_phase(&mut self) {
         self.is_used = true;
     }

@@ -21,13 +21,13 @@ use crate::disk::{BackgroundLogReader, SharedLog, SnapshotView};
 use crate::inbox::{Event, Inbox};
 use crate::memory_monitor::MemoryMonitor;
 use crate::metrics::Metrics;
-use crate::peers::{KeepaliveThread, PeerLinks};
+use crate::peers::{KeepaliveThread, PeerChannels};
 use crate::store_thread::StoreThread;
 use crate::workers::WorkerPool;
 use crate::{NodeError, NodeOptions};
 
 pub(crate) struct Driver {
-    links: PeerLinks,
+    channels: PeerChannels,
     _keepalive_thread: KeepaliveThread,
     responders: FxHashMap<RequestId, Responder>,
     next_request_id: u64,
@@ -92,10 +92,10 @@ impl Driver {
             tracing::warn!("the data directory was copied or restored, so it may be old: {cause}");
             node.distrust_disk();
         }
-        let links = PeerLinks::new(options, inbox.clone(), metrics.clone());
+        let channels = PeerChannels::new(options, inbox.clone(), metrics.clone());
         Ok(Self {
-            _keepalive_thread: KeepaliveThread::start(&links)?,
-            links,
+            _keepalive_thread: KeepaliveThread::start(&channels)?,
+            channels,
             responders: FxHashMap::default(),
             next_request_id: 0,
             workers: WorkerPool::new(worker_count, inbox.clone()),
@@ -160,7 +160,7 @@ impl Driver {
                 self.node.handle(now, Input::PagesLoaded(finished_load))
             }
             Event::PeerConnected(hello, halves) => {
-                self.links.add_connection(hello, *halves);
+                self.channels.add_connection(hello, *halves);
                 Ok(())
             }
             Event::ConsensusProgress(peer, byte_count) => {
@@ -192,12 +192,12 @@ impl Driver {
         if let Some(directory) = self.copied_directory.take_if(|_| self.node.has_caught_up()) {
             directory.declare_original()?;
         }
-        self.links.update_members(self.node.map());
-        self.links.send(effects.messages.drain(..));
+        self.channels.update_members(self.node.map());
+        self.channels.send(effects.messages.drain(..));
         for (id, mut response) in effects.responses.drain(..) {
             if let Response::Cluster(ClusterResponse::NodeStatus(status)) = &mut response {
                 self.metrics.extend_status(status, self.log.0.borrow().statistics());
-                self.links.extend_status(status);
+                self.channels.extend_status(status);
             }
             if let Response::Cluster(ClusterResponse::Initialization(initialization)) = &mut response {
                 initialization.has_quarantined_data = has_quarantined_data(&self.data_directory)?;

@@ -156,7 +156,7 @@ impl Driver {
         let urgent_messages = effects.messages.iter().filter(|(_, message)| message.is_urgent());
         let peers: Vec<_> = urgent_messages.map(|(peer, _)| *peer).collect();
         if !peers.is_empty() {
-            self.links.send(effects.messages.extract_if(.., |(peer, _)| peers.contains(peer)));
+            self.channels.send(effects.messages.extract_if(.., |(peer, _)| peers.contains(peer)));
         }
         !peers.is_empty()
     }

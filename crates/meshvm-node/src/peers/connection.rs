@@ -8,14 +8,14 @@ use meshvm_transport::{FrameReader, FrameWriter, TransportError};
 use tokio::sync::oneshot;
 
 use super::frame::PeerFrame;
-use super::{LinkContext, TRANSFER_LANE};
+use super::{ChannelContext, TRANSFER_LANE};
 use crate::inbox::{Event, Inbox};
 use crate::quota::InboundQuota;
 
-/// The size of a full append of small entries. A leader whose link only trickles is still replaced.
+/// The size of a full append of small entries. A leader whose network path only trickles is still replaced.
 const PROGRESS_BYTES: usize = 256 << 10;
 const TRANSFER_PROGRESS_BYTES: usize = 64 << 10;
-/// A longer wait for the next bytes of a frame is a pause or a cut, which says nothing about the link's rate.
+/// A longer wait for the next bytes of a frame is a pause or a cut, which says nothing about the network's rate.
 const READ_DURATION_MAX: Duration = Duration::from_millis(50);
 
 /// Dropping it stops the task that reads, and closes the socket.
@@ -25,7 +25,7 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub(super) fn start(peer: NodeId, lane: u8, halves: (FrameReader, FrameWriter), context: &LinkContext) -> Self {
+    pub(super) fn start(peer: NodeId, lane: u8, halves: (FrameReader, FrameWriter), context: &ChannelContext) -> Self {
         let ((reader, writer), (mut error_sender, read_error)) = (halves, oneshot::channel());
         let (quota, inbox) = (context.inbound_quotas[usize::from(lane)].clone(), context.inbox.clone());
         tokio::spawn(async move {

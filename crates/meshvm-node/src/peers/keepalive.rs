@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
-use super::PeerLinks;
+use super::PeerChannels;
 use crate::io_runtime::{IoMode, IoRuntime, OffloadPolicy};
 
 /// A peer gets a keepalive at least this often, so that the connection is open when it is needed.
@@ -68,15 +68,15 @@ impl KeepaliveSchedule {
 pub(crate) struct KeepaliveThread(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
 
 impl KeepaliveThread {
-    pub(crate) fn start(links: &PeerLinks) -> io::Result<Self> {
+    pub(crate) fn start(channels: &PeerChannels) -> io::Result<Self> {
         let runtime = IoRuntime::new(OffloadPolicy::Never)?;
-        let (schedule, mut links) =
-            (links.context.keepalive_schedule.clone(), PeerLinks::from_context(links.context.clone()));
+        let (schedule, mut channels) =
+            (channels.context.keepalive_schedule.clone(), PeerChannels::from_context(channels.context.clone()));
         let (stop_sender, mut stop_receiver) = oneshot::channel();
         let send_keepalives = async move {
             loop {
                 let (nodes, next_time) = schedule.poll_peers(Instant::now());
-                links.send(nodes.into_iter().map(|node| (node, PeerMessage::create_keepalive())));
+                channels.send(nodes.into_iter().map(|node| (node, PeerMessage::create_keepalive())));
                 if timeout_at(next_time, &mut stop_receiver).await.is_ok() {
                     return;
                 }

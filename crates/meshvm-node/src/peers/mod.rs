@@ -1,11 +1,11 @@
-//! The links to peers: one queue and one task per peer and lane, created on first use.
+//! The channels to peers: one queue and one task per peer and lane, created on first use.
 //!
 //! Messages are dropped when their queue is full or their peer is unreachable; the protocol repeats what matters.
 
+mod channel_task;
 mod connection;
 mod frame;
 mod keepalive;
-mod link_task;
 
 use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -17,10 +17,10 @@ use meshvm_transport::{Credentials, FrameReader, FrameWriter, PeerHello};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 
+use self::channel_task::start_channel;
 use self::connection::Connection;
 use self::keepalive::KeepaliveSchedule;
 pub(crate) use self::keepalive::KeepaliveThread;
-use self::link_task::start_link;
 use crate::NodeOptions;
 use crate::fault_injection::BlockedPeers;
 use crate::inbox::Inbox;
@@ -43,7 +43,7 @@ struct Batch {
     repetition_keys: Vec<Arc<u64>>,
 }
 
-struct Link {
+struct Channel {
     quota: Arc<OutboundQuota>,
     pending: Batch,
     /// The `repetition_keys` of the batches that are not yet written or discarded.
@@ -52,8 +52,8 @@ struct Link {
     accepted_connections: mpsc::UnboundedSender<Connection>,
 }
 
-/// What all links share.
-struct LinkContext {
+/// What all channels share.
+struct ChannelContext {
     node: NodeId,
     cluster_id: ClusterId,
     /// Of all members since the start. A removed node keeps its entry, so that it can be told of its removal.
@@ -68,7 +68,7 @@ struct LinkContext {
     metrics: Arc<Metrics>,
 }
 
-impl LinkContext {
+impl ChannelContext {
     fn lock_addresses(&self) -> MutexGuard<'_, FxHashMap<NodeId, String>> {
         self.addresses.lock().expect("no thread panics with the lock")
     }
@@ -78,21 +78,21 @@ impl LinkContext {
     }
 }
 
-/// The side of the links that the core's thread uses.
-pub(crate) struct PeerLinks {
-    context: Arc<LinkContext>,
-    links: FxHashMap<(NodeId, u8), Link>,
-    due_links: Vec<(NodeId, u8)>,
+/// The side of the channels that the core's thread uses.
+pub(crate) struct PeerChannels {
+    context: Arc<ChannelContext>,
+    channels: FxHashMap<(NodeId, u8), Channel>,
+    due_channels: Vec<(NodeId, u8)>,
     next_connection_checks: FxHashMap<NodeId, Instant>,
     map_version: Option<u64>,
     /// By kind, relayed messages included.
     message_counts: FxHashMap<&'static str, u64>,
 }
 
-impl PeerLinks {
+impl PeerChannels {
     pub(crate) fn new(options: &NodeOptions, inbox: Inbox, metrics: Arc<Metrics>) -> Self {
         let budget_bytes = options.config.memory_budget_bytes;
-        let context = LinkContext {
+        let context = ChannelContext {
             node: options.node,
             cluster_id: options.map.cluster_id,
             addresses: Arc::default(),
@@ -109,11 +109,11 @@ impl PeerLinks {
         Self::from_context(Arc::new(context))
     }
 
-    fn from_context(context: Arc<LinkContext>) -> Self {
+    fn from_context(context: Arc<ChannelContext>) -> Self {
         Self {
             context,
-            links: FxHashMap::default(),
-            due_links: Vec::new(),
+            channels: FxHashMap::default(),
+            due_channels: Vec::new(),
             next_connection_checks: FxHashMap::default(),
             map_version: None,
             message_counts: FxHashMap::default(),
@@ -123,8 +123,8 @@ impl PeerLinks {
     /// Takes a connection that a peer has opened on a valid lane.
     pub(crate) fn add_connection(&mut self, hello: PeerHello, halves: (FrameReader, FrameWriter)) {
         let PeerHello { source: peer, lane, .. } = hello;
-        let link = self.links.entry((peer, lane)).or_insert_with(|| start_link(&self.context, peer, lane));
-        let _ = link.accepted_connections.send(Connection::start(peer, lane, halves, &self.context));
+        let channel = self.channels.entry((peer, lane)).or_insert_with(|| start_channel(&self.context, peer, lane));
+        let _ = channel.accepted_connections.send(Connection::start(peer, lane, halves, &self.context));
     }
 
     /// Keeps the transfer lane to a peer that gets heartbeats open. Otherwise a leader that accepts no new connection
@@ -135,8 +135,13 @@ impl PeerLinks {
         let next_check = self.next_connection_checks.entry(peer).or_insert(now + interval);
         if now >= *next_check {
             *next_check = now + interval;
-            let create_link = || start_link(&self.context, peer, TRANSFER_LANE);
-            let _ = self.links.entry((peer, TRANSFER_LANE)).or_insert_with(create_link).batches.send(Batch::default());
+            let create_channel = || start_channel(&self.context, peer, TRANSFER_LANE);
+            let _ = self
+                .channels
+                .entry((peer, TRANSFER_LANE))
+                .or_insert_with(create_channel)
+                .batches
+                .send(Batch::default());
         }
     }
 
@@ -150,24 +155,24 @@ impl PeerLinks {
             Lane::Keepalive => 2,
             Lane::Bypass => 3,
         };
-        let link = self.links.entry((peer, lane)).or_insert_with(|| start_link(&self.context, peer, lane));
+        let channel = self.channels.entry((peer, lane)).or_insert_with(|| start_channel(&self.context, peer, lane));
         let bytes = size_of_val(&message) + message.estimate_bytes();
         let key = (bytes >= DEDUPLICATED_BYTES_MIN).then(|| message.compute_repetition_key()).flatten().map(Arc::new);
-        let is_queued = key.is_some() && link.queued_keys.iter().any(|queued_key| queued_key.upgrade() == key);
-        if is_queued || !link.quota.try_reserve(bytes) {
+        let is_queued = key.is_some() && channel.queued_keys.iter().any(|queued_key| queued_key.upgrade() == key);
+        if is_queued || !channel.quota.try_reserve(bytes) {
             return self.context.metrics.messages_dropped.add(1);
         }
         if let Some(key) = key {
-            link.queued_keys.retain(|queued_key| queued_key.strong_count() > 0);
-            link.queued_keys.push(Arc::downgrade(&key));
-            link.pending.repetition_keys.push(key);
+            channel.queued_keys.retain(|queued_key| queued_key.strong_count() > 0);
+            channel.queued_keys.push(Arc::downgrade(&key));
+            channel.pending.repetition_keys.push(key);
         }
-        if link.pending.messages.is_empty() {
-            self.due_links.push((peer, lane));
+        if channel.pending.messages.is_empty() {
+            self.due_channels.push((peer, lane));
         }
         *self.message_counts.entry(message.kind()).or_default() += 1;
-        link.pending.messages.push(message);
-        link.pending.reserved_bytes += bytes;
+        channel.pending.messages.push(message);
+        channel.pending.reserved_bytes += bytes;
     }
 
     pub(crate) fn update_members(&mut self, map: &ClusterMap) {
@@ -183,14 +188,14 @@ impl PeerLinks {
             .extend(self.message_counts.iter().map(|(kind, &count)| (format!("{kind}_messages_sent"), count)));
     }
 
-    /// Queues one batch per link.
+    /// Queues one batch per channel.
     pub(crate) fn send(&mut self, messages: impl Iterator<Item = (NodeId, PeerMessage)>) {
         messages.for_each(|(peer, message)| self.enqueue(peer, message));
-        self.due_links.sort_by_key(|&(_, lane)| lane);
-        for key in self.due_links.drain(..) {
-            let link = self.links.get_mut(&key).expect("links are never removed");
+        self.due_channels.sort_by_key(|&(_, lane)| lane);
+        for key in self.due_channels.drain(..) {
+            let channel = self.channels.get_mut(&key).expect("channels are never removed");
             // The task ends only with the runtime.
-            let _ = link.batches.send(mem::take(&mut link.pending));
+            let _ = channel.batches.send(mem::take(&mut channel.pending));
         }
     }
 }
@@ -201,24 +206,24 @@ mod tests {
 
     use super::*;
 
-    fn create_links() -> PeerLinks {
+    fn create_channels() -> PeerChannels {
         let members = (0..3).map(|port| Member { address: format!("a:{port}"), failure_domain: String::new() });
         let map = ClusterMap::new(ClusterId(1), members.collect(), None).unwrap();
-        // Without `update_members` the links have no addresses, so their tasks discard each batch.
-        PeerLinks::new(&NodeOptions::new("".into(), NodeId(1), map), Inbox::new().0, Arc::default())
+        // Without `update_members` the channels have no addresses, so their tasks discard each batch.
+        PeerChannels::new(&NodeOptions::new("".into(), NodeId(1), map), Inbox::new().0, Arc::default())
     }
 
     #[tokio::test]
     async fn keepalives_are_due_while_a_consensus_write_is_blocked() {
-        let (mut links, (stream, _unread_stream)) = (create_links(), tokio::io::duplex(1));
+        let (mut channels, (stream, _unread_stream)) = (create_channels(), tokio::io::duplex(1));
         let (reader, writer) = tokio::io::split(stream);
         let hello =
             PeerHello { cluster_id: ClusterId(1), source: NodeId(2), destination: NodeId(1), lane: CONSENSUS_LANE };
-        links.add_connection(hello, (FrameReader::new(Box::new(reader)), FrameWriter::new(Box::new(writer))));
+        channels.add_connection(hello, (FrameReader::new(Box::new(reader)), FrameWriter::new(Box::new(writer))));
         let batch = Batch { messages: vec![PeerMessage::wrap_test_data("data".into())], ..Batch::default() };
-        links.links[&(NodeId(2), CONSENSUS_LANE)].batches.send(batch).unwrap();
+        channels.channels[&(NodeId(2), CONSENSUS_LANE)].batches.send(batch).unwrap();
         let wait_for_keepalive = async {
-            while links.context.keepalive_schedule.poll_peers(Instant::now().into()).0 != [NodeId(2)] {
+            while channels.context.keepalive_schedule.poll_peers(Instant::now().into()).0 != [NodeId(2)] {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
         };
@@ -226,17 +231,17 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn large_message_is_queued_once_per_link_until_it_has_left_the_queue() {
-        let mut links = create_links();
+    async fn large_message_is_queued_once_per_channel_until_it_has_left_the_queue() {
+        let mut channels = create_channels();
         let message = PeerMessage::wrap_test_data(vec![0; DEDUPLICATED_BYTES_MIN].into());
         for peer in [2, 2, 3, 2] {
-            links.send([(NodeId(peer), message.clone())].into_iter());
+            channels.send([(NodeId(peer), message.clone())].into_iter());
         }
-        assert_eq!(links.message_counts[message.kind()], 2);
-        while links.links[&(NodeId(2), TRANSFER_LANE)].queued_keys[0].strong_count() > 0 {
+        assert_eq!(channels.message_counts[message.kind()], 2);
+        while channels.channels[&(NodeId(2), TRANSFER_LANE)].queued_keys[0].strong_count() > 0 {
             tokio::task::yield_now().await;
         }
-        links.send([(NodeId(2), message.clone())].into_iter());
-        assert_eq!(links.message_counts[message.kind()], 3);
+        channels.send([(NodeId(2), message.clone())].into_iter());
+        assert_eq!(channels.message_counts[message.kind()], 3);
     }
 }

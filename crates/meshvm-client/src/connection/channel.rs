@@ -21,7 +21,7 @@ pub(super) type PendingConnection = Shared<BoxFuture<'static, Result<Connection,
 
 type ProbeOutcome = Option<Arc<[ReplicaStatus]>>;
 
-/// Spaces the probes of all links of a client. When the client itself is slow, every node seems silent, and probing
+/// Spaces the probes of all channels of a client. When the client itself is slow, every node seems silent, and probing
 /// thousands of them at once would keep it slow.
 #[derive(Default)]
 pub(super) struct ProbePacer(tokio::sync::Mutex<()>);
@@ -33,7 +33,7 @@ impl ProbePacer {
     }
 }
 
-pub(super) struct Link {
+pub(super) struct Channel {
     address: String,
     /// Once it is known, a node of another cluster that has taken `address` refuses the connection.
     cluster_id: Option<ClusterId>,
@@ -46,7 +46,7 @@ pub(super) struct Link {
     last_probe: tokio::sync::Mutex<Option<(Instant, ProbeOutcome)>>,
 }
 
-impl Link {
+impl Channel {
     pub(super) fn new(address: &str, cluster_id: Option<ClusterId>, credentials: &Option<Credentials>) -> Self {
         let (connection, last_probe, replacement_lock, replacements) = Default::default();
         Self {
@@ -147,7 +147,7 @@ impl Link {
         slot.get_or_insert_with(|| self.start_connection()).clone()
     }
 
-    /// The old connection stays until the new one is open, which a congested link may not allow.
+    /// The old connection stays until the new one is open, which a congested network may not allow.
     pub(super) async fn replace_connection(&self) {
         let Ok(_guard) = self.replacement_lock.try_lock() else { return };
         let connection = self.start_connection();

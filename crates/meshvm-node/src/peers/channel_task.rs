@@ -14,7 +14,7 @@ use tokio::time::{Instant, interval_at, timeout};
 
 use super::connection::Connection;
 use super::frame::PeerFrame;
-use super::{Batch, CONSENSUS_LANE, Link, LinkContext, TRANSFER_LANE};
+use super::{Batch, CONSENSUS_LANE, Channel, ChannelContext, TRANSFER_LANE};
 use crate::inbox::Event;
 use crate::options::is_same_host;
 use crate::quota::OutboundQuota;
@@ -30,8 +30,8 @@ const BACKOFF_FACTOR_MAX: usize = 10;
 /// A connection is closed after it has been unused for one to two of these intervals.
 const IDLE_INTERVAL: Duration = Duration::from_secs(300);
 
-struct LinkTask {
-    context: Arc<LinkContext>,
+struct ChannelTask {
+    context: Arc<ChannelContext>,
     peer: NodeId,
     lane: u8,
     quota: Arc<OutboundQuota>,
@@ -43,11 +43,11 @@ struct LinkTask {
     failure_count: u64,
 }
 
-pub(super) fn start_link(context: &Arc<LinkContext>, peer: NodeId, lane: u8) -> Link {
+pub(super) fn start_channel(context: &Arc<ChannelContext>, peer: NodeId, lane: u8) -> Channel {
     let (batch_sender, batches) = mpsc::unbounded_channel();
     let (connection_sender, accepted_connections) = mpsc::unbounded_channel();
     let quota = OutboundQuota::new(context.outbound_limits[usize::from(lane)].clone());
-    let task = LinkTask {
+    let task = ChannelTask {
         context: context.clone(),
         peer,
         lane,
@@ -59,7 +59,7 @@ pub(super) fn start_link(context: &Arc<LinkContext>, peer: NodeId, lane: u8) -> 
         failure_count: 0,
     };
     tokio::spawn(task.run());
-    Link {
+    Channel {
         quota,
         pending: Batch::default(),
         queued_keys: Vec::new(),
@@ -68,7 +68,7 @@ pub(super) fn start_link(context: &Arc<LinkContext>, peer: NodeId, lane: u8) -> 
     }
 }
 
-impl LinkTask {
+impl ChannelTask {
     async fn run(mut self) {
         let mut idle_timer = interval_at(Instant::now() + IDLE_INTERVAL, IDLE_INTERVAL);
         idle_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -150,7 +150,7 @@ impl LinkTask {
     }
 
     async fn open_connection(&mut self) -> Result<(), TransportError> {
-        let LinkContext { node, cluster_id, credentials, metrics, .. } = &*self.context;
+        let ChannelContext { node, cluster_id, credentials, metrics, .. } = &*self.context;
         let unknown_peer = || TransportError::Refused(format!("node {} is not a member of the cluster", self.peer));
         let address = self.context.get_address(self.peer).ok_or_else(unknown_peer)?;
         let hello = PeerHello { cluster_id: *cluster_id, source: *node, destination: self.peer, lane: self.lane };
