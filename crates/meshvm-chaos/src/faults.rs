@@ -16,7 +16,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use serde::Serialize;
 
-use crate::LinkBlocker;
+use crate::PeerBlocker;
 
 const FAULT_DURATION_MIN: Duration = Duration::from_millis(200);
 const FAULT_DURATION_MAX: Duration = Duration::from_secs(2);
@@ -81,7 +81,7 @@ impl fmt::Display for Fault {
 
 pub(crate) struct Injector<'a> {
     pub cluster: &'a LocalCluster,
-    pub link_blocker: LinkBlocker,
+    pub peer_blocker: PeerBlocker,
     /// Holds the old copy of a data directory.
     pub directory: &'a Path,
     pub hot_shard: ShardId,
@@ -147,9 +147,9 @@ impl Injector<'_> {
                     _ if self.rng.random() => outbound.collect(),
                     _ => inbound.collect(),
                 };
-                self.link_blocker.block_links(cluster, &links)?;
+                self.peer_blocker.block_peers(cluster, &links)?;
                 thread::sleep(duration);
-                self.link_blocker.block_links(cluster, &[])
+                self.peer_blocker.block_peers(cluster, &[])
             }
             FaultKind::Wipe => target.wipe().and_then(|()| self.restart_nodes([target], duration)),
             FaultKind::Rollback => self.restore_old_copy(target).and_then(|()| self.restart_nodes([target], duration)),

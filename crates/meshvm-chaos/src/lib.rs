@@ -8,7 +8,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `links`, `faults`, `counters`, `options` | The cluster under test, and its faults |
+//! | `peer_blocker`, `faults`, `counters`, `options` | The cluster under test, and its faults |
 //! | `lines`, `reference` | The lines that commands print, and the uninterrupted run that predicts them |
 //! | `workload`, `history`, `checks` | The main workload, what its clients received, and its checkers |
 //! | `clients` | Runs commands, and records them in the history |
@@ -22,9 +22,9 @@ mod counters;
 mod faults;
 mod history;
 mod lines;
-mod links;
 mod load;
 mod options;
+mod peer_blocker;
 mod reference;
 mod repeats;
 mod report;
@@ -48,8 +48,8 @@ use crate::clients::Clients;
 use crate::counters::sample_counters_during;
 pub use crate::faults::FaultKind;
 use crate::faults::Injector;
-pub use crate::links::LinkBlocker;
 pub use crate::options::{ChaosOptions, Target};
+pub use crate::peer_blocker::PeerBlocker;
 pub use crate::report::Report;
 use crate::transactions::Transactions;
 use crate::workload::Workload;
@@ -63,7 +63,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     let (cluster, addresses, credentials) = match &options.target {
         Target::Local { node_count, node_arguments } => {
             let node_arguments =
-                [&node_arguments[..], &[LinkBlocker::new(scope.directory()).format_node_argument()]].concat();
+                [&node_arguments[..], &[PeerBlocker::new(scope.directory()).format_node_argument()]].concat();
             let cluster_options = ClusterOptions { node_arguments, ..ClusterOptions::new(*node_count) };
             let cluster = LocalCluster::start_temporary(&options.executable, &scope, cluster_options)?;
             let addresses = cluster.nodes().iter().map(|node| node.address.clone()).collect();
@@ -132,7 +132,7 @@ fn record_history(
     clients.prepare(transactions.prepare(clients)?, options.timeout)?;
     let injector = cluster.map(|cluster| Injector {
         cluster,
-        link_blocker: LinkBlocker::new(clients.scope.directory()),
+        peer_blocker: PeerBlocker::new(clients.scope.directory()),
         directory: clients.scope.directory(),
         hot_shard: map.locate_partition(&clients.workload.format_partition(0)),
         recovery_timeout: options.timeout,

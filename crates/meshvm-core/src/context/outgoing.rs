@@ -54,7 +54,7 @@ impl Context {
         if node == self.node {
             self.outgoing.local_messages.push_back(body);
         } else if matches!(body.get_lane(), Lane::Consensus | Lane::Bypass)
-            || matches!(body, Body::Snapshot(..) | Body::Membership(MembershipMessage::LinkProbe))
+            || matches!(body, Body::Snapshot(..) | Body::Membership(MembershipMessage::PathProbe))
         {
             // Replicas need their direct link anyway, and a detour would reorder the messages of a snapshot.
             self.outgoing.messages.push((node, body.into()));

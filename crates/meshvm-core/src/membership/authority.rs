@@ -19,7 +19,7 @@ use crate::replica::Replica;
 use crate::state::ControlEntry;
 use crate::wire::{Body, MembershipMessage, Report};
 
-const LINK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PATH_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Authority {
@@ -36,7 +36,7 @@ pub(crate) struct Authority {
     /// A node repeats its report until the map has its domain, so a delayed report of an earlier process does no lasting harm.
     failure_domains: BTreeMap<NodeId, String>,
     pub(super) outage_detector: OutageDetector,
-    next_link_probe: Timestamp,
+    next_path_probe: Timestamp,
 }
 
 impl Authority {
@@ -45,7 +45,7 @@ impl Authority {
         if report.is_disk_stalled {
             self.outage_detector.stall_times.insert(sender, context.now);
         }
-        self.outage_detector.record_cut_links(sender, &report.silent_nodes);
+        self.outage_detector.record_cut_paths(sender, &report.silent_nodes);
         report
             .silent_nodes
             .retain(|&node| context.map.members.contains_key(&node) && !self.outage_detector.has_contact(node));
@@ -88,14 +88,14 @@ impl Authority {
         replica.group.propose(ControlEntry::Map(encode_map(&map)).encode());
     }
 
-    /// No heartbeat shows the repair of a link that no shard uses.
-    fn probe_cut_links(&mut self, context: &mut Context) {
-        if context.now >= self.next_link_probe {
-            self.next_link_probe = context.now + LINK_PROBE_INTERVAL;
-            let links = &mut self.outage_detector.cut_links;
-            links.retain(|(reporter, node)| [reporter, node].iter().all(|id| context.map.members.contains_key(id)));
-            for &(reporter, node) in &*links {
-                context.send(node, Body::Membership(MembershipMessage::LinkProbeRequest(reporter)));
+    /// No heartbeat shows the repair of a path that no shard uses.
+    fn probe_cut_paths(&mut self, context: &mut Context) {
+        if context.now >= self.next_path_probe {
+            self.next_path_probe = context.now + PATH_PROBE_INTERVAL;
+            let paths = &mut self.outage_detector.cut_paths;
+            paths.retain(|(reporter, node)| [reporter, node].iter().all(|id| context.map.members.contains_key(id)));
+            for &(reporter, node) in &*paths {
+                context.send(node, Body::Membership(MembershipMessage::PathProbeRequest(reporter)));
             }
         }
     }
@@ -108,10 +108,10 @@ impl Authority {
             self.failure_domains.clear();
             return self.liveness.clear();
         };
-        self.probe_cut_links(context);
+        self.probe_cut_paths(context);
         let mut silent_nodes = self.outage_detector.list_outage_nodes(&context.map);
         silent_nodes.extend(self.outage_detector.stall_times.keys());
-        let faults = placement::Faults { silent_nodes, cut_links: self.outage_detector.cut_links.clone() };
+        let faults = placement::Faults { silent_nodes, cut_paths: self.outage_detector.cut_paths.clone() };
         if faults != self.faults {
             (self.faults, self.planned_version) = (faults, None);
         }

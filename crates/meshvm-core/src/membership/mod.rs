@@ -80,16 +80,16 @@ impl Membership {
             MembershipMessage::MapAnnouncement(version) => {
                 self.announcement = self.announcement.max((version, context.now + ANNOUNCEMENT_TIMEOUT))
             }
-            MembershipMessage::LinkProbeRequest(node) => {
+            MembershipMessage::PathProbeRequest(node) => {
                 if context.map.members.contains_key(&node) {
-                    context.send(node, Body::Membership(MembershipMessage::LinkProbe));
+                    context.send(node, Body::Membership(MembershipMessage::PathProbe));
                 }
             }
-            MembershipMessage::LinkProbe => {
-                context.route(ShardId::METADATA, Body::Membership(MembershipMessage::LinkRepaired(sender)))
+            MembershipMessage::PathProbe => {
+                context.route(ShardId::METADATA, Body::Membership(MembershipMessage::PathRepaired(sender)))
             }
-            MembershipMessage::LinkRepaired(node) => {
-                _ = self.authority.outage_detector.cut_links.remove(&(sender, node))
+            MembershipMessage::PathRepaired(node) => {
+                _ = self.authority.outage_detector.cut_paths.remove(&(sender, node))
             }
             MembershipMessage::ReportRequest => self.is_report_requested = true,
             MembershipMessage::Report(report) => {

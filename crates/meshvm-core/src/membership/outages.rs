@@ -25,7 +25,7 @@ pub(super) struct OutageDetector {
     /// When each node last reported that its disk is stalled.
     pub stall_times: BTreeMap<NodeId, Timestamp>,
     /// The first node has reported the second as silent, although that one runs, and no probe has passed since.
-    pub cut_links: BTreeSet<(NodeId, NodeId)>,
+    pub cut_paths: BTreeSet<(NodeId, NodeId)>,
 }
 
 impl OutageDetector {
@@ -43,9 +43,9 @@ impl OutageDetector {
         self.contact_times.contains_key(&node)
     }
 
-    pub(super) fn record_cut_links(&mut self, reporter: NodeId, silent_nodes: &[NodeId]) {
+    pub(super) fn record_cut_paths(&mut self, reporter: NodeId, silent_nodes: &[NodeId]) {
         let running_nodes = silent_nodes.iter().filter(|node| self.contact_times.contains_key(node));
-        self.cut_links.extend(running_nodes.map(|&node| (reporter, node)));
+        self.cut_paths.extend(running_nodes.map(|&node| (reporter, node)));
     }
 
     pub(super) fn expire_reports(&mut self, rebuild_timeout: Duration, now: Timestamp) {

@@ -27,13 +27,13 @@ struct Load {
 pub(super) struct Faults {
     /// Those of an outage, and those whose disks are stalled. They keep their replicas, but get no new ones.
     pub silent_nodes: BTreeSet<NodeId>,
-    pub cut_links: BTreeSet<(NodeId, NodeId)>,
+    pub cut_paths: BTreeSet<(NodeId, NodeId)>,
 }
 
 impl Faults {
-    /// Whether `node` is not among `voters`, and has a cut link to one of them.
+    /// Whether `node` is not among `voters`, and has a cut path to one of them.
     fn is_cut_off(&self, node: NodeId, voters: [NodeId; REPLICA_COUNT]) -> bool {
-        let is_cut = |voter| self.cut_links.contains(&(node, voter)) || self.cut_links.contains(&(voter, node));
+        let is_cut = |voter| self.cut_paths.contains(&(node, voter)) || self.cut_paths.contains(&(voter, node));
         !voters.contains(&node) && voters.into_iter().any(is_cut)
     }
 }
@@ -154,10 +154,10 @@ impl<'a> MovePlanner<'a> {
         };
         let is_reachable =
             |node: &NodeId| is_available(node) && !self.faults.is_cut_off(*node, replicas.configuration.voters);
-        // The link may be repaired, so a move that is necessary uses it if there is no other node.
-        let may_use_cut_link = !self.loads.keys().any(|node| !replicas.target.contains(node) && is_reachable(node))
+        // The path may be repaired, so a move that is necessary uses it if there is no other node.
+        let may_use_cut_path = !self.loads.keys().any(|node| !replicas.target.contains(node) && is_reachable(node))
             && (replicas.is_moving() || !replicas.target.iter().all(is_available));
-        let is_usable = |node: &NodeId| if may_use_cut_link { is_available(node) } else { is_reachable(node) };
+        let is_usable = |node: &NodeId| if may_use_cut_path { is_available(node) } else { is_reachable(node) };
         let unusable_nodes = replicas.target.into_iter().filter(|node| !is_usable(node));
         // During a move only the node that has no replica yet, or is dead, is replaced.
         let urgent_node = unusable_nodes

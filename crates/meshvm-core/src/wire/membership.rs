@@ -13,14 +13,14 @@ pub(crate) enum MembershipMessage {
     Report(Report),
     /// The tokens have changed in this version, so every node should get it soon.
     MapAnnouncement(u64),
-    /// A peer has reported the recipient as silent, but perhaps only their link is cut.
+    /// A peer has reported the recipient as silent, but perhaps only their path is cut.
     ReportRequest,
-    /// Asks for a `LinkProbe` to this node, which has reported the recipient as silent.
-    LinkProbeRequest(NodeId),
+    /// Asks for a `PathProbe` to this node, which has reported the recipient as silent.
+    PathProbeRequest(NodeId),
     /// Takes no detour.
-    LinkProbe,
-    /// Tells the metadata shard that the `LinkProbe` of this node has reached the sender.
-    LinkRepaired(NodeId),
+    PathProbe,
+    /// Tells the metadata shard that the `PathProbe` of this node has reached the sender.
+    PathRepaired(NodeId),
 }
 
 /// For the leader of the metadata shard. It also shows that its sender is alive.

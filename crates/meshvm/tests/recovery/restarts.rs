@@ -1,6 +1,6 @@
 //! Graceful stops, restarts beside a dead node, rebuilds and cut links.
 
-use meshvm_chaos::LinkBlocker;
+use meshvm_chaos::PeerBlocker;
 use meshvm_protocol::ShardId;
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
@@ -126,14 +126,14 @@ fn nothing_is_rebuilt_while_a_third_of_the_nodes_is_silent() {
 #[test]
 fn hops_pass_between_two_leaders_whose_link_is_cut() {
     let directory = tempfile::tempdir().unwrap();
-    let blocker = LinkBlocker::new(directory.path());
+    let blocker = PeerBlocker::new(directory.path());
     let test = &start_with_arguments(6, 6, &[&blocker.format_node_argument()]);
     // Opposite nodes of the ring share no shard, so no election can route around the cut.
     let links: Vec<_> = (0..6).map(|index| (NodeId(index + 1), NodeId((index + 3) % 6 + 1))).collect();
     let map = test.cluster.map();
     let get_leader = |index: usize| map.get_replicas(map.locate_partition(&index.to_string()))[0];
     assert!((1..STOP_COUNT).any(|index| links.contains(&(get_leader(index - 1), get_leader(index)))));
-    blocker.block_links(&test.cluster, &links).unwrap();
+    blocker.block_peers(&test.cluster, &links).unwrap();
     write_inputs(test, "job");
     let mut client =
         test.spawn_client(&["run", "count.py", "--inputs=inputs.jsonl", "--rate=100", "--output=results.jsonl"]);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use meshvm_admin::{LocalCluster, STARTUP_TIMEOUT, TemporaryScope};
-use meshvm_chaos::LinkBlocker;
+use meshvm_chaos::PeerBlocker;
 use meshvm_protocol::{Epoch, NodeId, ReplicaRole, ShardId};
 use meshvm_workload::DatasetOptions;
 use serde::Serialize;
@@ -32,9 +32,9 @@ enum Fault {
 
 pub(super) fn run(settings: &Settings, options: &DatasetOptions) -> Result<Report> {
     let link_scope = TemporaryScope::new()?;
-    let link_blocker = &LinkBlocker::new(link_scope.directory());
+    let peer_blocker = &PeerBlocker::new(link_scope.directory());
     let mut settings = settings.clone();
-    settings.node_arguments.push(link_blocker.format_node_argument());
+    settings.node_arguments.push(peer_blocker.format_node_argument());
     let duration = settings.get_duration(60);
     let (report, rounds) = run_closed_loop(&settings, options, |session, _, has_ended| {
         let (cluster, start, mut rounds) = (&session.cluster, Instant::now(), Vec::new());
@@ -62,9 +62,9 @@ pub(super) fn run(settings: &Settings, options: &DatasetOptions) -> Result<Repor
             let (node, (_, epochs)) = busiest.context("no data shard has a leader")?;
             tracing::debug!(?fault, %node, "injecting a fault");
             let fault_time = Instant::now();
-            fault.inject(cluster, node, link_blocker)?;
+            fault.inject(cluster, node, peer_blocker)?;
             let failover_time = wait_for_failover(cluster, node, epochs).map(|()| fault_time.elapsed());
-            fault.repair(cluster, node, link_blocker)?;
+            fault.repair(cluster, node, peer_blocker)?;
             let failover_time = failover_time.with_context(|| format!("{fault:?} of node {node}"))?;
             eprintln!("{fault:?} of node {node}: its shards committed stops again after {failover_time:.0?}");
             rounds.push((fault, node, failover_time));
@@ -83,23 +83,23 @@ pub(super) fn run(settings: &Settings, options: &DatasetOptions) -> Result<Repor
 }
 
 impl Fault {
-    fn inject(self, cluster: &LocalCluster, node: NodeId, link_blocker: &LinkBlocker) -> Result<()> {
+    fn inject(self, cluster: &LocalCluster, node: NodeId, peer_blocker: &PeerBlocker) -> Result<()> {
         match self {
             Self::Kill => cluster.get_node(node).send_kill(),
             Self::Pause => cluster.get_node(node).pause(),
             Self::CutOff => {
                 let peers = cluster.nodes().iter().filter(|peer| peer.id != node);
-                link_blocker
-                    .block_links(cluster, &Vec::from_iter(peers.flat_map(|peer| [(node, peer.id), (peer.id, node)])))
+                peer_blocker
+                    .block_peers(cluster, &Vec::from_iter(peers.flat_map(|peer| [(node, peer.id), (peer.id, node)])))
             }
         }
     }
 
-    fn repair(self, cluster: &LocalCluster, node: NodeId, link_blocker: &LinkBlocker) -> Result<()> {
+    fn repair(self, cluster: &LocalCluster, node: NodeId, peer_blocker: &PeerBlocker) -> Result<()> {
         match self {
             Self::Kill => cluster.get_node(node).kill().and_then(|()| cluster.start_node(node).map(drop)),
             Self::Pause => cluster.get_node(node).resume(),
-            Self::CutOff => link_blocker.block_links(cluster, &[]),
+            Self::CutOff => peer_blocker.block_peers(cluster, &[]),
         }
     }
 }

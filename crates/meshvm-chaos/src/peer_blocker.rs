@@ -8,11 +8,11 @@ use meshvm_admin::LocalCluster;
 use meshvm_protocol::NodeId;
 
 /// For each node, a file with the peers to which it drops its messages. A node notices a change within 50 ms.
-pub struct LinkBlocker {
+pub struct PeerBlocker {
     directory: PathBuf,
 }
 
-impl LinkBlocker {
+impl PeerBlocker {
     pub fn new(directory: &Path) -> Self {
         Self { directory: directory.to_owned() }
     }
@@ -23,7 +23,7 @@ impl LinkBlocker {
     }
 
     /// Makes the nodes drop the messages of exactly these (sender, receiver) pairs.
-    pub fn block_links(&self, cluster: &LocalCluster, links: &[(NodeId, NodeId)]) -> Result<()> {
+    pub fn block_peers(&self, cluster: &LocalCluster, links: &[(NodeId, NodeId)]) -> Result<()> {
         for node in cluster.nodes() {
             let receivers = links.iter().filter(|(sender, _)| *sender == node.id);
             let content: String = receivers.map(|(_, receiver)| format!("{receiver}\n")).collect();
