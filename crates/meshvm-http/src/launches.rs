@@ -108,7 +108,7 @@ struct InputRow<'a> {
     input: &'a RawValue,
 }
 
-enum InputOrigin {
+enum InputSource {
     Request(Inputs),
     Results(String),
     Retained(String),
@@ -136,15 +136,15 @@ pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result
         spool_directory = Some(api.metric_sources.data_directory.clone());
     }
     let parse_body = move |body: &[u8]| Ok((parse_launch(body, spool_directory)?, id_permit));
-    let ((source, arguments, origin, options), id_permit) = run_parser(&api, body, parse_body).await?;
-    // The other origins have no ids in memory, and may wait for a job.
-    let id_permit = id_permit.filter(|_| matches!(origin, InputOrigin::Request(_)));
+    let ((source, arguments, input_source, options), id_permit) = run_parser(&api, body, parse_body).await?;
+    // The other sources have no ids in memory, and may wait for a job.
+    let id_permit = id_permit.filter(|_| matches!(input_source, InputSource::Request(_)));
     let (definition, source) = arguments.compile_job(source, None).await?;
     let client = &api.get_client().await?;
-    let inputs = match origin {
-        InputOrigin::Request(inputs) => inputs,
-        InputOrigin::Results(job_id) => client.read_result_inputs(&job_id, options.allows_empty).await?,
-        InputOrigin::Retained(job_id) => Inputs::from_retained(&client.get_job(&job_id).await?),
+    let inputs = match input_source {
+        InputSource::Request(inputs) => inputs,
+        InputSource::Results(job_id) => client.read_result_inputs(&job_id, options.allows_empty).await?,
+        InputSource::Retained(job_id) => Inputs::from_retained(&client.get_job(&job_id).await?),
     };
     // With a rate, the launch may take any time.
     let body_permit = options.rate.is_none().then_some(body_permit);
@@ -159,26 +159,27 @@ pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result
 fn parse_launch(
     body: &[u8],
     spool_directory: Option<PathBuf>,
-) -> Result<(JobSource, DefinitionArguments, InputOrigin, RunOptions), ApiError> {
+) -> Result<(JobSource, DefinitionArguments, InputSource, RunOptions), ApiError> {
     let request: LaunchRequest<'_> = serde_json::from_slice(body).map_err(ApiError::invalid)?;
     let arguments = request.get_definition();
-    let origin = match (request.inputs, request.partitions, request.inputs_from.clone(), request.retry_failed.clone()) {
-        (Some(rows), None, None, None) => {
-            let rows = rows.into_iter().map(|row| (row.id, row.input.get()));
-            InputOrigin::Request(match spool_directory {
-                Some(directory) => Inputs::spool_json(rows, &directory)?,
-                None => Inputs::from_json(rows)?,
-            })
-        }
-        (None, Some(prefix), None, None) => InputOrigin::Request(Inputs::from_partitions(prefix)),
-        (None, None, Some(job_id), None) => InputOrigin::Results(job_id),
-        (None, None, None, Some(job_id)) => InputOrigin::Retained(job_id),
-        _ => {
-            return Err(ApiError::invalid(
-                "exactly one of inputs, partitions, inputs_from and retry_failed is required",
-            ));
-        }
-    };
+    let input_source =
+        match (request.inputs, request.partitions, request.inputs_from.clone(), request.retry_failed.clone()) {
+            (Some(rows), None, None, None) => {
+                let rows = rows.into_iter().map(|row| (row.id, row.input.get()));
+                InputSource::Request(match spool_directory {
+                    Some(directory) => Inputs::spool_json(rows, &directory)?,
+                    None => Inputs::from_json(rows)?,
+                })
+            }
+            (None, Some(prefix), None, None) => InputSource::Request(Inputs::from_partitions(prefix)),
+            (None, None, Some(job_id), None) => InputSource::Results(job_id),
+            (None, None, None, Some(job_id)) => InputSource::Retained(job_id),
+            _ => {
+                return Err(ApiError::invalid(
+                    "exactly one of inputs, partitions, inputs_from and retry_failed is required",
+                ));
+            }
+        };
     let options = RunOptions {
         job_id: Some(request.job_id),
         allows_empty: request.allow_empty,
@@ -189,7 +190,7 @@ fn parse_launch(
         rate: request.rate,
         ..Default::default()
     };
-    Ok((create_source(request.source, &request.modules), arguments, origin, options))
+    Ok((create_source(request.source, &request.modules), arguments, input_source, options))
 }
 
 async fn finish_launch(run: JobRun) -> Result<Json<Value>, ApiError> {

@@ -24,7 +24,7 @@ const OBSERVED_BYTES_MAX: usize = 4 << 10;
 const OBSERVED_GAP_BYTES_MAX: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum PartOrigin {
+enum PartUsage {
     /// The current stop has missed it.
     Requested,
     /// One earlier stop has read it.
@@ -38,18 +38,18 @@ enum PartOrigin {
 pub struct InputPart {
     pub offset: usize,
     pub bytes: Bytes,
-    origin: PartOrigin,
+    usage: PartUsage,
 }
 
 impl InputPart {
     /// Returns the answer to a [`MissingInput`].
     pub fn new(offset: usize, bytes: Bytes) -> Self {
-        Self { offset, bytes, origin: PartOrigin::Requested }
+        Self { offset, bytes, usage: PartUsage::Requested }
     }
 
     /// Whether no earlier stop has passed the part on.
     pub fn is_new(&self) -> bool {
-        self.origin == PartOrigin::Requested
+        self.usage == PartUsage::Requested
     }
 }
 
@@ -159,11 +159,11 @@ impl Input {
         let read_parts = self.parts.iter().filter_map(|(part, was_read)| was_read.get().then_some(part));
         let expects_reuse = hop_count % RETENTION_TRIAL_INTERVAL == 2
             || read_parts.clone().count() > 1
-            || read_parts.clone().any(|part| part.origin == PartOrigin::Retained)
-            || self.parts.iter().any(|(part, _)| part.origin == PartOrigin::Reused);
+            || read_parts.clone().any(|part| part.usage == PartUsage::Retained)
+            || self.parts.iter().any(|(part, _)| part.usage == PartUsage::Reused);
         let retain_part = |part: &InputPart| {
-            let origin = if part.origin == PartOrigin::Requested { PartOrigin::Retained } else { PartOrigin::Reused };
-            InputPart { origin, ..part.clone() }
+            let usage = if part.usage == PartUsage::Requested { PartUsage::Retained } else { PartUsage::Reused };
+            InputPart { usage, ..part.clone() }
         };
         let retained_parts = read_parts.filter(|part| expects_reuse && part.bytes.len() <= RETAINED_PART_BYTES_MAX);
         let input_parts = retained_parts.map(retain_part).take(RETAINED_PART_COUNT_MAX).collect();

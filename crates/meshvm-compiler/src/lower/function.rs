@@ -6,7 +6,7 @@ use ruff_text_size::TextRange;
 
 use super::module::get_simple_assignment;
 use super::scope::{Scope, ScopeKind, Symbol};
-use super::unit::{MAIN_FILE, Origin};
+use super::unit::{CodeSource, MAIN_FILE};
 use super::{FunctionContext, Lowerer, hints};
 use crate::bindings::Bindings;
 use crate::ir::{
@@ -51,7 +51,7 @@ impl<'a> Lowerer<'a> {
 
     /// Returns the decorators of `definition`, without the `@atomic` of the program's `main`.
     pub(super) fn select_runtime_decorators(&mut self, definition: &'a StmtFunctionDef) -> Vec<&'a Expr> {
-        let is_main = self.origin == Origin::File(MAIN_FILE) && self.main_range == Some(definition.range);
+        let is_main = self.code_source == CodeSource::File(MAIN_FILE) && self.main_range == Some(definition.range);
         let mut decorators = Vec::new();
         for decorator in definition.decorator_list.iter().map(|entry| &entry.expression) {
             if is_main && self.resolve_path(decorator) == Ok(Some(Symbol::Atomic)) {
@@ -72,9 +72,9 @@ impl<'a> Lowerer<'a> {
     pub(super) fn needs_attributes(&mut self, definition: &'a StmtFunctionDef) -> bool {
         let is_passed_on = !self.select_runtime_decorators(definition).is_empty()
             || self.survey.value_names.contains(definition.name.as_str());
-        match self.origin {
-            Origin::Library(_) => self.get_scope().kind == ScopeKind::Function,
-            Origin::File(_) => {
+        match self.code_source {
+            CodeSource::Library(_) => self.get_scope().kind == ScopeKind::Function,
+            CodeSource::File(_) => {
                 (is_passed_on && self.survey.may_set_function_attributes())
                     || self.select_docstring(definition).is_some()
             }

@@ -8,7 +8,7 @@ use ruff_text_size::Ranged;
 
 use super::library::list_public_modules;
 use super::scope::{ScopeKind, Symbol};
-use super::unit::{Origin, Phase};
+use super::unit::{CodeSource, Phase};
 use super::{Lowerer, hints};
 use crate::bindings::{Bindings, find_first_reads, get_bound_name};
 use crate::files::{Reassignments, list_module_chain};
@@ -141,12 +141,13 @@ impl<'a> Lowerer<'a> {
             if let Some((variable, _)) = export {
                 return Ok(Symbol::Variable(*variable));
             }
-            if let Some(symbol) = self.enter_unit(Origin::File(index), |lowerer| lowerer.find_symbol(name).cloned()) {
+            if let Some(symbol) = self.enter_unit(CodeSource::File(index), |lowerer| lowerer.find_symbol(name).cloned())
+            {
                 self.units[index].is_read_early |= is_circular && matches!(symbol, Symbol::Variable(_));
                 return Ok(symbol);
             }
-            members =
-                self.enter_unit(Origin::File(index), |lowerer| lowerer.get_scope().symbols.keys().copied().collect());
+            members = self
+                .enter_unit(CodeSource::File(index), |lowerer| lowerer.get_scope().symbols.keys().copied().collect());
         }
         let submodule = format!("{module}.{name}");
         if self.is_own_module(&submodule) {
@@ -206,7 +207,7 @@ impl<'a> Lowerer<'a> {
     fn check_submodule_binding(&mut self, module: &str, alias: &Alias) -> Result<()> {
         let Some((package, name)) = module.rsplit_once('.') else { return Ok(()) };
         let Some(index) = self.find_file(package) else { return Ok(()) };
-        match self.enter_unit(Origin::File(index), |lowerer| lowerer.get_scope().symbols.get(name).cloned()) {
+        match self.enter_unit(CodeSource::File(index), |lowerer| lowerer.get_scope().symbols.get(name).cloned()) {
             None | Some(Symbol::Annotation | Symbol::Invalid) => return Ok(()),
             Some(symbol) if symbol == Symbol::Module(module.into()) || !self.is_own_module(module) => return Ok(()),
             Some(_) => {}

@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use super::Lowerer;
 use super::module::get_simple_assignment;
 use super::scope::Symbol;
-use super::unit::Origin;
+use super::unit::CodeSource;
 use crate::bindings::{Bindings, get_bound_name};
 use crate::ir::{Constant, Expression, Statement, StatementKind};
 use crate::survey::Survey;
@@ -150,7 +150,7 @@ pub(super) struct Linker {
 impl Lowerer<'_> {
     /// Returns what `name` refers to if no scope of the current code binds it.
     pub(super) fn link_builtin(&mut self, name: &str) -> Option<Symbol> {
-        if let Origin::Library(module) = self.origin
+        if let CodeSource::Library(module) = self.code_source
             && let Some(symbol) = self.link_definition(module, name)
         {
             return Some(symbol);
@@ -244,7 +244,7 @@ impl Lowerer<'_> {
         }
         self.link_class_runtime();
         let id = self.reserve_function();
-        self.enter_unit(Origin::Library("_methods"), |lowerer| lowerer.lower_definition(id, definition))
+        self.enter_unit(CodeSource::Library("_methods"), |lowerer| lowerer.lower_definition(id, definition))
             .expect("_methods.py is valid");
         let heir = [("int", "bool"), ("object", "BaseException")].into_iter().find(|(base, _)| *base == owner);
         if let Some((_, heir)) = heir.filter(|_| name != "__repr__") {
@@ -303,7 +303,7 @@ impl Lowerer<'_> {
                 return Some(Symbol::Constant(constant));
             }
             (Stmt::ClassDef(class), _)
-                if let Some(constant) = self.enter_unit(Origin::Library(MODULES[module_index].0), |lowerer| {
+                if let Some(constant) = self.enter_unit(CodeSource::Library(MODULES[module_index].0), |lowerer| {
                     lowerer.evaluate_exception_class(class)
                 }) =>
             {
@@ -325,7 +325,7 @@ impl Lowerer<'_> {
             let (symbol, (module, library)) = (symbol.clone(), &MODULES[module_index]);
             let statement = library.definitions[index];
             self.linker.survey.visit_stmt(statement);
-            let value = self.enter_unit(Origin::Library(module), |lowerer| match (statement, &symbol) {
+            let value = self.enter_unit(CodeSource::Library(module), |lowerer| match (statement, &symbol) {
                 (Stmt::FunctionDef(function), Symbol::Constant(Constant::Function(id))) => {
                     lowerer.lower_definition(*id, function)
                 }

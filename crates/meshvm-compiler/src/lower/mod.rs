@@ -35,7 +35,7 @@ use crate::survey::Survey;
 use library::Linker;
 pub(crate) use module::get_simple_assignment;
 use scope::{Scope, ScopeKind, Symbol};
-use unit::{MAIN_FILE, Origin, Unit};
+use unit::{CodeSource, MAIN_FILE, Unit};
 
 /// Lowers the parsed `files` of a program together with the parts of the library that they need.
 pub(crate) fn lower_program(
@@ -49,7 +49,7 @@ pub(crate) fn lower_program(
         files,
         parameters,
         units: files.iter().map(|_| Unit::new()).collect(),
-        origin: Origin::File(MAIN_FILE),
+        code_source: CodeSource::File(MAIN_FILE),
         survey,
         module: Module { functions: files.iter().map(|_| Function::default()).collect(), ..Module::default() },
         scopes: vec![Scope::new(ScopeKind::Module)],
@@ -78,7 +78,7 @@ struct Lowerer<'a> {
     parameters: &'a str,
     /// One for each of `files`.
     units: Vec<Unit<'a>>,
-    origin: Origin,
+    code_source: CodeSource,
     survey: Survey<'a>,
     module: Module,
     /// The module's scope first.

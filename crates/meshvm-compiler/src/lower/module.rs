@@ -10,7 +10,7 @@ use super::Lowerer;
 use super::function::get_docstring;
 use super::generator::has_cleanup_around_yield;
 use super::scope::Symbol;
-use super::unit::{MAIN_FILE, Origin, Phase};
+use super::unit::{CodeSource, MAIN_FILE, Phase};
 use crate::bindings::{Bindings, find_first_reads, get_bound_name, get_clauses, get_defaults, is_script_guard};
 use crate::fold::is_worth_propagating;
 use crate::ir::{Constant, ExpressionKind, Function, Signature, Statement, StatementKind, VariableId};
@@ -115,7 +115,7 @@ impl<'a> Lowerer<'a> {
     fn lower_imported_files(&mut self) -> Vec<Statement> {
         let mut bodies = Vec::new();
         while let Some(index) = self.units.iter().position(|unit| unit.phase == Phase::Declared) {
-            bodies.push(self.enter_unit(Origin::File(index), |lowerer| {
+            bodies.push(self.enter_unit(CodeSource::File(index), |lowerer| {
                 let mut body = lowerer.lower_top_level(index);
                 body.extend(lowerer.bind_submodule());
                 (index, body)
@@ -123,7 +123,7 @@ impl<'a> Lowerer<'a> {
         }
         // Only now is it known which files need a `completion_flag`.
         let define_function =
-            |(index, body)| self.enter_unit(Origin::File(index), |lowerer| lowerer.define_top_level(index, body));
+            |(index, body)| self.enter_unit(CodeSource::File(index), |lowerer| lowerer.define_top_level(index, body));
         bodies.into_iter().filter_map(define_function).collect()
     }
 
@@ -176,7 +176,7 @@ impl<'a> Lowerer<'a> {
     pub(super) fn declare_file(&mut self, index: usize) {
         if self.units[index].phase == Phase::Parsed {
             self.units[index].phase = Phase::Declaring;
-            self.enter_unit(Origin::File(index), |lowerer| lowerer.declare_top_level(index));
+            self.enter_unit(CodeSource::File(index), |lowerer| lowerer.declare_top_level(index));
             self.units[index].phase = Phase::Declared;
         }
     }
@@ -225,8 +225,9 @@ impl<'a> Lowerer<'a> {
             statements.iter().filter_map(|statement| Some(statement.as_class_def_stmt()?.name.as_str())).collect();
         for (name, count) in &mut binding_counts {
             // Another file may assign to `module.name`.
-            *count +=
-                usize::from(self.origin != Origin::File(MAIN_FILE) && self.survey.foreign_attributes.contains(name));
+            *count += usize::from(
+                self.code_source != CodeSource::File(MAIN_FILE) && self.survey.foreign_attributes.contains(name),
+            );
             if !imported_names.contains_key(name) {
                 let variable = self.declare_variable(name);
                 self.get_variable(variable).is_class = *count == 1 && class_names.contains(name);

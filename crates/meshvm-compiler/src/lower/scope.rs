@@ -7,7 +7,7 @@ use ruff_python_ast::Identifier;
 use ruff_text_size::{Ranged, TextRange};
 use rustc_hash::FxHashSet;
 
-use super::unit::{MAIN_FILE, Origin};
+use super::unit::{CodeSource, MAIN_FILE};
 use super::{Lowerer, hints};
 use crate::bindings::Bindings;
 use crate::ir::{Constant, FunctionId, Variable, VariableId};
@@ -139,7 +139,7 @@ impl<'a> Lowerer<'a> {
         self.get_scope().used_names.insert(name);
         let symbol = self.find_symbol(name).cloned().or_else(|| match name {
             "__class__" => self.find_enclosing_class().map(Symbol::Variable),
-            "__name__" if self.origin != Origin::File(MAIN_FILE) => {
+            "__name__" if self.code_source != CodeSource::File(MAIN_FILE) => {
                 Some(Symbol::Constant(Constant::Str(self.get_module_name().into())))
             }
             // Its values are not CPython's.

@@ -8,7 +8,7 @@ use ruff_python_ast::Alias;
 
 use super::Lowerer;
 use super::scope::Symbol;
-use super::unit::Origin;
+use super::unit::CodeSource;
 use crate::files::{Reassignments, list_module_chain};
 use crate::ir::{Constant, Expression, ExpressionKind, Statement, StatementKind, VariableId};
 use crate::source::{Refusal, Result};
@@ -98,7 +98,7 @@ impl Lowerer<'_> {
     fn is_bound_to_other_module(&mut self, module: &str) -> bool {
         let Some((package, name)) = module.rsplit_once('.') else { return false };
         let symbol = (self.find_file(package))
-            .and_then(|index| self.enter_unit(Origin::File(index), |lowerer| lowerer.find_symbol(name).cloned()));
+            .and_then(|index| self.enter_unit(CodeSource::File(index), |lowerer| lowerer.find_symbol(name).cloned()));
         matches!(symbol, Some(Symbol::Module(other)) if *other != *module)
     }
 

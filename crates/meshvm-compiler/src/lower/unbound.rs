@@ -8,7 +8,7 @@ use ruff_text_size::{Ranged, TextSize};
 use super::Lowerer;
 use super::scope::Symbol;
 use super::submodules::build_refusal;
-use super::unit::Origin;
+use super::unit::CodeSource;
 use crate::files::list_module_chain;
 use crate::ir::{Constant, Expression, ExpressionKind, Statement, StatementKind, VariableId};
 use crate::source::Result;
@@ -119,7 +119,7 @@ impl<'a> Lowerer<'a> {
         line: u32,
     ) -> Statement {
         let has_fallback = self.find_file(module).is_some_and(|index| {
-            self.enter_unit(Origin::File(index), |lowerer| lowerer.find_symbol("__getattr__").is_some())
+            self.enter_unit(CodeSource::File(index), |lowerer| lowerer.find_symbol("__getattr__").is_some())
         });
         if has_fallback || hides_submodule {
             let message =

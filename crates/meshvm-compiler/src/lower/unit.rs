@@ -15,7 +15,7 @@ pub(super) const MAIN_FILE: usize = 0;
 
 /// Where the code being lowered comes from.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Origin {
+pub(super) enum CodeSource {
     /// The index of a file of the program. The function with the same index runs its top level.
     File(usize),
     Library(&'static str),
@@ -81,9 +81,9 @@ impl<'a> Lowerer<'a> {
     }
 
     pub(super) fn get_file_index(&self) -> Option<usize> {
-        match self.origin {
-            Origin::File(index) => Some(index),
-            Origin::Library(_) => None,
+        match self.code_source {
+            CodeSource::File(index) => Some(index),
+            CodeSource::Library(_) => None,
         }
     }
 
@@ -93,32 +93,32 @@ impl<'a> Lowerer<'a> {
 
     /// Returns the value of `__name__`.
     pub(super) fn get_module_name(&self) -> &'a str {
-        match self.origin {
-            Origin::File(index) => &self.files[index].name,
-            Origin::Library(name) => name,
+        match self.code_source {
+            CodeSource::File(index) => &self.files[index].name,
+            CodeSource::Library(name) => name,
         }
     }
 
-    /// Runs `lower` at the top level of `origin`, and then returns to the current position.
-    pub(super) fn enter_unit<T>(&mut self, origin: Origin, lower: impl FnOnce(&mut Self) -> T) -> T {
-        let (previous_origin, inner_scopes) = (self.origin, self.scopes.split_off(1));
-        self.switch_module_scope(origin);
+    /// Runs `lower` at the top level of `code_source`, and then returns to the current position.
+    pub(super) fn enter_unit<T>(&mut self, code_source: CodeSource, lower: impl FnOnce(&mut Self) -> T) -> T {
+        let (previous_source, inner_scopes) = (self.code_source, self.scopes.split_off(1));
+        self.switch_module_scope(code_source);
         let top_level = FunctionContext::new(FunctionId(self.get_file_index().unwrap_or(MAIN_FILE)), String::new());
         let contexts = std::mem::replace(&mut self.contexts, vec![top_level]);
         let result = lower(self);
         self.scopes.truncate(1);
-        self.switch_module_scope(previous_origin);
+        self.switch_module_scope(previous_source);
         self.scopes.extend(inner_scopes);
         self.contexts = contexts;
         result
     }
 
-    fn switch_module_scope(&mut self, origin: Origin) {
+    fn switch_module_scope(&mut self, code_source: CodeSource) {
         let scope = self.scopes.pop();
         if let Some(index) = self.get_file_index() {
             self.units[index].scope = scope;
         }
-        self.origin = origin;
+        self.code_source = code_source;
         let scope = self.get_file_index().and_then(|index| self.units[index].scope.take());
         self.scopes.push(scope.unwrap_or_else(|| Scope::new(ScopeKind::Module)));
     }

@@ -10,7 +10,7 @@ use super::Participant;
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::{NEXT_TICK, Timestamp, find_earliest};
-use crate::leader::custody::{Arrival, Inbox, Origin};
+use crate::leader::custody::{Arrival, ArrivalCause, Inbox};
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::{Completion, Inbound, Proposal, Tail, WritePrefetch, Writer};
 use crate::locks::{Access, FOOTPRINT_BYTES_MAX, Footprint, FootprintRecord, LockTable, Owner, ReleasedLocks};
@@ -96,7 +96,7 @@ impl Participant {
         tail: &Tail,
         context: &Context,
     ) -> Option<Bytes> {
-        let Origin::Transfer { token, .. } = arrival.origin else { return None };
+        let ArrivalCause::Transfer { token, .. } = arrival.cause else { return None };
         if footprint.is_empty() || matches!(ending, Ending::Finished(outcome) if outcome.status != Status::Completed) {
             return None;
         }

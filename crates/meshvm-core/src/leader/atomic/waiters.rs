@@ -17,7 +17,7 @@ use super::participant::{Release, describe_access};
 use crate::context::Context;
 use crate::flow::{Memory, Reservation};
 use crate::io::Timestamp;
-use crate::leader::custody::{Arrival, Inbox, Origin};
+use crate::leader::custody::{Arrival, ArrivalCause, Inbox};
 use crate::leader::tail::Tail;
 use crate::locks::{Access, Owner, merge_scans};
 use crate::state::JobFlags;
@@ -44,7 +44,7 @@ enum Phase {
     Blocked {
         blocker: Option<AttemptId>,
         /// Without room for it, the state is requested again later.
-        arrival: Option<Box<(Origin, State, Reservation)>>,
+        arrival: Option<Box<(ArrivalCause, State, Reservation)>>,
     },
     /// On its way to the executor, or running.
     Woken,
@@ -110,7 +110,7 @@ impl Participant {
         tail: &Tail,
         context: &mut Context,
     ) {
-        let Origin::Transfer { token, .. } = arrival.origin else { unreachable!("stop 0 accesses no records") };
+        let ArrivalCause::Transfer { token, .. } = arrival.cause else { unreachable!("stop 0 accesses no records") };
         context.counters.lock_waits += 1;
 
         let memory = &context.memory;
@@ -154,7 +154,7 @@ impl Participant {
         }
         let pool = &memory.blocked_states;
         let reservation = (pool.used() < get_blocked_bytes_max(memory)).then(|| pool.reserve(state_bytes));
-        let arrival = reservation.map(|reservation| Box::new((arrival.origin, arrival.state, reservation)));
+        let arrival = reservation.map(|reservation| Box::new((arrival.cause, arrival.state, reservation)));
         waiter.phase = Phase::Blocked { blocker: None, arrival };
         self.examine_waiter(owner.id, inbox, tail, context);
     }
@@ -184,7 +184,7 @@ impl Participant {
         let find_holder = |access| locks.find_other_holder(access, owner);
         let Some(next_blocker) = claimant.or_else(|| claims.iter().find_map(find_holder)).filter(|_| !must_end) else {
             match arrival.take().map(|arrival| *arrival) {
-                Some((origin, state, _)) => inbox.enqueue(Arrival::new(origin, state, context)),
+                Some((cause, state, _)) => inbox.enqueue(Arrival::new(cause, state, context)),
                 None => inbox.request_again(waiter.token.id, context),
             }
             if !id.is_atomic() {

@@ -12,7 +12,7 @@ use crate::token::{AttemptId, FencingToken, InputReference, ProgramKey, QueueKey
 pub(super) const ITEM_BYTES: usize = 192;
 
 #[derive(Clone, Copy)]
-pub(crate) enum Origin {
+pub(crate) enum ArrivalCause {
     /// Stop 0 of a launch that this shard stores.
     Launch(ProgramKey),
     Transfer {
@@ -23,7 +23,7 @@ pub(crate) enum Origin {
 
 /// A stop that can run.
 pub(crate) struct Arrival {
-    pub origin: Origin,
+    pub cause: ArrivalCause,
     pub state: State,
     pub input: InputReference,
     /// How often the stop has missed a part of an input that `state` does not carry.
@@ -39,14 +39,14 @@ pub(crate) struct Arrival {
 }
 
 impl Arrival {
-    pub(crate) fn new(origin: Origin, state: State, context: &Context) -> Self {
+    pub(crate) fn new(cause: ArrivalCause, state: State, context: &Context) -> Self {
         Self {
-            origin,
+            cause,
             reservation: context.memory.inbox.reserve(ITEM_BYTES + measure_state(&state)),
             state,
-            input: match origin {
-                Origin::Launch(_) => InputReference::Absent,
-                Origin::Transfer { token, .. } => token.transfer.get_input(),
+            input: match cause {
+                ArrivalCause::Launch(_) => InputReference::Absent,
+                ArrivalCause::Transfer { token, .. } => token.transfer.get_input(),
             },
             input_request_count: 0,
             is_predicted: false,
@@ -95,28 +95,28 @@ impl Arrival {
     }
 
     pub(crate) fn get_program(&self) -> ProgramKey {
-        match self.origin {
-            Origin::Launch(program) => program,
-            Origin::Transfer { token, .. } => token.transfer.program,
+        match self.cause {
+            ArrivalCause::Launch(program) => program,
+            ArrivalCause::Transfer { token, .. } => token.transfer.program,
         }
     }
 
     pub(crate) fn is_transfer(&self, id: TransferId) -> bool {
-        matches!(self.origin, Origin::Transfer { token, .. } if token.id == id)
+        matches!(self.cause, ArrivalCause::Transfer { token, .. } if token.id == id)
     }
 
     /// The id under which the stop can wait for a lock. Stop 0 cannot.
     pub(crate) fn get_attempt_id(&self) -> AttemptId {
-        match self.origin {
-            Origin::Launch(program) => program.get_attempt_id(0),
-            Origin::Transfer { token, .. } => token.transfer.get_attempt_id(),
+        match self.cause {
+            ArrivalCause::Launch(program) => program.get_attempt_id(0),
+            ArrivalCause::Transfer { token, .. } => token.transfer.get_attempt_id(),
         }
     }
 
     pub(crate) fn get_queue_key(&self) -> QueueKey {
-        match self.origin {
-            Origin::Launch(program) => program.get_queue_key(),
-            Origin::Transfer { token, .. } => token.transfer.queue,
+        match self.cause {
+            ArrivalCause::Launch(program) => program.get_queue_key(),
+            ArrivalCause::Transfer { token, .. } => token.transfer.queue,
         }
     }
 }

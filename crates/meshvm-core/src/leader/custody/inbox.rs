@@ -11,7 +11,7 @@ use meshvm_protocol::{Epoch, JobNumber, NodeId, ShardId, StopWait};
 use meshvm_vm::State;
 use rustc_hash::FxHashMap;
 
-use super::arrival::{Arrival, ITEM_BYTES, Origin};
+use super::arrival::{Arrival, ArrivalCause, ITEM_BYTES};
 use super::run_queue::RunQueue;
 use crate::context::Context;
 use crate::flow::Reservation;
@@ -195,7 +195,7 @@ impl Inbox {
         }
         let progress = match state {
             Some(state) if has_capacity => {
-                self.enqueue(Arrival::new(Origin::Transfer { token, holder }, state, context));
+                self.enqueue(Arrival::new(ArrivalCause::Transfer { token, holder }, state, context));
                 Progress::Admitted
             }
             _ => {
@@ -329,9 +329,9 @@ impl Inbox {
     /// Like `park_arrival`, for a stop that may wait for long, and so must not keep other jobs out of the inbox.
     pub(crate) fn park_writer(&mut self, mut arrival: Arrival, context: &Context) {
         let memory = &context.memory;
-        match arrival.origin {
+        match arrival.cause {
             // An outdated long stop would lose the protection of its next run.
-            Origin::Transfer { token, .. }
+            ArrivalCause::Transfer { token, .. }
                 if !memory.blocked_states.is_below_limit() && arrival.conflict_count == 0 =>
             {
                 if !memory.waiting_tokens.is_below_limit() {
@@ -424,9 +424,9 @@ impl Inbox {
     /// Frees the memory of `arrival`, and leaves it to its custodian's next probe. Nobody would offer a launch again, so
     /// that is queued instead.
     pub(crate) fn evict_arrival(&mut self, arrival: Arrival) {
-        match arrival.origin {
-            Origin::Transfer { token, .. } => self.remove_admission(token.id),
-            Origin::Launch(_) => self.enqueue(arrival),
+        match arrival.cause {
+            ArrivalCause::Transfer { token, .. } => self.remove_admission(token.id),
+            ArrivalCause::Launch(_) => self.enqueue(arrival),
         }
     }
 

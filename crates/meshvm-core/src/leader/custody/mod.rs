@@ -13,7 +13,7 @@ use bytes::Bytes;
 use meshvm_protocol::{Epoch, NodeId, ShardId};
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::arrival::{Arrival, Origin};
+pub(crate) use self::arrival::{Arrival, ArrivalCause};
 pub(crate) use self::collector::LinkCollector;
 pub(crate) use self::inbox::Inbox;
 use self::outbox::Outbox;

@@ -15,7 +15,7 @@ use super::StopRunner;
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::Timestamp;
-use crate::leader::custody::{Arrival, Origin};
+use crate::leader::custody::{Arrival, ArrivalCause};
 use crate::locks::Footprint;
 use crate::placement::{CacheKey, CopyRun, Outcome, ReadCache, ReadSet, RunOutcome, estimate_stop_cost};
 use crate::state::{Shard, strip_trace};
@@ -69,7 +69,7 @@ pub(super) fn find_foreign_partition<'a>(
     shard: &Shard,
     context: &Context,
 ) -> Option<(ShardId, &'a str)> {
-    let Origin::Transfer { .. } = arrival.origin else { return None };
+    let ArrivalCause::Transfer { .. } = arrival.cause else { return None };
     let name = read_summary(image).ok()?.partition;
     Some((context.map.locate_partition(name), name)).filter(|&(owner, _)| owner != shard.id)
 }
@@ -152,7 +152,9 @@ impl StopRunner<'_> {
                 self.wait_for_refresh(key, arrival, progress, ReadSet::default(), shard, context)?
             }
             RunOutcome::Finished { ending, writes, is_current: true } if writes.is_empty() => {
-                let Origin::Transfer { token, .. } = arrival.origin else { unreachable!("stop 0 has no partition") };
+                let ArrivalCause::Transfer { token, .. } = arrival.cause else {
+                    unreachable!("stop 0 has no partition")
+                };
                 let cost_microseconds = estimate_stop_cost(&token.transfer, gas, arrival.input_request_count, context);
                 let copy_bytes = cache.record_stop(JobLoad { job: program.job, stop_count: 1, cost_microseconds });
                 cache.reads_inputs = arrival.input_request_count > 0;

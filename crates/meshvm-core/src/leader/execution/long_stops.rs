@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::flow::{JobQuotas, Reservation, TaskId};
 use crate::io::{NEXT_TICK, Timestamp};
-use crate::leader::custody::{Arrival, Inbox, Origin};
+use crate::leader::custody::{Arrival, ArrivalCause, Inbox};
 use crate::leader::tail::{Tail, WritePrefetch};
 use crate::locks::{Access, Holder, merge_scans};
 use crate::state::{Shard, split_trace};
@@ -164,7 +164,7 @@ impl LongStops {
     ) {
         let number = arrival.get_program().job;
         let queue = self.queues.entry(number).or_default();
-        if let Origin::Transfer { token, .. } = arrival.origin
+        if let ArrivalCause::Transfer { token, .. } = arrival.cause
             && !queue.stops.is_empty()
             && !has_claims
             && arrival.is_unchanged()
@@ -345,7 +345,7 @@ impl StopRunner<'_> {
         let partition_prefix = running_stop.partition_prefix.clone();
         let read_first_page =
             || RecordPage::read(&self.tail.read(shard), partition_prefix.clone(), context.config.page_bytes_max);
-        let first_page = matches!(stop.arrival.origin, Origin::Transfer { .. })
+        let first_page = matches!(stop.arrival.cause, ArrivalCause::Transfer { .. })
             .then(|| shard.table.call_without_blocking(read_first_page).ok())
             .flatten()
             .transpose()?;

@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::flow::{Pool, Reservation};
 use crate::io::Timestamp;
-use crate::leader::custody::{Arrival, Origin};
+use crate::leader::custody::{Arrival, ArrivalCause};
 use crate::placement::{choose_input_range, pack_state};
 use crate::state::{Shard, strip_trace};
 use crate::stop::{RunningStop, STOP_OVERHEAD_GAS};
@@ -102,7 +102,7 @@ pub(super) fn send_preview(
 ) -> Option<NodeId> {
     if context.router.has_relays()
         && let TransferKind::Hop { input: InputReference::AtHome(input_hash) } = outbound.kind
-        && (arrival.input_request_count > 0 || matches!(arrival.origin, Origin::Launch(_)))
+        && (arrival.input_request_count > 0 || matches!(arrival.cause, ArrivalCause::Launch(_)))
         && !arrival.is_predicted
         && state.image.len() <= IMAGE_BYTES_MAX
         && context.assignments.get(destination, outbound.queue).is_none()
@@ -152,7 +152,7 @@ impl StopRunner<'_> {
     pub(super) fn apply_preview(&mut self, mut arrival: Arrival, context: &mut Context) -> Option<Arrival> {
         let ProgramKey { home, serial, .. } = arrival.get_program();
         let preview = self.executor.previews.programs.remove(&(home, serial));
-        if let Origin::Transfer { token, .. } = &arrival.origin
+        if let ArrivalCause::Transfer { token, .. } = &arrival.cause
             && let Some(parts) = self.services.runtime.predicted_parts.take_parts(&token.transfer)
         {
             context.counters.stops_predicted += 1;

@@ -13,7 +13,7 @@ use super::previews::send_preview;
 use crate::context::Context;
 use crate::error::Result;
 use crate::leader::atomic::{AttemptResult, Coordinator, Participant, create_size_error};
-use crate::leader::custody::{Arrival, FinishedStop, Inbox, Origin, propose_result, propose_stop};
+use crate::leader::custody::{Arrival, ArrivalCause, FinishedStop, Inbox, propose_result, propose_stop};
 use crate::leader::delegation::HotPartitions;
 use crate::leader::payloads::PayloadRequests;
 use crate::leader::services::LeaderServices;
@@ -81,7 +81,7 @@ impl StopRunner<'_> {
     /// Returns the work beyond `STOP_OVERHEAD_GAS`.
     fn run_stop(&mut self, mut arrival: Arrival, shard: &Shard, context: &mut Context) -> Result<u64> {
         let program = arrival.get_program();
-        if let Origin::Transfer { token, holder } = arrival.origin
+        if let ArrivalCause::Transfer { token, holder } = arrival.cause
             && let TransferKind::Result(status) = token.transfer.kind
         {
             let (inbound, image) = (Inbound::new(&token, holder), &arrival.state.image);
@@ -126,7 +126,7 @@ impl StopRunner<'_> {
             }
         };
 
-        let is_at_partition = matches!(arrival.origin, Origin::Transfer { .. });
+        let is_at_partition = matches!(arrival.cause, ArrivalCause::Transfer { .. });
         let is_contended = self.participant.locks.index_partition(arrival.get_queue_key())?;
         let needs_tracker = is_at_partition && (is_contended || attempt.is_some());
         let mut tracker = needs_tracker.then(|| create_tracker(&arrival, attempt.as_ref(), is_contended));
@@ -165,9 +165,9 @@ impl StopRunner<'_> {
         job: &LoadedJob,
         state: &State,
     ) -> Result<RunningStop, ProgramError> {
-        let stop = match arrival.origin {
-            Origin::Launch(_) => RunningStop::start(job, &state.input, &mut self.services.runtime),
-            Origin::Transfer { .. } => RunningStop::resume(job, state, &mut self.services.runtime),
+        let stop = match arrival.cause {
+            ArrivalCause::Launch(_) => RunningStop::start(job, &state.input, &mut self.services.runtime),
+            ArrivalCause::Transfer { .. } => RunningStop::resume(job, state, &mut self.services.runtime),
         };
         stop.map_err(|message| create_error("InvalidState", message))
     }
@@ -231,7 +231,7 @@ impl StopRunner<'_> {
             self.inbox.enqueue(arrival);
             return Ok(0);
         }
-        if let (Origin::Launch(program), None, Ending::Hopped(state)) = (arrival.origin, &attempt, &mut ending) {
+        if let (ArrivalCause::Launch(program), None, Ending::Hopped(state)) = (arrival.cause, &attempt, &mut ending) {
             let input = state.input.clone();
             arrival.input =
                 self.executor.remote_inputs.leave_at_home(program, &mut state.input, self.services, shard, context);
@@ -291,11 +291,11 @@ impl StopRunner<'_> {
         context: &Context,
     ) -> Result<(State, Option<Attempt>)> {
         let image = strip_trace(&arrival.state.image);
-        let (image, attempt) = match arrival.origin {
-            Origin::Launch(program) if shard.ledger.jobs[&program.job].is_atomic => {
+        let (image, attempt) = match arrival.cause {
+            ArrivalCause::Launch(program) if shard.ledger.jobs[&program.job].is_atomic => {
                 (image, self.coordinator.begin_attempt(program, self.services, self.tail, shard, context)?)
             }
-            Origin::Transfer { .. } if arrival.get_attempt_id().is_atomic() => Attempt::split(&image)?,
+            ArrivalCause::Transfer { .. } if arrival.get_attempt_id().is_atomic() => Attempt::split(&image)?,
             _ => return Ok((State { image, ..arrival.state.clone() }, None)),
         };
         self.services.contention.observe_priority(attempt.priority);
@@ -311,7 +311,7 @@ impl StopRunner<'_> {
         context: &Context,
     ) -> Result<()> {
         let gas = stop.slice_gas_used;
-        if let Origin::Transfer { token: FencingToken { ref transfer, .. }, .. } = arrival.origin
+        if let ArrivalCause::Transfer { token: FencingToken { ref transfer, .. }, .. } = arrival.cause
             && (gas <= DELEGATED_GAS_MAX || !stop.has_writes())
         {
             let cost = estimate_stop_cost(transfer, gas, arrival.input_request_count, context);
@@ -349,9 +349,9 @@ impl StopRunner<'_> {
             attempt.has_waited |= has_waited;
         }
         let is_forwarded = mode == StopMode::Forwarded;
-        let (predecessor, inbound) = match &arrival.origin {
-            Origin::Launch(_) => (None, None),
-            Origin::Transfer { token, holder } => {
+        let (predecessor, inbound) = match &arrival.cause {
+            ArrivalCause::Launch(_) => (None, None),
+            ArrivalCause::Transfer { token, holder } => {
                 if !is_forwarded {
                     context
                         .distributions

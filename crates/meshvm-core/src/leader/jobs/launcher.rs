@@ -14,7 +14,7 @@ use crate::error::{FatalError, Result};
 use crate::flow::Reservation;
 use crate::io::LoadSequence;
 use crate::io::{NEXT_TICK, Timestamp};
-use crate::leader::custody::{Arrival, Inbox, Origin};
+use crate::leader::custody::{Arrival, ArrivalCause, Inbox};
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::DecisionCompletion;
 use crate::state::{HomeJob, Shard};
@@ -164,7 +164,7 @@ impl Launcher {
             {
                 let program = ProgramKey { job, home: shard.id, serial: self.dequeue(job) };
                 let state = State { input: self.take_input(program, shard, context)?, ..State::default() };
-                inbox.enqueue(Arrival::new(Origin::Launch(program), state, context));
+                inbox.enqueue(Arrival::new(ArrivalCause::Launch(program), state, context));
             } else if self.backlogs.len() == 1 {
                 break;
             }
