@@ -4,7 +4,7 @@
 //! chain, which proves that a scan has skipped nothing and that a missing key is absent. The chain ends in a
 //! [`Summary`] of the commit.
 //!
-//! A large value is not rewritten when its previous key changes. It gets a *link entry* instead, which follows the summary
+//! A large value is not rewritten when its previous key changes. It gets a *patch entry* instead, which follows the summary
 //! and overrides the hash behind the value.
 
 use heed::RoTxn;
@@ -54,7 +54,7 @@ pub(super) fn report_damage(problem: &str, key: &[u8]) -> heed::Error {
     report_corruption(format!("{problem} at key \"{key}\"")).into()
 }
 
-pub(super) fn build_link_key(key: &[u8]) -> Vec<u8> {
+pub(super) fn build_patch_key(key: &[u8]) -> Vec<u8> {
     [SUMMARY_KEY, key].concat()
 }
 
@@ -65,9 +65,9 @@ pub(super) struct Entry<'a> {
     pub(super) key: &'a [u8],
     pub(super) key_hash: u32,
     pub(super) value: &'a [u8],
-    /// Includes the effect of the link entry.
+    /// Includes the effect of the patch entry.
     pub(super) trailer: Trailer,
-    pub(super) has_link_entry: bool,
+    pub(super) has_patch_entry: bool,
 }
 
 impl<'a> Entry<'a> {
@@ -83,12 +83,12 @@ impl<'a> Entry<'a> {
         let report_length = || report_damage("a value has the wrong length", key);
         let (value, trailer) = stored.split_last_chunk().ok_or_else(report_length)?;
         let mut entry =
-            Self { key, key_hash: hash_key(key), value, trailer: Trailer::decode(*trailer), has_link_entry: false };
+            Self { key, key_hash: hash_key(key), value, trailer: Trailer::decode(*trailer), has_patch_entry: false };
         if entry.is_large()
-            && let Some(link) = database.get(transaction, &build_link_key(key))?
+            && let Some(patch) = database.get(transaction, &build_patch_key(key))?
         {
-            let link = Trailer::decode(link.try_into().map_err(|_| report_length())?);
-            (entry.trailer.previous_key_hash, entry.has_link_entry) = (link.previous_key_hash, true);
+            let patch = Trailer::decode(patch.try_into().map_err(|_| report_length())?);
+            (entry.trailer.previous_key_hash, entry.has_patch_entry) = (patch.previous_key_hash, true);
         }
         Ok(entry)
     }
@@ -144,7 +144,7 @@ impl<'a> Entry<'a> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Summary {
     pub(super) transaction_id: u64,
-    /// With the link entries, and without this one.
+    /// With the patch entries, and without this one.
     pub(super) entry_count: u64,
     /// The wrapping sum of the other entries' checksums. It exposes an intact but outdated page.
     pub(super) checksum_sum: u64,

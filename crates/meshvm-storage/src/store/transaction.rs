@@ -10,7 +10,7 @@ use std::sync::Arc;
 use heed::RwTxn;
 
 use super::entry::{
-    Entry, NO_KEY_HASH, SUMMARY_KEY, Summary, TRAILER_BYTES, Trailer, build_link_key, compute_checksum, hash_key,
+    Entry, NO_KEY_HASH, SUMMARY_KEY, Summary, TRAILER_BYTES, Trailer, build_patch_key, compute_checksum, hash_key,
     report_damage,
 };
 use super::page_hashes::PageVerifier;
@@ -31,8 +31,8 @@ const SPILL_KEY: &[u8] = &[0xff; SUMMARY_KEY.len() + 1];
 /// The successors of a gap are displaced whenever this much more has been inserted into it.
 const DISPLACEMENT_INTERVAL_BYTES: usize = 16 << 10;
 const DISPLACED_BYTES_MAX: usize = 1 << 20;
-/// The chain verifies a link entry. A compacted copy has none, and must have the same sum of checksums.
-const LINK_CHECKSUM: u32 = 0;
+/// The chain verifies a patch entry. A compacted copy has none, and must have the same sum of checksums.
+const PATCH_CHECKSUM: u32 = 0;
 
 /// A range of keys that has no entry, and the entry that ends it.
 struct Gap {
@@ -44,7 +44,7 @@ struct Gap {
     /// As it is stored. Its hash of the previous key is updated when the gap is closed.
     next_trailer: Trailer,
     is_next_large: bool,
-    has_next_link_entry: bool,
+    has_next_patch_entry: bool,
     /// Since the last displacement.
     inserted_bytes: usize,
 }
@@ -57,7 +57,7 @@ impl Gap {
             next_key: next.key.to_vec(),
             next_trailer: next.trailer,
             is_next_large: next.is_large(),
-            has_next_link_entry: next.has_link_entry,
+            has_next_patch_entry: next.has_patch_entry,
             inserted_bytes: 0,
         }
     }
@@ -261,12 +261,12 @@ impl<'a> StoreTransaction<'a> {
             return Ok(());
         }
         if gap.is_next_large {
-            if !gap.has_next_link_entry {
-                self.summary.add_entry(LINK_CHECKSUM);
+            if !gap.has_next_patch_entry {
+                self.summary.add_entry(PATCH_CHECKSUM);
             }
-            let link_key = self.verify_link_leaf(&gap.next_key)?;
-            let link = Trailer { previous_key_hash, checksum: LINK_CHECKSUM };
-            return database.put(&mut self.transaction, &link_key, &link.encode());
+            let patch_key = self.verify_patch_leaf(&gap.next_key)?;
+            let patch = Trailer { previous_key_hash, checksum: PATCH_CHECKSUM };
+            return database.put(&mut self.transaction, &patch_key, &patch.encode());
         }
         let found = database.get(&self.transaction, &gap.next_key)?.map(|stored| (&gap.next_key[..], stored));
         let value = Entry::parse(found, database, &self.transaction)?.value.to_vec();
@@ -276,20 +276,20 @@ impl<'a> StoreTransaction<'a> {
     /// Call when the entry that ends `gap` is overwritten or deleted.
     fn unregister_next_entry(&mut self, gap: &Gap) -> heed::Result<()> {
         self.summary.remove_entry(gap.next_trailer.checksum);
-        if gap.has_next_link_entry {
-            self.summary.remove_entry(LINK_CHECKSUM);
-            let link_key = self.verify_link_leaf(&gap.next_key)?;
-            self.store.database.delete(&mut self.transaction, &link_key)?;
+        if gap.has_next_patch_entry {
+            self.summary.remove_entry(PATCH_CHECKSUM);
+            let patch_key = self.verify_patch_leaf(&gap.next_key)?;
+            self.store.database.delete(&mut self.transaction, &patch_key)?;
         }
         Ok(())
     }
 
-    /// Must precede a change of the link entry of `key`. Returns the key of that entry.
-    fn verify_link_leaf(&self, key: &[u8]) -> heed::Result<Vec<u8>> {
-        let (database, link_key) = (self.store.database, build_link_key(key));
-        let found = database.get_lower_than_or_equal_to(&self.transaction, &link_key)?;
+    /// Must precede a change of the patch entry of `key`. Returns the key of that entry.
+    fn verify_patch_leaf(&self, key: &[u8]) -> heed::Result<Vec<u8>> {
+        let (database, patch_key) = (self.store.database, build_patch_key(key));
+        let found = database.get_lower_than_or_equal_to(&self.transaction, &patch_key)?;
         self.pages.verify_committed_leaf(&Entry::parse_unverified(found, database, &self.transaction)?)?;
-        Ok(link_key)
+        Ok(patch_key)
     }
 
     /// Returns the hash of `key`, and the checksum.
