@@ -21,5 +21,16 @@ load average of 90 on 32 cores.
 | One file, after (with B483) | 8.4, 9.2, 6.9 | 6.0, 6.1, 5.7 |
 | 100 files | 15.0, 15.0, 15.5 | 7.3, 7.3, 8.4 |
 
-Files are converted one after another, and the first 8 MiB of a CSV file on one thread, so small files lack parallelism. Opening the next files early
-has not been tried. It would make the first currency, and so the file that an error names, depend on timing.
+Files were converted one after another, and the first 8 MiB of a CSV file on one thread, so small files had no parallelism. Now up to 8 further files,
+or 16 MiB of them, are converted ahead, and their rows are still sent in order. Each begins with a copy of the known currencies, and is converted again if
+an earlier file has fixed another meanwhile, because with shared currencies the file that an error names would depend on timing. Streams are never read ahead.
+
+The same measurement with 80 MB, at a load average of 30 to 35:
+
+| Import | Wall | CPU | Peak memory, MB |
+|---|---|---|---|
+| 100 files, one after another | 10.4, 14.4, 9.0 | 8.3, 9.4, 9.2 | 99 to 108 |
+| 100 files, converted ahead | 4.4, 6.5, 6.2 | 9.1, 10.2, 9.8 | 256 to 290 |
+| One file | 5.8, 7.5, 6.6 | 6.4, 7.2, 7.0 | 330 to 354 |
+
+`run` reads the headers and infers the types ahead, but still writes its temporary file on one thread, as it does for one file.

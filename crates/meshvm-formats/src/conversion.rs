@@ -1,5 +1,7 @@
 //! What the conversions of all formats share.
 
+use std::pin::Pin;
+
 use meshvm_document::panics::catch_conversion_panic;
 use serde::Serialize;
 
@@ -17,11 +19,14 @@ pub(crate) fn run_conversion<T>(convert: impl FnOnce() -> Result<T>) -> Result<T
     catch_conversion_panic(convert).map_err(FormatError::InvalidArgument)?
 }
 
+/// The result of a thread, which runs whether or not this is polled.
+pub type Conversion<T> = Pin<Box<dyn Future<Output = Result<T>> + Send>>;
+
 /// Runs `convert` on a thread of its own, because a source may block it for any time.
-pub(crate) async fn spawn_conversion<T: Send + 'static>(
+pub(crate) fn spawn_conversion<T: Send + 'static>(
     convert: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
+) -> Conversion<T> {
     let (sender, receiver) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || drop(sender.send(run_conversion(convert))));
-    wait_for_threads(receiver).await.expect("the thread catches its panics")
+    Box::pin(async { wait_for_threads(receiver).await.expect("the thread catches its panics") })
 }

@@ -16,11 +16,12 @@ mod output;
 mod shape;
 
 pub use blocking::{run_on_blocking_thread, set_synchronous_waits, wait_for_threads};
-pub use conversion::write_member;
+pub use conversion::{Conversion, write_member};
 pub use error::{FormatError, Result};
 pub use input::{
     BlockPermit, Chunk, ChunkStream, ColumnType, CsvOptions, DecimalSeparator, Field, FileArguments, FileFormat,
-    FileOptions, ImportArguments, JsonLines, JsonLinesFile, QuoteStyle, ReadQuota, RecordBatches, RowShape, Source,
-    SourceList, THREAD_COUNT_MAX, Template, check_length, map_spool_file, parse_column_type, write_masked_record,
+    FileOptions, ImportArguments, JsonLines, JsonLinesFile, QuoteStyle, ReadAhead, ReadQuota, RecordBatches, RowShape,
+    Source, SourceList, THREAD_COUNT_MAX, Template, check_length, map_spool_file, parse_column_type,
+    write_masked_record,
 };
 pub use output::{OutputEncoder, OutputFile, OutputFormat, TableBuilder, TableKind, sync_directory_entry};

@@ -89,13 +89,18 @@ impl Inputs {
     /// JSON Lines are first converted into a temporary file.
     pub async fn read(sources: impl Into<SourceList>, options: &FileOptions) -> Result<Self> {
         let (sources, started_at) = (sources.into(), Instant::now());
-        let spool =
-            (sources.len() > 1).then(tempfile::tempfile).transpose().map_err(convert_spool_error)?.map(Arc::new);
+        let spool = sources
+            .has_several_sources()
+            .then(tempfile::tempfile)
+            .transpose()
+            .map_err(convert_spool_error)?
+            .map(Arc::new);
         let (mut ids, mut line_numbers) = (IdSet::default(), Vec::new());
         // For each file, the index of its first id.
         let (mut files, mut first_indexes) = (Vec::<(JsonLinesFile, _)>::new(), Vec::new());
-        for source in sources {
-            let file = source?.into_json_lines(options, INPUT_SHAPE).await?.into_file(spool.clone()).await?;
+        let mut sources = sources.read_ahead(|source| source.start_conversion(options, INPUT_SHAPE, |lines| lines));
+        while let Some((_, lines)) = sources.next().await? {
+            let file = lines.into_file(spool.clone()).await?;
             let shape = RowShape { needs_payload: false, ..INPUT_SHAPE };
             let mut chunks = file.to_lines().parse_rows(shape, THREAD_COUNT_MAX, |[id], _| id, |rows| rows);
             let mut chunk_hashes = Vec::new();

@@ -91,6 +91,11 @@ impl Currency {
         self.0.get().is_some()
     }
 
+    /// Unlike a clone, the copy does not see a currency that is found later.
+    pub(super) fn copy_state(&self) -> Self {
+        Self(Arc::new(OnceLock::clone(&self.0)))
+    }
+
     pub(super) fn check_cell(&self, cell: &str) -> Result<(), String> {
         let Some(found) = find_currency(cell) else { return Ok(()) };
         match self.0.get_or_init(|| found.to_owned()) {

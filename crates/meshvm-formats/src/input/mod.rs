@@ -23,6 +23,7 @@ mod parquet_pages;
 mod parquet_reader;
 mod path_columns;
 mod quota;
+mod read_ahead;
 mod rows;
 mod source_list;
 mod spool_memory;
@@ -52,14 +53,15 @@ use self::parquet_reader::open_parquet;
 use self::path_columns::{PathColumn, parse_path_columns};
 use self::quota::QuotaShare;
 pub use self::quota::{BlockPermit, ReadQuota};
+use self::read_ahead::FileColumns;
+pub use self::read_ahead::ReadAhead;
 use self::rows::RowLayout;
 pub use self::rows::{Field, RowShape, check_length};
-use self::source_list::SharedColumns;
 pub use self::source_list::SourceList;
 pub use self::spool_memory::map_spool_file;
 pub use self::template::Template;
 use self::text::{BYTE_ORDER_MARKS, StopSignal, TextReader};
-use crate::conversion::{run_conversion, spawn_conversion};
+use crate::conversion::{Conversion, run_conversion, spawn_conversion};
 use crate::{FormatError, Result};
 
 /// The maximum length of a line of JSON or a row of CSV.
@@ -92,7 +94,7 @@ pub struct Source {
     quota_share: Option<Arc<QuotaShare>>,
     has_known_length: bool,
     path_columns: Vec<PathColumn>,
-    shared_columns: Arc<SharedColumns>,
+    columns: Arc<FileColumns>,
 }
 
 enum Content {
@@ -112,7 +114,7 @@ impl Source {
             quota_share: None,
             has_known_length: false,
             path_columns: Vec::new(),
-            shared_columns: Arc::default(),
+            columns: Arc::default(),
         }
     }
 
@@ -179,18 +181,26 @@ impl Source {
         matches!(self.content, Content::Stream(_) | Content::JsonBlocks(_))
     }
 
-    pub async fn into_json_lines<const N: usize>(self, options: &FileOptions, shape: RowShape<N>) -> Result<JsonLines> {
-        let mut layout = RowLayout::new(shape, &options.csv).map_err(FormatError::InvalidArgument)?;
-        layout.path_columns.clone_from(&self.path_columns);
-        layout.currencies = self.shared_columns.currencies.get_or_init(|| layout.currencies).clone();
+    /// Starts a thread that opens the source as JSON Lines, and passes those to `consume`.
+    pub fn start_conversion<const N: usize, T: Send + 'static>(
+        self,
+        options: &FileOptions,
+        shape: RowShape<N>,
+        consume: impl FnOnce(JsonLines) -> T + Send + 'static,
+    ) -> Conversion<T> {
         let (options, quota_share) = (options.clone(), self.quota_share.clone());
-        let mut lines = spawn_conversion(|| self.convert_content(options, layout)).await?;
-        lines.quota_share = quota_share;
-        Ok(lines)
+        spawn_conversion(move || {
+            let mut layout = RowLayout::new(shape, &options.csv).map_err(FormatError::InvalidArgument)?;
+            layout.path_columns.clone_from(&self.path_columns);
+            layout.currencies = self.columns.currencies.get_or_init(|| layout.currencies).clone();
+            let mut lines = self.convert_content(options, layout)?;
+            lines.quota_share = quota_share;
+            Ok(consume(lines))
+        })
     }
 
     fn convert_content(self, options: FileOptions, layout: RowLayout) -> Result<JsonLines> {
-        let Self { name, content, stop_signal, quota_share, has_known_length, shared_columns, .. } = self;
+        let Self { name, content, stop_signal, quota_share, has_known_length, columns, .. } = self;
         let convert_error = |error| convert_read_error(&name, error);
         let refuse = |message| FormatError::InvalidFile { file_name: name.clone(), message };
         let (stream, file): (Stream, _) = match content {
@@ -249,7 +259,7 @@ impl Source {
         }
         reader.fills_next_block = has_known_length;
         let mut blocks = CsvBlocks::new(name.clone(), reader, layout, options.csv)?;
-        blocks.iter_types().for_each(|(column, column_type)| shared_columns.compare_type(column, column_type, &name));
+        columns.types.get_or_init(|| blocks.iter_types().map(|(title, found)| (title.to_owned(), found)).collect());
         let type_causes = std::mem::take(&mut blocks.type_causes);
         let mut lines = JsonLines::from_blocks(name, blocks);
         (lines.type_causes, lines.is_table) = (type_causes, true);

@@ -1,66 +1,36 @@
 //! The files and directories of one import or run.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock};
 
 use walkdir::WalkDir;
 
-use super::csv_columns::Currency;
-use super::{ColumnType, Source, convert_read_error, infer_format};
+use super::{Source, convert_read_error, infer_format};
 use crate::{FormatError, Result};
 
 /// The logs of table formats whose directories also have the files of earlier versions.
 const TRANSACTION_LOG_NAMES: [&str; 2] = ["_delta_log", ".hoodie"];
 
-/// Yields sources in the order of their paths, and opens each regular file only then.
+/// Sources in the order of their paths. A regular file is opened only when it is read.
 pub struct SourceList {
-    members: std::vec::IntoIter<Member>,
-    shared_columns: Arc<SharedColumns>,
+    pub(super) members: VecDeque<Member>,
 }
 
-enum Member {
+pub(super) enum Member {
     Open(Box<Source>),
-    RegularFile(PathBuf),
-}
-
-/// What the files of a list must agree on.
-#[derive(Default)]
-pub(super) struct SharedColumns {
-    /// One for each declared type.
-    pub(super) currencies: OnceLock<Vec<Currency>>,
-    /// The first type of each CSV column and its file; `None` after a warning.
-    types: Mutex<BTreeMap<String, Option<(ColumnType, String)>>>,
-}
-
-impl SharedColumns {
-    /// Warns once if files give `column` different types.
-    pub(super) fn compare_type(&self, column: &str, column_type: ColumnType, file_name: &str) {
-        let mut types = self.types.lock().unwrap();
-        let first = types.entry(column.to_owned()).or_insert_with(|| Some((column_type, file_name.to_owned())));
-        if let Some((first_type, first_name)) = first.take_if(|first| first.0 != column_type) {
-            tracing::warn!(
-                "the column {column:?} has the type {first_type} in {first_name} and {column_type} in {file_name}; \
-                 --column-type '{column}=TYPE' gives it one type"
-            );
-        }
-    }
+    RegularFile { path: PathBuf, length: u64 },
 }
 
 impl From<Source> for SourceList {
     fn from(source: Source) -> Self {
-        Self::new(vec![Member::Open(Box::new(source))])
+        Self { members: [Member::Open(Box::new(source))].into() }
     }
 }
 
 impl SourceList {
-    fn new(members: Vec<Member>) -> Self {
-        Self { members: members.into_iter(), shared_columns: Arc::default() }
-    }
-
     /// Lists the files at and below `paths`, and fails if one cannot be opened or has the name of an unsupported format.
     /// `-` is standard input.
     pub fn open(paths: &[PathBuf]) -> Result<Self> {
@@ -84,7 +54,7 @@ impl SourceList {
                 }
             }
         }
-        Ok(Self::new(members.into_values().flatten().collect()))
+        Ok(Self { members: members.into_values().flatten().collect() })
     }
 
     /// Applies [`Source::with_end_check`] to each stream.
@@ -93,27 +63,13 @@ impl SourceList {
             Member::Open(source) => Member::Open(Box::new(source.with_end_check(is_complete.clone()))),
             file => file,
         };
-        Self { members: Vec::from_iter(self.members.map(add_check)).into_iter(), ..self }
+        Self { members: self.members.into_iter().map(add_check).collect() }
+    }
+
+    pub fn has_several_sources(&self) -> bool {
+        self.members.len() > 1
     }
 }
-
-impl Iterator for SourceList {
-    type Item = Result<Source>;
-
-    fn next(&mut self) -> Option<Result<Source>> {
-        let source = match self.members.next()? {
-            Member::Open(source) => Ok(*source),
-            Member::RegularFile(path) => Source::open(&path),
-        };
-        Some(source.map(|source| Source { shared_columns: self.shared_columns.clone(), ..source }))
-    }
-
-    fn size_hint(&self) -> (usize, Option<usize>) {
-        self.members.size_hint()
-    }
-}
-
-impl ExactSizeIterator for SourceList {}
 
 fn convert_path_error(path: &Path, error: std::io::Error) -> FormatError {
     convert_read_error(&path.display().to_string(), error)
@@ -131,7 +87,8 @@ fn check_member(path: PathBuf) -> Result<Option<Member>> {
         return Ok(Some(Member::Open(Box::new(Source::open(&path)?))));
     }
     File::open(&path).map_err(|error| convert_path_error(&path, error))?;
-    Ok((metadata.len() > 0 || format == Some(super::FileFormat::Parquet)).then_some(Member::RegularFile(path)))
+    let length = metadata.len();
+    Ok((length > 0 || format == Some(super::FileFormat::Parquet)).then_some(Member::RegularFile { path, length }))
 }
 
 /// As in Hadoop and Spark: `_SUCCESS`, `_temporary` and `.part-0.crc` have no rows, but `_day=1` has.

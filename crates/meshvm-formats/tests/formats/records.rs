@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use meshvm_formats::{FileOptions, RowShape, Source, SourceList, THREAD_COUNT_MAX, write_member};
+use meshvm_formats::{FileOptions, JsonLines, RowShape, Source, SourceList, THREAD_COUNT_MAX, write_member};
 
-const RECORD_SHAPE: RowShape<2> = RowShape {
+pub(crate) const RECORD_SHAPE: RowShape<2> = RowShape {
     names: [("partition", 256), ("key", 1024)],
     payload: ("value", 4 << 20),
     payload_repeats_names: false,
@@ -25,9 +25,11 @@ fn format_record(names: [String; 2], value: &[u8]) -> ([String; 2], String) {
 pub(crate) async fn read_records(sources: impl Into<SourceList>, options: &FileOptions) -> (String, Option<String>) {
     let mut records = BTreeMap::new();
     let outcome: meshvm_formats::Result<()> = async {
-        for source in sources.into() {
-            let lines = source?.into_json_lines(options, RECORD_SHAPE).await?;
-            let mut chunks = lines.parse_rows(RECORD_SHAPE, THREAD_COUNT_MAX, format_record, |rows| rows);
+        let parse_rows =
+            |lines: JsonLines| lines.parse_rows(RECORD_SHAPE, THREAD_COUNT_MAX, format_record, |rows| rows);
+        let mut sources =
+            sources.into().read_ahead(|source| source.start_conversion(options, RECORD_SHAPE, parse_rows));
+        while let Some((_, mut chunks)) = sources.next().await? {
             while let Some(chunk) = chunks.next().await? {
                 records.extend(chunk.output.into_iter().map(|(_, record)| record));
             }

@@ -1,5 +1,6 @@
 //! Several files, directories and Hive paths.
 
+use std::cell::Cell;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use arrow_array::{Int64Array, StringArray};
 use meshvm_formats::{ColumnType, CsvOptions, FileOptions, OutputFormat, SourceList};
 
-use crate::records::{import_bytes, read_records};
+use crate::records::{RECORD_SHAPE, import_bytes, read_records};
 use crate::tables::{encode_lines, encode_parquet};
 
 /// The relative path and the content of each file.
@@ -58,8 +59,8 @@ async fn file_has_one_header_and_each_file_has_its_own() {
     }
 }
 
-#[test]
-fn files_are_listed_once_in_name_order_without_markers() {
+#[tokio::test]
+async fn files_are_listed_once_in_name_order_without_markers() {
     let directory = tempfile::tempdir().unwrap();
     let expected = ["a.csv", "b/_day=1/0", "b/c/10.csv", "b/c/2.csv", "b/z.csv", "c/_named.csv"];
     let markers = ["b/_SUCCESS", "b/.z.csv.crc", "b/_temporary/0.csv", "b/.git/x", "b/c_$folder$", "b/_manifest.json"];
@@ -67,8 +68,48 @@ fn files_are_listed_once_in_name_order_without_markers() {
     write_files(directory.path(), &[("b/empty.csv", b"")]);
     std::os::unix::fs::symlink("missing", directory.path().join("b/.#z.csv")).unwrap();
     let paths = ["c/_named.csv", "b", "a.csv", "b/z.csv"].map(|name| directory.path().join(name));
-    let names = SourceList::open(&paths).unwrap().map(|source| source.unwrap().name().to_owned());
-    assert_eq!(Vec::from_iter(names), expected.map(|name| directory.path().join(name).display().to_string()));
+    let mut sources = SourceList::open(&paths).unwrap().read_ahead(|_| Box::pin(async { Ok(()) }));
+    let mut names = Vec::new();
+    while let Some((name, ())) = sources.next().await.unwrap() {
+        names.push(name);
+    }
+    assert_eq!(names, expected.map(|name| directory.path().join(name).display().to_string()));
+}
+
+/// Writes `00.csv`, `01.csv` and so on, each with one of `rows` below the header `key,fee`.
+fn write_numbered_files(rows: impl IntoIterator<Item = String>) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    for (index, row) in rows.into_iter().enumerate() {
+        fs::write(directory.path().join(format!("{index:02}.csv")), format!("key,fee\n{row}\n")).unwrap();
+    }
+    directory
+}
+
+#[tokio::test]
+async fn bounded_number_of_files_is_converted_ahead() {
+    let (directory, options) = (write_numbered_files((0..20).map(|fee| format!("k,{fee}"))), create_options("p"));
+    let (sources, started_count) = (SourceList::open(&[directory.path().into()]).unwrap(), Cell::new(0));
+    let mut sources = sources.read_ahead(|source| {
+        started_count.set(started_count.get() + 1);
+        source.start_conversion(&options, RECORD_SHAPE, drop)
+    });
+    for index in 0..20 {
+        assert!(sources.next().await.unwrap().unwrap().0.ends_with(&format!("{index:02}.csv")));
+        assert_eq!(started_count.get(), (index + 9).min(20));
+    }
+    assert!(sources.next().await.unwrap().is_none());
+}
+
+#[tokio::test]
+async fn files_that_are_converted_ahead_have_the_currency_and_precede_the_errors_of_later_files() {
+    let mut options = create_options("p");
+    options.csv.column_types.push(("fee".into(), ColumnType::Decimal));
+    // The files 3 to 8 are converted before the currency of file 2 is known, and file 6 has no key.
+    let fees = ["0", "1", "$2", "3", "$4", "€5", "6\n,6", "€7", "€8"];
+    let directory = write_numbered_files(fees.map(|fee| format!("k,{fee}")));
+    let (records, error) = read_records(SourceList::open(&[directory.path().into()]).unwrap(), &options).await;
+    assert_eq!(records, "{\"partition\":\"p\",\"key\":\"k\",\"value\":{\"fee\":\"4\"}}\n");
+    assert!(error.as_ref().unwrap().contains("05.csv, line 2: \"€5\" does not have the currency $"), "{error:?}");
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_formats::{ChunkStream, FileOptions, RowShape, Source, SourceList, THREAD_COUNT_MAX};
+use meshvm_formats::{ChunkStream, Conversion, FileOptions, RowShape, Source, SourceList, THREAD_COUNT_MAX};
 use meshvm_protocol::{BackupId, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, ShardId, WriterEpoch};
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -174,21 +174,22 @@ impl Client {
             progress.quota.as_ref().map_or_else(create_window, |quota| quota.window.get_or_init(create_window).clone());
         let mut queues =
             ShardQueues::new(&window, |shard, queue| session.clone().import_shard(shard, queue, options.is_merge));
-        let (mut record_count, mut outcome, has_several_sources) = (0, Ok(()), sources.len() > 1);
-        for (source_index, source) in sources.enumerate() {
-            let file_name = source.as_ref().ok().filter(|_| has_several_sources).map(|source| source.name().to_owned());
-            let (mut chunks, is_feed) = tokio::select! {
+        let (mut record_count, mut outcome, has_several_sources) = (0, Ok(()), sources.has_several_sources());
+        let mut sources = sources.read_ahead(|source| self.parse_records(source, options, progress));
+        for source_index in 0.. {
+            let (file_name, (mut chunks, is_feed)) = tokio::select! {
                 biased;
                 error = queues.wait_for_failure() => return Err(error),
-                parsed = async { self.parse_records(source?, options, progress).await } => match parsed {
-                    Ok(parsed) => parsed,
-                    Err(error) if source_index == 0 => return Ok(Err(error)),
-                    Err(error) => {
-                        outcome = Err(error);
+                parsed = sources.next() => match parsed {
+                    Ok(Some(parsed)) => parsed,
+                    Err(error) if source_index == 0 => return Ok(Err(error.into())),
+                    end => {
+                        outcome = end.map(drop).map_err(ClientError::from);
                         break;
                     }
                 },
             };
+            let file_name = has_several_sources.then_some(file_name);
             outcome = loop {
                 let chunk = tokio::select! {
                     biased;
@@ -227,12 +228,12 @@ impl Client {
 
     /// Also returns whether `source` is a feed, which cannot be read again, and so stops itself after the rows that it
     /// has consumed.
-    async fn parse_records(
+    fn parse_records(
         &self,
         mut source: Source,
         options: &FileOptions,
         progress: &ImportProgress,
-    ) -> Result<(ChunkStream<RecordChunk>, bool)> {
+    ) -> Conversion<(ChunkStream<RecordChunk>, bool)> {
         let (client, quota) = (self.clone(), progress.quota.as_deref());
         let is_feed = source.enable_feed(progress.stop_signal.subscribe());
         if let Some(quota) = quota {
@@ -240,22 +241,25 @@ impl Client {
         }
         // A permit goes to the next chunk that is parsed.
         let thread_count_max = if quota.is_some() { 1 } else { THREAD_COUNT_MAX };
-        let chunks = source.into_json_lines(options, RECORD_SHAPE).await?.parse_rows(
-            RowShape { requires_object: options.is_merge, ..RECORD_SHAPE },
-            thread_count_max,
-            move |[partition, key], value| {
-                let byte_count = size_of::<Record>() + partition.len() + key.len() + value.len();
-                let shard = client.map().locate_partition(&partition);
-                (shard, byte_count, Record { partition, key, value: Bytes::copy_from_slice(value) })
-            },
-            |rows| {
-                let name_hashes = rows
-                    .iter()
-                    .map(|(index, (.., record))| (*index, hash_name(&record.partition, &record.key)))
-                    .collect();
-                (group_by_shard(rows.into_iter().map(|(_, row)| row).collect()), name_hashes)
-            },
-        );
-        Ok((chunks, is_feed))
+        let shape = RowShape { requires_object: options.is_merge, ..RECORD_SHAPE };
+        source.start_conversion(options, RECORD_SHAPE, move |lines| {
+            let chunks = lines.parse_rows(
+                shape,
+                thread_count_max,
+                move |[partition, key], value| {
+                    let byte_count = size_of::<Record>() + partition.len() + key.len() + value.len();
+                    let shard = client.map().locate_partition(&partition);
+                    (shard, byte_count, Record { partition, key, value: Bytes::copy_from_slice(value) })
+                },
+                |rows| {
+                    let name_hashes = rows
+                        .iter()
+                        .map(|(index, (.., record))| (*index, hash_name(&record.partition, &record.key)))
+                        .collect();
+                    (group_by_shard(rows.into_iter().map(|(_, row)| row).collect()), name_hashes)
+                },
+            );
+            (chunks, is_feed)
+        })
     }
 }

@@ -1,0 +1,136 @@
+//! Converts the next files of a list while the rows of the current one are consumed. A file's first megabytes are converted
+//! on one thread, so small files have no parallelism of their own.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use super::csv_columns::Currency;
+use super::source_list::Member;
+use super::{ColumnType, Source, SourceList};
+use crate::Result;
+use crate::conversion::Conversion;
+
+/// Limits of the files that are converted ahead. Each holds several times its first 8 MiB in memory.
+const FILE_COUNT_MAX: usize = 8;
+const FILE_BYTES_MAX: u64 = 16 << 20;
+
+/// What the conversion of a source finds, and the other sources of its list must agree with.
+#[derive(Default)]
+pub(super) struct FileColumns {
+    /// One for each declared type. Begins with those of the earlier sources.
+    pub(super) currencies: OnceLock<Vec<Currency>>,
+    /// The title and the type of each CSV column.
+    pub(super) types: OnceLock<Vec<(String, ColumnType)>>,
+}
+
+impl FileColumns {
+    fn count_known_currencies(&self) -> usize {
+        self.currencies.get().into_iter().flatten().filter(|currency| currency.is_known()).count()
+    }
+
+    fn copy_currencies(&self) -> Self {
+        let copies = self.currencies.get().map(|found| Vec::from_iter(found.iter().map(Currency::copy_state)));
+        Self { currencies: copies.map_or_else(OnceLock::new, OnceLock::from), types: OnceLock::new() }
+    }
+}
+
+struct StartedSource<T> {
+    name: String,
+    columns: Arc<FileColumns>,
+    /// The number of currencies with which `columns` began.
+    currency_count: usize,
+    conversion: Conversion<T>,
+}
+
+/// A regular file, which can be read again.
+struct StartedFile<T> {
+    path: PathBuf,
+    length: u64,
+    source: Result<StartedSource<T>>,
+}
+
+/// Yields the conversions of a list in its order, with the results and errors that they would have one after another.
+pub struct ReadAhead<T, Start> {
+    start_conversion: Start,
+    started_files: VecDeque<StartedFile<T>>,
+    /// These follow `started_files`.
+    members: VecDeque<Member>,
+    /// Those of the source that was yielded last.
+    columns: Arc<FileColumns>,
+    /// The first type of each CSV column and its file; `None` after a warning.
+    first_types: BTreeMap<String, Option<(ColumnType, String)>>,
+}
+
+impl SourceList {
+    /// `start_conversion` calls [`Source::start_conversion`]. It gets a stream only after the earlier sources are consumed.
+    pub fn read_ahead<T, Start: FnMut(Source) -> Conversion<T>>(self, start_conversion: Start) -> ReadAhead<T, Start> {
+        ReadAhead {
+            start_conversion,
+            started_files: VecDeque::new(),
+            members: self.members,
+            columns: Arc::default(),
+            first_types: BTreeMap::new(),
+        }
+    }
+}
+
+impl<T, Start: FnMut(Source) -> Conversion<T>> ReadAhead<T, Start> {
+    /// Returns the name and the conversion of the next source. All rows of the previous one must have been read.
+    pub async fn next(&mut self) -> Result<Option<(String, T)>> {
+        let currency_count = self.columns.count_known_currencies();
+        let lacks_currency =
+            |file: &StartedFile<T>| file.source.as_ref().is_ok_and(|source| source.currency_count < currency_count);
+        // This happens at most once for each declared column.
+        if self.started_files.iter().any(lacks_currency) {
+            for StartedFile { path, length, .. } in self.started_files.drain(..).rev() {
+                self.members.push_front(Member::RegularFile { path, length });
+            }
+        }
+        let source = match self.started_files.pop_front() {
+            Some(file) => file.source?,
+            None => match self.members.pop_front() {
+                Some(Member::Open(source)) => self.start_source(*source),
+                Some(Member::RegularFile { path, .. }) => self.start_source(Source::open(&path)?),
+                None => return Ok(None),
+            },
+        };
+        let output = source.conversion.await?;
+        self.columns = source.columns;
+        self.compare_types(&source.name);
+        self.start_next_files();
+        Ok(Some((source.name, output)))
+    }
+
+    fn start_next_files(&mut self) {
+        while self.started_files.len() < FILE_COUNT_MAX
+            && self.started_files.iter().map(|file| file.length).sum::<u64>() < FILE_BYTES_MAX
+            && let Some(Member::RegularFile { path, length }) =
+                self.members.pop_front_if(|member| matches!(member, Member::RegularFile { .. }))
+        {
+            let source = Source::open(&path).map(|source| self.start_source(source));
+            self.started_files.push_back(StartedFile { path, length, source });
+        }
+    }
+
+    fn start_source(&mut self, source: Source) -> StartedSource<T> {
+        let (name, columns) = (source.name.clone(), Arc::new(self.columns.copy_currencies()));
+        let currency_count = columns.count_known_currencies();
+        let conversion = (self.start_conversion)(Source { columns: columns.clone(), ..source });
+        StartedSource { name, columns, currency_count, conversion }
+    }
+
+    /// Warns once for each column to which files give different types.
+    fn compare_types(&mut self, file_name: &str) {
+        for (column, column_type) in self.columns.types.get().into_iter().flatten() {
+            let first = self.first_types.entry(column.clone());
+            let first = first.or_insert_with(|| Some((*column_type, file_name.to_owned())));
+            if let Some((first_type, first_name)) = first.take_if(|first| first.0 != *column_type) {
+                tracing::warn!(
+                    "the column {column:?} has the type {first_type} in {first_name} and {column_type} in {file_name}; \
+                     --column-type '{column}=TYPE' gives it one type"
+                );
+            }
+        }
+    }
+}
