@@ -72,9 +72,6 @@ pub struct JobRecord {
     /// Advances with each cancellation, also of a job that is already cancelled.
     #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
     pub cancellation_count: u64,
-    /// The submissions with a lower `Submission::index` are those of format version 2.
-    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
-    pub earlier_submission_count: u64,
     /// The format version of the release that created the job. An earlier job without a `program` counts as version 1.
     #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
     pub created_format_version: u32,

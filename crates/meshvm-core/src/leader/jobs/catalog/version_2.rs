@@ -23,7 +23,6 @@ impl Catalog<'_> {
 /// counts show that they have ended, such a job is `Detached`, so that the next run without a job id asks its homes.
 pub(super) fn decode_job(value: &[u8]) -> Result<JobRecord> {
     let mut job = decode_unversioned_job(2, value)?;
-    job.earlier_submission_count = job.submission_count;
     let has_only_its_owner =
         job.owner.is_some() && job.program.is_some() && job.retries.is_empty() && job.submission_count <= 1;
     if !has_only_its_owner && job.cached_counts.is_none() && job.retried_job.is_none() {

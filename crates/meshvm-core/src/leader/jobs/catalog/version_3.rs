@@ -6,6 +6,7 @@ use meshvm_protocol::format::decode_as_version;
 use crate::codec::decode;
 use crate::error::Result;
 
+/// Ignores the last field of that version, a count of submissions.
 pub(super) fn decode_job(value: &[u8]) -> Result<JobRecord> {
     decode_unversioned_job(3, value)
 }
@@ -39,10 +40,10 @@ fn record_keeps_the_version_that_created_it() {
     for (hash_version, expected_version) in [(None, 1), (Some(0_u8), 2), (Some(1), 3)] {
         let job = JobRecord { name: "a".to_owned(), ..Default::default() };
         let program = hash_version.map(|hash_version| (Some("a.py"), 5_u128, hash_version));
-        let version_3_fields = vec![0, 0, 0, 0, 0, 0, 9];
+        let version_3_fields = vec![0, 0, 0, 0, 0, 5, 9];
         let value = [vec![RECORD_MARKER; 2], encode_version_2_fields(&job, program), version_3_fields].concat();
         let job = super::decode_job(&value).unwrap();
-        assert_eq!((job.created_format_version, job.earlier_submission_count), (expected_version, 9));
+        assert_eq!((job.created_format_version, job.cancellation_count), (expected_version, 5));
         assert_eq!(super::decode_job(&encode_job(&job)).unwrap(), job);
     }
 }
