@@ -173,6 +173,32 @@ fn finished_job_of_format_version_1_refuses_its_rows_with_other_ids() {
     assert!(records.iter().all(|record| record["value"]["count"] != 2), "the rows ran twice");
 }
 
+/// In `stored_jobs_3.tar.zst`, commit 027f131 has run each CSV file until it was killed: `padded-launched` after every program had
+/// ended, and the others after 3 launches. It trimmed the quoted ids of the `padded` files, which end with a space.
+#[test]
+fn interrupted_job_of_format_version_3_runs_no_row_twice() {
+    let cluster = restore_archive(include_bytes!("stored_jobs_3.tar.zst"));
+    for (name, arguments) in [
+        ("plain-named", "count.py --job-id plain-named"),
+        ("plain-unnamed", "count.py"),
+        ("padded-named", "count.py --job-id padded-named"),
+        ("padded-unnamed", "count.py"),
+        ("padded-launched", "long.py"),
+    ] {
+        let (file_name, command) = (format!("{name}.csv"), format!("run {arguments} --inputs {name}.csv"));
+        let run_job = || cluster.run_client(&Vec::from_iter(command.split_whitespace()));
+        if name.starts_with("padded") {
+            run_job().assert_error("An earlier release created it");
+            let text = std::fs::read_to_string(cluster.sandbox.get_path(&file_name)).unwrap();
+            cluster.sandbox.write_file(&file_name, text.replace(" \"", "\""));
+        }
+        assert_eq!(run_job().assert_success().parse_json_lines().len(), PROGRAM_COUNT, "{name}");
+    }
+    let records = cluster.run_client(&["export"]).assert_success().parse_json_lines();
+    assert_eq!(Vec::from_iter(records.iter().map(|record| &record["value"]["count"])), [1; 5 * PROGRAM_COUNT]);
+    assert_eq!(cluster.run_client(&["job", "list", "--json"]).parse_json()["jobs"].as_array().unwrap().len(), 5);
+}
+
 fn restore_archive(archive: &[u8]) -> TestCluster {
     let cluster = TestCluster::start(ClusterOptions::new(3));
     let mut archive = tar::Archive::new(zstd::Decoder::new(archive).unwrap());
