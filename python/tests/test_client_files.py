@@ -5,6 +5,7 @@ import json
 import resource
 import subprocess
 
+import pandas
 import polars
 import pyarrow
 import pyarrow.parquet
@@ -107,3 +108,12 @@ def test_row_does_not_run_again_when_another_changes_the_scale_of_its_id(client,
     with pytest.raises(MeshvmError, match="other trailing zeros"):
         run_amounts("12.50", "1", "0.125")
     assert run_amounts("12.500", add_programs=True) == 4
+
+
+def test_row_does_not_run_again_when_its_decimal_id_comes_from_another_library(client, tmp_path, program):
+    columns = {"id": [decimal.Decimal("1.5"), decimal.Decimal("2.25")]}
+    options = {"job_id": tmp_path.name, "parameters": tmp_path.name}
+    client.run(program, pyarrow.table(columns), **options).wait()
+    with pytest.raises(MeshvmError, match="other trailing zeros"):
+        client.run(program, pandas.DataFrame(columns), **options).wait()
+    assert client.get(tmp_path.name, "total")["count"] == 2

@@ -234,7 +234,7 @@ impl Inputs {
         self.iter_files().any(|file| file.is_table)
     }
 
-    /// Whether ids have decimals whose number of fraction digits is that of their column.
+    /// Whether ids have decimals whose number of fraction digits may depend on their column.
     pub(crate) fn has_scaled_ids(&self) -> bool {
         self.iter_files().any(|file| file.has_scaled_names)
     }

@@ -91,9 +91,9 @@ pub(super) fn convert_batches(
     layout.decimal_titles = list_titles(&columns, "decimal", DataType::is_decimal);
     layout.float32_titles = list_titles(&columns, "float32", |data_type| *data_type == DataType::Float32);
     check_mixed_decimals(&columns, &layout).map_err(&refuse)?;
-    let has_scaled_names = columns
-        .iter()
-        .any(|column| layout.is_name_column(column.field.name()) && get_value_type(&column.field).is_decimal());
+    let has_scaled_names = columns.iter().any(|Column { field, .. }| {
+        layout.is_name_column(field.name()) && (get_value_type(field).is_decimal() || has_cell_type(field, "decimal"))
+    });
     let shadowed_levels = list_shadowed_levels(&batches.schema());
     let has_options = layout.is_explicit || layout.converts_values() || !layout.path_columns.is_empty();
     let (name, mut rest, mut line_number) = (file_name.clone(), Some(RecordBatch::new_empty(batches.schema())), 1);
@@ -222,7 +222,12 @@ fn write_rows(batch: &RecordBatch, columns: &[Column], output: &mut Vec<u8>) -> 
     for (position, column) in columns.iter().enumerate() {
         if let Some(index) = column.shape_index {
             encoder
-                .apply_shapes(position, batch.schema_ref().field(index), batch.column(index))
+                .apply_shapes(
+                    position,
+                    batch.column(column.index),
+                    batch.schema_ref().field(index),
+                    batch.column(index),
+                )
                 .map_err(|message| (0, message))?;
         }
     }

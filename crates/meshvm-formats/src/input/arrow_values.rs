@@ -1,12 +1,13 @@
 //! Writes the elements of Arrow arrays as JSON. `arrow-json` would turn NaN into null and decimals into floats.
 
+use std::collections::HashMap;
 use std::fmt::Display;
 use std::io::Write;
 use std::ops::Range;
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::*;
-use arrow_array::{Array, ArrayAccessor, ArrayRef, OffsetSizeTrait};
+use arrow_array::{Array, ArrayAccessor, ArrayRef, OffsetSizeTrait, StructArray};
 use arrow_schema::extension::{Bool8, ExtensionType, Json, Uuid};
 use arrow_schema::{DataType, Field, FieldRef, TimeUnit};
 use chrono::{NaiveTime, Timelike};
@@ -57,35 +58,57 @@ impl<'a> ObjectEncoder<'a> {
         Ok(Self { members })
     }
 
-    /// Restores the values of the field at `position` from the column of their `shapes`.
+    fn from_struct(array: &'a StructArray) -> Result<Self, String> {
+        Self::new(array.fields().iter().zip(array.columns()).map(|(field, array)| (field, array, TextUse::Never)))
+    }
+
+    /// Restores the field at `position`, which has `values`, from the column of their `shapes`.
     pub(super) fn apply_shapes(
         &mut self,
         position: usize,
+        values: &'a ArrayRef,
         field: &'a Field,
         shapes: &'a ArrayRef,
     ) -> Result<(), String> {
         let encode_shape = create_encoder(field, shapes, TextUse::Never)?;
         let encode_value = std::mem::replace(&mut self.members[position].2, Box::new(|_, _| Ok(())));
+        let sparse_encoder = values.as_struct_opt().map(SparseEncoder::new).transpose()?;
         self.members[position].2 = Box::new(move |index, output| {
-            let (start, mut shape_literal) = (output.len(), Vec::new());
-            encode_value(index, output)?;
+            let [mut shape_literal, mut shape_document, mut value, mut restored] = [const { Vec::new() }; 4];
             encode_shape(index, &mut shape_literal)?;
             let shape: Option<String> =
                 serde_json::from_slice(&shape_literal).map_err(|_| format!("{:?} is not text", field.name()))?;
-            let Some(shape) = shape else { return Ok(()) };
-            let [mut value, mut shape_document, mut restored] = [const { Vec::new() }; 3];
+            let Some(shape) = shape else { return encode_value(index, output) };
+            let describe = |error| format!("the value cannot be restored from {:?}: {error}", field.name());
+            meshvm_document::encode_json(shape.as_bytes(), &mut shape_document).map_err(describe)?;
+            let start = output.len();
+            match (&sparse_encoder, meshvm_document::read_map(&shape_document)) {
+                (Some(encoder), Ok(entries)) if values.is_valid(index) => {
+                    encoder.write_object(index, entries.flatten().map(|(key, _)| key), output)?
+                }
+                _ => encode_value(index, output)?,
+            }
             meshvm_document::encode_json(&output.split_off(start), &mut value)
-                .and_then(|()| meshvm_document::encode_json(shape.as_bytes(), &mut shape_document))
                 .and_then(|()| restore_value(&value, &shape_document, &mut restored))
                 .and_then(|()| meshvm_document::write_json(&restored, output))
-                .map_err(|error| format!("the value cannot be restored from {:?}: {error}", field.name()))
+                .map_err(describe)
         });
         Ok(())
     }
 
     pub(super) fn write_object(&self, index: usize, output: &mut Vec<u8>) -> Result<(), String> {
+        self.write_members(index, 0..self.members.len(), output)
+    }
+
+    fn write_members(
+        &self,
+        index: usize,
+        positions: impl Iterator<Item = usize>,
+        output: &mut Vec<u8>,
+    ) -> Result<(), String> {
         output.push(b'{');
-        let members = self.members.iter().filter(|(.., cells)| cells.is_none_or(|cells| cells.is_valid(index)));
+        let members = positions.map(|position| &self.members[position]);
+        let members = members.filter(|(.., cells)| cells.is_none_or(|cells| cells.is_valid(index)));
         for (position, (name, prefix, encode, _)) in members.enumerate() {
             output.extend((position > 0).then_some(b','));
             output.extend_from_slice(prefix);
@@ -93,6 +116,40 @@ impl<'a> ObjectEncoder<'a> {
         }
         output.push(b'}');
         Ok(())
+    }
+}
+
+/// Omits the null fields that a shape would drop. A struct has the fields of all records, of which each may have few.
+struct SparseEncoder<'a> {
+    encoder: ObjectEncoder<'a>,
+    positions_by_name: HashMap<&'a str, usize>,
+    /// For each element, the positions of its fields that are not null.
+    valid_positions: Vec<Vec<usize>>,
+}
+
+impl<'a> SparseEncoder<'a> {
+    fn new(array: &'a StructArray) -> Result<Self, String> {
+        let mut valid_positions = vec![Vec::new(); array.len()];
+        for (position, column) in array.columns().iter().enumerate() {
+            match column.logical_nulls() {
+                Some(nulls) => nulls.valid_indices().for_each(|index| valid_positions[index].push(position)),
+                None => valid_positions.iter_mut().for_each(|positions| positions.push(position)),
+            }
+        }
+        let positions_by_name = array.column_names().into_iter().zip(0..).collect();
+        Ok(Self { encoder: ObjectEncoder::from_struct(array)?, positions_by_name, valid_positions })
+    }
+
+    fn write_object<'b>(
+        &self,
+        index: usize,
+        shape_keys: impl Iterator<Item = &'b str>,
+        output: &mut Vec<u8>,
+    ) -> Result<(), String> {
+        let valid_positions = &self.valid_positions[index];
+        let named_positions = shape_keys.filter_map(|key| self.positions_by_name.get(key));
+        let null_positions = named_positions.filter(|position| valid_positions.binary_search(position).is_err());
+        self.encoder.write_members(index, valid_positions.iter().chain(null_positions).copied(), output)
     }
 }
 
@@ -165,10 +222,8 @@ pub(super) fn create_encoder<'a>(
             encode_ranges(*b"[]", move |index| index * length as usize..(index + 1) * length as usize, encode)
         }
         DataType::Map(..) => encode_maps(array)?,
-        DataType::Struct(fields) => {
-            let members =
-                fields.iter().zip(array.as_struct().columns()).map(|(field, array)| (field, array, TextUse::Never));
-            let encoder = ObjectEncoder::new(members)?;
+        DataType::Struct(_) => {
+            let encoder = ObjectEncoder::from_struct(array.as_struct())?;
             Box::new(move |index, output| encoder.write_object(index, output))
         }
         DataType::Dictionary(..) => {

@@ -42,7 +42,7 @@ pub struct JsonLinesFile {
     pub type_causes: Vec<String>,
     /// Whether the lines are flat, or converted from CSV or Arrow.
     pub is_table: bool,
-    /// Whether a name has a decimal, with as many fraction digits as the type of its column says.
+    /// Whether a name has a decimal, whose number of fraction digits may depend on the type of its column.
     pub has_scaled_names: bool,
     flat_layout: Option<Arc<RowLayout>>,
     file: Arc<File>,

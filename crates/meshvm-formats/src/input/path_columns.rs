@@ -1,6 +1,6 @@
 //! Hive paths: the directory `day=2027-01-10` gives each row below it the text field `day`.
 
-use std::path::Path;
+use std::path::{Component, Path};
 
 use percent_encoding::percent_decode_str;
 
@@ -18,8 +18,15 @@ pub(super) struct PathColumn {
 /// Returns the columns of the directories in the path of a file. Of equal titles, the innermost counts.
 pub(super) fn parse_path_columns(path: &Path) -> Vec<PathColumn> {
     let decode = |text: &str| percent_decode_str(text).decode_utf8().map_or_else(|_| text.to_owned(), Into::into);
-    let mut columns = Vec::<PathColumn>::new();
-    for name in path.parent().into_iter().flatten().map(|name| name.to_string_lossy()) {
+    let (mut names, mut columns) = (Vec::new(), Vec::<PathColumn>::new());
+    for component in path.parent().into_iter().flat_map(Path::components) {
+        match component {
+            Component::Normal(name) => names.push(name.to_string_lossy()),
+            Component::ParentDir => drop(names.pop()),
+            _ => {}
+        }
+    }
+    for name in names {
         let Some((title, text)) = name.split_once('=').filter(|(title, _)| !title.is_empty()) else { continue };
         let (title, mut document) = (decode(title), Vec::new());
         match text {

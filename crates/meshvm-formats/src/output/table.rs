@@ -11,7 +11,7 @@ use arrow_schema::{ArrowError, DataType, Field, Schema};
 use meshvm_document::{DocumentError, Item, Reader, encode_json_fields};
 
 use super::pipeline::Pipeline;
-use super::value_type::{ValueType, split_columns};
+use super::value_type::{CELL_COUNT_MAX, ValueType, WIDE_BATCH_ROW_COUNT, split_columns};
 use crate::RecordBatches;
 use crate::shape::get_shape_title;
 
@@ -49,6 +49,8 @@ pub struct TableBuilder {
     spool: File,
     batch_byte_counts: Vec<usize>,
     batch_row_count_max: usize,
+    /// The Parquet columns of all `columns`.
+    leaf_count: usize,
 }
 
 impl TableBuilder {
@@ -64,6 +66,7 @@ impl TableBuilder {
             spool: tempfile::tempfile_in(spool_directory)?,
             batch_byte_counts: Vec::new(),
             batch_row_count_max: 0,
+            leaf_count: 0,
         })
     }
 
@@ -91,9 +94,8 @@ impl TableBuilder {
         let documents = documents.map_err(io::Error::other)?;
         let row_count = self.include_rows(&documents).map_err(io::Error::other)?;
         self.batch_row_count_max = self.batch_row_count_max.max(row_count);
-        for (_, value_type) in &mut self.columns {
-            value_type.limit_columns(self.batch_row_count_max);
-        }
+        let value_count = self.batch_row_count_max.min(WIDE_BATCH_ROW_COUNT);
+        self.leaf_count = self.columns.iter_mut().map(|column| column.1.limit_columns(value_count).0).sum();
         self.batch_byte_counts.push(documents.len());
         self.spool.write_all(&documents)
     }
@@ -121,18 +123,20 @@ impl TableBuilder {
         while let Some(documents) = self.parsers.pop_output() {
             self.spool_batch(documents)?;
         }
-        let (columns, mut spool, mut byte_counts) =
-            (Arc::new(self.columns), self.spool, self.batch_byte_counts.into_iter());
+        let (columns, mut spool) = (Arc::new(self.columns), self.spool);
         spool.rewind()?;
+        let row_count_max = Some(CELL_COUNT_MAX / self.leaf_count).filter(|&count| count < self.batch_row_count_max);
+        let mut spooled_batches = self.batch_byte_counts.into_iter().flat_map(move |byte_count| {
+            let batches = read_batches(&mut spool, byte_count, row_count_max);
+            batches.map_or_else(|error| vec![Err(error)], |batches| batches.into_iter().map(Ok).collect())
+        });
         let schema = Arc::new(create_schema(&columns));
         let (batch_schema, mut builders) = (schema.clone(), Pipeline::new());
         let batches = std::iter::from_fn(move || {
-            let batch = byte_counts.find_map(|byte_count| {
-                let (schema, columns, mut documents) = (batch_schema.clone(), columns.clone(), vec![0; byte_count]);
-                let read_outcome = spool.read_exact(&mut documents);
+            let batch = spooled_batches.find_map(|documents| {
+                let (schema, columns) = (batch_schema.clone(), columns.clone());
                 builders.push_step(move || -> Result<_, ArrowError> {
-                    read_outcome?;
-                    let arrays = split_documents(&documents).and_then(|rows| build_columns(&columns, &rows));
+                    let arrays = split_documents(&documents?).and_then(|rows| build_columns(&columns, &rows));
                     RecordBatch::try_new(schema, arrays.map_err(io::Error::other)?)
                 })
             });
@@ -140,6 +144,14 @@ impl TableBuilder {
         });
         Ok(Box::new(RecordBatchIterator::new(batches, schema)))
     }
+}
+
+/// Reads the documents of one batch, and divides them into batches of `row_count_max` rows.
+fn read_batches(spool: &mut File, byte_count: usize, row_count_max: Option<usize>) -> io::Result<Vec<Vec<u8>>> {
+    let mut documents = vec![0; byte_count];
+    spool.read_exact(&mut documents)?;
+    let Some(row_count) = row_count_max else { return Ok(vec![documents]) };
+    Ok(split_documents(&documents).map_err(io::Error::other)?.chunks(row_count).map(<[_]>::concat).collect())
 }
 
 fn has_shapes((name, value_type): &(String, ValueType)) -> bool {

@@ -13,9 +13,11 @@ use crate::shape::{EXACT_SHAPE, INTEGER_SHAPE};
 /// Deeper values, and dicts with more fields at all their levels together, are JSON text.
 const DEPTH_MAX: usize = 16;
 const FIELD_COUNT_MAX: usize = 1000;
-/// A null or a dict takes a cell in each field of its struct. Values with more cells in a batch are JSON text. Dicts that
-/// have all fields stay below this.
-const CELL_COUNT_MAX: usize = 1 << 21;
+/// A null or a dict takes a cell in each field of its struct. A batch is divided to stay below this, but a list cannot be,
+/// so lists with more cells in a batch are JSON text. Dicts that have all fields stay below this.
+pub(super) const CELL_COUNT_MAX: usize = 1 << 21;
+/// The rows that fit into `CELL_COUNT_MAX` however many fields they have.
+pub(super) const WIDE_BATCH_ROW_COUNT: usize = CELL_COUNT_MAX / FIELD_COUNT_MAX;
 /// A float holds every integer up to this.
 const EXACT_INTEGER_MAX: u64 = 1 << f64::MANTISSA_DIGITS;
 

@@ -41,6 +41,18 @@ fn field_keeps_its_numeric_type_whatever_other_fields_a_record_has() {
     }
 }
 
+#[tokio::test]
+async fn one_wide_record_leaves_the_others_typed_in_bounded_batches() {
+    let wide_value = format!(r#"{{"grams":1{}}}"#, String::from_iter((0..999).map(|key| format!(",\"{key}\":1"))));
+    let records = format_records(std::iter::repeat_n(r#"{"grams":900}"#, 2500).chain([&*wide_value]));
+    assert_eq!(infer_value_fields(&records)[0].data_type(), &DataType::Int64);
+    let mut table = TableBuilder::new(TableKind::Records).unwrap();
+    table.write_lines(records.as_bytes()).unwrap();
+    assert!(table.finish().unwrap().all(|batch| 1000 * batch.unwrap().num_rows() <= 1 << 21));
+    let outcome = import_bytes(&encode_lines(OutputFormat::Parquet, &records), &FileOptions::default()).await;
+    assert!(outcome == (records, None), "{:?}", outcome.1);
+}
+
 /// The type of a value depends on its key, so that most columns are typed.
 fn generate_value(key: &str, depth: usize, random: &mut StdRng) -> String {
     match key {

@@ -171,3 +171,12 @@ async fn export_below_a_hive_path_is_imported_unchanged() {
     ]);
     assert_eq!(import_files(&[("partition=p/a.parquet", &file)], &FileOptions::default()).await.unwrap(), ["p k 1"]);
 }
+
+#[tokio::test]
+async fn directory_that_a_path_leaves_gives_no_column() {
+    let directory = tempfile::tempdir().unwrap();
+    write_files(directory.path(), &[("year=1/day=2/a.csv", b""), ("year=1/a.csv", b"key,n\nk,1\n")]);
+    let sources = SourceList::open(&[directory.path().join("year=1/day=2/../a.csv")]).unwrap();
+    let (records, _) = read_records(sources, &create_options("p")).await;
+    assert_eq!(records, "{\"partition\":\"p\",\"key\":\"k\",\"value\":{\"n\":1,\"year\":\"1\"}}\n");
+}

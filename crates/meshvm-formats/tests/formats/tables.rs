@@ -218,6 +218,11 @@ fn value_with_too_many_leaves_or_too_many_null_cells_is_a_json_column() {
         table.write_lines(format!("{{\"partition\":\"p\",\"key\":\"k\",\"value\":{value}}}\n").as_bytes()).unwrap();
         assert!(table.finish().unwrap().schema().flattened_fields().len() <= 4, "{value:.50}");
     }
+    // No dict has too many fields by itself, so only the largest nested ones become JSON.
+    let (mut table, value) = (TableBuilder::new(TableKind::Records).unwrap(), format_dict(40, &format_dict(40, "1")));
+    table.write_lines(format!("{{\"partition\":\"p\",\"key\":\"k\",\"value\":{value}}}\n").as_bytes()).unwrap();
+    let schema = table.finish().unwrap().schema();
+    assert!(schema.flattened_fields().iter().filter(|field| !field.data_type().is_nested()).count() <= 2 + 1000);
 }
 
 #[tokio::test]
