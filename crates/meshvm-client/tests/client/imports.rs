@@ -6,7 +6,9 @@ use crate::mock_cluster::{MockCluster, import_bytes};
 
 #[tokio::test]
 async fn exactly_the_rows_before_an_invalid_line_are_stored() {
-    let format_line = |key| format!("{{\"partition\":\"p\",\"key\":\"{key:06}\",\"value\":\"{}\"}}\n", "x".repeat(250));
+    let value = "x".repeat(250);
+    let format_line =
+        |key| format!("{{\"partition\":\"p{}\",\"key\":\"{key:06}\",\"value\":\"{value}\"}}\n", key / 1000);
     let format_lines = |keys: std::ops::Range<usize>| keys.map(format_line).collect::<String>();
     let text = format!("\n{}{{\"partition\"\n{}", format_lines(0..5000), format_lines(5000..9000));
     let (records, error) = import_bytes(text.as_bytes(), &FileOptions::default()).await;
