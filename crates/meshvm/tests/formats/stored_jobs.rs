@@ -199,6 +199,20 @@ fn interrupted_job_of_format_version_3_runs_no_row_twice() {
     assert_eq!(cluster.run_client(&["job", "list", "--json"]).parse_json()["jobs"].as_array().unwrap().len(), 5);
 }
 
+#[test]
+fn interrupted_job_of_format_version_3_refuses_other_ids_after_a_change_of_budget_or_code() {
+    let cluster = restore_archive(include_bytes!("stored_jobs_3.tar.zst"));
+    let run_job = |program: &str, options: &[&str]| {
+        cluster.run_client(&[&["run", program, "--inputs=padded-unnamed.csv"], options].concat())
+    };
+    run_job("count.py", &["--gas=99999"]).assert_error("An earlier release created it");
+    let source = std::fs::read_to_string(cluster.sandbox.get_path("count.py")).unwrap();
+    cluster.sandbox.write_file("count.py", source + "    return 1\n");
+    run_job("count.py", &[]).assert_error("An earlier release created it");
+    cluster.sandbox.write_file("other.py", "def main(row):\n    pass");
+    run_job("other.py", &[]).assert_success();
+}
+
 fn restore_archive(archive: &[u8]) -> TestCluster {
     let cluster = TestCluster::start(ClusterOptions::new(3));
     let mut archive = tar::Archive::new(zstd::Decoder::new(archive).unwrap());

@@ -66,7 +66,10 @@ impl Comparison<'_> {
         }
         if !has_selected_job && candidates.is_empty() {
             for job in &disjoint_jobs {
-                if self.find_equivalent_definition(job).await?.is_some() {
+                // A job of format version 1 has only its definition to show that it has the same program.
+                if job.program.is_some() && self.may_have_same_program(job, &[]).await?
+                    || self.find_equivalent_definition(job).await?.is_some()
+                {
                     self.check_converted_ids(job).await?;
                 }
             }
