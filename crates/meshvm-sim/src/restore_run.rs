@@ -32,14 +32,26 @@ impl Simulation<'_> {
         self.phase = Phase::Finished;
         if self.has_exceeded_promise && workload.is_none() {
             self.recover_cluster()?;
-            self.finish_clients(context.restore_after_recovery(scenario, source))?;
-            context.history.borrow_mut().final_records.clear();
-            self.finish_clients(context.export_records())?;
-        } else {
-            workload.unwrap_or_else(|| Err(self.describe_stall()))?;
+            return self.restore_after_recovery(source);
         }
-        checks::check_restore(scenario, source, &context.history.borrow())?;
-        self.finish_clients(context.clean_up_restore(source))?;
+        workload.unwrap_or_else(|| Err(self.describe_stall()))?;
+        self.finish_restore(source)
+    }
+
+    /// Restores the backup of `source` on top of what the recovery has left.
+    pub(crate) fn restore_after_recovery(&mut self, source: &History) -> Result<(), Violation> {
+        let context = self.context;
+        self.finish_clients(context.restore_after_recovery(self.scenario, source))?;
+        // The restore takes the records back in time.
+        context.history.borrow_mut().reads.clear();
+        context.history.borrow_mut().final_records.clear();
+        self.finish_clients(context.export_records())?;
+        self.finish_restore(source)
+    }
+
+    fn finish_restore(&mut self, source: &History) -> Result<(), Violation> {
+        checks::check_restore(self.scenario, source, &self.context.history.borrow())?;
+        self.finish_clients(self.context.clean_up_restore(source))?;
         self.wait_for_collection()
     }
 }

@@ -254,6 +254,10 @@ impl<'a> Simulation<'a> {
     fn run_recovery(&mut self) -> Result<(), Violation> {
         let (scenario, context) = (self.scenario, self.context);
         self.recover_cluster()?;
+        let backup = context.history.borrow_mut().backup.take();
+        if backup.is_some() {
+            return self.restore_after_recovery(&History { backup, ..History::default() });
+        }
         self.finish_clients(context.run_after_recovery(scenario))?;
         self.wait_for_collection()?;
         let export = self.run_clients(context.export_records(), context.get_time() + STALL_TIMEOUT)?;
@@ -271,8 +275,14 @@ impl<'a> Simulation<'a> {
         let (mut stall_deadline, mut completion_deadline) = (now + STALL_TIMEOUT, now + COMPLETION_TIMEOUT);
         let (mut last_commit_count, mut last_checkpoint_count) = (0, 0);
         while now <= stall_deadline.min(completion_deadline).min(scenario.heal_time + RUN_DURATION_MAX) {
-            if let Some(result) = self.run_clients(workload.as_mut(), now)? {
-                return Ok(Some(result));
+            match self.run_clients(workload.as_mut(), now)? {
+                // The report stalls the shard, which the recovery then requires.
+                Some(Err(violation)) if violation.promise == Promise::NoLossIsReported && self.has_exceeded_promise => {
+                    self.count_event("losses reported by clients");
+                    return self.run_clients(std::future::pending(), stall_deadline);
+                }
+                Some(result) => return Ok(Some(result)),
+                None => {}
             }
             let statuses = self.list_statuses();
             let sum_counters = |names: &[&str]| -> u64 {

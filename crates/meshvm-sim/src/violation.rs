@@ -25,6 +25,8 @@ pub enum Promise {
     CommandsKeepPromises,
     /// Once an import has succeeded, no row of its writer's lower epochs is stored.
     LowerEpochsStoreNothing,
+    /// A command reports lost launches, results or rows only after more faults than the cluster tolerates.
+    NoLossIsReported,
     /// Nothing remains of a deleted job.
     NothingLeaks,
     /// Each response is one that the protocol allows for its request.

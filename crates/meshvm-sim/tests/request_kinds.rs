@@ -8,7 +8,7 @@ use meshvm_sim::{Mode, Scenario, run_scenario};
 
 const SEED_COUNT_MAX: u64 = 400;
 
-const EXEMPT_KINDS: [&str; 4] = [
+const EXEMPT_KINDS: [&str; 5] = [
     // `meshvm-admin` sends these, and `machine.rs` stands in for it.
     "Request::GetInitialization",
     "Request::Initialize",
@@ -16,6 +16,9 @@ const EXEMPT_KINDS: [&str; 4] = [
     "Request::AcceptDisks",
     // It follows a rollback of which no node has evidence, and so a broken promise.
     "ClusterRequest::ReportLostResults",
+    // It needs a recovery that returns one shard to a restore that the others have completed, which seeds are too
+    // unlikely to meet. `restore_repeats.rs` in the crate `meshvm` has that test.
+    "CatalogRequest::ScanJobs",
 ];
 
 /// Returns the variants of the enums below `directory` whose names end with `Request`.

@@ -197,7 +197,10 @@ impl Client {
         if !job.accepts_calls && !job.is_abandoned() {
             self.update_job(&job_id, JobEvent::AcceptCalls).await?;
         }
-        let definition = self.find_definition(job.number).await?.ok_or(RequestError::JobNotFound(job_id))?;
+        let Some(definition) = self.find_definition(job.number).await? else {
+            self.refuse_new_deletion(&job).await?;
+            return Err(RequestError::JobNotFound(job_id).into());
+        };
         Ok(Target {
             job: job.number,
             definition,

@@ -72,7 +72,18 @@ pub(super) struct CommandError {
 
 impl From<CommandError> for Violation {
     fn from(CommandError { name, cause }: CommandError) -> Self {
-        violation!(CommandsKeepPromises, "`{name}` failed: {cause}")
+        match is_loss(&cause) {
+            true => violation!(NoLossIsReported, "`{name}` failed: {cause}"),
+            false => violation!(CommandsKeepPromises, "`{name}` failed: {cause}"),
+        }
+    }
+}
+
+fn is_loss(error: &ClientError) -> bool {
+    match error {
+        ClientError::InvalidResponse(_) | ClientError::RowsLost(_) => true,
+        ClientError::ImportFailed { cause, .. } => is_loss(cause),
+        _ => false,
     }
 }
 

@@ -254,13 +254,15 @@ fn node_with_an_empty_or_old_disk_rejoins() {
 fn programs_finish_while_one_node_stays_faulty() {
     use FaultKind::{Crash, CutInbound, CutOutbound, Isolate, Pause, StallDisk};
     let kinds = [Crash, CutInbound, CutOutbound, Isolate, Pause, StallDisk];
-    let scenarios = (1..=4).flat_map(|node| kinds.map(|kind| (NodeId(node), kind))).map(|outage| Scenario {
-        heal_time: get_time(10),
-        outage: Some(outage),
-        ..build_scenario(12, [])
+    let scenarios = (1..=4).flat_map(|node| kinds.map(|kind| (NodeId(node), kind))).flat_map(|outage| {
+        [10, 25].map(|time_ms| Scenario {
+            heal_time: get_time(time_ms),
+            outage: Some(outage),
+            ..build_scenario(12, [])
+        })
     });
     let totals = check_scenarios(scenarios, &["outage CutInbound", "transfers_revived"]);
-    assert_eq!(totals["result Completed"], 24 * 12);
+    assert_eq!(totals["result Completed"], 48 * 12);
 }
 
 /// Evenly loaded shards store consecutive links of a program under equal log indexes.
