@@ -6,4 +6,4 @@
   `rsync` skips a file that has not changed, so each start creates a marker with a new name, and a ctime of `wal/synced` after its mtime counts too.
   The earlier file `origin` was created without a sync of its directory, so a power cut could drop the verdict. The new file is replaced atomically and durably.
 - **Tests:** `copy_is_detected_however_it_is_put_back`, `copies_that_are_written_over_the_directories_need_the_operator`.
-- **Cost:** Four syncs at each start. `chown` and `chmod` change the ctime too, so doing that on all stopped nodes needs `cluster accept-disks`.
+- **Cost:** Four syncs at each start. `chown` and `chmod` change the ctime too (B635).

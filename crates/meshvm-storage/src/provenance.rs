@@ -2,7 +2,8 @@
 //! copy on the same host looks like the original.
 //!
 //! `provenance.json` names an empty marker file and its ctime, which no such tool can set. Each start creates another
-//! marker, because `rsync` skips a file that has not changed.
+//! marker, because `rsync` skips a file that has not changed. `chown`, `chmod` and a new hard link change ctimes too. They
+//! leave the marker's creation time and mtime, and the log's write stamp (`log/write_stamp.rs`) still matches the log.
 
 use std::collections::BTreeMap;
 use std::fs::{self, Metadata};
@@ -14,7 +15,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{IoContext, build_write_options, remove_file_if_present, replace_file, sync_directory};
-use crate::log::SYNC_MARKER_FILE;
+use crate::log::{SYNC_MARKER_FILE, StampState, read_stamp_state};
 
 pub(crate) const PROVENANCE_FILE: &str = "provenance.json";
 pub(crate) const MARKER_PREFIX: &str = "marker-";
@@ -39,8 +40,12 @@ impl HostId {
         Self(paths.filter_map(|path| fs::read(&path).ok().map(|id| (path, crc32fast::hash(&id)))).collect())
     }
 
+    /// Network cards may swap their names at a reboot.
     fn conflicts_with(&self, other: &Self) -> bool {
-        self.0.iter().any(|(path, checksum)| other.0.get(path).is_some_and(|other| other != checksum))
+        let has_identifier = |path: &Path, checksum| {
+            other.0.iter().any(|other| (other.0.file_name(), other.1) == (path.file_name(), checksum))
+        };
+        self.0.iter().any(|(path, checksum)| other.0.contains_key(path) && !has_identifier(path, checksum))
     }
 }
 
@@ -48,6 +53,8 @@ impl HostId {
 struct Provenance {
     marker_name: String,
     marker_change_time: SystemTime,
+    /// The marker's creation time and mtime, if the file system has both.
+    marker_identity: Option<[SystemTime; 2]>,
     host: HostId,
     /// The verdict must outlast the next write to the log.
     is_copy: bool,
@@ -90,7 +97,11 @@ impl CopiedDirectory {
 
 impl Provenance {
     fn find_copy_cause(&self, directory: &Path, log_directory: &Path, host: &HostId) -> Option<&'static str> {
-        let marker_change_time = directory.join(&self.marker_name).metadata().map(|file| get_change_time(&file)).ok();
+        let marker = directory.join(&self.marker_name).metadata().ok();
+        let is_same_marker =
+            self.marker_identity.is_some() && marker.as_ref().and_then(identify_marker) == self.marker_identity;
+        let stamp_state = read_stamp_state(log_directory);
+        let may_change_ctimes = is_same_marker && stamp_state == StampState::Current;
         // The node only ever writes to this file, whereas `rsync --inplace --times` sets its mtime back.
         let has_restored_time = log_directory.join(SYNC_MARKER_FILE).metadata().is_ok_and(|file| {
             let write_time = file.modified().map(|time| time + WRITE_TIME_TOLERANCE);
@@ -98,9 +109,12 @@ impl Provenance {
         });
         if self.is_copy {
             Some("an earlier start has found that")
-        } else if marker_change_time != Some(self.marker_change_time) {
+        } else if marker.as_ref().map(get_change_time) != Some(self.marker_change_time) && !may_change_ctimes {
             Some("its marker file has another ctime")
-        } else if has_restored_time || has_replaced_file(log_directory, Some(self.marker_change_time)) {
+        } else if stamp_state == StampState::Copied
+            || (has_restored_time && !may_change_ctimes)
+            || has_replaced_file(log_directory, Some(self.marker_change_time))
+        {
             Some("files of its log were replaced")
         } else {
             self.host.conflicts_with(host).then_some("it was last used on another host")
@@ -119,6 +133,10 @@ pub(crate) fn list_file_metadata(directory: &Path) -> impl Iterator<Item = Metad
     directory.read_dir().into_iter().flatten().flatten().filter_map(|file| file.metadata().ok())
 }
 
+fn identify_marker(file: &Metadata) -> Option<[SystemTime; 2]> {
+    Some([file.created().ok()?, file.modified().ok()?])
+}
+
 fn get_change_time(file: &Metadata) -> SystemTime {
     UNIX_EPOCH + Duration::new(file.ctime().try_into().unwrap_or(0), file.ctime_nsec().try_into().unwrap_or(0))
 }
@@ -128,9 +146,10 @@ pub(crate) fn write_provenance(directory: &Path, host: &HostId, is_copy: bool) -
     let marker_name = format!("{MARKER_PREFIX}{:x}", UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos());
     let marker_path = directory.join(&marker_name);
     let marker = build_write_options().open(&marker_path).and_then(|file| file.sync_all().and(file.metadata()));
-    let marker_change_time = get_change_time(&marker.add_context("create", &marker_path)?);
+    let marker = marker.add_context("create", &marker_path)?;
+    let (marker_change_time, marker_identity) = (get_change_time(&marker), identify_marker(&marker));
     sync_directory(directory)?;
-    let provenance = Provenance { marker_name, marker_change_time, host: host.clone(), is_copy };
+    let provenance = Provenance { marker_name, marker_change_time, marker_identity, host: host.clone(), is_copy };
     replace_file(directory, PROVENANCE_FILE, &serde_json::to_string(&provenance)?)?;
     for entry in directory.read_dir().add_context("list", directory)? {
         let path = entry?.path();
@@ -152,6 +171,10 @@ mod tests {
         HostId(identifiers.iter().map(|&(path, checksum)| (path.into(), checksum)).collect())
     }
 
+    fn run_script(directory: &Path, script: &str) {
+        assert!(Command::new("sh").args(["-ec", script]).current_dir(directory).status().unwrap().success())
+    }
+
     fn start_node(directory: &Path, host: HostId) -> Option<CopiedDirectory> {
         CopiedDirectory::detect(directory, &directory.join("wal"), host).unwrap()
     }
@@ -160,9 +183,7 @@ mod tests {
     fn is_copy_after(script: &str, has_restarted: bool) -> bool {
         let root = tempfile::tempdir().unwrap();
         let directory = root.path().join("node");
-        let run_script = |script: &str| {
-            assert!(Command::new("sh").args(["-ec", script]).current_dir(root.path()).status().unwrap().success())
-        };
+        let run_script = |script: &str| run_script(root.path(), script);
         run_script("mkdir node");
         assert!(start_node(&directory, HostId::default()).is_none());
         run_script("mkdir node/wal; echo 1 >node/wal/synced; cp -a node copy; sleep 0.05");
@@ -202,6 +223,64 @@ mod tests {
     #[test]
     fn directory_that_is_renamed_or_read_is_no_copy() {
         assert!(!is_copy_after("mv node other; cp -a other backup; mv other node; touch node/marker-0", true));
+    }
+
+    /// Runs the shell `script` beside `node`, whose log has had a sync since `copy` was taken from the same process.
+    fn is_served_directory_a_copy_after(script: &str) -> bool {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("node");
+        run_script(root.path(), "mkdir node");
+        assert!(start_node(&directory, HostId::default()).is_none());
+        let (sender, syncs) = std::sync::mpsc::channel();
+        let replay = crate::LogReplay::open(&directory.join("wal"), 0).unwrap();
+        let mut appender = replay.finish(crate::SEGMENT_BYTES, move |result| drop(sender.send(result))).unwrap();
+        for script in ["cp -a node copy; sleep 0.11", "sleep 0.05"] {
+            appender.append(b"record", Default::default());
+            appender.submit();
+            syncs.recv().unwrap().unwrap();
+            run_script(root.path(), script);
+        }
+        drop(appender);
+        run_script(root.path(), script);
+        start_node(&directory, HostId::default()).is_some()
+    }
+
+    const ATTRIBUTE_CHANGES: [&str; 3] = ["chown -R $(id -u) node", "chmod -R g+rw node", "cp -al node links"];
+
+    #[test]
+    fn change_of_owner_mode_or_link_count_is_no_copy() {
+        for script in ATTRIBUTE_CHANGES {
+            assert!(!is_served_directory_a_copy_after(script), "{script}");
+        }
+    }
+
+    #[test]
+    fn copy_of_the_same_process_is_detected_with_or_without_a_change_of_owner() {
+        for script in [
+            "rm -r node; cp -a copy node",
+            "cp -a copy/. node",
+            "cp -r copy/. node",
+            "tar -C copy -c . | tar -C node -x --overwrite",
+            // The stamp was renamed while the copy was being taken.
+            "rm copy/wal/.written-*; cp -a copy/. node",
+            "rm copy/wal/.written-*; cp -r copy/. node",
+            // What `rsync -a --inplace --delete` does.
+            "rm node/wal/.written-*; cp -a copy/wal/. node/wal",
+            // What `rsync -r --inplace` does, without and with `--delete`.
+            "cp -r copy/wal node",
+            "rm node/wal/.written-*; cp -r copy/wal node",
+        ] {
+            for change in ["true", ATTRIBUTE_CHANGES[0]] {
+                assert!(is_served_directory_a_copy_after(&format!("{script}; {change}")), "{script}; {change}");
+            }
+        }
+    }
+
+    #[test]
+    fn network_cards_that_swap_their_names_are_the_same_host() {
+        let build_cards = |first, second| build_host(&[("eth0/address", first), ("eth1/address", second)]);
+        assert!(!build_cards(1, 2).conflicts_with(&build_cards(2, 1)));
+        assert!(build_cards(1, 2).conflicts_with(&build_cards(2, 3)));
     }
 
     #[test]

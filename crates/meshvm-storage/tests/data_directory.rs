@@ -101,7 +101,9 @@ fn second_migration_drops_the_files_of_the_first() {
     drop(Store::open(&opened.store_path()).unwrap());
     append_record(&opened);
     let files = opened.log_path().read_dir().unwrap().map(|file| file.unwrap().path());
-    let old_files = files.filter(|path| !path.ends_with("synced")).chain([directory.path().join("node.json")]);
+    let old_files = files
+        .filter(|path| path.extension().is_some_and(|extension| extension == "log"))
+        .chain([directory.path().join("node.json")]);
     let copies = Vec::from_iter(old_files.map(|path| (fs::read(&path).unwrap(), path)));
     drop(opened);
     append_record(&open(4));

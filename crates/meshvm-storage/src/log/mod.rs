@@ -12,12 +12,14 @@ mod preallocation;
 mod replay;
 mod segments;
 mod sync_marker;
+mod write_stamp;
 mod writer;
 
 pub use appender::LogAppender;
 pub use replay::LogReplay;
 pub use segments::LogReader;
 pub(crate) use sync_marker::SYNC_MARKER_FILE;
+pub(crate) use write_stamp::{StampState, read_stamp_state};
 pub use writer::LogStatistics;
 
 /// The usual length at which a segment is closed.

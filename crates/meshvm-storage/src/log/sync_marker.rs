@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use super::compute_prefix;
+use super::write_stamp::WriteStamp;
 use crate::files::{IoContext, build_write_options, sync_directory};
 
 pub(crate) const SYNC_MARKER_FILE: &str = "synced";
@@ -15,6 +16,7 @@ pub(crate) const SYNC_MARKER_FILE: &str = "synced";
 pub(super) struct SyncMarker {
     path: PathBuf,
     file: File,
+    stamp: WriteStamp,
 }
 
 fn encode_position(position: u64) -> Vec<u8> {
@@ -36,14 +38,16 @@ impl SyncMarker {
     /// The log in `directory` must be synced up to `position`.
     pub(super) fn open(directory: &Path, position: u64) -> io::Result<Self> {
         let path = directory.join(SYNC_MARKER_FILE);
-        let marker = Self { file: build_write_options().open(&path).add_context("open", &path)?, path };
+        let file = build_write_options().open(&path).add_context("open", &path)?;
+        let mut marker = Self { stamp: WriteStamp::create(directory)?, file, path };
         marker.write_position(position)?;
         sync_directory(directory)?;
         Ok(marker)
     }
 
-    pub(super) fn write_position(&self, position: u64) -> io::Result<()> {
+    pub(super) fn write_position(&mut self, position: u64) -> io::Result<()> {
         self.file.write_all_at(&encode_position(position), 0).add_context("write", &self.path)?;
-        self.file.sync_data().add_context("sync", &self.path)
+        self.file.sync_data().add_context("sync", &self.path)?;
+        self.stamp.record_write(&self.file)
     }
 }

@@ -8,8 +8,8 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
 
-/// Leaves no trace in the identities and times of the files, as a block-level snapshot does.
-const RESTORE_IN_PLACE: &str = r#"cp -r "$1"/wal "$1"/store "$2""#;
+/// Leaves no trace in the identities and times of the files, as a block-level snapshot does. `*` skips the write stamp.
+const RESTORE_IN_PLACE: &str = r#"cp "$1"/wal/* "$2"/wal; cp -r "$1"/store "$2""#;
 /// Ends once the partition `gates` has the record `gate`.
 const GATE_PROGRAM: &str =
     "from meshvm import get, hop\ndef main(gate):\n    hop('gates')\n    while not get(gate):\n        hop('gates')\n";
@@ -89,6 +89,30 @@ fn copied_directories_need_a_witness_or_the_operator() {
 #[test]
 fn copies_that_are_written_over_the_directories_need_the_operator() {
     assert_restored_disks_need_the_operator(r#"cp -r "$1"/. "$2""#);
+}
+
+/// No position is lost, so no watermark shows anything, and shard 6 is an intact witness.
+#[test]
+fn two_copied_directories_need_the_operator_despite_a_witness() {
+    let test = &start_with_options(ClusterOptions { shard_count: Some(6), ..ClusterOptions::new(6) });
+    restore_disks(test, [4, 5], r#"mv "$2" "$1"; cp -r "$1" "$2""#);
+    let request = AuditState::AwaitingOperator.to_string();
+    let health = test
+        .wait_for_health("the audit has ended", |health| health.is_healthy || has_problem(&health.shards[3], &request));
+    assert!(!health.is_healthy, "shard 3 serves from two copies");
+    test.run_client(&["cluster", "accept-disks"]).assert_success();
+    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+}
+
+/// Kubernetes does this at each mount of a volume with `fsGroup`.
+#[test]
+fn change_of_owner_and_mode_needs_no_operator() {
+    let test = &start_cluster(3);
+    run_job(test, "before").assert_success();
+    test.cluster.kill().unwrap();
+    run_script(test, [1, 2], r#"sleep 0.05; chown -R "$(id -u)" "$2"; chmod -R g+rw "$2""#);
+    test.cluster.start(TIMEOUT).unwrap();
+    run_job(test, "after").assert_success();
 }
 
 #[test]

@@ -27,10 +27,11 @@ pub(crate) fn build_command(arguments: impl IntoIterator<Item = impl AsRef<OsStr
 
 /// Asserts that only the owner has access to `path` and to everything in it.
 pub(crate) fn assert_private(path: &Path) {
-    let mode = path.metadata().unwrap().mode();
-    assert_eq!(mode & 0o077, 0, "{} has mode {mode:o}", path.display());
-    if path.is_dir() {
-        path.read_dir().unwrap().for_each(|entry| assert_private(&entry.unwrap().path()));
+    assert!(path.exists(), "{} is missing", path.display());
+    for entry in walkdir::WalkDir::new(path).into_iter().map(Result::unwrap) {
+        // A running node renames the write stamp of its log.
+        let mode = entry.path().metadata().map_or(0, |metadata| metadata.mode());
+        assert_eq!(mode & 0o077, 0, "{} has mode {mode:o}", entry.path().display());
     }
 }
 
