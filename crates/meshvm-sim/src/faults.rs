@@ -264,11 +264,13 @@ impl Simulation<'_> {
         if !self.has_restart_during_loss || (self.scenario.mode == Mode::Unrestricted && self.has_exceeded_promise) {
             return;
         }
+        // Two disks that were lost in turn need `--force`. With fewer, a shard that asks for it has raised a false alarm.
+        let is_forced = self.machines.values().filter(|machine| machine.has_lost_data).count() >= 2;
         for machine in self.machines.values_mut() {
             let Some(mut state) = machine.get_node().and_then(|node| node.get_recovery_state().ok()) else { continue };
-            // Two disks that were lost in turn need `--force`, which must not end the wait for other shards.
+            // `--force` must not end the wait for other shards.
             state.replicas.retain(|replica| !matches!(replica.audit, Some(AuditState::AwaitingShards { .. })));
-            if let Some(acceptance) = DiskAcceptance::select_shards(&state, true, None) {
+            if let Some(acceptance) = DiskAcceptance::select_shards(&state, is_forced, None) {
                 let (call_id, _) = scheduler.open_call(Duration::ZERO);
                 machine.enqueue_request(scheduler, call_id, Request::AcceptDisks(acceptance));
             }
