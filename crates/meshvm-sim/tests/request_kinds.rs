@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
-use meshvm_sim::{Mode, Scenario, run_scenario};
+use meshvm_core::Config;
+use meshvm_protocol::ShardId;
+use meshvm_sim::{Fault, FaultKind, Mode, NetworkConditions, Scenario, Target, run_scenario};
 
-const SEED_COUNT_MAX: u64 = 400;
+const SEED_COUNT_MAX: u64 = 200;
 
 const EXEMPT_KINDS: [&str; 5] = [
     // `meshvm-admin` sends these, and `machine.rs` stands in for it.
@@ -16,8 +19,8 @@ const EXEMPT_KINDS: [&str; 5] = [
     "Request::AcceptDisks",
     // It follows a rollback of which no node has evidence, and so a broken promise.
     "ClusterRequest::ReportLostResults",
-    // It needs a recovery that returns one shard to a restore that the others have completed, which seeds are too
-    // unlikely to meet. `restore_repeats.rs` in the crate `meshvm` has that test.
+    // It needs a recovery that loses a part of the catalog, or that returns one shard to a restore which the others have
+    // completed. Too few seeds meet either.
     "CatalogRequest::ScanJobs",
 ];
 
@@ -39,6 +42,21 @@ fn list_declared_kinds(directory: &Path) -> BTreeSet<String> {
     kinds
 }
 
+/// Two of four seeds end with the loss of a data shard, and a recovery. One of those then restores a backup.
+fn build_scenario(seed: u64) -> Scenario {
+    let mut scenario = Scenario::from_seed(seed, Mode::WithinPromise);
+    if seed % 4 >= 2 {
+        let last_launch_time = scenario.jobs.iter().flat_map(|job| &job.batches).map(|batch| batch.0).max().unwrap();
+        let (time, duration) = (last_launch_time + Duration::from_secs(1), Duration::from_millis(10));
+        scenario.faults =
+            vec![Fault { time, target: Target::Replicas(ShardId(3)), kind: FaultKind::WipeDisk, duration }];
+        (scenario.mode, scenario.heal_time, scenario.outage) = (Mode::BeyondPromise, time + duration, None);
+        (scenario.node_count, scenario.data_shard_count, scenario.has_backup) = (7, 3, seed % 4 == 3);
+        (scenario.config, scenario.network) = (Config::default(), NetworkConditions::RELIABLE);
+    }
+    scenario
+}
+
 #[test]
 fn production_client_sends_every_kind_of_request() {
     let mut unsent_kinds = list_declared_kinds(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../meshvm-protocol/src"));
@@ -46,8 +64,7 @@ fn production_client_sends_every_kind_of_request() {
         assert!(unsent_kinds.remove(kind), "{kind} is not declared");
     }
     for seed in 0..SEED_COUNT_MAX {
-        let scenario = Scenario::from_seed(seed, [Mode::WithinPromise, Mode::BeyondPromise][(seed / 2 % 2) as usize]);
-        let scenario = Scenario { has_backup: scenario.mode == Mode::BeyondPromise, ..scenario };
+        let scenario = build_scenario(seed);
         let report = run_scenario(&scenario, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         let sent_kinds = report.list_request_kinds();
         println!("seed {seed} adds {:?}", &unsent_kinds & &sent_kinds);

@@ -9,8 +9,8 @@ use crate::placement::divert_offer;
 use crate::recovery::admit_history;
 use crate::replica::Replica;
 use crate::wire::{
-    AuditResponse, Body, GroupMessage, Lane, MembershipMessage, PeerMessage, RejoinAnswer, RunAheadMessage,
-    SnapshotMessage,
+    AuditResponse, Body, DelegateMessage, GroupMessage, Lane, MembershipMessage, PeerMessage, RejoinAnswer,
+    RunAheadMessage, SnapshotMessage,
 };
 
 impl Node {
@@ -177,16 +177,27 @@ impl Node {
                 }
                 context.congestion.add_queues(congested_queues, context.now);
             }
-            Body::StateRequest { destination, id, is_forwarded } => {
+            Body::StateRequest { destination, id, is_forwarded, committed_stop } => {
+                if let Some(stop) = committed_stop {
+                    let message = DelegateMessage::Committed(vec![*stop]);
+                    self.services.delegate.handle_message(
+                        sender,
+                        id.source,
+                        message,
+                        &mut self.services.runtime,
+                        context,
+                    );
+                }
                 if self.services.delegate.resend_state(destination, id, &mut self.services.runtime, context) {
                     return Ok(());
                 }
                 match replicas.get_mut(&id.source).and_then(|replica| replica.leader.as_mut()) {
                     Some(leader) => leader.handle_state_request(destination, id.sequence, &mut self.services, context),
                     // This node is a former delegate or custodian. The receiver is keeping room for the state.
-                    None if !is_forwarded => {
-                        context.route(id.source, Body::StateRequest { destination, id, is_forwarded: true })
-                    }
+                    None if !is_forwarded => context.route(
+                        id.source,
+                        Body::StateRequest { destination, id, is_forwarded: true, committed_stop: None },
+                    ),
                     None => {}
                 }
             }

@@ -109,6 +109,8 @@ pub(crate) enum Body {
         destination: ShardId,
         id: TransferId,
         is_forwarded: bool,
+        /// For a delegate: the stop that has produced `id`, whose confirmation it may have missed.
+        committed_stop: Option<Box<super::CommittedStop>>,
     },
     Delegate(ShardId, DelegateMessage),
     /// For each home shard, any replica answers with the serials of the programs that have their result.

@@ -32,7 +32,8 @@ const EXPORT_DURATION_MAX: Duration = Duration::from_secs(15);
 
 /// More than the cuts that a shard keeps open.
 const BURST_EXPORT_COUNT: usize = 20;
-const BURST_PROBABILITY: f64 = 0.02;
+/// One of this many consecutive seeds with exports has bursts of them.
+const BURST_SEED_PERIOD: u64 = 19;
 const BURST_DURATION: Duration = Duration::from_secs(2);
 
 /// Returns the records of a cut, and the jobs if it has them. Waits for `delay` after each block.
@@ -70,7 +71,7 @@ impl Context {
             for &time in launch_times.iter().filter(|&&time| (self.get_time()..scenario.heal_time).contains(&time)) {
                 self.sleep_until(time.saturating_sub(LAUNCH_OFFSET_MAX)).await;
                 self.sleep_randomly(2 * LAUNCH_OFFSET_MAX).await;
-                if scenario.has_client_rounds && self.draw_bool(BURST_PROBABILITY) {
+                if scenario.has_client_rounds && scenario.seed % BURST_SEED_PERIOD == 1 && self.draw_bool(0.3) {
                     self.export_in_burst().await?;
                 }
                 let crashes = self.get_scheduler().random.random_bool(CRASH_PROBABILITY);

@@ -10,15 +10,15 @@ use super::Context;
 use crate::violation::require;
 use crate::{Scenario, Violation};
 
-/// The share of the seeds with the default memory budget that have this run.
-const SEED_SHARE: f64 = 0.08;
+/// One of this many consecutive seeds has this run, if it has the default memory budget.
+const SEED_PERIOD: u64 = 13;
 const JOB_ID: &str = "long-ids";
 const PROGRAM_COUNT: usize = BATCH_BYTES / NAME_BYTES_MAX + 100;
 
 impl Context {
     pub(super) async fn record_long_id_list(&self, scenario: &Scenario) -> Result<(), Violation> {
         let has_memory = scenario.config.memory_budget_bytes == Config::default().memory_budget_bytes;
-        if !(scenario.has_client_rounds && has_memory && self.draw_bool(SEED_SHARE)) {
+        if !(scenario.has_client_rounds && has_memory && scenario.seed % SEED_PERIOD == 2) {
             return Ok(());
         }
         let start_run = async |client: Client| {

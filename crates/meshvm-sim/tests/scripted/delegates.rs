@@ -112,11 +112,8 @@ fn lost_confirmations_are_repeated_instead_of_rebuilt() {
     (scenario.node_count, scenario.data_shard_count, scenario.heal_time) = (8, 8, get_time(2000));
     let fault = |index: u32| build_fault(200 * index, Target::SenderOf { kind: "batch" }, FaultKind::CutInbound, 20);
     scenario.faults = (1..=5).map(fault).collect();
-    let count_rebuilds =
-        |seed| check_completion(Scenario { seed, ..scenario.clone() }, &["batches_repeated"])["states_rebuilt"];
-    // The leader's probe can precede the repeat of a batch.
-    let counts = Vec::from_iter((1..=7).map(count_rebuilds));
-    assert!(counts.iter().filter(|&&count| count == 0).count() >= 4, "the seeds have rebuilt {counts:?} states");
+    let counters = check_completion(scenario, &["batches_repeated"]);
+    assert_eq!(counters["states_rebuilt"], 0, "{counters:?}");
 }
 
 /// `message_kinds` are those of a delegate or a cache, and of the leader.

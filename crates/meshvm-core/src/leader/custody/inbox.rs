@@ -470,7 +470,10 @@ impl Inbox {
                     queue.requested_bytes += admission.state_bytes;
                     self.request_deadlines.push_back((deadline, id));
                     context.counters.states_requested += 1;
-                    context.send(admission.holder, Body::StateRequest { destination: shard, id, is_forwarded: false });
+                    context.send(
+                        admission.holder,
+                        Body::StateRequest { destination: shard, id, is_forwarded: false, committed_stop: None },
+                    );
                 }
             }
             if queue.waiting.is_empty() {

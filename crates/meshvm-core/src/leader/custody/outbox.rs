@@ -17,7 +17,7 @@ use crate::leader::services::LeaderServices;
 use crate::placement::{Destination, offer_state, send_state};
 use crate::state::{OutboxKey, Shard};
 use crate::token::{FencingToken, Transfer, TransferId, measure_state};
-use crate::wire::{Body, CommittedStop, CustodyMessage, DelegateMessage};
+use crate::wire::{Body, CommittedStop, CustodyMessage};
 
 // Probes only repair losses: a change of leader is followed by a probe at once. Their delays are multiples of the
 // routing timeout.
@@ -231,11 +231,11 @@ impl Outbox {
                 DelegateStatus::Holding(node, inbound) if !context.router.is_silent(node, context.now) => {
                     (outbound.delegate, outbound.last_offer, outbound.probe_factor) =
                         (DelegateStatus::Requested, context.now, 1);
-                    // The delegate may have missed the token.
                     let (transfer, id) = (outbound.transfer, TransferId { source: self.shard, sequence: key.1 });
                     let stop = CommittedStop { inbound, destination: key.0, token: self.create_token(key.1, transfer) };
-                    context.send(node, Body::Delegate(self.shard, DelegateMessage::Committed(vec![stop])));
-                    context.send(node, Body::StateRequest { destination: key.0, id, is_forwarded: false });
+                    let committed_stop = Some(Box::new(stop));
+                    context
+                        .send(node, Body::StateRequest { destination: key.0, id, is_forwarded: false, committed_stop });
                     return true;
                 }
                 _ => return false,
