@@ -53,6 +53,8 @@ pub(crate) struct History {
     pub(crate) counters: BTreeMap<String, u64>,
     /// The requests that were delivered again after the workload.
     pub(crate) replayed_count: u64,
+    /// The operator has begun `cluster recover`.
+    pub(crate) has_recovery: bool,
     /// The operator has passed `--forget-jobs`, and so repeats no earlier job.
     pub(crate) has_forgotten_jobs: bool,
     pub(crate) job_after_recovery: Option<JobPlan>,

@@ -274,7 +274,9 @@ impl Context {
         let late_launches = self.map.data_shards().map(async |shard| {
             let Some(&program) = self.select_programs(job, shard, plan.list_programs()).first() else { return Ok(()) };
             let response = self.send_launches(plan, job, &[program]).await;
-            let is_refused = response == Response::Error(RequestError::JobDeleted);
+            // A shard may have lost a deletion that the catalog has completed.
+            let is_refused = response == Response::Error(RequestError::JobDeleted)
+                || (response == Response::Error(RequestError::JobAbandoned) && self.history.borrow().has_recovery);
             require!(is_refused, OneCorrectResult, "a launch of {} after its deletion got {response:?}", program.id);
             Ok(())
         });

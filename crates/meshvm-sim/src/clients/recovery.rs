@@ -86,6 +86,7 @@ impl Context {
 
     /// Repeats `cluster recover` until it has nothing left to do. Returns whether it has done anything.
     pub(crate) async fn recover_cluster(&self) -> bool {
+        self.history.borrow_mut().has_recovery = true;
         self.initialize_again().await;
         let has_recovered = Cell::new(false);
         let recover = async |client: Client| {
