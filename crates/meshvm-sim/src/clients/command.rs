@@ -58,8 +58,8 @@ pub(super) struct Command<'a> {
     pub(super) name: String,
     pub(super) options: ClientOptions,
     pub(super) observer: Option<Observer<'a>>,
-    /// The process is suspended from its first launch until this time.
-    pub(super) launch_time: Duration,
+    /// Returns the time until which the process is paused before it sends a request.
+    pub(super) get_send_time: &'a dyn Fn(&ShardRequest) -> Duration,
     pub(super) pause_probability: f64,
 }
 
@@ -138,7 +138,7 @@ impl Context {
             name: name.into(),
             options,
             observer: None,
-            launch_time: Duration::ZERO,
+            get_send_time: &|_| Duration::ZERO,
             pause_probability: PAUSE_PROBABILITY,
         }
     }
@@ -253,10 +253,9 @@ impl<'a> Command<'a> {
         loop {
             let output = process.run_step(context.get_time(), std::mem::take(&mut responses), main.as_mut());
             for (call, connection, mut request) in process.take_requests() {
-                if context.get_time() < self.launch_time
-                    && let Some((_, ShardRequest::Jobs(JobRequest::Launch { .. }))) = find_shard_request(&mut request)
-                {
-                    context.sleep_until(self.launch_time).await;
+                let send_time = find_shard_request(&mut request).map(|(_, request)| (self.get_send_time)(request));
+                if let Some(time) = send_time.filter(|&time| time > context.get_time()) {
+                    context.sleep_until(time).await;
                 }
                 calls.push(self.send_request(connection, request).map(move |response| (call, response)));
                 (request_count, idle_interval) = (request_count + 1, IDLE_INTERVAL_MIN);

@@ -36,6 +36,13 @@ const BURST_EXPORT_COUNT: usize = 20;
 const BURST_SEED_PERIOD: u64 = 19;
 const BURST_DURATION: Duration = Duration::from_secs(2);
 
+fn is_cut_read(request: &ShardRequest) -> bool {
+    matches!(
+        request,
+        ShardRequest::Operations(OperationRequest::Cut(_, CutRequest::Read { .. } | CutRequest::ReadJobs(_)))
+    )
+}
+
 /// Returns the records of a cut, and the jobs if it has them. Waits for `delay` after each block.
 async fn read_cut(
     client: &Client,
@@ -106,17 +113,25 @@ impl Context {
             ShardRequest::Operations(OperationRequest::Cut(_, CutRequest::Open(..))) => {
                 drop(open_request.replace(Some(request.clone())))
             }
-            ShardRequest::Operations(OperationRequest::Cut(_, CutRequest::Read { .. } | CutRequest::ReadJobs(_))) => {
-                opened_time.set(opened_time.get().or(Some(self.get_time())))
-            }
+            _ if is_cut_read(request) => opened_time.set(opened_time.get().or(Some(self.get_time()))),
             _ => {}
         };
+        let (mut delay, resume_time) = (self.get_scheduler().draw_duration(READ_DELAY_MAX / 2), Cell::new(None));
+        let pause_before_reading = |request: &ShardRequest| {
+            if resume_time.get().is_none() && is_cut_read(request) {
+                opened_time.set(Some(self.get_time()));
+                resume_time.set(Some(self.get_time() + PAUSING_CUT_TIMEOUT * 5 / 2));
+            }
+            resume_time.get().unwrap_or_default()
+        };
         let mut command: Command<'_> = self.prepare_command(format!("export of {scope:?}")).with_observer(&observe);
-        let mut delay = self.get_scheduler().draw_duration(READ_DELAY_MAX / 2);
         if pauses {
-            (command.options.cut_timeout, command.pause_probability) = (PAUSING_CUT_TIMEOUT, 1.0);
-            // The consumer of the output stalls too.
-            delay *= 30;
+            command.options.cut_timeout = PAUSING_CUT_TIMEOUT;
+            match self.draw_bool(0.7) {
+                true => command.get_send_time = &pause_before_reading,
+                // Only the consumer of the output stalls.
+                false => delay += PAUSING_CUT_TIMEOUT * 3 / 2,
+            }
         }
         let duplicate_opening = async {
             loop {

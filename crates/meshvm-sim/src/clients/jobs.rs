@@ -122,7 +122,12 @@ impl Context {
         };
         let run = async {
             let name = format!("run {} at {time:?}", plan.name);
-            let command = Command { launch_time: time, ..self.prepare_command(name) }.with_observer(&observe);
+            let get_send_time = |request: &ShardRequest| match request {
+                ShardRequest::Jobs(JobRequest::Launch { .. }) => time,
+                _ => Duration::ZERO,
+            };
+            let command =
+                Command { get_send_time: &get_send_time, ..self.prepare_command(name) }.with_observer(&observe);
             let outcome = command.repeat(async |client| run_programs(&client, plan, programs).await).await;
             acknowledgements.close_channel();
             self.excuse_deletion(plan, outcome)?
