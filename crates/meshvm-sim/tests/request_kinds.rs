@@ -11,7 +11,7 @@ use meshvm_sim::{Fault, FaultKind, Mode, NetworkConditions, Scenario, Target, ru
 
 const SEED_COUNT_MAX: u64 = 200;
 
-const EXEMPT_KINDS: [&str; 5] = [
+const EXEMPT_KINDS: [&str; 6] = [
     // `meshvm-admin` sends these, and `machine.rs` stands in for it.
     "Request::GetInitialization",
     "Request::Initialize",
@@ -22,6 +22,8 @@ const EXEMPT_KINDS: [&str; 5] = [
     // It needs a recovery that loses a part of the catalog, or that returns one shard to a restore which the others have
     // completed. Too few seeds meet either.
     "CatalogRequest::ScanJobs",
+    // It needs a recovery that keeps a launch and loses its result, which a backup has. Too few seeds meet that.
+    "RestoreRequest::LoadResults",
 ];
 
 /// Returns the variants of the enums below `directory` whose names end with `Request`.

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use meshvm_client::{Client, ClientError, JobFilter, JobOutcome, JobQuery};
+use meshvm_client::{CallOptions, Client, ClientError, JobFilter, JobOutcome, JobQuery};
 use meshvm_protocol::{RequestError, Status};
 use rand::seq::{IndexedRandom, IteratorRandom};
+use serde_json::json;
 
 use super::Context;
 use super::command::CommandError;
@@ -31,7 +32,8 @@ enum Inspection {
 }
 
 impl Inspection {
-    const ALL: [Self; 9] = [
+    /// A call is twice as likely as the others, because it takes the most steps to find the latest result.
+    const ALL: [Self; 10] = [
         Self::Results,
         Self::Status,
         Self::List,
@@ -40,6 +42,7 @@ impl Inspection {
         Self::Groups,
         Self::Source,
         Self::ResultInputs,
+        Self::Call,
         Self::Call,
     ];
 
@@ -93,9 +96,11 @@ impl Inspection {
                 let inputs = client.read_result_inputs(job_id, false).await?;
                 describe_unless(inputs.count_programs(), |&count| count == Some(program_count))
             }
-            Self::Call if round.kind == LaunchKind::Unnamed => None,
             Self::Call => {
-                describe_unless(round.call_program(client, program_id).await?, |&status| status == Status::Completed)
+                let (options, input) =
+                    (CallOptions { job_id: job_id.to_owned(), ..Default::default() }, json!({"partition": program_id}));
+                let batch = client.call_program(&options, program_id.to_owned(), input.to_string().as_bytes()).await?;
+                describe_unless(batch.programs[0].outcome.status, |&status| status == Status::Completed)
             }
         })
     }
@@ -103,7 +108,14 @@ impl Inspection {
 
 impl Context {
     fn choose_program(&self, round: &JobRound) -> String {
-        round.list_ids().choose(&mut self.get_scheduler().random).expect("a round has programs")
+        // Every second program fails at first.
+        let (skipped_count, step) = if self.draw_bool(0.6) { (1, 2) } else { (0, 1) };
+        round
+            .list_ids()
+            .skip(skipped_count)
+            .step_by(step)
+            .choose(&mut self.get_scheduler().random)
+            .expect("a round has programs")
     }
 
     /// Traces a program and profiles the job while it runs.

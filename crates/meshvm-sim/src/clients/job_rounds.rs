@@ -302,7 +302,7 @@ impl Context {
     /// Deletes the job as an old one, and then by its id.
     async fn delete_round(&self, job_id: &str) -> Result<(), Violation> {
         let command = self.prepare_command(format!("job delete {job_id}"));
-        self.sleep_randomly(START_DELAY_MAX / 4).await;
+        self.sleep_randomly(START_DELAY_MAX).await;
         if self.draw_bool(0.3) {
             let filter = JobFilter {
                 outcome: vec![JobOutcome::Completed],
