@@ -14,14 +14,16 @@ impl Cluster {
         }
     }
 
-    /// Sends the first batch of an import. Returns the applied index of a refusal.
-    fn send_first_batch(&mut self, import_id: u128, known_index: u64, keys: std::ops::Range<u32>) -> Result<(), u64> {
+    fn call_with_first_batch(&mut self, import_id: u128, known_index: u64, keys: std::ops::Range<u32>) -> Response {
         let partition = self.find_partition(DATA_SHARD);
         let records = keys.map(|key| build_record(&partition, &key.to_string(), -1)).collect();
-        match self.call_shard(
-            DATA_SHARD,
-            ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index, records }),
-        ) {
+        let request = RecordRequest::Import { import_id, batch_index: 0, known_index, records };
+        self.call_shard(DATA_SHARD, ShardRequest::Records(request))
+    }
+
+    /// Sends the first batch of an import. Returns the applied index of a refusal.
+    fn send_first_batch(&mut self, import_id: u128, known_index: u64, keys: std::ops::Range<u32>) -> Result<(), u64> {
+        match self.call_with_first_batch(import_id, known_index, keys) {
             Response::Records(RecordResponse::BatchImported { .. }) => Ok(()),
             Response::Records(RecordResponse::BatchOutdated { applied_index }) => Err(applied_index),
             response => panic!("{response:?}"),
@@ -204,7 +206,12 @@ fn late_batch_is_refused_by_another_leader_and_after_a_recovery() {
             assert_ne!(cluster.find_leader(DATA_SHARD), Some(leader));
         }
         cluster.open_late_import();
-        assert!(cluster.send_first_batch(import_id, known_index, 0..1).is_err(), "loses_disks={loses_disks}");
+        if loses_disks {
+            let response = cluster.call_with_first_batch(import_id, known_index, 0..1);
+            assert_eq!(response, Response::Error(meshvm_protocol::RequestError::ImportLost(DATA_SHARD)));
+        } else {
+            assert!(cluster.send_first_batch(import_id, known_index, 0..1).is_err());
+        }
     }
 }
 
