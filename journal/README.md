@@ -16,6 +16,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Classes, special methods and the library in Python](decisions/classes.md)
 - [Typing CSV cells](decisions/client-csv.md)
 - [The client through failovers and crashes](decisions/client-failover.md)
+- [The production client in the simulator](decisions/client-in-the-simulator.md)
 - [The client's launch path](decisions/client-launch-path.md)
 - [Limits on what clients take from a node](decisions/client-limits.md)
 - [Compatibility: formats, execution and the input's hash](decisions/compatibility.md)
@@ -574,3 +575,14 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B562: a backup has the results of a deleted job](bugs/B562-backup-has-a-deleted-job.md)
 - [B570: during a deletion, the source of a job was reported as never stored](bugs/B570-source-of-a-deleted-job.md)
 - [B571: a restored shard kept the history of a deleted job](bugs/B571-restored-history-of-a-deleted-job.md)
+- [B572: during a deletion, a call said that its job did not exist](bugs/B572-call-during-a-deletion.md)
+- [B573: a leader rebuilt states that its delegate still had](bugs/B573-state-request-overtakes-its-confirmation.md)
+- [B600: the read set made ordinary loops quadratic and cubic](bugs/B600-read-set-cubic-gas.md)
+- [B601: a key that the same stop had read could conflict](bugs/B601-stop-forgets-its-reads.md)
+- [B602: a slot did not hide an inherited member](bugs/B602-slot-does-not-hide-member.md)
+- [B615: a decimal id from pandas ran again after the same id from Arrow](bugs/B615-pandas-decimal-id-runs-twice.md)
+- [B616: a path with `..` got the Hive column of the directory that it left](bugs/B616-hive-column-of-left-directory.md)
+- [B617: one wide record still turned a Parquet export into JSON](bugs/B617-one-wide-record-makes-export-json.md)
+- [B618: rows with converted ids ran twice if the repeat had another budget or code](bugs/B618-converted-ids-with-other-definition.md)
+- [B635: A chown counts as a copy, and `rsync -r --inplace` does not](bugs/B635-chown-counts-as-copy.md)
+- [B636: Network cards that swap their names make a directory a copy](bugs/B636-swapped-network-cards.md)
