@@ -23,8 +23,9 @@ The client repeats an open call without seeing a response, so a check in the cli
 answers with its history id, and launches only a call that names it. The client names it after it has confirmed the job's number with the
 catalog. That is one read of the catalog per job and home, and only after overlapping restarts.
 
-The first batch of a `run` has no such check, because it would send up to 1 MiB per home twice in every cluster that has had a power
-cut. Its acknowledged launches have receipts, and the closing of its submission fails if the job is lost.
+The first batch of a `run` had no such check at first, because it is then sent twice in every cluster that has had a power cut. Its
+programs could therefore run under a lost job (B657). It now has the same check, and the homes of one process share one read of the
+catalog. The cost is two round trips and at most two repeated batches per home, and only after overlapping restarts.
 
 ## A lost retry (B432)
 
@@ -36,6 +37,8 @@ cut. Its acknowledged launches have receipts, and the closing of its submission 
 | **The client commits the link on all data shards before the first launch** | Chosen. A recovery keeps a prefix of a log, so a surviving write implies a surviving link. It costs one commit per shard and retry, and nothing per stop. |
 
 A link counts only on a shard that has history of the retry, or has purged or lost that history. So a retry without writes changes nothing.
+That rule was wrong for a separate retry, which passes its programs on to its own retries (B655), so its link always counts. Following the
+chain of links on each shard would be more exact, but fails where an earlier recovery, or a backup, has removed one of them.
 The client reports the job's failures as `unknown` instead of omitting them, which keeps their ids and their errors visible. Backups have the
 links of retries from before a recovery. A shard that is added later, or takes over records, must get the links too.
 

@@ -353,6 +353,7 @@ async fn a_batch_of_launches_whose_log_entry_might_exceed_a_frame_is_refused() {
             launches,
             run_id: None,
             planned_count: 0,
+            confirmed_history: None,
         }),
     );
     let message = retry(async || {

@@ -17,7 +17,7 @@ BUGS = {
         test_name="no_job_gets_the_number_of_one_that_a_rollback_has_lost",
     ),
     "call-launches-a-lost-job": Bug(
-        (Edit("leader/requests/jobs.rs", "|| may_be_lost {", "|| (may_be_lost && false) {"),),
+        (Edit("leader/requests/jobs.rs", "|| may_be_lost)", "|| (may_be_lost && false))"),),
         test_name="call_launches_again_after_a_rollback_only_once_its_client_has_confirmed_the_job",
     ),
     "purged-retry-loses-its-origin": Bug(
@@ -29,6 +29,15 @@ BUGS = {
         "record_retry_origins(job.list_retry_origins())",
         "record_retry_origins(Vec::new())",
         "failures_that_a_forgotten_retry_has_replaced_are_unknown",
+    ),
+    "separate-retry-without-writes-loses-its-origin": Bug(
+        (Edit("leader/jobs/retry_origins.rs", "if origin.is_separate ||", "if"),),
+        mode_arguments=("--beyond-promise",),
+    ),
+    "run-launches-a-lost-job": Bug(
+        (Edit("jobs/run/launcher.rs", "needs_definition.then_some(None)", "None", crate="meshvm-client"),),
+        test_name="run_whose_job_a_rollback_has_lost_launches_nothing",
+        test_targets=("--package", "meshvm", "--test", "recovery"),
     ),
     "backup-omits-retry-origins": Bug(
         (Edit("leader/export/job_pages.rs", "if page.shard.ledger.is_abandoned(origin.retry) {", "if false {"),),

@@ -4,6 +4,7 @@
 //! virtual time, with simulated disks and network. It then heals every fault, requires that every program finishes
 //! and that nothing leaks, and checks what the clients sent and received against each [`Promise`].
 
+mod catalog_loss;
 mod checks;
 mod clients;
 mod disk;

@@ -224,7 +224,8 @@ impl<'a> Simulation<'a> {
         self.wait_for_collection()?;
         let export = self.run_clients(context.export_records(), context.get_time() + STALL_TIMEOUT)?;
         export.unwrap_or_else(|| Err(self.describe_stall()))?;
-        checks::check_history(scenario, &context.history.borrow())
+        checks::check_history(scenario, &context.history.borrow())?;
+        self.run_catalog_loss()
     }
 
     /// The operator's override must bring the cluster back.

@@ -10,6 +10,8 @@ mod credits;
 mod history;
 #[path = "export/lost_results.rs"]
 mod lost_results;
+#[path = "export/lost_retries.rs"]
+mod lost_retries;
 #[path = "export/partial_catalogs.rs"]
 mod partial_catalogs;
 #[path = "export/restore.rs"]

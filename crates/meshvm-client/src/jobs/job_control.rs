@@ -100,7 +100,7 @@ impl Client {
             retry_counts.push(self.count_programs(retry, &retry_snapshot).await?);
             snapshot.shards.extend(retry_snapshot.shards);
         }
-        let counts = self.combine_counts(&job, counts, &retries, &retry_counts).await?;
+        let counts = self.combine_counts(&job, counts, &retries, &retry_counts, self.find_lost_retries(&job)).await?;
         let lock_waits = self.describe_lock_waits(&job, &snapshot.shards).await?;
         let history = HistoryStatus::from_record(&job);
         let retries = job.retries.into_iter().map(|link| link.name).collect();

@@ -2,18 +2,20 @@
 //!
 //! The homes have the counts. Once they cannot change without the catalog, the first list caches them there.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::future::{ready, try_join_all};
 use futures_util::stream::{BoxStream, StreamExt, TryStreamExt};
-use meshvm_protocol::{JobCounts, JobEvent, JobNumber, JobPhase, JobRecord, RequestError, Status};
+use meshvm_protocol::{Incarnation, JobCounts, JobEvent, JobNumber, JobPhase, JobRecord, RequestError, Status};
 use serde::{Deserialize, Serialize};
 
 use crate::connection::Stopwatch;
 use crate::environment::get_unix_time_ms;
+use crate::jobs::lost_retries::{LostRetries, RetryEvidence};
 use crate::{Client, ClientError, HistoryStatus, Result, parse_duration, parse_variant};
 
 /// Each may ask every shard.
@@ -153,7 +155,7 @@ impl Client {
         filter: &'a JobFilter,
         before: Option<JobNumber>,
     ) -> BoxStream<'a, Result<JobListing>> {
-        let lister = Lister { client: self, has_timed_out: Arc::default() };
+        let lister = Lister { client: self, has_timed_out: Arc::default(), retry_evidence: Arc::default() };
         let records = self.stream_job_records(before).try_filter(move |job| ready(filter.may_match(job)));
         let jobs = records.map_ok(move |job| lister.clone().describe_job(job)).try_buffered(CONCURRENT_JOB_COUNT);
         jobs.try_filter(move |job| ready(filter.matches(job))).boxed()
@@ -165,6 +167,8 @@ struct Lister<'a> {
     client: &'a Client,
     /// Makes a list wait for an unavailable shard only once.
     has_timed_out: Arc<AtomicBool>,
+    /// A recovery during the list can lose more retries.
+    retry_evidence: Arc<Mutex<BTreeMap<Incarnation, Arc<RetryEvidence>>>>,
 }
 
 impl Lister<'_> {
@@ -207,7 +211,8 @@ impl Lister<'_> {
         let retry_counts = try_join_all(retries.iter().map(|retry| self.read_counts(retry))).await?;
         is_launching |= retry_counts.iter().any(|&(_, is_retry_launching)| is_retry_launching);
         let retry_counts = Vec::from_iter(retry_counts.into_iter().map(|(counts, _)| counts));
-        let counts = self.client.combine_counts(job, counts, &retries, &retry_counts).await?;
+        let counts =
+            self.client.combine_counts(job, counts, &retries, &retry_counts, self.find_lost_retries(job)).await?;
         let is_cancelled = retries.last().unwrap_or(job).phase == JobPhase::Cancelled;
         let has_failures =
             counts.unknown_count > 0 || counts.status_counts.keys().any(|&status| status != Status::Completed);
@@ -256,10 +261,22 @@ impl Lister<'_> {
 
     async fn query_homes(&self, job: &JobRecord) -> Result<JobCounts> {
         let query = async { self.client.count_programs(job, &self.client.read_job_snapshot(job).await?).await };
+        self.query_shards(query).await
+    }
+
+    async fn find_lost_retries(&self, job: &JobRecord) -> Result<LostRetries> {
+        if !self.client.may_lack_catalog_entries(job).await? {
+            return Ok(LostRetries::default());
+        }
+        let evidence = self.retry_evidence.lock().unwrap().entry(job.incarnation).or_default().clone();
+        self.query_shards(self.client.derive_lost_retries(job, &evidence)).await
+    }
+
+    async fn query_shards<T>(&self, query: impl Future<Output = Result<T>>) -> Result<T> {
         if !self.has_timed_out.load(Relaxed)
-            && let Some(counts) = Stopwatch::start().run_with_timeout(SHARD_TIMEOUT, Box::pin(query)).await
+            && let Some(outcome) = Stopwatch::start().run_with_timeout(SHARD_TIMEOUT, Box::pin(query)).await
         {
-            return counts;
+            return outcome;
         }
         Err(ClientError::Unreachable { causes: format!("a shard has not answered within {SHARD_TIMEOUT:?}") })
     }

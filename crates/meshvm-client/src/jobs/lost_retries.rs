@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 
 use futures_util::TryStreamExt;
 use meshvm_protocol::{
-    CatalogRequest, CatalogResponse, JobCounts, JobNumber, JobRecord, JobRequest, JobResponse, Outcome, ProgramError,
-    Response, RetryOrigin, ShardId, ShardRequest, Status, Usage,
+    CatalogRequest, CatalogResponse, JobNumber, JobRecord, JobRequest, JobResponse, Outcome, ProgramError, Response,
+    RetryOrigin, ShardId, ShardRequest, Status, Usage,
 };
+use tokio::sync::OnceCell;
 
 use crate::{Client, ClientError, FinishedProgram, Result, ResultBatch};
 
-/// The retries of one job that may have written, and that the catalog does not link to it.
+/// The retries of one job that the catalog does not link to it, except those that are not separate and have not written.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct LostRetries {
     /// The latest one whose results had replaced those of the job.
@@ -18,6 +19,15 @@ pub(crate) struct LostRetries {
     has_separate: bool,
     /// Whether a failed program of the job may have left writes in another job, by a lost link in either direction.
     pub(crate) may_hide_writes: bool,
+}
+
+/// What the data shards report about lost retries. It serves many jobs with one request to each shard.
+#[derive(Default)]
+pub(crate) struct RetryEvidence {
+    /// The only job that it serves, if there is one.
+    job: Option<JobNumber>,
+    origins: OnceCell<BTreeSet<RetryOrigin>>,
+    forgotten_jobs: OnceCell<BTreeSet<JobNumber>>,
 }
 
 pub(crate) fn is_failure(status: &Status) -> bool {
@@ -40,7 +50,7 @@ impl LostRetries {
     }
 
     /// `job` is the job itself or one of its retries.
-    fn follows_job(self, job: JobNumber) -> bool {
+    pub(crate) fn follows_job(self, job: JobNumber) -> bool {
         self.last_replacing > Some(job)
     }
 
@@ -72,16 +82,6 @@ impl LostRetries {
         }
         Ok(replaced)
     }
-
-    /// `counts` are of the latest results, up to the retry or job `latest`. A later retry has taken all earlier failures.
-    pub(crate) fn replace_failure_counts(self, latest: JobNumber, counts: &mut JobCounts) {
-        if self.follows_job(latest) {
-            let failures = counts.status_counts.extract_if(.., |status, _| is_failure(status));
-            let failure_count: u64 = failures.map(|(_, count)| count).sum();
-            counts.finished_count -= failure_count;
-            counts.unknown_count += failure_count;
-        }
-    }
 }
 
 impl Client {
@@ -97,16 +97,28 @@ impl Client {
 
     /// Sends no request unless `job` is older than a recovery.
     pub(crate) async fn find_lost_retries(&self, job: &JobRecord) -> Result<LostRetries> {
-        let mut lost = LostRetries::default();
         if job.retried_job.is_some() || !self.may_lack_catalog_entries(job).await? {
-            return Ok(lost);
+            return Ok(LostRetries::default());
         }
+        self.derive_lost_retries(job, &RetryEvidence { job: Some(job.number), ..Default::default() }).await
+    }
+
+    /// For a `job` that `may_lack_catalog_entries`. All jobs of one `evidence` must have the same `incarnation`.
+    pub(crate) async fn derive_lost_retries(&self, job: &JobRecord, evidence: &RetryEvidence) -> Result<LostRetries> {
+        let mut lost = LostRetries::default();
         // An earlier release recorded no origins, so any later job that the catalog lacks may be a retry.
         if job.created_format_version < 4 {
-            let last_replacing = self.list_forgotten_jobs(job.number).await?.pop_last();
+            let list_jobs = || self.list_forgotten_jobs(evidence.job.unwrap_or_default());
+            let last_job = evidence.forgotten_jobs.get_or_try_init(list_jobs).await?.last().copied();
+            let last_replacing = last_job.filter(|&last_job| last_job > job.number);
             return Ok(LostRetries { last_replacing, may_hide_writes: true, ..lost });
         }
-        let origins = self.list_retry_origins(job.number).await?;
+        let origins = evidence.origins.get_or_try_init(|| self.list_retry_origins(evidence.job)).await?;
+        let origins =
+            Vec::from_iter(origins.iter().filter(|origin| [origin.retry, origin.retry_of].contains(&job.number)));
+        if origins.is_empty() {
+            return Ok(lost);
+        }
         // After the origins, so that a retry which has begun since `job` was read does not count as lost.
         let job = self.get_numbered_job(&job.name, job.number).await?;
         let mut known_origins = job.list_retry_origins();
@@ -137,7 +149,7 @@ impl Client {
         }
     }
 
-    async fn list_retry_origins(&self, job: JobNumber) -> Result<BTreeSet<RetryOrigin>> {
+    async fn list_retry_origins(&self, job: Option<JobNumber>) -> Result<BTreeSet<RetryOrigin>> {
         let (request, mut origins) = (ShardRequest::Jobs(JobRequest::ListRetryOrigins { job }), BTreeSet::new());
         for (_, response) in self.broadcast_request(self.map().data_shards().collect(), request).await? {
             let Response::Jobs(JobResponse::RetryOrigins(shard_origins)) = response else {

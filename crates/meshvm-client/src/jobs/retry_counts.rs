@@ -14,13 +14,14 @@ struct AbandonedResults {
 }
 
 impl Client {
-    /// Applies the `retry_counts` of `retries` to the `counts` of `job`.
+    /// Applies the `retry_counts` of `retries` to the `counts` of `job`. Awaits `lost_retries` only if failures remain.
     pub(crate) async fn combine_counts(
         &self,
         job: &JobRecord,
         mut counts: JobCounts,
         retries: &[JobRecord],
         retry_counts: &[JobCounts],
+        lost_retries: impl Future<Output = Result<LostRetries>>,
     ) -> Result<JobCounts> {
         let may_lack_results =
             retry_counts.iter().chain([&counts]).any(|counts| counts.unknown_count > 0 || !counts.is_launch_complete)
@@ -40,14 +41,41 @@ impl Client {
             }
         }
         if counts.status_counts.keys().any(is_failure) {
-            self.find_lost_retries(job)
-                .await?
-                .replace_failure_counts(retries.last().unwrap_or(job).number, &mut counts);
+            self.replace_failure_counts(job, retries, lost_retries.await?, &mut counts).await?;
         }
         if may_lack_results && !retries.is_empty() {
             self.refuse_new_deletion(job).await?;
         }
         Ok(counts)
+    }
+
+    /// Counts the failures that `lost_retries` may have replaced as unknown.
+    async fn replace_failure_counts(
+        &self,
+        job: &JobRecord,
+        retries: &[JobRecord],
+        lost_retries: LostRetries,
+        counts: &mut JobCounts,
+    ) -> Result<()> {
+        if !lost_retries.has_replaced_results() {
+            return Ok(());
+        }
+        let mut current = ResultCounts::default();
+        // A later retry has not taken the earlier failures that a restore has brought back since.
+        if !lost_retries.follows_job(retries.last().unwrap_or(job).number) {
+            let mut batches = Box::pin(self.stream_stored_results(&job.name)).await?;
+            while let Some(batch) = batches.next().await? {
+                current.add_batch(&batch);
+            }
+        }
+        for (status, count) in counts.status_counts.iter_mut().filter(|(status, _)| is_failure(status)) {
+            let replaced_count = count.saturating_sub(current.status_counts.get(status).copied().unwrap_or(0));
+            *count -= replaced_count;
+            counts.finished_count -= replaced_count;
+            counts.unknown_count += replaced_count;
+        }
+        counts.status_counts.retain(|_, count| *count > 0);
+        Ok(())
     }
 
     /// Returns how many ids have no result, given the `program_count` that `job` and `retries` have abandoned together.

@@ -55,8 +55,8 @@ impl Client {
         self.refuse_remaining_retry(&job).await?;
         if !job.is_closed_by_undo() && self.find_lost_retries(&job).await?.has_any_retry() {
             return Err(ClientError::InvalidArgument(format!(
-                "job {job_id:?} cannot be undone, because a recovery has lost a job that has written and may have been a \
-                 retry of it"
+                "job {job_id:?} cannot be undone, because a recovery has lost a job that may have been a retry of it, \
+                 and may have left writes"
             )));
         }
         // If any shard lacks an old value, no shard reverts anything, and the job stays open.

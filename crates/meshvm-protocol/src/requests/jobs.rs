@@ -25,6 +25,8 @@ pub enum JobRequest {
         run_id: Option<u64>,
         /// The programs that the run is launching at about the same time on all shards. It affects only placement.
         planned_count: u64,
+        /// If present, a home that lacks the job checks it like `Call::history`, and may return `UnknownJob`.
+        confirmed_history: Option<HistoryId>,
     },
     /// Returns `Launches`, confirmed by a quorum.
     ReadLaunches { job: JobNumber, selection: LaunchSelection },
@@ -61,9 +63,9 @@ pub enum JobRequest {
     History(HistoryRequest),
     /// Returns `Done` once they are durable. They are purged with their job.
     RecordRetryOrigins(Vec<RetryOrigin>),
-    /// Returns `RetryOrigins`, confirmed by a quorum: those of the retries of `job`, and of `job` as a separate retry, if
-    /// that retry may have written on this shard.
-    ListRetryOrigins { job: JobNumber },
+    /// Returns `RetryOrigins`, confirmed by a quorum: those that name `job`, or all without it. It omits that of a retry which
+    /// is not separate and has not written on this shard.
+    ListRetryOrigins { job: Option<JobNumber> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

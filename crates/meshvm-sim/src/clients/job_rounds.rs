@@ -46,7 +46,7 @@ pub(crate) struct JobRound {
     pub(super) kind: LaunchKind,
     program_count: u32,
     is_atomic: bool,
-    has_failures: bool,
+    pub(super) has_failures: bool,
     is_cancelled: bool,
     pub(super) is_undone: bool,
     idle_hop_count: u32,

@@ -247,7 +247,8 @@ impl Context {
         let is_acknowledged =
             self.history.borrow().programs.get(&programs[0].id).is_some_and(|program| program.is_acknowledged);
         let (definition, planned_count) = ((!is_acknowledged).then(|| plan.build_definition()), self.planned_count);
-        let request = JobRequest::Launch { job, definition, launches, run_id: None, planned_count };
+        let request =
+            JobRequest::Launch { job, definition, launches, run_id: None, planned_count, confirmed_history: None };
         self.call_shard(self.map.locate_program(job, &programs[0].id), ShardRequest::Jobs(request)).await
     }
 

@@ -77,22 +77,24 @@ fn call_launches_again_after_a_rollback_only_once_its_client_has_confirmed_the_j
 #[test]
 fn origin_of_a_retry_is_listed_from_its_first_write_until_the_purge_of_its_job() {
     let (mut cluster, retry_of) = (Cluster::initialize(1, Config::default()), JobNumber(7));
-    let origin = RetryOrigin { retry: JOB, retry_of, is_separate: true };
+    let origin = RetryOrigin { retry: JOB, retry_of, is_separate: false };
     let send_request = |cluster: &mut Cluster, request| cluster.call_shard(HOME, ShardRequest::Jobs(request));
     let assert_origins = |cluster: &mut Cluster, job, expected: &[RetryOrigin]| {
-        let response = send_request(cluster, JobRequest::ListRetryOrigins { job });
+        let response = send_request(cluster, JobRequest::ListRetryOrigins { job: Some(job) });
         assert_eq!(response, Response::Jobs(JobResponse::RetryOrigins(expected.to_vec())), "job is {job}");
     };
     let purge_job = |cluster: &mut Cluster, job| {
         send_request(cluster, JobRequest::CloseJob { job });
         assert_eq!(send_request(cluster, JobRequest::PurgeJob { job }), Response::Done);
     };
-    send_request(&mut cluster, JobRequest::RecordRetryOrigins(vec![origin]));
+    let separate = RetryOrigin { retry: JobNumber(9), retry_of: JobNumber(8), is_separate: true };
+    send_request(&mut cluster, JobRequest::RecordRetryOrigins(vec![origin, separate]));
     assert_origins(&mut cluster, retry_of, &[]);
+    [separate.retry_of, separate.retry].into_iter().for_each(|job| assert_origins(&mut cluster, job, &[separate]));
     let source = "from meshvm import hop, put\ndef main(value):\n    hop('p')\n    put('k', value)\n";
     cluster.call_shard(HOME, cluster.build_launch(HOME, source, &1.into()));
     cluster.run_for(Duration::from_secs(1), |_, _, _| true);
-    [retry_of, JOB].into_iter().for_each(|job| assert_origins(&mut cluster, job, &[origin]));
+    assert_origins(&mut cluster, retry_of, &[origin]);
 
     // The writes of a deleted retry remain without their history.
     purge_job(&mut cluster, JOB);

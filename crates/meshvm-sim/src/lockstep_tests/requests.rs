@@ -89,6 +89,7 @@ impl Cluster {
             launches,
             run_id: None,
             planned_count: 0,
+            confirmed_history: None,
         })
     }
 }

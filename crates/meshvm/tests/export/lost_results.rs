@@ -134,3 +134,18 @@ fn import_fails_if_a_recovery_has_restarted_one_of_its_shards() {
     assert!(output.stderr.contains("at least 0 of the rows"), "{output:?}");
     output.assert_error("has restarted shard 3");
 }
+
+#[test]
+fn backup_is_refused_if_an_abandoned_job_has_another_result_of_its_program() {
+    let (source, bank) = (Bank::start_with_shards(1), Bank::start_with_shards(2));
+    source.run_markers();
+    let mut earlier_backup = MemoryBackup::read(&source, BackupId(1));
+    for entry in earlier_backup.entries.iter_mut().step_by(2) {
+        if let JobEntry::Program(_, state) = entry {
+            *state = ProgramState::Running;
+        }
+    }
+    earlier_backup.restore_into(&bank).unwrap();
+    bank.abandon_jobs();
+    bank.test.run_client(&["restore", &source.create_backup("later"), "--overwrite"]).assert_error("lacks job");
+}

@@ -111,7 +111,7 @@ fn job_that_is_deleted_during_the_comparison_is_not_behind_the_backup() {
 
 impl Bank {
     /// Starts six nodes, and runs the job `pay` on 60 partitions. Its programs fail unless `parameters` is true.
-    fn start_with_payments(parameters: bool) -> Self {
+    pub(crate) fn start_with_payments(parameters: bool) -> Self {
         let bank = Self::start_empty(ClusterOptions { shard_count: Some(6), ..ClusterOptions::new(6) });
         let source = "from meshvm import get_parameters\ndef main(n):\n assert get_parameters()\n hop(str(n))\n add('k', 'n', 1)";
         bank.write_program("pay.py", source);
@@ -138,7 +138,7 @@ impl Bank {
     }
 
     /// Runs `command`, and recovers the metadata shard from a replica that has missed it.
-    fn run_and_forget_command(&self, command: &str) {
+    pub(crate) fn run_and_forget_command(&self, command: &str) {
         self.run_and_forget_commands(&[command]);
     }
 
@@ -150,7 +150,7 @@ impl Bank {
     }
 
     /// Leaves the metadata shard with one replica, which has missed `action`.
-    fn lose_catalog_entries(&self, action: impl FnOnce()) {
+    pub(crate) fn lose_catalog_entries(&self, action: impl FnOnce()) {
         let cluster = &self.test.cluster;
         self.run_command("cluster wait --timeout=180").assert_success();
         // The replica logs the commit of the earlier entries with this one.
@@ -378,7 +378,7 @@ fn separate_retry_whose_link_and_launches_are_lost_does_not_run_again() {
     bank.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
 }
 
-const LOST_CATALOG_ERROR: &str = "may have lost the record of an earlier retry";
+pub(crate) const LOST_CATALOG_ERROR: &str = "may have lost the record of an earlier retry";
 const SEPARATE_RETRY: &str = "run pay.py --job-id again --parameters true --retry-failed pay";
 
 #[test]
@@ -497,7 +497,7 @@ fn recovery_that_loses_only_restored_ids_of_deleted_jobs_needs_forget_jobs() {
 }
 
 /// Checks that every command reports `expected_counts`, by status, for the job `pay`, and `status` for its program 7.
-fn assert_payment_statuses(bank: &Bank, expected_counts: Value, status: &str) {
+pub(crate) fn assert_payment_statuses(bank: &Bank, expected_counts: Value, status: &str) {
     let count_statuses = |command: &str| {
         let mut counts = BTreeMap::<String, u64>::new();
         for result in bank.run_command(command).parse_json_lines() {

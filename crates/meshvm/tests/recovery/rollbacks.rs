@@ -3,7 +3,8 @@
 use std::io::{Read, Write};
 use std::process::{Child, Command, Stdio};
 
-use meshvm_protocol::{AuditState, JobNumber, ShardId};
+use meshvm_client::{Client, ClientError, Inputs, RunOptions};
+use meshvm_protocol::{AuditState, JobDefinition, JobNumber, RequestError, ShardId};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
@@ -540,4 +541,32 @@ fn call_whose_job_a_rollback_has_lost_fails_and_leaves_no_result() {
     kill_process(Pid::from_child(&call), Signal::CONT).unwrap();
     wait_for_exit(call).assert_error("the outcome is unknown");
     assert_eq!(run_command("job results later").assert_success().parse_json()["id"], "a");
+}
+
+#[test]
+fn run_whose_job_a_rollback_has_lost_launches_nothing() {
+    let test = &start_with_options(ClusterOptions { shard_count: Some(2), ..ClusterOptions::new(3) });
+    let (budget, placement, max_attempts) = Default::default();
+    let source = "from meshvm import hop, put\ndef main(name):\n    hop(name)\n    put('k', 1)\n";
+    let definition =
+        JobDefinition { module: meshvm_compiler::compile(source).unwrap().into(), budget, placement, max_attempts };
+    let inputs = Inputs::from_json((0..20).map(|index| (index.to_string(), format!("\"{index}\"")))).unwrap();
+    run_job(test, "earlier").assert_success();
+    // The tasks of the run, which send its launches, proceed only during `block_on`.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let client =
+        runtime.block_on(Client::connect(&[test.cluster.nodes()[0].address.clone()], Default::default())).unwrap();
+    test.cluster.get_node(NodeId(3)).kill().unwrap();
+    copy_disks(test, [1, 2]);
+    let options = RunOptions { job_id: Some("lost".to_owned()), is_detached: true, ..Default::default() };
+    let mut run = runtime.block_on(client.start_run(definition, inputs, options)).unwrap();
+    restore_disks(test, [1, 2], r#"rm -r "$2"; cp -r "$1" "$2""#);
+    let is_accepted = || Ok(test.run_client(&["cluster", "accept-disks"]).code == Some(0));
+    wait_until("the disks are accepted", TIMEOUT, is_accepted).unwrap();
+    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+    let launched_count = sum_counter(test, "programs_launched");
+    // A heartbeat can fail before the launches do.
+    let errors = Vec::from_iter(std::iter::from_fn(|| runtime.block_on(run.next_batch()).err()));
+    assert!(errors.iter().any(|error| matches!(error, ClientError::Refused(RequestError::JobLost(_)))), "{errors:?}");
+    assert_eq!(sum_counter(test, "programs_launched"), launched_count);
 }

@@ -75,7 +75,9 @@ impl EntryFilter {
                 return !self.deleted_jobs.contains(job);
             }
             JobEntry::RetryOrigin(origin) => {
-                return !self.deleted_jobs.contains(&origin.retry_of) && self.retry_origins.insert(*origin);
+                let is_needed = !self.deleted_jobs.contains(&origin.retry_of)
+                    || (origin.is_separate && !self.deleted_jobs.contains(&origin.retry));
+                return is_needed && self.retry_origins.insert(*origin);
             }
             // As after a purge, the keys remain, so that the undo of an earlier job finds these writes.
             JobEntry::History(block) if block.job.is_some_and(|job| self.deleted_jobs.contains(&job)) => {

@@ -16,7 +16,15 @@ use crate::admin::backup::StoredBackup;
 use crate::records::EXPORT_CONCURRENCY;
 use crate::{Client, ClientError, Result};
 
-/// `content` is the input hash or the packed outcome.
+/// What a backup has of one job on one home.
+#[derive(Default)]
+struct ProgramHashes {
+    launch_hashes: HashSet<u64>,
+    /// By the hash of the program's id.
+    outcome_hashes: HashMap<u64, u64>,
+}
+
+/// `content` is the input hash, the packed outcome, or empty.
 fn hash_program(program_id: &str, content: &[u8]) -> u64 {
     XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(program_id.as_bytes()), content)
 }
@@ -26,7 +34,7 @@ impl Client {
     pub async fn find_later_job(&self, backup: &impl StoredBackup) -> Result<Option<String>> {
         let jobs = self.list_job_records().await?.into_iter().filter(|job| job.phase < JobPhase::Deleting);
         let job_ids: HashMap<_, _> = jobs.map(|job| (job.number, job.name)).collect();
-        let mut expected_hashes = BTreeMap::<_, HashSet<_>>::new();
+        let mut expected_hashes = BTreeMap::<_, ProgramHashes>::new();
         for block in backup.read_job_blocks()? {
             let mut catalog = Vec::new();
             for entry in block? {
@@ -34,10 +42,14 @@ impl Client {
                     JobEntry::Catalog(entry) => catalog.push(entry),
                     JobEntry::Program(program, state) if job_ids.contains_key(&program.job) => {
                         let home = self.map().locate_program(program.job, &program.program_id);
-                        let hashes = expected_hashes.entry((program.job, home)).or_default();
-                        hashes.insert(hash_program(&program.program_id, &program.input_hash));
+                        let ProgramHashes { launch_hashes, outcome_hashes } =
+                            expected_hashes.entry((program.job, home)).or_default();
+                        launch_hashes.insert(hash_program(&program.program_id, &program.input_hash));
                         if let ProgramState::Finished { packed_outcome, .. } = state {
-                            hashes.insert(hash_program(&program.program_id, &packed_outcome));
+                            outcome_hashes.insert(
+                                hash_program(&program.program_id, &[]),
+                                hash_program(&program.program_id, &packed_outcome),
+                            );
                         }
                     }
                     _ => {}
@@ -143,10 +155,22 @@ impl Client {
         Ok(!self.list_job_records().await?.iter().any(|job| job.number == number && job.phase < JobPhase::Deleting))
     }
 
-    async fn has_programs(&self, job: JobNumber, home: ShardId, mut hashes: HashSet<u64>) -> Result<bool> {
+    async fn has_programs(&self, job: JobNumber, home: ShardId, hashes: ProgramHashes) -> Result<bool> {
+        let ProgramHashes { mut launch_hashes, mut outcome_hashes } = hashes;
         let (_, progress) =
             self.collect_progress(vec![home], ShardRequest::Jobs(JobRequest::GetJobProgress { job })).await?.remove(0);
-        // What a recovery has lost never runs again.
+        let mut next_index = 0;
+        while !outcome_hashes.is_empty() && next_index < progress.finished_count() {
+            for result in self.read_results(home, job, next_index).await? {
+                let expected_hash = outcome_hashes.remove(&hash_program(&result.program_id, &[]));
+                // No restore replaces a result, such as the `unknown` of an earlier backup.
+                if expected_hash.is_some_and(|hash| hash != hash_program(&result.program_id, &result.packed_outcome)) {
+                    return Ok(false);
+                }
+                next_index += 1;
+            }
+        }
+        // What a recovery has lost never runs again, and the restore loads it.
         if progress.is_abandoned {
             return Ok(true);
         }
@@ -158,20 +182,13 @@ impl Client {
                 return Err(ClientError::unexpected_response("launches"));
             };
             for (program_id, input_hash) in &launches {
-                hashes.remove(&hash_program(program_id, input_hash));
+                launch_hashes.remove(&hash_program(program_id, input_hash));
             }
             if launches.len() < meshvm_protocol::LAUNCH_PAGE_LENGTH {
                 break;
             }
             start_after = launches.pop().map(|(program_id, _)| program_id);
         }
-        let mut next_index = 0;
-        while !hashes.is_empty() && next_index < progress.finished_count() {
-            for result in self.read_results(home, job, next_index).await? {
-                hashes.remove(&hash_program(&result.program_id, &result.packed_outcome));
-                next_index += 1;
-            }
-        }
-        Ok(hashes.is_empty())
+        Ok(launch_hashes.is_empty() && outcome_hashes.is_empty())
     }
 }

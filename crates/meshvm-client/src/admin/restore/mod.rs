@@ -386,6 +386,10 @@ impl Client {
         }
         history_queues.finish().await?;
         queues.finish().await?;
+        // The shards then store the origin only for its separate retry. Nothing would remove it from a deleted job.
+        for origin in retry_origins.iter().filter(|origin| jobs.get(&origin.retry_of) == Some(&JobPhase::Deleted)) {
+            self.purge_on_shards(origin.retry_of).await?;
+        }
         self.record_retry_origins(retry_origins).await?;
         Ok(jobs)
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::{FuturesUnordered, unfold};
 use meshvm_protocol::{
-    BATCH_BYTES, JobDefinition, JobNumber, JobRequest, JobResponse, Launch, ProgramResult, Receipt, Response, ShardId,
+    BATCH_BYTES, JobDefinition, JobNumber, JobRequest, JobResponse, Launch, ProgramResult, Response, ShardId,
     ShardRequest,
 };
 use rustc_hash::FxHashMap;
@@ -21,6 +21,7 @@ use crate::jobs::job_control::count_launches;
 use crate::jobs::result_cursor::ResultCursor;
 use crate::jobs::rollback_check::{RollbackCheck, RollbackChecks};
 use crate::jobs::run::backlog::BacklogLimit;
+use crate::jobs::run::confirmation::JobConfirmation;
 use crate::{Client, ClientError, Result, ResultBatch};
 
 /// The unfinished programs per shard whose latency a run over partitions measures.
@@ -33,6 +34,7 @@ pub(crate) struct RunState {
     /// Present with gateways, where the client's link is the limit.
     pub(crate) send_limit: Option<SendLimit>,
     pub(crate) job: JobNumber,
+    pub(crate) confirmation: JobConfirmation,
     pub(crate) run_id: u64,
     pub(crate) definition: JobDefinition,
     /// Present if the inputs are partitions.
@@ -57,29 +59,25 @@ impl Client {
         launches: Vec<Launch>,
         run_id: Option<u64>,
     ) -> Result<u64> {
-        self.send_launch_request(
-            shard,
-            ShardRequest::Jobs(JobRequest::Launch {
-                job,
-                definition: Some(definition),
-                launches,
-                run_id,
-                planned_count: 0,
-            }),
-        )
-        .await
-        .map(|(new_count, _)| new_count)
-    }
-
-    async fn send_launch_request(&self, shard: ShardId, request: ShardRequest) -> Result<(u64, Receipt)> {
-        let byte_count = request.estimate_batch_bytes();
-        match self.send_request(shard, request).await? {
-            Response::Jobs(JobResponse::Launched { new_count, sync_time, receipt }) => {
-                self.launch_window().record_acknowledgement(byte_count, sync_time);
-                Ok((new_count, receipt))
-            }
+        let definition = Some(definition);
+        let request =
+            JobRequest::Launch { job, definition, launches, run_id, planned_count: 0, confirmed_history: None };
+        match self.send_launch_request(shard, request).await? {
+            JobResponse::Launched { new_count, .. } => Ok(new_count),
             _ => Err(ClientError::unexpected_response("a launch acknowledgement")),
         }
+    }
+
+    async fn send_launch_request(&self, shard: ShardId, request: JobRequest) -> Result<JobResponse> {
+        let request = ShardRequest::Jobs(request);
+        let byte_count = request.estimate_batch_bytes();
+        let Response::Jobs(response) = self.send_request(shard, request).await? else {
+            return Err(ClientError::unexpected_response("a launch acknowledgement"));
+        };
+        if let JobResponse::Launched { sync_time, .. } = response {
+            self.launch_window().record_acknowledgement(byte_count, sync_time);
+        }
+        Ok(response)
     }
 }
 
@@ -173,14 +171,26 @@ async fn send_launches(
 ) -> Result<(Vec<String>, Instant, u64)> {
     let program_ids: Vec<_> = batch.items.iter().map(|launch| launch.program_id.clone()).collect();
     let sent_at = Instant::now();
-    let request = ShardRequest::Jobs(JobRequest::Launch {
-        job: run.job,
-        definition: needs_definition.then(|| run.definition.clone()),
-        launches: batch.items,
-        run_id: Some(run.run_id),
-        planned_count: run.planned_count,
-    });
-    let (new_count, receipt) = run.client.send_launch_request(shard, request).await?;
+    // A home that lacks the job refuses a batch without the definition in any case, so only one with it is kept for a repeat.
+    let (mut launches, mut confirmed_history) = (batch.items, needs_definition.then_some(None));
+    let (new_count, receipt) = loop {
+        let request = JobRequest::Launch {
+            job: run.job,
+            definition: needs_definition.then(|| run.definition.clone()),
+            launches: if needs_definition { launches.clone() } else { std::mem::take(&mut launches) },
+            run_id: Some(run.run_id),
+            planned_count: run.planned_count,
+            confirmed_history,
+        };
+        match run.client.send_launch_request(shard, request).await? {
+            JobResponse::Launched { new_count, receipt, .. } => break (new_count, receipt),
+            JobResponse::UnknownJob { history } if needs_definition => {
+                Box::pin(run.confirmation.confirm_job(&run.client, run.job, history)).await?;
+                confirmed_history = Some(history);
+            }
+            _ => return Err(ClientError::unexpected_response("a launch acknowledgement")),
+        }
+    };
     drop(batch.permit);
     rollback_check.verify_receipt(&run.client, shard, receipt).await?;
     let now = Instant::now();

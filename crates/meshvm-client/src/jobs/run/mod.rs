@@ -1,6 +1,7 @@
 //! Running a job: one program for each input, and one result for each program.
 
 mod backlog;
+mod confirmation;
 mod heartbeats;
 mod launcher;
 mod throttle;
@@ -23,6 +24,7 @@ use crate::jobs::catalog::check_owner;
 use crate::jobs::latency::{LatencySample, find_percentile_ms};
 use crate::jobs::retry::RetrySelection;
 use crate::jobs::rollback_check::RollbackChecks;
+use crate::jobs::run::confirmation::JobConfirmation;
 use crate::jobs::run::launcher::{RunState, run_shard};
 use crate::jobs::run::throttle::Throttle;
 use crate::jobs::submission::RecordedSubmission;
@@ -187,6 +189,7 @@ impl Client {
             rollback_checks: RollbackChecks::new(&launch_client),
             client: launch_client,
             job: job.number,
+            confirmation: JobConfirmation::new(job.name.clone()),
             run_id,
             definition,
             partition_prefix: inputs.partition_prefix().map(str::to_owned),

@@ -30,14 +30,26 @@ pub(crate) fn store_retry_origins(origins: &[RetryOrigin], tail: &Tail) -> Resul
 }
 
 /// See `JobRequest::ListRetryOrigins`.
-pub(crate) fn list_retry_origins(job: JobNumber, shard: &Shard, reader: &TableReader<'_>) -> Result<Vec<RetryOrigin>> {
+pub(crate) fn list_retry_origins(
+    job: Option<JobNumber>,
+    shard: &Shard,
+    reader: &TableReader<'_>,
+) -> Result<Vec<RetryOrigin>> {
     let (jobs_without_history, mut origins) = (list_incomplete_jobs(shard)?, Vec::new());
-    reader.scan(&keys::encode_retry_origin_prefix(job), &[], |_, value| {
-        let origin: RetryOrigin = decode(value.expect_inline())?;
-        if read_span(origin.retry, reader)?.is_some() || jobs_without_history.contains(&origin.retry.0) {
-            origins.push(origin);
-        }
-        Ok(ControlFlow::Continue(()))
-    })?;
+    reader.scan(
+        &job.map_or_else(keys::get_retry_origin_prefix, keys::encode_retry_origin_prefix),
+        &[],
+        |_, value| {
+            let origin: RetryOrigin = decode(value.expect_inline())?;
+            // A separate retry passes the programs on to its own retries, which may have written instead.
+            if origin.is_separate
+                || read_span(origin.retry, reader)?.is_some()
+                || jobs_without_history.contains(&origin.retry.0)
+            {
+                origins.push(origin);
+            }
+            Ok(ControlFlow::Continue(()))
+        },
+    )?;
     Ok(origins)
 }

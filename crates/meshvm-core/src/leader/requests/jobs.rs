@@ -1,8 +1,8 @@
 //! Dispatches the requests about the programs of a job on a data shard.
 
 use meshvm_protocol::{
-    Call, HistoryRequest, HistoryResponse, JobNumber, JobRequest, JobResponse, RequestError, Response, StopWait,
-    UndoRequest,
+    Call, HistoryId, HistoryRequest, HistoryResponse, JobNumber, JobRequest, JobResponse, RequestError, Response,
+    StopWait, UndoRequest,
 };
 
 use super::Admission;
@@ -40,7 +40,13 @@ impl Leader {
         context: &mut Context,
     ) -> Result<(), Failure> {
         match request {
-            JobRequest::Launch { job, definition, launches, run_id, planned_count } => {
+            JobRequest::Launch { job, definition, launches, run_id, planned_count, confirmed_history } => {
+                if let Some(history) = confirmed_history
+                    && let Some(response) = self.check_job_confirmation(job, false, history, shard, context)?
+                {
+                    context.respond(id, response);
+                    return Ok(());
+                }
                 self.get_remote_inputs().expect_programs(planned_count, context);
                 let batch = LaunchBatch { job, definition, launches, run_id };
                 self.launcher.handle_launches(Some(id), batch, services, &mut self.tail, shard, context)?;
@@ -135,6 +141,23 @@ impl Leader {
         Ok(())
     }
 
+    /// Returns `UnknownJob` if this home lacks `job`, and the request `lacks_definition` or `history` is not the current one.
+    fn check_job_confirmation(
+        &self,
+        job: JobNumber,
+        lacks_definition: bool,
+        history: HistoryId,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<Option<Response>, Failure> {
+        // An abandoned job launches nothing in any case.
+        let current_history = context.get_history_id().filter(|_| !shard.ledger.is_abandoned(job));
+        let may_be_lost = current_history.is_some() && current_history != history;
+        let is_unknown = (lacks_definition || may_be_lost)
+            && self.tail.read(shard).get(&keys::encode_job_definition(job))?.is_none();
+        Ok(is_unknown.then_some(Response::Jobs(JobResponse::UnknownJob { history: current_history })))
+    }
+
     fn handle_call(
         &mut self,
         request: RequestId,
@@ -145,14 +168,9 @@ impl Leader {
     ) -> Result<(), Failure> {
         let has_large_input = call.has_large_input();
         let Call { job, launch, definition, searched_indexes, history } = call;
-        if self.tail.read(shard).get(&keys::encode_job_definition(job))?.is_none() {
-            // An abandoned job launches nothing in any case.
-            let current_history = context.get_history_id().filter(|_| !shard.ledger.is_abandoned(job));
-            let may_be_lost = current_history.is_some() && current_history != history;
-            if definition.is_none() || may_be_lost {
-                context.respond(request, Response::Jobs(JobResponse::UnknownJob { history: current_history }));
-                return Ok(());
-            }
+        if let Some(response) = self.check_job_confirmation(job, definition.is_none(), history, shard, context)? {
+            context.respond(request, response);
+            return Ok(());
         }
         let program_id = launch.program_id.clone();
         let batch = LaunchBatch { job, definition, launches: vec![launch], run_id: None };

@@ -134,6 +134,7 @@ impl ClosedLoop {
                     launches,
                     run_id: None,
                     planned_count: 0,
+                    confirmed_history: None,
                 }),
             )
         });

@@ -1,0 +1,99 @@
+//! Chains of retries that a recovery has removed from the catalog, and lost retries of jobs of earlier releases.
+
+use meshvm_protocol::{BackupId, JobEntry, JobRecord, ShardId};
+use serde_json::json;
+
+use crate::Bank;
+use crate::restore_repeats::MemoryBackup;
+use crate::restored_jobs::{LOST_CATALOG_ERROR, assert_payment_statuses};
+
+const RUN_AGAIN: &str = "run pay.py --job-id again --parameters false";
+
+#[test]
+fn lost_retry_of_a_separate_retry_without_writes_does_not_run_again() {
+    for last_retry in ["job retry again --parameters true", "run pay.py --retry-failed again --parameters true"] {
+        let bank = Bank::start_with_payments(false);
+        bank.lose_catalog_entries(|| {
+            assert_eq!(bank.run_command(&format!("{RUN_AGAIN} --retry-failed pay")).code, Some(1));
+            bank.run_command(last_retry).assert_success();
+        });
+        bank.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
+        bank.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
+        bank.run_command("job undo pay").assert_error("may have been a retry");
+    }
+}
+
+#[test]
+fn job_and_its_unlinked_separate_retry_do_not_both_run_a_program() {
+    let bank = Bank::start_with_payments(false);
+    assert_eq!(bank.run_command(&format!("{RUN_AGAIN} --id other --input 99")).code, Some(1));
+    bank.lose_catalog_entries(|| {
+        assert_eq!(bank.run_command(&format!("{RUN_AGAIN} --retry-failed pay")).code, Some(1));
+    });
+    bank.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
+    bank.run_command("job retry pay --parameters true --repeat-writes");
+    bank.run_command("job retry again --parameters true").assert_error(LOST_CATALOG_ERROR);
+
+    // Only the origin shows that the deleted job has run the same programs.
+    bank.run_command("job delete pay").assert_success();
+    let copy = Bank::start_with_shards(2);
+    copy.test.run_client(&["restore", &bank.create_backup("backup")]).assert_success();
+    for cluster in [&bank, &copy] {
+        cluster.run_command("job retry again --parameters true").assert_error(LOST_CATALOG_ERROR);
+    }
+}
+
+#[test]
+fn failures_of_a_job_of_an_earlier_format_are_unknown_after_the_loss_of_any_later_job() {
+    let source = Bank::start_with_payments(false);
+    let (mut backup, markers) = (MemoryBackup::read(&source, BackupId(1)), [0; JobRecord::FORMAT_VERSION as usize - 1]);
+    for entry in &mut backup.entries {
+        if let JobEntry::Catalog(entry) = entry
+            && entry.key.ends_with(b"pay")
+            && let Some(record) = entry.value.strip_prefix(&markers)
+        {
+            let job = JobRecord { created_format_version: 3, ..postcard::from_bytes(record).unwrap() };
+            entry.value = postcard::to_stdvec(&(markers, job)).unwrap().into();
+        }
+    }
+    // Without an origin, the second command looks like a retry by an earlier release.
+    let run_other = format!("run pay.py --input {} --parameters true", source.find_partition(ShardId(3)));
+    for command in ["job retry pay --parameters true", &run_other] {
+        let bank = Bank::start_six_nodes();
+        backup.restore_into(&bank).unwrap();
+        bank.test.sandbox.write_file("pay.py", std::fs::read(source.test.sandbox.get_path("pay.py")).unwrap());
+        bank.run_and_forget_command(command);
+        assert_payment_statuses(&bank, json!({"unknown": 60}), "unknown");
+        bank.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
+        bank.run_command("job undo pay").assert_error("may have been a retry");
+        bank.run_command("job retry pay --parameters true --repeat-writes").assert_success();
+        assert_payment_statuses(&bank, json!({"completed": 60}), "completed");
+    }
+}
+
+#[test]
+fn list_after_a_loss_of_catalog_entries_does_not_wait_for_a_stalled_shard() {
+    let bank = Bank::start_with_payments(false);
+    assert_eq!(bank.run_command(&format!("{RUN_AGAIN} --input 0")).code, Some(1));
+    bank.run_and_forget_command("job retry pay --parameters true");
+    let list_jobs = |field: &str| {
+        let list = bank.run_command("job list --json --request-timeout=3600").parse_json();
+        json!(Vec::from_iter(list["jobs"].as_array().unwrap().iter().map(|job| &job[field])))
+    };
+    // The jobs share the responses of the shards. This list also caches their counts.
+    assert_eq!(list_jobs("unknown_count"), json!([60, 0]));
+    bank.test.cluster.nodes()[3..5].iter().for_each(|node| node.kill().unwrap());
+    assert_eq!(list_jobs("outcome"), json!(["unavailable", "unavailable"]));
+}
+
+#[test]
+fn failures_that_a_restore_brings_back_after_a_later_retry_are_unknown() {
+    let bank = Bank::start_with_payments(false);
+    bank.create_backup("backup");
+    bank.run_and_forget_command("job retry pay --parameters true");
+    bank.run_command("cluster wait --timeout=180").assert_success();
+    bank.lose_nodes(3);
+    let retried_count = bank.run_command("job retry pay --parameters false --repeat-writes").parse_json_lines().len();
+    bank.run_command("restore backup --overwrite").assert_success();
+    assert_payment_statuses(&bank, json!({"failed": retried_count, "unknown": 60 - retried_count}), "failed");
+}
