@@ -27,6 +27,7 @@ impl Simulation<'_> {
         let workload = self.run_workload(async {
             context.run_restore(scenario, source).await?;
             context.sleep_until(scenario.heal_time).await;
+            context.wait_for_catalog().await?;
             context.export_records().await
         })?;
         self.phase = Phase::Finished;

@@ -95,6 +95,13 @@ impl Context {
         Ok(())
     }
 
+    /// Stalls if the faults have left the metadata shard in need of a recovery, which an export of the records does not show.
+    pub(crate) async fn wait_for_catalog(&self) -> Result<(), Violation> {
+        let get_status =
+            async |client: Client| client.get_restore_status(meshvm_protocol::BackupId::EMPTY).await.map(drop);
+        Ok(self.prepare_command("status of the restore").run(get_status).await?)
+    }
+
     /// Runs all programs of `plan`, and records their results.
     async fn repeat_job(&self, plan: &JobPlan) -> Result<(), CommandError> {
         let command = self.prepare_command(format!("repeat of {}", plan.name));
