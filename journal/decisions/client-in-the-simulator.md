@@ -36,6 +36,9 @@ client's output must then equal that record. The sizes in three requests are cha
 - The simulator polled its clients with a waker that did nothing. A `FuturesUnordered` yields by waking itself, so commands began up
   to 1.2 s late, which a test of latencies noticed.
 - One run per batch made a test with 2,000 batches quadratic, because each run reads all results of its job. It is now one run with `--rate`.
+- Random pauses rarely let a cut expire between its opening and its first read, so about 500 seeds missed `cut-opened-in-the-past`.
+  With a pause at that point, seed 17 catches it. B324, planted again, was missed as long, until more calls aimed at retried
+  programs during a deletion; seed 94 catches it. Seeds 2 and 61 catch the two parts of B371.
 - With the command's closure as a type parameter of the process loop, each of about 40 commands compiled that loop again. The type is now erased.
 
 ## Numbers
