@@ -586,3 +586,8 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B618: rows with converted ids ran twice if the repeat had another budget or code](bugs/B618-converted-ids-with-other-definition.md)
 - [B635: A chown counts as a copy, and `rsync -r --inplace` does not](bugs/B635-chown-counts-as-copy.md)
 - [B636: Network cards that swap their names make a directory a copy](bugs/B636-swapped-network-cards.md)
+- [B655: a program ran twice after the loss of a separate retry that had not written](bugs/B655-lost-separate-retry-without-writes.md)
+- [B656: a restore succeeded although the cluster kept another result](bugs/B656-restore-keeps-another-result.md)
+- [B657: a run launched programs of a job that a rollback had lost](bugs/B657-run-launches-a-lost-job.md)
+- [B658: `job status` counted failures that a lost retry had replaced](bugs/B658-status-counts-a-replaced-failure.md)
+- [B659: `job list` asked every shard for each earlier job with failures](bugs/B659-list-waits-for-origins.md)

@@ -490,7 +490,7 @@ def test_interrupted_retry_keeps_old_source_lines_and_has_a_download(page: Page,
     job = Client(address).launch(program, create_inputs(f"<{index}" for index in range(90)), job_id="half-retried")
     list(job.stream_results())
     program.write_text(SOURCE.replace("ValueError(partition)", "ValueError('again')"))
-    command = [find_executable(), "job", "retry", "half-retried", program, f"--address={address}"]
+    command = [find_executable(), "job", "retry", "half-retried", str(program), f"--address={address}"]
     with subprocess.Popen([*command, "--repeat-writes", "--rate=1"], stdout=subprocess.DEVNULL) as process:
         try:
             wait_until(lambda: (status := job.get_status())["retries"] and status["finished_count"] in range(1, 45))
