@@ -1,22 +1,46 @@
 //! Finding the fields of a map that has been validated, without reading the others.
 
+use rapidhash::v3::{DEFAULT_RAPID_SECRETS, rapidhash_v3_micro_inline};
+
 use crate::reader::FIXED_LENGTHS;
 use crate::{Item, Reader, are_bytes_equal, read_item, read_map};
 
-/// The offsets of the first keys of a map, followed by zeros. [`locate_field`] finds each of these keys too.
+pub const KEY_OFFSET_COUNT: usize = 16;
+
+/// What a cache keeps beside a document, so that a scan need not read all of it. All zeros is valid for any document.
 ///
+/// It starts with the offsets of the first keys of a map, followed by zeros. [`locate_field`] finds each of these keys too.
 /// Only a walk over all earlier entries can tell a key from a value that has the same bytes. With these offsets, that
 /// walk is needed once per document instead of once per search.
-pub type KeyOffsets = [u8; 16];
+///
+/// It ends with [`hash_bytes`] of the document, so it must be replaced whenever any byte of the document changes.
+pub type KeyOffsets = [u8; KEY_OFFSET_COUNT + size_of::<u64>()];
 
-/// Returns only zeros if `document` is not a map.
+/// The offsets are zeros if `document` is not a map.
 pub fn list_key_offsets(document: &[u8]) -> KeyOffsets {
-    let mut offsets = KeyOffsets::default();
+    let mut key_offsets = KeyOffsets::default();
+    let (offsets, hash) = key_offsets.split_at_mut(KEY_OFFSET_COUNT);
+    hash.copy_from_slice(&hash_bytes(document).to_le_bytes());
     let mut slots = offsets.iter_mut();
     find_entry(document, |offset, _| {
         slots.next().zip(u8::try_from(offset).ok()).map(|(slot, offset)| *slot = offset).is_none()
     });
-    offsets
+    key_offsets
+}
+
+/// Returns the offsets, and the hash of the document unless that is unknown.
+#[inline(always)]
+pub fn split_key_offsets(key_offsets: &KeyOffsets) -> (&[u8; KEY_OFFSET_COUNT], Option<u64>) {
+    let ([offsets @ .., _, _, _, _, _, _, _, _], Some(hash)) = (key_offsets, key_offsets.last_chunk()) else {
+        unreachable!("KeyOffsets is longer than a hash")
+    };
+    (offsets, Some(u64::from_le_bytes(*hash)).filter(|hash| *hash != 0))
+}
+
+/// The states of programs store the results, so this function is part of their format.
+#[inline(always)]
+pub fn hash_bytes(bytes: &[u8]) -> u64 {
+    rapidhash_v3_micro_inline::<true, true>(bytes, &DEFAULT_RAPID_SECRETS)
 }
 
 /// A faster [`find_field`](crate::find_field). Returns the offset of the value of `key`, or the length of `document` if

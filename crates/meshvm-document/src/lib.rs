@@ -26,7 +26,9 @@ mod validate;
 mod writer;
 
 pub use error::DocumentError;
-pub use fields::{KeyOffsets, list_key_offsets, locate_field, measure_with_wide_ints};
+pub use fields::{
+    KEY_OFFSET_COUNT, KeyOffsets, hash_bytes, list_key_offsets, locate_field, measure_with_wide_ints, split_key_offsets,
+};
 pub use from_json::{encode_json, encode_json_fields, encode_json_scalar_fields};
 pub use merge::merge_maps;
 pub use reader::{

@@ -12,7 +12,7 @@ pub const EXECUTION_FINGERPRINT: u64 = {
 mod tests {
     /// A specification fixes their output, or no program can observe them. `meshvm-document` is hashed as source.
     const VERSION_INDEPENDENT_DEPENDENCIES: &str = "blake3 bytecount bytemuck bytes either itoa md-5 memchr \
-        meshvm-document num-integer num-traits postcard rapidhash serde sha1 sha2 simdutf8 smallvec thiserror \
+        meshvm-document num-integer num-traits postcard serde sha1 sha2 simdutf8 smallvec thiserror \
         twox-hash zstd";
 
     #[test]

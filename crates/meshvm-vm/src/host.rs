@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
 
-use meshvm_document::KeyOffsets;
+use meshvm_document::{KeyOffsets, hash_bytes, split_key_offsets};
 
 use crate::fault::Result;
 use crate::heap::Heap;
 use crate::objects::RecordWriter;
-use crate::read_set::compute_digest;
+use crate::read_set::combine_hashes;
 use crate::value::Value;
 
 /// The maximum length of a partition name, in UTF-8 bytes.
@@ -67,13 +67,15 @@ impl<'a> RecordVisitor<'a> {
         self.visit_indexed_record(key, value, &KeyOffsets::default())
     }
 
-    /// Like [`Self::visit_record`], for a host that keeps `list_key_offsets(value)`. Fields are then found sooner, with
-    /// the same results and gas.
+    /// Like [`Self::visit_record`], for a host that keeps `list_key_offsets(value)`. Fields are then found sooner, and
+    /// `value` is not hashed again, with the same results and gas.
     #[inline(always)]
     pub fn visit_indexed_record(&mut self, key: &[u8], value: &[u8], key_offsets: &KeyOffsets) -> ControlFlow<()> {
         if self.is_past_end(key) {
             return ControlFlow::Break(());
         }
+        let (key_offsets, value_hash) = split_key_offsets(key_offsets);
+        debug_assert!(value_hash.is_none_or(|hash| hash == hash_bytes(value)), "key_offsets belongs to another value");
         let has_room = match &mut self.destination {
             Destination::Program { writer, records, limit } => {
                 writer.write_record(key, value, key_offsets).map(|record| {
@@ -86,7 +88,8 @@ impl<'a> RecordVisitor<'a> {
             }
         };
         if let Some(digest) = &mut self.digest {
-            *digest = digest.wrapping_add(compute_digest(key, value));
+            *digest =
+                digest.wrapping_add(combine_hashes(hash_bytes(key), value_hash.unwrap_or_else(|| hash_bytes(value))));
         }
         match has_room {
             Ok(true) => return ControlFlow::Continue(()),

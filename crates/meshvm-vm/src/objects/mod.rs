@@ -28,5 +28,5 @@ pub(crate) use iterator::{GENERATOR_FINISHED, GENERATOR_HEADER_LENGTH, GENERATOR
 pub(crate) use meshvm_document::are_bytes_equal;
 pub(crate) use number::Number;
 pub(crate) use range::IntRange;
-pub(crate) use record::{INDEXED_BYTES, RecordWriter};
+pub(crate) use record::{FieldOffsets, INDEXED_BYTES, RecordWriter};
 pub(crate) use types::{get_kind_name, is_set_like, is_type};

@@ -1,18 +1,21 @@
 //! Copying records of the current partition into the heap.
 //!
 //! A record takes one allocation: its `RecordSource`, the tuple of its key and its value, and the fields of that value
-//! if it is a list or a dict. The source is the `KeyOffsets` of the document, which are zero unless the host has them,
+//! if it is a list or a dict. The source is the offsets of the document's keys, which are zero unless the host has them,
 //! the document, the key, and the length of the key. The key and the strs of the value are spans of it.
 
-use meshvm_document::KeyOffsets;
+use meshvm_document::KEY_OFFSET_COUNT;
 
 use crate::fault::Result;
 use crate::heap::{HEAP_WORDS_MAX, Heap, WORD_BYTES, new_memory_error};
 use crate::value::{Block, Kind, Span, Value};
 
+/// The part of `meshvm_document::KeyOffsets` that the heap keeps.
+pub(crate) type FieldOffsets = [u8; KEY_OFFSET_COUNT];
+
 const KEY_LENGTH_BYTES: usize = size_of::<u16>();
-const DOCUMENT_START: usize = size_of::<KeyOffsets>();
-/// Covers every key that `KeyOffsets` can point to, and the first bytes of its value.
+const DOCUMENT_START: usize = size_of::<FieldOffsets>();
+/// Covers every key that `FieldOffsets` can point to, and the first bytes of its value.
 pub(crate) const INDEXED_BYTES: usize = 256 + 40;
 const OBJECT_WORDS: usize = 5;
 /// The cost of a record besides its bytes.
@@ -35,7 +38,7 @@ impl<'a> RecordWriter<'a> {
 
     /// Returns the tuple of the key and the value.
     #[inline(always)]
-    pub(crate) fn write_record(&mut self, key: &[u8], document: &[u8], key_offsets: &KeyOffsets) -> Result<Value> {
+    pub(crate) fn write_record(&mut self, key: &[u8], document: &[u8], key_offsets: &FieldOffsets) -> Result<Value> {
         let key_start = DOCUMENT_START + document.len();
         let length = key_start + key.len() + KEY_LENGTH_BYTES;
         let source_words = (length - 1) / WORD_BYTES + 1;
@@ -116,7 +119,11 @@ pub(super) fn split_source(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 impl Heap {
     /// The offsets and the first bytes of `document`, if that is still within the `RecordSource` `etag`.
     #[inline(always)]
-    pub(crate) fn read_key_offsets(&self, document: Value, etag: Value) -> Option<(&KeyOffsets, &[u8; INDEXED_BYTES])> {
+    pub(crate) fn read_key_offsets(
+        &self,
+        document: Value,
+        etag: Value,
+    ) -> Option<(&FieldOffsets, &[u8; INDEXED_BYTES])> {
         let start = etag.to_span().offset;
         let expected =
             Span { offset: start + DOCUMENT_START, is_in_input: false, is_known_ascii: false, ..document.to_span() };

@@ -10,7 +10,7 @@ mod own_writes;
 mod partition;
 mod scans;
 
-use rapidhash::v3::{DEFAULT_RAPID_SECRETS, RapidSecrets, rapidhash_v3_micro_inline};
+use meshvm_document::hash_bytes;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::key_range::KeyRange;
@@ -51,20 +51,17 @@ impl Read {
     }
 }
 
-/// States store the results, so the function is part of their format.
-#[inline(always)]
-fn hash_bytes(bytes: &[u8], seed: u64) -> u64 {
-    rapidhash_v3_micro_inline::<true, true>(bytes, &RapidSecrets { seed, ..DEFAULT_RAPID_SECRETS })
-}
-
-#[inline]
-fn hash_key(key: &[u8]) -> u64 {
-    hash_bytes(key, DEFAULT_RAPID_SECRETS.seed)
-}
-
 /// The digest of one record. That of a missing record is zero, and that of a range is the wrapping sum of its records'.
 pub(crate) fn compute_digest(key: &[u8], document: &[u8]) -> u64 {
-    hash_bytes(document, hash_key(key))
+    combine_hashes(hash_bytes(key), hash_bytes(document))
+}
+
+/// The digest of a record. With a sum or XOR instead of the product, a range would keep its digest, always or too often,
+/// when two records exchange their values. States store the results, so this function is part of their format.
+#[inline(always)]
+pub(crate) fn combine_hashes(key_hash: u64, document_hash: u64) -> u64 {
+    let product = u128::from(key_hash) * u128::from(document_hash);
+    (product >> u64::BITS) as u64 ^ product as u64
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -2,11 +2,13 @@
 //!
 //! An entry is encoded as a varint of its sequence number and its kind, the key's hash or the range, and the digest.
 
+use meshvm_document::hash_bytes;
+
 use super::gets::Gets;
 use super::key_range::KeyRange;
 use super::own_writes::OwnWrites;
 use super::scans::{Scan, Scans};
-use super::{Read, hash_key, take_hash};
+use super::{Read, take_hash};
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
 use crate::limits::READ_SET_BYTES_MAX;
@@ -45,7 +47,7 @@ impl PartitionReads {
 
     pub(crate) fn record_get(&mut self, heap: &Heap, key: &str, digest: u64) -> Result<()> {
         self.limit_added_bytes(heap)?;
-        let is_added = self.gets.insert_current(heap, hash_key(key.as_bytes()), self.new_read(digest))?;
+        let is_added = self.gets.insert_current(heap, hash_bytes(key.as_bytes()), self.new_read(digest))?;
         self.added_bytes += usize::from(is_added) * GET_BYTES;
         Ok(())
     }
@@ -85,7 +87,7 @@ impl PartitionReads {
         heap: &Heap,
         key: &str,
     ) -> Result<Option<(&mut Read, Option<ScannedRange<'_>>)>> {
-        let get = self.gets.find_last(heap, hash_key(key.as_bytes()))?.map(|read| (read, None));
+        let get = self.gets.find_last(heap, hash_bytes(key.as_bytes()))?.map(|read| (read, None));
         let scan = self.scans.find_last(heap, key.as_bytes())?;
         let scan = scan.map(|(Scan { range, read }, own_writes)| (read, Some((&*range, own_writes))));
         Ok(get.into_iter().chain(scan).max_by_key(|(read, range)| (read.sequence_number, range.is_none())))
@@ -94,7 +96,7 @@ impl PartitionReads {
     /// Follows the program's own write of `key`, which thereby neither causes nor hides a conflict.
     pub(crate) fn record_write(&mut self, key: &str, old_digest: u64, new_digest: u64) {
         let difference = new_digest.wrapping_sub(old_digest);
-        if let Some(read) = self.gets.find_indexed(hash_key(key.as_bytes())) {
+        if let Some(read) = self.gets.find_indexed(hash_bytes(key.as_bytes())) {
             read.add_own_write(difference);
             // A put with an ETag may also have replaced the digest.
             read.is_changed = true;

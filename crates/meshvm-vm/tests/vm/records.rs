@@ -2,6 +2,7 @@ use std::ops::ControlFlow;
 
 use meshvm_document::list_key_offsets;
 use meshvm_vm::{Host, Outcome, RecordVisitor, State, Step};
+use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -113,6 +114,58 @@ fn key_offsets_change_neither_results_nor_gas_nor_images() {
         let (outcome, states) = run_on_host(&mut runner, &mut partition);
         assert_eq!(outcome.value.as_deref(), Some(&expected[..]), "seed {seed}: {}", format_result(&outcome));
         assert_eq!(run_on_host(&mut runner, &mut IndexedPartition(partition)), (outcome, states), "seed {seed}");
+    }
+}
+
+const SCAN_THEN_PUT: &str = "
+from meshvm import hop, put, scan
+def main(request):
+    hop('a')
+    record_count = len(scan())
+    hop('a')
+    put('count', record_count)
+";
+
+/// Distinct values of any type, and of 1 to about 700 bytes.
+fn generate_partition(rng: &mut StdRng) -> Partition {
+    let generate_record = |index: usize| {
+        let (value, length) = (VALUES.choose(rng).unwrap(), rng.random_range(0..600));
+        let json = match rng.random_range(0..3) {
+            0 => index.to_string(),
+            1 => format!("[{index}, {value}]"),
+            _ => {
+                format!(r#"{{"id": {index}, "value": {value}, "text": "{}"}}"#, Alphanumeric.sample_string(rng, length))
+            }
+        };
+        (format!("{index}{}", KEYS.choose(rng).unwrap()), parse_json(&json).into())
+    };
+    (0..20).map(generate_record).collect()
+}
+
+#[test]
+fn cached_hashes_give_the_same_read_set_as_computed_ones() {
+    let mut runner = Runner::new(SCAN_THEN_PUT);
+    for seed in 0..40 {
+        let mut partition = generate_partition(&mut StdRng::seed_from_u64(seed));
+        let (outcome, states) = run_on_host(&mut runner, &mut IndexedPartition(partition.clone()));
+        assert_eq!(format_result(&outcome), "null", "seed {seed}");
+        assert_eq!(run_on_host(&mut runner, &mut partition), (outcome, states), "seed {seed}");
+    }
+}
+
+#[test]
+fn records_that_exchange_their_values_change_the_digest_of_their_range() {
+    let mut runner = Runner::new(SCAN_THEN_PUT);
+    for seed in 0..40 {
+        let mut partition = generate_partition(&mut StdRng::seed_from_u64(seed));
+        let (_, states) = run_on_host(&mut runner, &mut partition.clone());
+        let mut values = partition.values_mut().skip(seed as usize % 19);
+        std::mem::swap(values.next().unwrap(), values.next_back().unwrap());
+        runner.machine.resume(&runner.module, runner.budget, &states[1]).unwrap();
+        let Step::Finished(outcome) = runner.machine.run(&mut IndexedPartition(partition), u64::MAX) else {
+            panic!("seed {seed}: the last stop has not finished");
+        };
+        assert!(format_result(&outcome).starts_with("ConflictError"), "seed {seed}: {}", format_result(&outcome));
     }
 }
 
