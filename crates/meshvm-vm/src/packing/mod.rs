@@ -62,7 +62,7 @@ impl<'a> PackedWords<'a> {
         let mut rest = self.bytes;
         while self.bytes.len() - rest.len() < self.footer.segment_bytes as usize {
             if self.has_log {
-                let length: usize = take_serialized(&mut rest)?;
+                let length = take_varint(&mut rest)? as usize;
                 log.extend_from_slice(rest.split_off(..length)?);
             }
             rest = apply_segment(rest, bytemuck::cast_slice_mut(words))?;
@@ -116,7 +116,7 @@ impl Packer {
         let mut image = Vec::with_capacity(prefix.len() + body_bytes + suffix.len() + size_of::<Footer>());
         image.extend_from_slice(prefix);
         image.extend_from_slice(&self.previous_segments);
-        append_serialized(&log.len(), &mut image);
+        append_varint(log.len() as u64, &mut image);
         image.extend_from_slice(log);
         self.encoder.append_segment(&mut image);
         let footer = Footer {
@@ -130,14 +130,32 @@ impl Packer {
     }
 }
 
+/// [`append_serialized`], without a call if `value` takes one byte.
+#[inline(always)]
+pub(crate) fn append_varint(value: u64, output: &mut Vec<u8>) {
+    if value < 0x80 { output.push(value as u8) } else { append_serialized(&value, output) }
+}
+
+/// [`take_serialized`], without a call if the value takes one or two bytes.
+#[inline(always)]
+pub(crate) fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let value;
+    (value, *bytes) = match **bytes {
+        [low @ ..0x80, ref rest @ ..] => (low.into(), rest),
+        [low, high @ ..0x80, ref rest @ ..] => (u64::from(high) << 7 | u64::from(low & 0x7f), rest),
+        _ => postcard::take_from_bytes(bytes).ok()?,
+    };
+    Some(value)
+}
+
 #[inline]
-pub(crate) fn append_serialized(value: &impl Serialize, output: &mut Vec<u8>) {
+fn append_serialized(value: &impl Serialize, output: &mut Vec<u8>) {
     let mut buffer = [0; 32];
     output.extend_from_slice(postcard::to_slice(value, &mut buffer).expect("a header has at most 32 bytes"));
 }
 
 #[inline(always)]
-pub(crate) fn take_serialized<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+fn take_serialized<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
     let value;
     (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
     Some(value)
@@ -146,4 +164,25 @@ pub(crate) fn take_serialized<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<
 #[inline(always)]
 fn hash_word(word: u64, bit_count: u32) -> usize {
     (word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - bit_count)) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn varints_are_those_of_postcard() {
+        for prefix in 0..=u16::MAX {
+            let [low, high] = prefix.to_le_bytes();
+            for length in 0..=3 {
+                let bytes = &[low, high, 1][..length];
+                let (mut rest, mut expected_rest) = (bytes, bytes);
+                assert_eq!((take_varint(&mut rest), rest), (take_serialized(&mut expected_rest), expected_rest));
+            }
+            let (mut output, mut expected_output) = (Vec::new(), Vec::new());
+            append_varint(prefix.into(), &mut output);
+            append_serialized(&u64::from(prefix), &mut expected_output);
+            assert_eq!(output, expected_output);
+        }
+    }
 }

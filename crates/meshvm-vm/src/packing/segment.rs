@@ -2,7 +2,7 @@
 
 use super::table::{Shape, decode_table, encode_table};
 use super::word_codes::{History, UNCHANGED, apply_word_codes, get_operand_length};
-use super::{append_serialized, take_serialized};
+use super::{append_varint, take_varint};
 
 /// Its operand is a table.
 const TABLE: u8 = 254;
@@ -15,7 +15,7 @@ const GROUP_LENGTH: usize = 8;
 
 /// Applies the segment at the start of `bytes` to `words`, and returns the bytes after it. `None` if it is corrupt.
 pub(super) fn apply_segment<'a>(mut bytes: &'a [u8], words: &mut [u64]) -> Option<&'a [u8]> {
-    let code_count = take_serialized(&mut bytes)?;
+    let code_count = take_varint(&mut bytes)? as usize;
     let (mut codes, mut operands) = bytes.split_at_checked(code_count)?;
     let mut index = 0;
     loop {
@@ -80,7 +80,7 @@ impl SegmentEncoder {
 
     /// Appends the segment that was encoded last.
     pub(super) fn append_segment(&self, output: &mut Vec<u8>) {
-        append_serialized(&self.codes.len(), output);
+        append_varint(self.codes.len() as u64, output);
         output.extend_from_slice(&self.codes);
         output.extend_from_slice(&self.operands);
     }

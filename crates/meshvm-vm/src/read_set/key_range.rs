@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::packing::{append_serialized, take_serialized};
+use crate::packing::{append_varint, take_varint};
 
 /// Follows every key that starts with the preceding bytes, because UTF-8 does not use it.
 const PREFIX_END: u8 = 0xff;
@@ -65,13 +65,13 @@ impl KeyRange {
         let (prefix, start) = self.start.split_at(self.prefix_length);
         let end = Some(&self.end[self.prefix_length..]).filter(|end| *end != [PREFIX_END]).unwrap_or_default();
         for part in [prefix, start, end] {
-            append_serialized(&part.len(), output);
+            append_varint(part.len() as u64, output);
             output.extend_from_slice(part);
         }
     }
 
     pub(super) fn take(bytes: &mut &[u8]) -> Option<Self> {
-        let mut take_part = || take_serialized(bytes).and_then(|length: usize| bytes.split_off(..length));
+        let mut take_part = || take_varint(bytes).and_then(|length| bytes.split_off(..length as usize));
         let (prefix, start, end) = (take_part()?, take_part()?, take_part()?);
         let (start, end) =
             (concatenate(prefix, start), concatenate(prefix, if end.is_empty() { &[PREFIX_END] } else { end }));

@@ -18,7 +18,7 @@ pub(crate) use self::partition::PartitionReads;
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
 use crate::limits::READ_SET_BYTES_MAX;
-use crate::packing::{append_serialized, take_serialized};
+use crate::packing::{append_varint, take_varint};
 
 /// With more evicted partitions, all partitions count as evicted.
 const EVICTED_COUNT_MAX: usize = 1 << 16;
@@ -91,14 +91,14 @@ impl<'a> LogRecord<'a> {
     #[inline]
     fn take(bytes: &mut &'a [u8]) -> Option<Self> {
         let partition_hash = take_hash(bytes)?;
-        let length_and_kind: usize = take_serialized(bytes)?;
+        let length_and_kind = take_varint(bytes)? as usize;
         let entries = bytes.split_off(..length_and_kind / RECORD_KINDS.len())?;
         Some(Self { partition_hash, kind: RECORD_KINDS[length_and_kind % RECORD_KINDS.len()], entries })
     }
 
     fn append_to(self, log: &mut Vec<u8>) {
         log.extend_from_slice(&self.partition_hash.to_le_bytes());
-        append_serialized(&(self.entries.len() * RECORD_KINDS.len() + self.kind as usize), log);
+        append_varint((self.entries.len() * RECORD_KINDS.len() + self.kind as usize) as u64, log);
         log.extend_from_slice(self.entries);
     }
 }

@@ -12,7 +12,7 @@ use super::{Read, take_hash};
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
 use crate::limits::READ_SET_BYTES_MAX;
-use crate::packing::{append_serialized, take_serialized};
+use crate::packing::{append_varint, take_varint};
 
 const GET_BYTES: usize = 17;
 /// Bounds the memory of a stop. The hop would evict a partition with half as many reads anyway.
@@ -115,12 +115,12 @@ impl PartitionReads {
 
     fn encode_selected(&mut self, heap: &Heap, is_selected: fn(&Read) -> bool, output: &mut Vec<u8>) -> Result<()> {
         for (key_hash, read) in self.gets.iterate().filter(|(_, read)| is_selected(read)) {
-            append_serialized(&(read.sequence_number << 1), output);
+            append_varint(read.sequence_number << 1, output);
             output.extend_from_slice(&key_hash.to_le_bytes());
             output.extend_from_slice(&read.digest.to_le_bytes());
         }
         for Scan { range, read } in self.scans.finish(heap, is_selected)? {
-            append_serialized(&(read.sequence_number << 1 | 1), output);
+            append_varint(read.sequence_number << 1 | 1, output);
             range.append_to(output);
             output.extend_from_slice(&read.digest.to_le_bytes());
         }
@@ -130,7 +130,7 @@ impl PartitionReads {
     /// Adds the entries of `bytes`, which replace earlier ones.
     pub(super) fn decode_entries(&mut self, heap: &Heap, mut bytes: &[u8]) -> Result<()> {
         while !bytes.is_empty() {
-            let number_and_kind: u64 = take_serialized(&mut bytes).ok_or_else(new_corruption_error)?;
+            let number_and_kind = take_varint(&mut bytes).ok_or_else(new_corruption_error)?;
             let sequence_number = number_and_kind >> 1;
             let take_read = |bytes: &mut &[u8]| {
                 let digest = take_hash(bytes).ok_or_else(new_corruption_error);
