@@ -5,12 +5,16 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use smallvec::{SmallVec, smallvec};
+
 use super::key_range::{Bound, KeyRange};
 use crate::fault::Result;
 use crate::heap::Heap;
 
 /// The cost of visiting one write.
 const WRITE_GAS: usize = 2;
+/// The sums of fewer writes need no allocation.
+const INLINE_COUNT: usize = 4;
 
 /// The difference of the digests of each written key, by the key and the sequence number of the last preceding scan.
 #[derive(Debug, Default)]
@@ -33,21 +37,21 @@ impl OwnWrites {
     }
 
     pub(super) fn prepare_sums(&self) -> RangeSums<'_> {
-        let mut pending: Vec<_> =
+        let mut pending: SmallVec<[_; INLINE_COUNT]> =
             self.0.iter().enumerate().map(|(index, ((_, number), difference))| (*number, index, *difference)).collect();
         pending.sort_unstable_by_key(|(number, ..)| Reverse(*number));
         let keys = self.0.keys().map(|(key, _)| &key[..]).collect();
-        RangeSums { keys, pending: pending.into_iter().peekable(), tree: vec![0; self.0.len() + 1] }
+        RangeSums { keys, pending: pending.into_iter().peekable(), tree: smallvec![0; self.0.len() + 1] }
     }
 }
 
 /// Sums the writes that follow each of a series of scans, from the last scan to the first.
 pub(super) struct RangeSums<'a> {
-    keys: Vec<&'a [u8]>,
+    keys: SmallVec<[&'a [u8]; INLINE_COUNT]>,
     /// The sequence number, the index in `keys` and the difference of each write that `tree` lacks, the last one first.
-    pending: std::iter::Peekable<std::vec::IntoIter<(u64, usize, u64)>>,
+    pending: std::iter::Peekable<smallvec::IntoIter<[(u64, usize, u64); INLINE_COUNT]>>,
     /// A Fenwick tree of the differences, in the order of `keys`.
-    tree: Vec<u64>,
+    tree: SmallVec<[u64; INLINE_COUNT]>,
 }
 
 impl RangeSums<'_> {

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
+use smallvec::SmallVec;
+
 use super::key_range::{Bound, KeyRange};
 use super::own_writes::OwnWrites;
 use super::{LINEAR_SEARCH_COUNT_MAX, Read};
@@ -22,14 +24,24 @@ pub(super) struct Scan {
 
 /// Disjoint ranges by their start, each with its end and the index of the last scan that covers it.
 #[derive(Debug, Default)]
-struct Segments(BTreeMap<Bound, (Bound, usize)>);
+struct Segments {
+    /// The only segment, while `tree` is empty. Most stops scan once, and so allocate no node.
+    single: Option<(Bound, (Bound, usize))>,
+    tree: BTreeMap<Bound, (Bound, usize)>,
+}
 
 impl Segments {
     /// Assigns `range` to the scan `index`, which follows all that have been inserted.
     fn insert(&mut self, heap: &Heap, KeyRange { start, end, .. }: &KeyRange, index: usize) -> Result<()> {
         heap.charge(2 * TREE_GAS)?;
+        if self.single.is_none() && self.tree.is_empty() {
+            self.single = Some((start.clone(), (end.clone(), index)));
+            return Ok(());
+        }
+        self.tree.extend(self.single.take());
         let mut remainder = None;
-        while let Some((other_start, other)) = self.0.range_mut::<[u8], _>((Unbounded, Excluded(&end[..]))).next_back()
+        while let Some((other_start, other)) =
+            self.tree.range_mut::<[u8], _>((Unbounded, Excluded(&end[..]))).next_back()
             && other.0 > *start
         {
             if other.0 > *end {
@@ -40,21 +52,25 @@ impl Segments {
                 break;
             }
             let other_start = other_start.clone();
-            self.0.remove(&other_start);
+            self.tree.remove(&other_start);
         }
-        self.0.extend(remainder.map(|remainder| (end.clone(), remainder)));
-        self.0.insert(start.clone(), (end.clone(), index));
+        self.tree.extend(remainder.map(|remainder| (end.clone(), remainder)));
+        self.tree.insert(start.clone(), (end.clone(), index));
         Ok(())
     }
 
     fn find_scan(&self, key: &[u8]) -> Option<usize> {
-        let (_, (end, index)) = self.0.range::<[u8], _>((Unbounded, Included(key))).next_back()?;
+        let (end, index) = match &self.single {
+            Some((start, segment)) => (&start[..] <= key).then_some(segment)?,
+            None => self.tree.range::<[u8], _>((Unbounded, Included(key))).next_back()?.1,
+        };
         (key < &end[..]).then_some(*index)
     }
 
     /// The ascending indexes of the scans that later ones do not cover completely.
     fn list_scans(&self) -> Vec<usize> {
-        let mut indexes: Vec<_> = self.0.values().map(|(_, index)| *index).collect();
+        let segments = self.single.iter().map(|(_, segment)| segment).chain(self.tree.values());
+        let mut indexes: Vec<_> = segments.map(|(_, index)| *index).collect();
         indexes.sort_unstable();
         indexes.dedup();
         indexes
@@ -167,7 +183,7 @@ impl Scans {
 
     /// Adds the writes of the stop to the digests. Returns the scans that `is_selected` then accepts, unless later ones
     /// among those cover them completely.
-    pub(super) fn finish(&mut self, heap: &Heap, is_selected: impl Fn(&Read) -> bool) -> Result<Vec<&Scan>> {
+    pub(super) fn finish(&mut self, heap: &Heap, is_selected: impl Fn(&Read) -> bool) -> Result<SmallVec<[&Scan; 2]>> {
         let own_writes = std::mem::take(&mut self.own_writes);
         if !own_writes.is_empty() {
             let mut sums = own_writes.prepare_sums();
@@ -175,7 +191,7 @@ impl Scans {
                 read.add_own_write(sums.sum_later_writes(heap, read.sequence_number, range)?);
             }
         }
-        let selected: Vec<_> = self.scans.iter().filter(|scan| is_selected(&scan.read)).collect();
+        let selected: SmallVec<[_; 2]> = self.scans.iter().filter(|scan| is_selected(&scan.read)).collect();
         if selected.len() < 2 {
             return Ok(selected);
         }
