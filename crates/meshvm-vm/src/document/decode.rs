@@ -1,6 +1,8 @@
 //! Lazy decoding. A list or dict starts as a reference to its encoding, and is decoded one level at a time when it is
 //! used. Scalar fields of a small dict are read from the encoding, and strs are spans of it.
 
+use std::ops::Range;
+
 use meshvm_document::{Item, Reader, locate_field};
 
 use crate::fault::{Result, new_corruption_error};
@@ -61,7 +63,10 @@ impl Heap {
         self.charge(2 * count + document.length / 64)?;
         let has_hint = document.is_in_input && count >= super::runs::HINTED_WORDS_MIN;
         let children = Block { length: count, ..self.allocate(count + usize::from(has_hint))? };
-        for child_offset in children.to_range() {
+        let mut child_offsets = children.to_range();
+        loop {
+            self.decode_immediates(document, &mut offset, &mut child_offsets).ok_or_else(new_corruption_error)?;
+            let Some(child_offset) = child_offsets.next() else { break };
             let bytes = self.get_bytes(encoding)?;
             let (start, mut reader) = (offset, Reader::at_offset(bytes, offset));
             let element = read_element(&mut reader, document).ok_or_else(new_corruption_error)?;
@@ -86,6 +91,28 @@ impl Heap {
             self.words[children.offset + count] = super::runs::encode_hint(document);
         }
         Ok((Block { length: count + usize::from(has_hint), ..children }, count))
+    }
+
+    /// Decodes the items of `document` from `offset` on into the words at `child_offsets`, which follow it in the heap, up to
+    /// the first item that needs an allocation. Advances both arguments. `None` if the document is corrupt.
+    #[inline(always)]
+    fn decode_immediates(
+        &mut self,
+        document: Span,
+        offset: &mut usize,
+        child_offsets: &mut Range<usize>,
+    ) -> Option<()> {
+        let (earlier_words, children) = self.words[..child_offsets.end].split_at_mut(child_offsets.start);
+        let range = document.offset..document.offset + document.length;
+        let bytes =
+            if document.is_in_input { self.input.get(range) } else { bytemuck::cast_slice(earlier_words).get(range) }?;
+        let mut reader = Reader::at_offset(bytes, *offset);
+        for child in children {
+            let Element::Immediate(value) = read_element(&mut reader, document)? else { break };
+            (*child, *offset) = (value, reader.offset());
+            child_offsets.start += 1;
+        }
+        Some(())
     }
 
     pub(crate) fn decode_list(&mut self, list: Value) -> Result<Block> {

@@ -170,6 +170,32 @@ fn records_that_exchange_their_values_change_the_digest_of_their_range() {
 }
 
 #[test]
+fn scalars_between_boxed_numbers_and_containers_are_decoded_in_order() {
+    let mut runner = Runner::new(
+        "
+from meshvm import get, hop
+def rebuild(value):
+    if isinstance(value, dict):
+        return {key: rebuild(item) for key, item in value.items()}
+    return [rebuild(item) for item in value] if isinstance(value, list) else value
+def main(request):
+    hop('a')
+    return [rebuild(request), rebuild(get('record'))]
+",
+    );
+    let values = [&VALUES[..], &["9223372036854775807", "1e300", "[]", "{}"]].concat();
+    for seed in 0..200 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let items: Vec<_> = (0..rng.random_range(0..40)).map(|_| *values.choose(&mut rng).unwrap()).collect();
+        let entries: Vec<_> = items.iter().enumerate().map(|(index, item)| format!(r#""{index}": {item}"#)).collect();
+        let json = format!("[{{{}}}, [{}]]", entries.join(","), items.join(","));
+        runner.partitions.insert("a".to_owned(), Partition::from([("record".to_owned(), parse_json(&json).into())]));
+        let expected = parse_json(&format!("[{json}, {json}]"));
+        assert_eq!(runner.run(&json).value.as_deref(), Some(&expected[..]), "seed {seed}");
+    }
+}
+
+#[test]
 fn short_strs_are_encoded_without_the_bytes_that_follow_them() {
     for text in ["0123456789abcdefgh", "0123456é89abcdefgh", "0123456789abcdefäh"] {
         let source = format!("def main(request):\n    return ['{text}'[:length] for length in range(19)]");
