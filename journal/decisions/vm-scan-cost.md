@@ -61,12 +61,28 @@ the comparison of the key, and gas. A word of an image costs about 21, without a
 | `rewritten` | 553,036 | 553,861 | 1.00 |
 | `small-objects` | 252,576 | 251,633 | 1.00 |
 
-**This is far from what `scan` needs**, which is 2.4 times the speed.
+Three alternating runs of `scan-256`, with its setup, took 3.58, 3.51 and 3.37 s of user CPU time before, and 3.18, 2.84 and
+3.14 s after. **This is far from what `scan` needs**,
+which is 2.4 times the speed.
 
 The digest was a hash of the value, seeded with that of the key, so no cache could compute it without the VM's key. It is now
 the folded product of two independent hashes. No release has stored a digest. The price is 8 bytes per cached record, and one
 hash whenever the cache reads or writes a record, also if no program has a read set. The table includes the hash of a write,
 but not that of filling the cache. A stale hash would hide a conflict, so debug builds check it at every scanned record.
+
+## Scans beyond 8 MB
+
+A read of more than `POSTPONING_READ_WORDS_MAX` is followed by a collection, which copies every record and computes its ETag. So
+a record of `scan-50000` costs about eight times as much as one of `scan-256`. Milliseconds per stop, in alternating runs:
+
+| Build | Runs |
+|---|---|
+| Before | 69, 144, 129 |
+| After | 72, 76, 98 |
+| After, with a bound of 24 MB instead of 8 | 10.7, 11.5, 17.0 |
+
+The larger bound is not adopted, because these changes were to leave gas as it is. This job's gas is equal, but a `put` of a
+scanned record pays for hashing its key only while no collection has computed its ETag.
 
 ## Not built
 
