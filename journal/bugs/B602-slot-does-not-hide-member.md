@@ -5,6 +5,5 @@
 - **Cause:** Slots were members of their class only if it also had a `__dict__` ([B420](B420-slots-leak.md)).
 - **Fix:** `resolve_slots` also makes them members if one hides an inherited member, and removes hidden slots from the permitted attributes.
   Other classes without a `__dict__` keep the fast path.
-- **Remainder:** A slot has no descriptor, so `hasattr(cls, slot)` is false, and assigning `cls.slot` does not replace it. The manual lists that.
-  An `UnsupportedError` would also end `getattr(type(value), name, None)`, which programs use to look for a property.
+- **Remainder:** Fixed as B685.
 - **Test:** `test_slot_and_inherited_member_follow_the_resolution_order` in `slots.py`.

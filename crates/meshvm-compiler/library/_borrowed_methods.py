@@ -16,6 +16,9 @@ from _native import (
     unwrap,
 )
 
+# By the builtin type and the name, so that each lookup gives the same function.
+CHECKED_METHODS = {}
+
 
 def call_borrowed_method(owner: type, name: str, receiver: Any, /, *arguments: Any, **keywords: Any) -> Any:
     if not isinstance(receiver, owner):
@@ -37,11 +40,19 @@ def call_object_method(name: str, receiver: Any, other: Any = None, /) -> Any:
     return True if name == "__eq__" and receiver is other else NotImplemented
 
 
-def guard_borrowed_method(cls: type, member_name: str, owner: type, name: str) -> None:
-    """Follow `member_name = owner.name` in the body of `cls`, whose instances may have another builtin type."""
-
+def build_checked_method(owner: type, name: str) -> Any:
     def call_method(self: Any, /, *arguments: Any, **keywords: Any) -> Any:
         return call_borrowed_method(owner, name, self, *arguments, **keywords)
 
+    return call_method
+
+
+def get_checked_method(owner: type, name: str) -> Any:
+    """Return `owner.name` for a `name` that is computed, so that the compiler has made no checked copy."""
+    return CHECKED_METHODS.setdefault((owner, name), build_checked_method(owner, name))
+
+
+def guard_borrowed_method(cls: type, member_name: str, owner: type, name: str) -> None:
+    """Follow `member_name = owner.name` in the body of `cls`, whose instances may have another builtin type."""
     if get_builtin_base(cls) is not owner and find_own_member(cls, member_name, None) is get_attribute(owner, name):
-        store_attribute(cls, member_name, call_method)
+        store_attribute(cls, member_name, build_checked_method(owner, name))

@@ -3,12 +3,15 @@
 from collections.abc import Callable
 from typing import Any
 
+from _borrowed_methods import get_checked_method
 from _classes import is_function
 from _conversions import convert_to_index
-from _native import MISSING, bind_method, get_attribute, refuse, set_attribute
+from _native import MISSING, bind_method, find_unchecked_owner, get_attribute, refuse, set_attribute
 
 
 def getattr(value: Any, name: str, /, *default: Any) -> Any:
+    if owner := find_unchecked_owner(value, name):
+        return get_checked_method(owner, name)
     if not default:
         return get_attribute(value, name)
     try:

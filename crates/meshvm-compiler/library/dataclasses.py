@@ -122,7 +122,7 @@ def _collect_fields(cls: Any, is_keyword_only: bool) -> dict[str, Field]:
                 refuse("field() for a ClassVar is not supported; assign the value itself")
             continue
         if not isinstance(entry := getattr(cls, name, MISSING), Field):
-            entry = field(default=entry)
+            entry = field(default=MISSING if find_own_member(type(entry), "_is_slot_descriptor", False) else entry)
         elif entry.default is MISSING:
             delattr(cls, name)
         else:
@@ -143,7 +143,7 @@ def _collect_fields(cls: Any, is_keyword_only: bool) -> dict[str, Field]:
     return entries
 
 
-def _build_initializer(cls: Any, entries: list[Field], is_frozen: bool) -> Callable[..., None]:
+def _build_initializer(cls: Any, entries: list[Field], is_frozen: bool, has_slots: bool) -> Callable[..., None]:
     positional = [entry for entry in entries if entry.init and not entry.kw_only]
     for previous, entry in zip(positional, positional[1:], strict=False):
         if _has_default(previous) and not _has_default(entry):
@@ -156,7 +156,7 @@ def _build_initializer(cls: Any, entries: list[Field], is_frozen: bool) -> Calla
     steps = [
         (parameters.index(entry) if entry.init else None, entry.name if entry._is_stored else None, entry)
         for entry in entries
-        if entry.init or entry.default_factory is not MISSING
+        if entry.init or entry.default_factory is not MISSING or (has_slots and entry.default is not MISSING)
     ]
     assign, has_post_init = store_attribute if is_frozen else set_attribute, hasattr(cls, "__post_init__")
 
@@ -268,7 +268,7 @@ def dataclass(
         names, compared_names = [entry.name for entry in stored], [entry.name for entry in stored if entry.compare]
         members = {"<fields>": entries, "<frozen>": frozen}
         if init:
-            members["__init__"] = _build_initializer(cls, list(entries.values()), frozen)
+            members["__init__"] = _build_initializer(cls, list(entries.values()), frozen, slots)
         if repr:
             members["__repr__"] = _build_repr([entry.name for entry in stored if entry.repr])
         if eq:
@@ -280,7 +280,9 @@ def dataclass(
         if slots:
             members["__slots__"] = _list_own_slots(cls, names + ["__weakref__"] * weakref_slot)
             members["<slots>"] = collect_slots(cls.__name__, {"__slots__": names}, cls.__bases__)
-            members["<own slots>"] = tuple(names)
+            members["<own slots>"] = _list_own_slots(cls, names)
+            for name in cls.__dict__.keys() & names:
+                delattr(cls, name)
         for name, member in members.items():
             if name not in own_members:
                 _set_member(cls, name, member)

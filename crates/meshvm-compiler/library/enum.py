@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from _classes import create_class, initialize_class
-from _native import MISSING, find_own_member, find_special, get_builtin_base, is_method, refuse, store_attribute, unwrap
+from _native import MISSING, find_own_member, find_special, get_attribute, get_builtin_base, is_method, refuse, store_attribute, unwrap
 
 
 class auto:
@@ -86,8 +86,9 @@ class EnumType(type):
         # A builtin base precedes `Enum`, but does not decide how members are shown.
         base = get_builtin_base(cls)
         for name in "__repr__", "__str__", "__format__":
-            if find_own_member(cls, name, MISSING) is MISSING and getattr(cls, name) is getattr(base, name):
-                store_attribute(cls, name, getattr(cls.__bases__[-1], name))
+            is_inherited = find_own_member(cls, name, MISSING) is MISSING
+            if is_inherited and get_attribute(cls, name) is get_attribute(base, name):
+                store_attribute(cls, name, get_attribute(cls.__bases__[-1], name))
         for name, value in (
             ("_member_map_", {}),
             ("_member_names_", []),

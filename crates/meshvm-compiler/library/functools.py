@@ -4,7 +4,7 @@ from collections import namedtuple
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from _native import MISSING, get_attributes
+from _native import MISSING, get_attribute, get_attributes
 
 # A builtin has no `__doc__` here.
 _COPIED_NAMES = ("__name__", "__qualname__", "__doc__")
@@ -151,7 +151,7 @@ def total_ordering(cls: Any) -> Any:
     if issubclass(cls, (int, float, str, tuple, list, set, frozenset, dict)):
         return cls
     names = ("__lt__", "__le__", "__gt__", "__ge__")
-    defined_names = [name for name in names if getattr(cls, name) is not getattr(object, name)]
+    defined_names = [name for name in names if get_attribute(cls, name) is not get_attribute(object, name)]
     if not defined_names:
         raise ValueError("must define at least one ordering operation: < > <= >=")
     for name in names:
@@ -165,7 +165,7 @@ def _derive_comparison(name: str, source_name: str) -> Callable[[Any, Any], Any]
     is_negation = is_reversed and name[3] != source_name[3]
 
     def compare(self: Any, other: Any) -> Any:
-        result = getattr(type(self), source_name)(self, other)
+        result = get_attribute(type(self), source_name)(self, other)
         if result is NotImplemented:
             return result
         result = not result if is_reversed else result

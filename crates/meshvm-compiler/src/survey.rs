@@ -1,7 +1,7 @@
 //! What a whole program mentions. Lowering uses it to keep the cost of a feature out of programs that lack it.
 
 use ruff_python_ast::visitor::{self, Visitor};
-use ruff_python_ast::{Alias, CmpOp, Expr, ExprContext, Stmt};
+use ruff_python_ast::{Alias, CmpOp, Expr, ExprContext, Keyword, Stmt};
 use ruff_text_size::{Ranged, TextRange};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -46,6 +46,8 @@ pub(crate) struct Survey<'a> {
     /// The str literals that may name a special method.
     pub(crate) special_name_literals: Vec<&'a str>,
     calls_class_factory: bool,
+    /// Whether `slots` is the name of a keyword argument, or a str literal.
+    has_slots_option: bool,
     /// The callees of the calls whose result is dropped, or compared for equality with that of another call.
     pub(crate) unobserved_callees: FxHashSet<TextRange>,
 }
@@ -64,6 +66,10 @@ impl<'a> Survey<'a> {
 
     pub(crate) fn may_define_attribute(&self, name: &str) -> bool {
         self.defines_attribute(name) || self.calls_class_factory || self.mentions_any(&DYNAMIC_ATTRIBUTE_NAMES)
+    }
+
+    pub(crate) fn may_declare_slots(&self) -> bool {
+        self.has_slots_option || self.mentions_any(&["__slots__"]) || self.special_name_literals.contains(&"__slots__")
     }
 
     pub(crate) fn defines_attribute(&self, name: &str) -> bool {
@@ -119,6 +125,7 @@ impl<'a> Visitor<'a> for Survey<'a> {
             Expr::StringLiteral(text) if text.value.to_str().starts_with("__") => {
                 self.special_name_literals.push(text.value.to_str());
             }
+            Expr::StringLiteral(text) => self.has_slots_option |= text.value == *"slots",
             Expr::Compare(comparison)
                 if let (Expr::Call(left), [CmpOp::Eq | CmpOp::NotEq], [Expr::Call(right)]) =
                     (&*comparison.left, &*comparison.ops, &*comparison.comparators) =>
@@ -139,6 +146,11 @@ impl<'a> Visitor<'a> for Survey<'a> {
             _ => {}
         }
         visitor::walk_expr(self, expression);
+    }
+
+    fn visit_keyword(&mut self, keyword: &'a Keyword) {
+        self.has_slots_option |= keyword.arg.as_ref().is_some_and(|name| name == "slots");
+        visitor::walk_keyword(self, keyword);
     }
 
     fn visit_alias(&mut self, alias: &'a Alias) {

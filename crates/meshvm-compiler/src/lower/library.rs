@@ -25,7 +25,7 @@ macro_rules! include_modules {
 }
 
 /// In the order of initialization: the top level of a module uses only earlier ones.
-static MODULES: [(&str, LazyLock<LibraryModule>); 25] = include_modules![
+static MODULES: [(&str, LazyLock<LibraryModule>); 26] = include_modules![
     "_generators",
     "_patterns",
     "_classes",
@@ -36,6 +36,7 @@ static MODULES: [(&str, LazyLock<LibraryModule>); 25] = include_modules![
     "_borrowed_methods",
     "_parameters",
     "builtins",
+    "_slots",
     "abc",
     "operator",
     "itertools",
@@ -220,6 +221,13 @@ impl Lowerer<'_> {
         }
     }
 
+    /// Links the function through which the VM reads a slot from its class.
+    pub(super) fn link_slot_descriptors(&mut self) {
+        if self.linker.has_class_runtime && self.survey.may_declare_slots() {
+            self.register_function("slots:descriptor", "_slots", "get_slot_descriptor");
+        }
+    }
+
     /// Gives every builtin type its own copy of the special method `name`, which the program reads from an unknown type.
     pub(super) fn link_checked_methods(&mut self, name: &str) {
         if !self.is_in_library() && name.starts_with("__") && !self.linker.checked_methods.contains(name) {
@@ -250,6 +258,7 @@ impl Lowerer<'_> {
         if let Some((_, heir)) = heir.filter(|_| name != "__repr__") {
             self.module.fallbacks.shift_insert(0, format!("{heir}.{name}"), id);
         }
+        self.module.fallbacks.insert(format!("checked:{}", id.0), id);
         // The VM takes the first match, which must not be `any.name`.
         self.module.fallbacks.shift_insert(0, registered_name, id);
         let receiver = self.module.functions[id.0].locals[0];

@@ -74,6 +74,7 @@ impl<'a> Lowerer<'a> {
                 self.link_checked_methods(name);
             }
         }
+        self.link_slot_descriptors();
         if !self.cleanup_generators.is_empty()
             && let Some(Statement { kind: StatementKind::Return(result), .. }) = body.pop()
         {

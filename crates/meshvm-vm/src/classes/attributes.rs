@@ -116,11 +116,15 @@ fn find_instance_attribute(heap: &mut Heap, object: Value, name: Value) -> Resul
 }
 
 fn find_class_attribute(heap: &mut Heap, class: Value, name: Value) -> Result<Option<Binding>> {
-    if let Some(member) = heap.find_member(class, Value::NONE, name)? {
-        return bind_member(heap, member, name, None, class);
+    match heap.find_member(class, Value::NONE, name)? {
+        None | Some(Member::Defined(SLOT)) => {}
+        Some(member) => return bind_member(heap, member, name, None, class),
     }
-    match compute_class_attribute(heap, class, name)? {
-        Some(value) => Ok(Some((value, None))),
+    if let Some(value) = compute_class_attribute(heap, class, name)? {
+        return Ok(Some((value, None)));
+    }
+    match heap.find_slot_owner(class, name)?.zip(heap.symbols.runtime.slot_descriptor_getter) {
+        Some((owner, getter)) => Err(Call::new(getter, &[owner, name]).into_tail_call()),
         None => find_instance_attribute(heap, class, name),
     }
 }
@@ -299,6 +303,9 @@ pub(super) fn store_attribute(heap: &mut Heap, object: Value, name: Value, value
 }
 
 fn store_member(heap: &mut Heap, class: Value, name: Value, value: Option<Value>) -> Result<()> {
+    if value != Some(SLOT) && heap.find_slot_owner(class, name)?.is_some() {
+        return Err(unsupported!("the slot '{}' cannot be replaced or deleted in its class", heap.get_str(name)?));
+    }
     heap.members.invalidate();
     let members = heap.read_class(class)?.members;
     match (heap.find_own_member(class, heap.get_bytes(name)?)?, value) {

@@ -144,6 +144,22 @@ impl Heap {
         self.members.get_or_search([class, start, name], || self.search_member(class, start, self.get_bytes(name)?))
     }
 
+    /// The builtin type from which the type `class` has the method `name`, unless that checks its receiver.
+    pub(super) fn find_unchecked_owner(&self, class: Value, name: Value) -> Result<Option<Value>> {
+        let Some(Member::Builtin(method)) = self.find_member(class, Value::NONE, name)? else { return Ok(None) };
+        if !method.has_tag(Kind::Function) {
+            return Ok(None);
+        }
+        let owners = self.iterate_resolution_order(class)?.filter_map(|owner| match owner.kind() {
+            Kind::Class => None,
+            Kind::ExceptionClass => Some(get_builtin_value("BaseException")),
+            _ => Some(owner),
+        });
+        let owner = self.symbols.runtime.find_unchecked_owner(owners, self.get_bytes(name)?);
+        let is_exception = owner == Some(get_builtin_value("BaseException"));
+        Ok(if is_exception { Some(ExceptionClass::BaseException.to_value()) } else { owner })
+    }
+
     /// The member `name` of `class`, unless it is missing or comes from a builtin type.
     #[inline(always)]
     pub(super) fn find_defined_member(&self, class: Value, name: &'static str) -> Result<Option<Value>> {

@@ -117,6 +117,13 @@ pub(crate) const NATIVES: &[Native] = &[
             _ => Err(fault),
         })
     }),
+    Native::new("_native.find_unchecked_owner", "value, name, /", |heap, &[value, name, ..]| {
+        if !crate::objects::is_type(value) {
+            return Ok(Value::NONE);
+        }
+        let name = check_name(heap, name)?;
+        Ok(heap.find_unchecked_owner(value, name)?.unwrap_or(Value::NONE))
+    }),
     Native::new("_native.read_attributes", "object, names, /", |heap, &[object, names, ..]| {
         let mut values = heap.collect_items(names)?;
         for value in &mut values {

@@ -1,6 +1,6 @@
 //! The functions of the class runtime, which the loader finds by their names in `Program::fallbacks`.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::bytecode::Program;
 use crate::native::get_builtin_value;
@@ -62,6 +62,10 @@ pub(crate) struct Runtime {
     pub has_revision_2: bool,
     /// Whether it registers `revision:3`, which marks the dict of an `OrderedDict` and keeps slots out of `__dict__`.
     pub has_revision_3: bool,
+    /// Returns the descriptor of a slot, given its class and its name. Registered as `slots:descriptor`.
+    pub(super) slot_descriptor_getter: Option<Value>,
+    /// The methods of builtin types that check their receiver. Registered as `checked:index`.
+    checked_methods: FxHashSet<Value>,
     /// The function of each hook; empty if the module has no class runtime.
     hooks: Vec<Value>,
     /// What replaces a builtin that fails on an object, or would call its special methods. Registered as `overload:name`.
@@ -91,6 +95,7 @@ impl Runtime {
         let mut runtime = Self {
             has_revision_2,
             has_revision_3: find_hook(&"revision:3").is_some(),
+            slot_descriptor_getter: find_hook(&"slots:descriptor"),
             hooks,
             builtin_flags: program.functions.iter().map(is_builtin).collect(),
             ..Self::default()
@@ -98,6 +103,8 @@ impl Runtime {
         for (name, function) in functions.filter(|(name, _)| REGISTRY.get_builtin(get_builtin_value(name)).is_none()) {
             if let Some(builtin) = name.strip_prefix("overload:") {
                 runtime.overloads.insert(get_builtin_value(builtin), function);
+            } else if name.starts_with("checked:") {
+                runtime.checked_methods.insert(function);
             } else if let Some((owner, method)) = name.rsplit_once('.') {
                 runtime.methods.entry(method.into()).or_default().push((get_builtin_value(owner), function));
             }
@@ -130,6 +137,18 @@ impl Runtime {
             .iter()
             .find(|(candidate, _)| [owner, ANY_TYPE].contains(candidate))
             .map(|(_, function)| *function)
+    }
+
+    /// Returns the first of the builtin types `owners` that has the special method `name`, if several types share that
+    /// function, so that it cannot check its receiver.
+    pub(super) fn find_unchecked_owner(&self, mut owners: impl Iterator<Item = Value>, name: &[u8]) -> Option<Value> {
+        let methods = self.methods.get(name).filter(|_| name.starts_with(b"__") && name != b"__new__")?;
+        let (owner, (registered_owner, function)) = owners.find_map(|owner| {
+            let is_heir = owner == get_builtin_value("BaseException") || owner == get_builtin_value("bool");
+            let is_match = |candidate: Value| candidate == owner || (candidate == ANY_TYPE && !is_heir);
+            Some((owner, *methods.iter().find(|(candidate, _)| is_match(*candidate))?))
+        })?;
+        (registered_owner != super::OBJECT_TYPE && !self.checked_methods.contains(&function)).then_some(owner)
     }
 
     /// Whether reading `member` from an instance gives a bound method.

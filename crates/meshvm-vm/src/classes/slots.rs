@@ -3,6 +3,7 @@
 //! Its class has the member `<separate slots>`, and [`SLOT`] as the member of each slot's name. The object has a fifth
 //! field, the dict of its slots. An object without a `__dict__` keeps its slots in its attributes instead.
 
+use super::lookup::Member;
 use crate::fault::Result;
 use crate::heap::Heap;
 use crate::native::get_builtin_value;
@@ -22,6 +23,24 @@ impl Heap {
         all_fields[..fields.len()].copy_from_slice(fields);
         all_fields[SLOTS_FIELD] = self.new_table(Kind::Dict, 0)?;
         self.new_object(kind, &all_fields)
+    }
+
+    /// The ancestor of `class` that declares the slot `name`, unless a member hides it or the module has no descriptors.
+    pub(super) fn find_slot_owner(&mut self, class: Value, name: Value) -> Result<Option<Value>> {
+        if self.symbols.runtime.slot_descriptor_getter.is_none()
+            || !matches!(self.find_member(class, Value::NONE, name)?, None | Some(Member::Defined(SLOT)))
+        {
+            return Ok(None);
+        }
+        let ancestors = self.iterate_resolution_order(class)?.filter(|ancestor| ancestor.has_tag(Kind::Class));
+        for ancestor in ancestors.collect::<Vec<_>>() {
+            if let Some((_, slots)) = self.find_own_member(ancestor, b"<own slots>")?
+                && self.contains(slots, name)?
+            {
+                return Ok(Some(ancestor));
+            }
+        }
+        Ok(None)
     }
 
     /// The dict that holds the slots of `object`.

@@ -112,6 +112,15 @@ fn vars_omits_the_slots_of_a_base_class() {
 }
 
 #[test]
+fn slot_cannot_be_changed_through_its_class() {
+    for statement in ["Point.x = 1", "del Point.x", "Pixel.x = 1", "getattr(Point, 'x').__set__(Point(), 1)"] {
+        let statements = ["class Point: __slots__ = 'x'", "class Pixel(Point): pass", statement];
+        let result = evaluate(&join_statements(&statements));
+        assert!(result.starts_with("UnsupportedError") && result.contains("the slot 'x'"), "{statement}: {result}");
+    }
+}
+
+#[test]
 fn memo_of_deepcopy_stays_empty_for_an_immutable_value() {
     let result =
         evaluate(&join_statements(&["import copy", "memo = {}", "copy.deepcopy(1, memo)", "return len(memo)"]));

@@ -176,3 +176,55 @@ def test_slot_and_inherited_member_follow_the_resolution_order():
     except AttributeError:
         colors = [getattr(shape, "color", None) for shape in (square, Mixed())]
         return colors, copy.deepcopy(square).area, polygon.count, hasattr(Polygon(), "count"), Circle(2).area
+
+
+def test_class_has_a_descriptor_for_each_slot():
+    class Point:
+        __slots__ = ("x", "y")
+
+    class Labeled(Point):
+        y = 0
+
+    @dataclass
+    class Pixel(Point):
+        x: int
+
+    return [
+        [hasattr(cls, name) for cls in (Point, Labeled) for name in ("x", "y", "z")],
+        [repr(Labeled.x), repr(type(Point.x)), Point.x.__name__, Labeled.x.__objclass__ is Point, Labeled.y],
+        [Labeled.x is Point.x, Point.x is Point.y, callable(Point.x), isinstance(Point.x, property)],
+        [hasattr(Point(), "x"), hasattr(Labeled(), "x"), Pixel(1).x, describe_error(Pixel)],
+    ]
+
+
+def test_default_of_a_dataclass_with_slots_is_no_class_attribute():
+    @dataclass(slots=True)
+    class Parcel:
+        weight: int = 1
+        zone: str = field(default="north", init=False)
+
+    @dataclass(slots=True)
+    class Letter(Parcel):
+        weight: int = 2
+
+    parcel, letter = Parcel(), Letter()
+    values = [parcel.weight, parcel.zone, letter.weight, repr(Letter.weight), repr(copy.copy(letter))[-22:]]
+    del parcel.weight, parcel.zone, letter.weight
+    return values, [hasattr(value, name) for value in (parcel, letter) for name in ("weight", "zone")]
+
+
+def test_special_methods_with_computed_names_check_their_receiver():
+    class Code(int):
+        pass
+
+    def get_method(cls, name):
+        return getattr(cls, f"__{name}__")
+
+    return [
+        describe_error(lambda: get_method(Code, "sub")(1.5, 1)),
+        describe_error(lambda: get_method(str, "lt")(1, 2)),
+        get_method(object, "le")(1, 2) is NotImplemented,
+        [get_method(bool, "sub")(3, 1), get_method(Code, "lt")(1, 2), get_method(tuple, "getitem")((1, 2), 1)],
+        [get_method(cls, "lt") is get_method(int, "lt") for cls in (Code, bool, str, object)],
+        get_method(KeyError, "lt") is get_method(object, "lt"),
+    ]
