@@ -21,3 +21,5 @@
 - **Fix of the remainder:** In an atomic program, each int field of a record with an `add` counts as 9 bytes, in both limits and in the threshold of 512 KiB. That is an upper
   bound, so `ENTRY_BYTES_MAX` holds. It refuses programs within 8 bytes per int and `add` of 16 MiB. Tests:
   `write_limit_of_an_atomic_program_does_not_depend_on_the_ints_of_a_record` and `size_of_an_attempt_does_not_depend_on_the_ints_that_it_adds_to`.
+- **Fix of a second remainder:** An `add` that takes the exclusive lock, because pending amounts could overflow, counted its real length. It now counts
+  like a shared one (the case `exclusive` of the last test). A `get` after it in the same stop still saves the bytes of one read lock.

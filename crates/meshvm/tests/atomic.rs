@@ -124,9 +124,12 @@ fn size_of_an_attempt_does_not_depend_on_the_ints_that_it_adds_to() {
     let source = "from meshvm import add, atomic, hop\n@atomic\ndef main(key):\n for _ in range(120):\n  hop('p')\n  \
                   add(key, '00000', 1)";
     cluster.sandbox.write_file("adder.py", source);
-    // The records have 70 KB and 150 KB.
-    for (key, count) in [("narrow", 0), ("wide", 1_i64 << 40)] {
-        let value: serde_json::Map<_, _> = (0..10_000).map(|index| (format!("{index:05}"), json!(count))).collect();
+    // The records have 70 KB, 150 KB and 70 KB. An `add` to the last could overflow, so it takes the exclusive lock.
+    for (key, count, first_count) in [("narrow", 0, 0), ("wide", 1_i64 << 40, 1_i64 << 40), ("exclusive", 0, i64::MIN)]
+    {
+        let counts = std::iter::once(first_count).chain(std::iter::repeat(count));
+        let value: serde_json::Map<_, _> =
+            (0..10_000).zip(counts).map(|(index, count)| (format!("{index:05}"), json!(count))).collect();
         cluster.sandbox.write_file("counter.jsonl", json!({"partition": "p", "key": key, "value": value}).to_string());
         run_command(&cluster, "import counter.jsonl").assert_success();
         write_inputs(&cluster, "adds.jsonl", [json!(key)].into_iter());

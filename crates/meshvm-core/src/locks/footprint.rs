@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use meshvm_document::{read_int, read_map, write_int};
+use meshvm_document::{measure_with_wide_ints, read_int, read_map, write_int};
 use meshvm_protocol::JobNumber;
 use serde::{Deserialize, Serialize};
 
@@ -81,10 +81,11 @@ impl Footprint {
 
     pub(crate) fn memory_bytes(&self) -> usize {
         let added_bytes = self.adds.iter().map(|(key, adds)| INDEX_ENTRY_BYTES + key.len() + adds.record_bytes);
-        let written_bytes = self
-            .writes
-            .iter_from(&[])
-            .map(|(key, value)| INDEX_ENTRY_BYTES + key.len() + value.map_or(0, |value| value.expect_inline().len()));
+        let written_bytes = self.writes.iter_written_values().map(|(key, value)| {
+            // The pending adds of other programs decide whether an `add` is a write, so it counts the same either way.
+            let measure = if value.is_sum() { measure_with_wide_ints } else { <[u8]>::len };
+            INDEX_ENTRY_BYTES + key.len() + value.get_document().map_or(0, measure)
+        });
         self.reads.iter().map(Access::memory_bytes).chain(added_bytes).chain(written_bytes).sum()
     }
 
