@@ -10,3 +10,7 @@
 |---|---|---|---|---|---|
 | 150, a struct before too | 1.4 | 1.4 | 12.0 | 11.7 | 1.9 |
 | 990, JSON before | 0.6 | 4.3 | 0.8 | 66.1 | 11.8, of which 10.5 are wall time |
+
+**The import's cost.** A profile showed slices and encoders of 990 columns for each block of about 60 rows. Fields without a value in a batch now get the type `Null`,
+which makes the blocks about 8 times longer (`fields_without_values_do_not_shorten_the_blocks`). In two runs each, the import took 12.2 and 12.8 CPU seconds before (release build), and 3.0 and 3.6
+after (debug build); as JSON it takes 0.6. The largest remaining part is the decoding of one definition level for each cell.

@@ -21,7 +21,7 @@ type Encoder<'a> = Box<dyn Fn(usize, &mut Vec<u8>) -> Result<(), String> + 'a>;
 
 /// The extension type of the Python client for binary cells without a common type. Each is JSON, or `BYTES_TAG` followed
 /// by bytes. A null omits the field from its row.
-const CELL_EXTENSION: &str = "meshvm.cell";
+pub(super) const CELL_EXTENSION: &str = "meshvm.cell";
 const BYTES_TAG: &[u8] = b"b";
 
 /// Whether `field` has the type [`CELL_EXTENSION`], and a cell of `type_name`: `decimal`, `float32` or `str`.

@@ -72,12 +72,14 @@ pub(super) struct CsvBlocks {
 
 impl CsvBlocks {
     /// Finds the header and infers types.
-    pub(super) fn new(
+    /// Returns `None` if `may_be_blank`, and the text has only blank lines.
+    pub(super) fn open(
         file_name: String,
         mut reader: TextReader,
         layout: RowLayout,
         options: CsvOptions,
-    ) -> Result<Self> {
+        may_be_blank: bool,
+    ) -> Result<Option<Self>> {
         if !options.columns.is_empty() {
             layout
                 .locate_columns(&layout.append_path_titles(options.columns.iter()))
@@ -96,6 +98,9 @@ impl CsvBlocks {
             let line_number = count_line_breaks(text.as_bytes()) + 1;
             if text.len() < sample.len().min(HEADER_SEARCH_BYTES) {
                 return Err(FormatError::InvalidLine { file_name, line_number, message: ENCODING_HINT.to_owned() });
+            }
+            if may_be_blank && matches!(outcome, Some(Ok(_))) && sample.trim_ascii().is_empty() {
+                return Ok(None);
             }
             if text.len() >= HEADER_SEARCH_BYTES || outcome.transpose()?.is_some() || line_number > TITLE_LINE_COUNT_MAX
             {
@@ -116,7 +121,7 @@ impl CsvBlocks {
             type_causes: Vec::new(),
         };
         blocks.first_block = Some(blocks.create_block(lines, outcome)?);
-        Ok(blocks)
+        Ok(Some(blocks))
     }
 
     /// Yields the name and type of each column that has a cell in the sample.

@@ -93,6 +93,8 @@ pub struct Source {
     stop_signal: Option<StopSignal>,
     quota_share: Option<Arc<QuotaShare>>,
     has_known_length: bool,
+    /// Whether CSV that has only blank lines, and so no header, has no rows instead of being an error.
+    may_be_blank: bool,
     path_columns: Vec<PathColumn>,
     columns: Arc<FileColumns>,
 }
@@ -113,6 +115,7 @@ impl Source {
             stop_signal: None,
             quota_share: None,
             has_known_length: false,
+            may_be_blank: false,
             path_columns: Vec::new(),
             columns: Arc::default(),
         }
@@ -200,7 +203,7 @@ impl Source {
     }
 
     fn convert_content(self, options: FileOptions, layout: RowLayout) -> Result<JsonLines> {
-        let Self { name, content, stop_signal, quota_share, has_known_length, columns, .. } = self;
+        let Self { name, content, stop_signal, quota_share, has_known_length, may_be_blank, columns, .. } = self;
         let convert_error = |error| convert_read_error(&name, error);
         let refuse = |message| FormatError::InvalidFile { file_name: name.clone(), message };
         let (stream, file): (Stream, _) = match content {
@@ -258,7 +261,9 @@ impl Source {
                 .with_flat_layout(layout.into_flat_layout().map_err(FormatError::InvalidArgument)?));
         }
         reader.fills_next_block = has_known_length;
-        let mut blocks = CsvBlocks::new(name.clone(), reader, layout, options.csv)?;
+        let Some(mut blocks) = CsvBlocks::open(name.clone(), reader, layout, options.csv, may_be_blank)? else {
+            return Ok(JsonLines::from_blocks(name, std::iter::empty()));
+        };
         columns.types.get_or_init(|| blocks.iter_types().map(|(title, found)| (title.to_owned(), found)).collect());
         let type_causes = std::mem::take(&mut blocks.type_causes);
         let mut lines = JsonLines::from_blocks(name, blocks);

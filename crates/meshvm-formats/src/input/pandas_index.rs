@@ -99,14 +99,18 @@ fn append_range_index(
     if row_count.unwrap_or(counted_length) != length {
         return Ok(Box::new(RecordBatchIterator::new(batches, schema)));
     }
-    let mut builder = SchemaBuilder::from(schema.as_ref());
-    builder.push(Field::new(name, DataType::Int64, false));
-    let schema = Arc::new(builder.finish());
-    let (batch_schema, mut values) = (schema.clone(), (0..).map(move |index| start + index * step));
+    let field = Arc::new(Field::new(name, DataType::Int64, false));
+    let append_field = move |schema: &Schema| {
+        let mut builder = SchemaBuilder::from(schema);
+        builder.push(field.clone());
+        Arc::new(builder.finish())
+    };
+    let (schema, mut values) = (append_field(&schema), (0..).map(move |index| start + index * step));
     let batches = batches.map(move |batch| {
-        let (_, mut columns, row_count) = batch?.into_parts();
+        // In a batch of a Parquet file, a field without values has the type `Null`.
+        let (batch_schema, mut columns, row_count) = batch?.into_parts();
         columns.push(Arc::new(Int64Array::from_iter_values(values.by_ref().take(row_count))) as ArrayRef);
-        RecordBatch::try_new(batch_schema.clone(), columns)
+        RecordBatch::try_new(append_field(&batch_schema), columns)
     });
     Ok(Box::new(RecordBatchIterator::new(batches, schema)))
 }

@@ -2,7 +2,7 @@
 //! on one thread, so small files have no parallelism of their own.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use super::csv_columns::Currency;
@@ -91,7 +91,7 @@ impl<T, Start: FnMut(Source) -> Conversion<T>> ReadAhead<T, Start> {
             Some(file) => file.source?,
             None => match self.members.pop_front() {
                 Some(Member::Open(source)) => self.start_source(*source),
-                Some(Member::RegularFile { path, .. }) => self.start_source(Source::open(&path)?),
+                Some(Member::RegularFile { path, .. }) => self.start_file(&path)?,
                 None => return Ok(None),
             },
         };
@@ -108,9 +108,14 @@ impl<T, Start: FnMut(Source) -> Conversion<T>> ReadAhead<T, Start> {
             && let Some(Member::RegularFile { path, length }) =
                 self.members.pop_front_if(|member| matches!(member, Member::RegularFile { .. }))
         {
-            let source = Source::open(&path).map(|source| self.start_source(source));
+            let source = self.start_file(&path);
             self.started_files.push_back(StartedFile { path, length, source });
         }
+    }
+
+    /// Spark writes a file without a header for a part without rows.
+    fn start_file(&mut self, path: &Path) -> Result<StartedSource<T>> {
+        Ok(self.start_source(Source { may_be_blank: true, ..Source::open(path)? }))
     }
 
     fn start_source(&mut self, source: Source) -> StartedSource<T> {

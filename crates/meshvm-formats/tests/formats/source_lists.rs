@@ -180,3 +180,13 @@ async fn directory_that_a_path_leaves_gives_no_column() {
     let (records, _) = read_records(sources, &create_options("p")).await;
     assert_eq!(records, "{\"partition\":\"p\",\"key\":\"k\",\"value\":{\"n\":1,\"year\":\"1\"}}\n");
 }
+
+#[tokio::test]
+async fn files_without_text_in_a_directory_have_no_rows() {
+    let (empty_archive, options) = (zstd::encode_all(&b""[..], 1).unwrap(), create_options("p"));
+    let files: Files<'_> =
+        &[("1.csv.zst", &empty_archive), ("2.csv", b"key,fee\na,1\n"), ("3.csv", b"\r\n"), ("4.csv", b"\xef\xbb\xbf")];
+    assert_eq!(import_files(files, &options).await.unwrap(), [r#"p a {"fee":1}"#]);
+    let error = import_files(&[("1.csv", b"\nfee\n")], &options).await.unwrap_err();
+    assert!(error.contains("no header row"), "{error}");
+}
