@@ -81,6 +81,9 @@ pub struct JobRecord {
     /// The jobs whose programs this one retries. Each data shard gets a [`RetryOrigin`] for them before any launch.
     #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
     pub retried_numbers: Vec<JobNumber>,
+    /// Whether the job or its retries may have written. The deletion of a separate retry sets it before any purge.
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub had_writes: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -274,6 +277,8 @@ pub enum JobEvent {
     },
     /// Raises `history` to `Undoing`, unless a recovery has followed this `JobRecord::incarnation`.
     BeginUndo(Incarnation),
+    /// Sets `had_writes` once, because a repeated deletion may find the history purged.
+    RecordWrites(bool),
 }
 
 /// A job's number, and a count that rises with each submission and retry, and with the first call.
@@ -322,6 +327,7 @@ impl JobRecord {
                     self.undo_counts = Some(counts);
                 }
             }
+            JobEvent::RecordWrites(had_writes) => _ = self.had_writes.get_or_insert(had_writes),
             JobEvent::Advance(phase) => {
                 self.cancellation_count += u64::from(phase == JobPhase::Cancelled);
                 self.phase = self.phase.max(phase)

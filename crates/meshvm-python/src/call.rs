@@ -104,6 +104,13 @@ impl RowSink<'_> {
         }
     }
 
+    pub(crate) fn finish_partial(self) -> Result<()> {
+        match self {
+            Self::Python(_) => Ok(()),
+            Self::File(file) => Ok(block_in_place(|| file.finish_partial())?),
+        }
+    }
+
     pub(crate) fn finish(self) -> Result<()> {
         match self {
             Self::Python(_) => Ok(()),

@@ -195,8 +195,8 @@ async fn send_records(
             Err(error) => break error,
         }
     };
-    if keeps_partial_output && let RowSink::File(file) = sink {
-        tokio::task::block_in_place(|| file.finish_partial())?;
+    if keeps_partial_output {
+        sink.finish_partial()?;
     }
     Err(error.into())
 }
@@ -212,10 +212,11 @@ pub(crate) async fn send_results(
     while let Some(batch) = results.next_batch().await? {
         sink.send_rows(batch.select_lines(statuses)).await?;
     }
-    sink.finish()?;
     if let Some(interruption) = results.interruption {
+        sink.finish_partial()?;
         anyhow::bail!(interruption.describe_cause(job_id));
     }
+    sink.finish()?;
     let unknown_count = results.unknown_count;
     ensure!(unknown_count == 0, "a recovery has abandoned {unknown_count} programs of job {job_id:?} without a result");
     output.send_summary(results.counts).await

@@ -42,14 +42,16 @@ impl DataOutput {
         Ok(if is_terminal { progress_bar.suspend(write) } else { write() }?)
     }
 
+    pub(crate) fn finish_partial(self) -> Result<()> {
+        Ok(self.0.finish_partial()?)
+    }
+
     /// With `keeps_partial_output`, the output has the blocks before a failure of `blocks`.
     pub(crate) async fn write_records(self, blocks: TaskStream<Vec<u8>>, keeps_partial_output: bool) -> Result<()> {
         let mut output = Self(self.0.for_records());
         match output.copy_blocks(blocks, "records").await {
             Ok(()) => output.finish(),
-            Err(error) if keeps_partial_output && error.is::<ClientError>() => {
-                output.0.finish_partial().map_err(Into::into).and(Err(error))
-            }
+            Err(error) if keeps_partial_output && error.is::<ClientError>() => output.finish_partial().and(Err(error)),
             outcome => outcome,
         }
     }

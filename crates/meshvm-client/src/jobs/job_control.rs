@@ -246,6 +246,7 @@ impl Client {
                 self.close_job(retry.number).await?;
                 retries.push(retry);
             }
+            self.record_writes_of_separate_retry(job, &retries).await?;
             // The job precedes its retries. If the catalog loses those and the deletion, only its purge refuses an undo.
             self.purge_on_shards(job.number).await?;
             for retry in retries {
@@ -256,6 +257,20 @@ impl Client {
             self.purge_unlisted_jobs(job).await?;
         }
         Ok(())
+    }
+
+    /// The undo of the job that `job` has retried needs `had_writes` once the history is purged. `retries` are closed.
+    async fn record_writes_of_separate_retry(&self, job: &JobRecord, retries: &[JobRecord]) -> Result<()> {
+        // An earlier release recorded no `retried_numbers`.
+        if job.had_writes.is_some() || (job.retried_numbers.is_empty() && job.created_format_version >= 4) {
+            return Ok(());
+        }
+        self.close_job(job.number).await?;
+        let writing_jobs = self.list_other_writing_jobs(JobNumber(u64::MAX)).await?;
+        let had_writes = job.history == HistoryState::Missing
+            || retries.iter().chain([job]).any(|record| writing_jobs.contains(&record.number))
+            || self.may_lack_catalog_entries(job).await?;
+        self.update_job(&job.name, JobEvent::RecordWrites(had_writes)).await.map(drop)
     }
 
     /// A recovery can make the catalog forget a job, or a shard its purge. Its history shows earlier jobs that they may have

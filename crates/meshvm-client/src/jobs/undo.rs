@@ -40,7 +40,7 @@ impl JobUndo {
 
     /// Returns the counts so far.
     pub fn get_summary(&self) -> UndoSummary {
-        let UndoCounts { reverted_count, conflict_count } = self.task.get_counts();
+        let UndoCounts { reverted_count, conflict_count } = self.task.get_counts(self.task.targets.len() - 1);
         UndoSummary { reverted_count, conflict_count, is_dry_run: self.task.mode == UndoMode::DryRun }
     }
 }
@@ -52,7 +52,7 @@ impl Client {
         refuse_retry(&job)?;
         let mut jobs = self.list_recorded_jobs(&job).await?;
         self.refuse_unfinished(&job, &jobs).await?;
-        self.refuse_remaining_retry(&job).await?;
+        let retries = self.list_conflicting_retries(&job).await?;
         if !job.is_closed_by_undo() && self.find_lost_retries(&job).await?.has_any_retry() {
             return Err(ClientError::InvalidArgument(format!(
                 "job {job_id:?} cannot be undone, because a recovery has lost a job that may have been a retry of it, \
@@ -60,9 +60,9 @@ impl Client {
             )));
         }
         // If any shard lacks an old value, no shard reverts anything, and the job stays open.
-        self.spawn_undo(&job, jobs.clone(), UndoMode::Prepare).next_conflicts().await?;
+        self.spawn_undo(&job, jobs.clone(), Vec::new(), UndoMode::Prepare).next_conflicts().await?;
         if is_dry_run {
-            return Ok(self.spawn_undo(&job, jobs, UndoMode::DryRun));
+            return Ok(self.spawn_undo(&job, jobs, retries, UndoMode::DryRun));
         }
         let checked_incarnation = job.incarnation;
         // The check above can take long, and closing the job would cancel the programs launched meanwhile.
@@ -75,14 +75,14 @@ impl Client {
                 "a recovery may have lost a retry of job {job_id:?} meanwhile; repeat the command"
             )));
         }
-        self.refuse_remaining_retry(&job).await?;
+        let retries = self.list_conflicting_retries(&job).await?;
         jobs = self.list_recorded_jobs(&job).await?;
         for &job in &jobs {
             self.close_job(job).await?;
         }
         // Only now are the writes of the jobs final.
-        self.spawn_undo(&job, jobs.clone(), UndoMode::Prepare).next_conflicts().await?;
-        Ok(self.spawn_undo(&job, jobs, UndoMode::Revert))
+        self.spawn_undo(&job, jobs.clone(), Vec::new(), UndoMode::Prepare).next_conflicts().await?;
+        Ok(self.spawn_undo(&job, jobs, retries, UndoMode::Revert))
     }
 
     /// `jobs` has the numbers of `job` and of its retries.
@@ -98,22 +98,36 @@ impl Client {
         Ok(())
     }
 
-    /// A separate retry may have programs from other runs too, so it is not reverted implicitly.
-    async fn refuse_remaining_retry(&self, job: &JobRecord) -> Result<()> {
-        let Some(retry_id) = &job.separate_retry else { return Ok(()) };
-        let retry = self.get_job(retry_id).await?;
-        if retry.history == HistoryState::Undone || self.is_latest_of_retry_cycle(job).await? {
-            return Ok(());
+    /// Returns the separate retries of `job` whose undo may have left writes, the last first. Fails if one has had no
+    /// undo: it may have programs from other runs too, so that does not begin implicitly.
+    async fn list_conflicting_retries(&self, job: &JobRecord) -> Result<Vec<UndoTarget>> {
+        let (mut targets, mut visited_ids) = (Vec::<UndoTarget>::new(), BTreeSet::from([job.name.clone()]));
+        let mut next_id = job.separate_retry.clone();
+        while let Some(retry_id) = next_id.filter(|retry_id| visited_ids.insert(retry_id.clone())) {
+            let retry = self.get_job(&retry_id).await?;
+            next_id = retry.separate_retry.clone();
+            let (is_undone, is_deleted) = (retry.history == HistoryState::Undone, retry.phase >= JobPhase::Deleting);
+            let has_conflicts = retry.undo_counts.map(|counts| counts.conflict_count > 0);
+            if retry.had_writes == Some(false) {
+                continue;
+            } else if is_undone && !is_deleted && has_conflicts != Some(false) {
+                targets.insert(0, UndoTarget::new(self.list_recorded_jobs(&retry).await?, retry));
+                continue;
+            } else if (is_undone && has_conflicts != Some(true))
+                || self.is_latest_of_retry_cycle(targets.first().map_or(job, |target| &target.job)).await?
+            {
+                break;
+            }
+            let cause = match is_deleted {
+                true => "that job is deleted and may have left writes, so this one cannot be undone",
+                false => "its writes would remain, so undo that job first",
+            };
+            return Err(ClientError::InvalidArgument(format!(
+                "`run --retry-failed` has continued job {:?} as job {retry_id:?}; {cause}",
+                job.name
+            )));
         }
-        let advice = if retry.phase >= JobPhase::Deleting {
-            "that job is deleted, so this one cannot be undone"
-        } else {
-            "undo that job first"
-        };
-        Err(ClientError::InvalidArgument(format!(
-            "`run --retry-failed` has continued job {:?} as job {retry_id:?}, whose writes would remain; {advice}",
-            job.name
-        )))
+        Ok(targets)
     }
 
     /// `--retry-failed` accepts an existing job, so jobs can be separate retries of each other. One must be undone first.
@@ -121,7 +135,7 @@ impl Client {
         let (mut next_id, mut visited_ids) = (job.separate_retry.clone(), BTreeSet::new());
         while let Some(job_id) = next_id.filter(|job_id| visited_ids.insert(job_id.clone())) {
             let retry = self.get_job(&job_id).await?;
-            if retry.number >= job.number {
+            if retry.number >= job.number && retry.phase < JobPhase::Deleting {
                 return Ok(retry.number == job.number);
             }
             next_id = retry.separate_retry;
@@ -129,60 +143,99 @@ impl Client {
         Ok(false)
     }
 
-    fn spawn_undo(&self, job: &JobRecord, jobs: Vec<JobNumber>, mode: UndoMode) -> JobUndo {
-        let (reverted_count, conflict_count) = Default::default();
-        let task = Arc::new(UndoTask { client: self.clone(), jobs, mode, reverted_count, conflict_count });
+    fn spawn_undo(&self, job: &JobRecord, jobs: Vec<JobNumber>, retries: Vec<UndoTarget>, mode: UndoMode) -> JobUndo {
+        let targets = retries.into_iter().chain([UndoTarget::new(jobs, job.clone())]).collect();
+        let task = Arc::new(UndoTask { client: self.clone(), targets, mode });
         let (output, mut conflicts) = self.create_page_stream();
-        conflicts.spawn(task.clone().undo_shards(job.clone(), output));
+        conflicts.spawn(task.clone().undo_shards(output));
         JobUndo { task, conflicts }
+    }
+}
+
+struct UndoTarget {
+    job: JobRecord,
+    /// The numbers of `job` and of its retries.
+    jobs: Vec<JobNumber>,
+    reverted_count: AtomicU64,
+    /// Without the records that are conflicts of an earlier target.
+    conflict_count: AtomicU64,
+}
+
+impl UndoTarget {
+    fn new(jobs: Vec<JobNumber>, job: JobRecord) -> Self {
+        Self { job, jobs, reverted_count: AtomicU64::new(0), conflict_count: AtomicU64::new(0) }
     }
 }
 
 struct UndoTask {
     client: Client,
-    jobs: Vec<JobNumber>,
+    /// The job is the last. Each other is a separate retry of the next, whose undo is repeated.
+    targets: Vec<UndoTarget>,
     mode: UndoMode,
-    reverted_count: AtomicU64,
-    conflict_count: AtomicU64,
 }
 
 impl UndoTask {
-    fn get_counts(&self) -> UndoCounts {
-        let [reverted_count, conflict_count] =
-            [&self.reverted_count, &self.conflict_count].map(|count| count.load(Ordering::Relaxed));
-        UndoCounts { reverted_count, conflict_count }
+    /// The conflicts of a separate retry count for its job too.
+    fn get_counts(&self, target_index: usize) -> UndoCounts {
+        let conflict_counts = self.targets[..=target_index].iter().map(|target| &target.conflict_count);
+        UndoCounts {
+            reverted_count: self.targets[target_index].reverted_count.load(Ordering::Relaxed),
+            conflict_count: conflict_counts.map(|count| count.load(Ordering::Relaxed)).sum(),
+        }
     }
 
-    async fn undo_shards(self: Arc<Self>, job: JobRecord, output: mpsc::Sender<Vec<u8>>) -> Result<()> {
+    async fn undo_shards(self: Arc<Self>, output: mpsc::Sender<Vec<u8>>) -> Result<()> {
         let shards: Vec<_> = self.client.map().data_shards().map(Ok).collect();
         stream::iter(shards)
             .try_for_each_concurrent(EXPORT_CONCURRENCY, |shard| self.undo_shard(shard, &output))
             .await?;
-        let job = match self.mode {
-            UndoMode::Revert => {
-                let event = JobEvent::FinishUndo { earlier_counts: job.undo_counts, counts: self.get_counts() };
-                self.client.update_job(&job.name, event).await?
-            }
-            UndoMode::Prepare | UndoMode::DryRun => self.client.get_job(&job.name).await?,
-        };
-        // A shard that has purged the job reports no changes.
-        refuse_deleted(job).map(drop)
+        for (index, UndoTarget { job, .. }) in self.targets.iter().enumerate() {
+            let job = match self.mode {
+                UndoMode::Revert => {
+                    let event =
+                        JobEvent::FinishUndo { earlier_counts: job.undo_counts, counts: self.get_counts(index) };
+                    self.client.update_job(&job.name, event).await?
+                }
+                UndoMode::Prepare | UndoMode::DryRun => self.client.get_job(&job.name).await?,
+            };
+            // A shard that has purged the job reports no changes.
+            refuse_deleted(job)?;
+        }
+        Ok(())
     }
 
     async fn undo_shard(&self, shard: ShardId, output: &mpsc::Sender<Vec<u8>>) -> Result<()> {
+        let mut reported_records = BTreeSet::new();
+        for target in &self.targets {
+            self.undo_target(shard, target, &mut reported_records, output).await?;
+        }
+        Ok(())
+    }
+
+    /// `reported_records` has the partition and the key of each conflict, if there are several targets.
+    async fn undo_target(
+        &self,
+        shard: ShardId,
+        target: &UndoTarget,
+        reported_records: &mut BTreeSet<(String, String)>,
+        output: &mpsc::Sender<Vec<u8>>,
+    ) -> Result<()> {
         let mut start_after = None;
         loop {
             // A closed channel means that the stream was dropped, which aborts this task.
             let mut slot = self.client.reserve_page(output).await.ok_or(ClientError::RuntimeShutdown)?;
             let request =
-                UndoRequest { jobs: self.jobs.clone(), mode: self.mode, start_after, page_bytes: BATCH_BYTES };
+                UndoRequest { jobs: target.jobs.clone(), mode: self.mode, start_after, page_bytes: BATCH_BYTES };
             let request = ShardRequest::Jobs(JobRequest::History(HistoryRequest::Undo(request)));
             let response = slot.read_page(|| self.client.send_request(shard, request.clone())).await?;
-            let Response::Jobs(JobResponse::History(HistoryResponse::Undo(page))) = response else {
+            let Response::Jobs(JobResponse::History(HistoryResponse::Undo(mut page))) = response else {
                 return Err(ClientError::unexpected_response("a page of an undo"));
             };
-            self.reverted_count.fetch_add(page.reverted_count, Ordering::Relaxed);
-            self.conflict_count.fetch_add(page.conflicts.len() as u64, Ordering::Relaxed);
+            if self.targets.len() > 1 {
+                page.conflicts.retain(|record| reported_records.insert((record.partition.clone(), record.key.clone())));
+            }
+            target.reverted_count.fetch_add(page.reverted_count, Ordering::Relaxed);
+            target.conflict_count.fetch_add(page.conflicts.len() as u64, Ordering::Relaxed);
             let mut lines = Vec::new();
             for record in &page.conflicts {
                 write_member(br#"{"partition":"#, &record.partition, &mut lines);

@@ -94,7 +94,9 @@ impl JobEvent {
             | Self::BeginUndo(_)
             | Self::CacheCounts { .. }
             | Self::Advance(JobPhase::Open | JobPhase::Cancelled) => AccessRole::Writer,
-            Self::Advance(JobPhase::Deleting | JobPhase::Deleted) | Self::Expire { .. } => AccessRole::Admin,
+            Self::Advance(JobPhase::Deleting | JobPhase::Deleted) | Self::Expire { .. } | Self::RecordWrites(_) => {
+                AccessRole::Admin
+            }
         }
     }
 }

@@ -344,3 +344,18 @@ fn programs_with_indirect_etags_continue_and_keep_their_direct_ones() {
         assert_eq!(result["value"], serde_json::json!([values, [false, false], true, true]), "{job_id}");
     }
 }
+
+#[test]
+fn detached_job_of_format_version_3_refuses_other_ids_until_it_has_finished() {
+    let archive_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/indirect_etags_3.tar.zst");
+    let cluster = RestoredCluster::start(&archive_path);
+    cluster.sandbox.write_file("rows.csv", "id,count\nconverted,1\n");
+    let run_rows = || cluster.run_client("run program.py --inputs rows.csv --detach");
+    run_rows().assert_error("An earlier release created it");
+    cluster.sandbox.write_file("gate.jsonl", r#"{"partition": "gate", "key": "open", "value": true}"#);
+    cluster.run_client("import gate.jsonl").assert_success();
+    for job_id in ["small", "large"] {
+        cluster.run_client(&format!("job results {job_id}")).assert_success();
+    }
+    run_rows().assert_success();
+}

@@ -102,6 +102,54 @@ fn separate_retry_must_be_undone_before_its_job() {
 }
 
 #[test]
+fn deleted_separate_retry_without_writes_does_not_block_the_undo() {
+    let cluster = start_cluster(2);
+    cluster.sandbox.write_file("fail.py", "def main(_):\n raise ValueError");
+    cluster.sandbox.write_file("repair.py", "from meshvm import hop, put\ndef main(_):\n hop('b')\n put('b', 2)");
+    run_programs(&cluster, "plain.py --job-id job", &[json!([[["put", "a", 1], ["fail", "", 0]]])]);
+    assert_eq!(run_command(&cluster, "run fail.py --retry-failed job --repeat-writes").code, Some(1));
+    run_command(&cluster, "run repair.py --retry-failed job-retry --job-id repair --repeat-writes").assert_success();
+    run_command(&cluster, "job delete job-retry").assert_success();
+    run_command(&cluster, "job undo job").assert_error("\"repair\"");
+    assert_eq!(["repair", "job"].map(|job_id| undo_job(&cluster, job_id).0), [1, 1]);
+    assert_eq!(export_records(&cluster), json!({}));
+}
+
+#[test]
+fn conflicts_of_a_separate_retry_count_for_its_job() {
+    let cluster = start_cluster(2);
+    let source = "from meshvm import hop, put\ndef main(_):\n for key in 'ab':\n  hop(key)\n  put(key, 2)";
+    cluster.sandbox.write_file("repair.py", source);
+    let stops = json!([[["put", "a", 1]], [["put", "c", 1], ["fail", "", 0]]]);
+    run_programs(&cluster, "plain.py --job-id job", &[stops]);
+    run_command(&cluster, "run repair.py --retry-failed job --repeat-writes").assert_success();
+    run_programs(&cluster, "plain.py --job-id later", &[json!([[["put", "a", 3]], [["put", "b", 3]]])]);
+    assert_eq!(undo_job(&cluster, "job-retry"), (0, "a b".into()));
+    for arguments in ["job --dry-run", "job"] {
+        assert_eq!(undo_job(&cluster, arguments), (1, "a b".into()));
+    }
+    assert_eq!(get_status(&cluster, "job")["undo"], json!({"reverted_count": 1, "conflict_count": 2}));
+    undo_job(&cluster, "later");
+    assert_eq!((undo_job(&cluster, "job"), export_records(&cluster)), ((2, String::new()), json!({})));
+    assert_eq!(["job", "job-retry"].map(|job_id| get_outcome(&cluster, job_id)), ["undone"; 2]);
+}
+
+#[test]
+fn results_of_an_interrupted_job_replace_no_earlier_file() {
+    let cluster = start_cluster(1);
+    let lines = (0..100).map(|id| json!({"id": id, "input": [[["add", "a", 1]]]}).to_string() + "\n");
+    cluster.sandbox.write_file("inputs.jsonl", lines.collect::<String>());
+    let client = spawn_command(&cluster, "run plain.py --job-id job --inputs inputs.jsonl --rate 1");
+    wait_until("the job has written", TIMEOUT, || Ok(export_records(&cluster) != json!({}))).unwrap();
+    kill_client(client);
+    cluster.sandbox.write_file("results.jsonl", "earlier\n");
+    assert_eq!(run_command(&cluster, "job results job --output results.jsonl").code, Some(1));
+    let read_file = |name| std::fs::read_to_string(cluster.sandbox.get_path(name)).unwrap();
+    assert_eq!(read_file("results.jsonl"), "earlier\n");
+    assert!(read_file("partial-results.jsonl").contains("completed"));
+}
+
+#[test]
 fn advice_for_missing_results_names_the_command_that_can_launch_them() {
     let cluster = start_cluster(2);
     run_programs(&cluster, "plain.py --job-id job", &vec![json!([[["add", "a", 1], ["fail", "", 0]]]); 100]);

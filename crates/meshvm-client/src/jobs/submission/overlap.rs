@@ -25,6 +25,8 @@ struct Overlap {
     has_shared_ids: bool,
     /// Whether the job may have ids that the run would not launch.
     has_other_ids: bool,
+    /// Whether the job is running or interrupted, and may have a program of the run.
+    is_job_unfinished: bool,
 }
 
 impl Overlap {
@@ -60,7 +62,9 @@ impl Comparison<'_> {
             };
             if overlap.has_shared_ids {
                 candidates.push((job, overlap));
-            } else if job.needs_inputs() && (self.has_earlier_conversion(&job) || self.inputs.has_scaled_ids()) {
+            } else if (job.needs_inputs() || overlap.is_job_unfinished)
+                && (self.has_earlier_conversion(&job) || self.inputs.has_scaled_ids())
+            {
                 disjoint_jobs.push(job);
             }
         }
@@ -140,6 +144,7 @@ impl Comparison<'_> {
         {
             return Ok(overlap);
         }
+        overlap.is_job_unfinished = true;
         // In this order, a submission that closes in between is still listed.
         for is_closed in [false, true] {
             for submission in self.client.list_submissions(job, is_closed).await? {
@@ -192,7 +197,7 @@ impl Comparison<'_> {
             }
         } else {
             // Its client may only be suspended, and record any ids later.
-            *overlap = Overlap { has_shared_ids: true, has_other_ids: true };
+            (overlap.has_shared_ids, overlap.has_other_ids) = (true, true);
         }
         Ok(())
     }

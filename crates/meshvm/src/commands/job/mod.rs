@@ -210,8 +210,8 @@ async fn write_results(
         output.write_block(&batch.select_lines(statuses), &progress_bar)?;
         progress_bar.set_position(results.counts.result_count);
     }
-    output.finish()?;
     drop(progress_bar);
+    if results.interruption.is_some() { output.finish_partial() } else { output.finish() }?;
     if options.json {
         eprintln!("{}", serde_json::to_string(&results.counts)?);
     } else {

@@ -37,6 +37,7 @@ pub(super) fn decode_job(value: &[u8]) -> Result<JobRecord> {
         heartbeat_count: job.heartbeat_count,
         owner: job.fingerprint.map(|_| job.owner),
         created_format_version: 1,
+        had_writes: Some(true),
         ..Default::default()
     })
 }

@@ -1,7 +1,7 @@
 //! The jobs of format version 3.
 
-use meshvm_protocol::JobRecord;
 use meshvm_protocol::format::decode_as_version;
+use meshvm_protocol::{JobPhase, JobRecord};
 
 use crate::codec::decode;
 use crate::error::Result;
@@ -11,7 +11,7 @@ pub(super) fn decode_job(value: &[u8]) -> Result<JobRecord> {
     decode_unversioned_job(3, value)
 }
 
-/// Decodes a record that `stored_version` has written without `created_format_version`, and derives that field.
+/// Decodes a record that `stored_version` has written without `created_format_version`, and derives the later fields.
 pub(super) fn decode_unversioned_job(stored_version: u32, value: &[u8]) -> Result<JobRecord> {
     let job: JobRecord = decode_as_version(stored_version, || decode(value))?;
     let created_format_version = match &job.program {
@@ -19,7 +19,9 @@ pub(super) fn decode_unversioned_job(stored_version: u32, value: &[u8]) -> Resul
         Some(program) if program.hash_version == 0 => 2,
         Some(_) => 3,
     };
-    Ok(JobRecord { created_format_version, ..job })
+    // The history may be purged already.
+    let had_writes = (job.phase >= JobPhase::Deleting).then_some(true);
+    Ok(JobRecord { created_format_version, had_writes, ..job })
 }
 
 /// Encodes the fields that format version 2 had, with `program` in the encoding of the tested version.
