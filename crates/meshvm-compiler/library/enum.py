@@ -4,7 +4,17 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from _classes import create_class, initialize_class
-from _native import MISSING, find_own_member, find_special, get_attribute, get_builtin_base, is_method, refuse, store_attribute, unwrap
+from _native import (
+    MISSING,
+    find_own_member,
+    find_special,
+    get_attribute,
+    get_builtin_base,
+    is_method,
+    refuse,
+    store_attribute,
+    unwrap,
+)
 
 
 class auto:
