@@ -88,6 +88,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [VM: the interpreter](decisions/vm-interpreter.md)
 - [VM: packed images](decisions/vm-packed-images.md)
 - [The read set: checking writes by key](decisions/vm-read-set.md)
+- [VM: the cost of a scanned record and of a stop](decisions/vm-scan-cost.md)
 - [VM: the cost of a stop for programs of other shapes](decisions/vm-shapes.md)
 - [VM: the format of the execution state](decisions/vm-state.md)
 - [Watermarks: evidence per node that a disk has gone back in time](decisions/watermarks.md)
@@ -591,3 +592,10 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B657: a run launched programs of a job that a rollback had lost](bugs/B657-run-launches-a-lost-job.md)
 - [B658: `job status` counted failures that a lost retry had replaced](bugs/B658-status-counts-a-replaced-failure.md)
 - [B659: `job list` asked every shard for each earlier job with failures](bugs/B659-list-waits-for-origins.md)
+- [B680: a running detached job was not checked for converted ids](bugs/B680-running-job-with-converted-ids.md)
+- [B681: a deleted `--retry-failed` job without writes blocked the undo of its job](bugs/B681-deleted-retry-blocks-undo.md)
+- [B682: an undo succeeded although the undo of its separate retry had conflicts](bugs/B682-undo-ignores-conflicts-of-retry.md)
+- [B683: the results of an interrupted job replaced a complete file](bugs/B683-partial-results-replace-file.md)
+- [B684: a blank CSV file in a directory was refused](bugs/B684-blank-file-in-directory.md)
+- [B685: a slot was no attribute of its class](bugs/B685-slot-is-no-class-attribute.md)
+- [B686: a special method with a computed name did not check its receiver](bugs/B686-computed-special-method.md)
