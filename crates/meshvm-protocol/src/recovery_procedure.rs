@@ -307,7 +307,12 @@ fn find_survivor(
         is_unconfirmed && !has_leader && members.iter().any(|(_, state)| state.holds_lost_entries);
     // A learner cannot campaign, even if only it has the entries that the voters wait for.
     let has_candidate = members.iter().any(|&(node, state)| configuration.has_voter(node) && can_win(state));
-    let is_lost = is_forced || has_unreported_loss || !has_candidate;
+    // The other replicas lack that verdict if they have lost entries of a reused epoch at the same indexes.
+    let last_entry = members.iter().map(|(_, state)| state.last_entry).max();
+    let is_contradicted = members
+        .iter()
+        .any(|(_, state)| state.audit == Some(AuditState::Contradicted) && Some(state.last_entry) == last_entry);
+    let is_lost = is_forced || has_unreported_loss || !has_candidate || is_contradicted;
     // An empty replica may not have learned of the loss yet, while the last leader has not resigned.
     let has_quorum = members.iter().filter(|(_, state)| !state.has_seen_loss && state.last_entry.1 > 0).count() >= 2;
     if !is_lost && has_quorum && has_leader {
@@ -414,6 +419,23 @@ mod tests {
         let history = extend_history(&states, Incarnation(0));
         let survivor = find_survivor(&map, shard, &states, &history, true).unwrap().unwrap();
         assert_eq!((survivor.node, survivor.request.salvageable_entry), (NodeId(1), (Epoch(4), 10)));
+    }
+
+    #[test]
+    fn one_contradicted_replica_shows_the_loss_unless_another_has_a_later_entry() {
+        let (map, shard) = (build_map(), ShardId(1));
+        for (last_index, is_lost) in [(11, true), (10, false)] {
+            let states = BTreeMap::from([1, 2, 3].map(|id| {
+                let mut replica = build_unconfirmed_replica(&map, shard, AuditState::AwaitingLeader);
+                if id == 1 {
+                    (replica.audit, replica.has_seen_loss) = (Some(AuditState::Contradicted), true);
+                    replica.last_entry.1 = last_index;
+                }
+                (NodeId(id), build_node_state(NodeId(id), replica))
+            }));
+            let survivor = find_survivor(&map, shard, &states, &extend_history(&states, Incarnation(0)), false);
+            assert_eq!(matches!(survivor, Ok(Some(_))), is_lost, "{survivor:?}");
+        }
     }
 
     #[test]
