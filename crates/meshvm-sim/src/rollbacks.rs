@@ -5,13 +5,16 @@
 //! evidence if the peers of two voters have logged positions that those voters lack.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use meshvm_core::Node;
 use meshvm_protocol::{Epoch, NodeId, ReplicaRecoveryState, ShardId};
+use rand::Rng;
+use rand::seq::SliceRandom;
 
 use crate::simulation::Simulation;
 use crate::violation::require;
-use crate::{Mode, Violation};
+use crate::{Fault, FaultKind, Mode, Scenario, Target, Violation};
 
 type EntryId = (Epoch, u64);
 
@@ -27,6 +30,41 @@ pub(crate) struct Rollbacks {
     pub(crate) has_undetectable_rollback: bool,
     /// The operator has begun `cluster recover`.
     pub(crate) is_loss_accepted: bool,
+}
+
+impl Scenario {
+    /// Begins the run with two disks that go back to one moment while a third node is down, which independent faults
+    /// almost never do. The other nodes may be cut off when they restart, so that only the audit has their watermarks.
+    pub(crate) fn add_paired_rollback(&mut self, random: &mut impl Rng) {
+        let mut draw_duration = |milliseconds| Duration::from_millis(random.random_range(milliseconds));
+        let copy_time = draw_duration(500..1500);
+        let rollback_time = copy_time + draw_duration(1500..3500);
+        let (downtime, isolation_time) = (draw_duration(1..300), draw_duration(1..2000));
+        self.node_count = self.node_count.max(4);
+        let mut nodes = Vec::from_iter((1..=self.node_count).map(NodeId));
+        // Three consecutive nodes are the replicas of one shard.
+        nodes.rotate_left(random.random_range(0..self.node_count.min(self.data_shard_count + 1)) as usize);
+        nodes[..3].shuffle(random);
+
+        // Launches are delayed by a random part of that time, since a transfer is evidence of another kind.
+        let launch_delay = rollback_time.mul_f64(random.random_range(0.5..2.0));
+        for job in &mut self.jobs {
+            job.batches.iter_mut().for_each(|(time, _)| *time += launch_delay);
+            job.ending.iter_mut().for_each(|(time, _)| *time += launch_delay);
+        }
+        self.faults.iter_mut().for_each(|fault| fault.time += rollback_time);
+        self.heal_time += rollback_time + isolation_time;
+        let mut add_fault = |time, node, kind, duration| {
+            self.faults.push(Fault { time, target: Target::Node(node), kind, duration });
+        };
+        add_fault(copy_time, nodes[0], FaultKind::Crash, rollback_time - copy_time + downtime);
+        for &node in &nodes[1..3] {
+            // Every fault copies the disk, and a rollback selects one of the copies.
+            add_fault(copy_time, node, FaultKind::Pause, Duration::ZERO);
+            add_fault(rollback_time, node, FaultKind::RollBackDisk, downtime);
+        }
+        nodes[3..].iter().for_each(|&node| add_fault(rollback_time, node, FaultKind::Isolate, isolation_time));
+    }
 }
 
 fn list_replicas(node: &Node) -> Vec<ReplicaRecoveryState> {

@@ -131,6 +131,9 @@ impl Scenario {
         if seed % 11 < 5 {
             generator.add_hot_partitions(&mut scenario);
         }
+        if mode == Mode::Unrestricted && seed % 13 < 3 {
+            scenario.add_paired_rollback(&mut generator.0);
+        }
         scenario
     }
 }
