@@ -39,6 +39,31 @@ They do not prove that this shard has lost a commit, so they are not the lost qu
 A directory that is put back after its node has run on an empty one lacks that process's watermarks too. So the shard waits, says why, and
 `accept-disks --force` ends that as well as `recover`. One old disk counts as a copy in its rejoin: beside another restart, the shard needs a witness on other disks.
 
+## Evidence against only one of the two disks
+
+C is down, A and B commit a write, and both go back. Only A has another running peer, D. There are two cases.
+
+**D has heard from A after the write.** That was silent at first, although A knew B's position ([B700](../bugs/B700-one-observed-disk.md)). Now A relays it, and D exposes both disks.
+
+**D has heard from A only before the write.** No design can stall this without also stalling a single old disk. Take two runs:
+
+1. A and B are copied. A commits in another shard, and D logs A's position. D is cut off. A and B commit the write, go back to their copies, and restart with C.
+2. The same until D is cut off. B then loses power with the disk of its copy, A alone goes back, and they restart with C.
+
+Nothing that depends on the write has reached a third node, so every disk and every running process is the same after both runs, whatever the messages carry. Run 2 has lost no commit:
+it is one old disk beside a restart, which serves if a shard on other disks is intact. So run 1 serves too. "Silent only if no answering node has logged a lost position" is therefore
+too strong, and the contract counts only what a node has heard since the lost write (`rollback_is_silent_if_only_an_earlier_position_of_one_disk_was_observed`).
+Run 2 could wait for the operator instead, but then so would every empty disk beside a restart.
+
+An old disk that only the audit exposes needs no intact witness. Such a witness is no further evidence, since the audit has already heard every shard. It only selects the clusters in which
+one lost disk beside a restart goes to the operator, and on three nodes every rejoin hears all nodes anyway.
+
+| Option for the first case | Verdict |
+|---|---|
+| Relay the watermarks of all peers once per second | Built. A founding ring gives each node four peers, so that is three watermarks per peer and second. It grows with the square of the peer count. |
+| Relay them only while some peer is silent | Rejected. If only the link between B and C is cut, A sees no silent peer. |
+| Relay relayed watermarks too | Rejected. Every node would log every node, and a commit involves only direct peers. |
+
 ## What failed
 
 - **The leader compares a voter's timeline.** The timeline may be older than a watermark of the voter's next process, which is a false alarm, and
@@ -53,8 +78,11 @@ A directory that is put back after its node has run on an empty one lacks that p
 - **The audit treats one old disk as a lost one.** A disk that went back after a power cut, while its shard was still unconfirmed, then needed the operator although no
   restart overlapped it. Leaders also disagreed on which shards were intact witnesses (seeds 574 and 909 of 1,000 unrestricted ones). Now only a rejoin decides that, and the mark carries it.
 
+- **Independent random faults test the audit's rule.** With that rule removed, about 200 unrestricted seeds passed. Two disks must go back to one moment while the third is down, no transfer
+  may expose that, and their rejoin must end before a witness is heard. Three in 13 unrestricted seeds now begin like that. Of the first 61 of those, five fail without the rule, and none with it.
+
 ## The cost
 
-A heartbeat has about 20 more bytes. A node appends at most one record per second, of about 20 bytes per peer whose log has grown, and none while the cluster is idle
-(`idle_nodes_stop_logging_watermarks`). An audit response has the same bytes per present or former peer, and an audit takes one more round trip to the voters. These sizes
+A heartbeat has about 20 more bytes. A node appends at most one record per second, of about 20 bytes per peer, and per peer of a peer, whose log has grown, and none while the cluster is idle
+(`idle_nodes_stop_logging_watermarks`). An audit response has the same bytes for each of those and for each former one, and an audit takes one more round trip to the voters. These sizes
 are computed, and no large cluster was timed. On three nodes, a power cut during the rebuild of a disk now needs `accept-disks` until all its shards have caught up, not only one.

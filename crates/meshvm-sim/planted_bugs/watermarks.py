@@ -1,6 +1,6 @@
 """Planted bugs in the evidence that a disk has gone back in time, and in what a follower can salvage."""
 
-from . import Bug, Edit
+from . import Bug, Edit, plant_in_audit
 
 TRACKER = "raft/watermarks.rs"
 OUTLAST_TEST = "watermarks_outlast_a_power_cut_and_later_processes_of_the_old_disks"
@@ -12,11 +12,19 @@ def plant_for_test(test_name: str, path: str, old: str, new: str) -> Bug:
 
 
 BUGS = {
-    "audit-ignores-old-disks": plant_for_test(
-        "watermarks_from_other_shards_expose_two_old_disks",
+    "audit-ignores-old-disks": plant_in_audit(
         "recovery/audit.rs",
         ".map(|voters| count_old_disks(voters))",
         ".map(|voters| count_old_disks(voters).min(0))",
+    ),
+    "watermarks-are-not-relayed": plant_for_test(
+        "peer_of_one_old_disk_exposes_both", "node/watermarks.rs", "if watermark.is_some() {", "if false {"
+    ),
+    "rejoin-drops-relayed-watermarks": plant_for_test(
+        "rejoin_returns_the_watermarks_that_the_old_disk_has_relayed",
+        TRACKER,
+        "in evidence.peer_watermarks {",
+        "in evidence.peer_watermarks.into_iter().take(0) {",
     ),
     "latest-watermark-only": plant_for_test(
         OUTLAST_TEST, TRACKER, "!has_caught_up || other >= process", "other >= process"

@@ -146,6 +146,7 @@ impl Context {
             is_idle: self.outgoing.is_idle,
             is_lagging: self.outgoing.is_lagging,
             watermark: self.outgoing.watermark,
+            relayed_watermarks: Vec::new(),
             disk_evidence: None,
             bypasses_entries,
             messages,

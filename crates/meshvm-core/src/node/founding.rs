@@ -41,7 +41,7 @@ impl Node {
                 self.reset_rejoins(None);
                 self.context.routes = Routes::new(&self.context.map);
                 self.context.recovery_history = Default::default();
-                self.raft_services.watermarks.table.clear();
+                self.raft_services.watermarks.clear_watermarks();
             }
         }
         self.context.founding == Some(id)

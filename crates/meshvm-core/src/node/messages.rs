@@ -112,6 +112,7 @@ impl Node {
                 is_idle,
                 is_lagging,
                 watermark,
+                relayed_watermarks,
                 disk_evidence,
                 mut messages,
                 ..
@@ -128,7 +129,7 @@ impl Node {
                 context.memory.checkpoint_lag.record_peer(sender, is_lagging, context.now);
                 self.raft_services.record_peer(sender, is_stopping);
                 if let Some(watermark) = watermark {
-                    self.raft_services.watermarks.record_watermark(sender, watermark);
+                    self.raft_services.watermarks.record_heartbeat(sender, watermark, relayed_watermarks);
                 }
                 if let Some(evidence) = disk_evidence {
                     self.raft_services.watermarks.record_evidence(sender, process, *evidence, &context.disk);

@@ -23,14 +23,17 @@ impl Node {
         tracker.record_process(context.process, has_caught_up, &context.disk);
     }
 
-    pub(super) fn attach_disk_evidence(&self, recipient: NodeId, body: &mut Body) {
+    pub(super) fn attach_disk_evidence(&mut self, recipient: NodeId, body: &mut Body) {
         let is_rejoin = |(_, message): &(_, GroupMessage)| {
             matches!(message, GroupMessage::RejoinQuery(_) | GroupMessage::RejoinAnswer(_))
         };
-        if let Body::Consensus { disk_evidence, messages, .. } = body
-            && messages.iter().any(is_rejoin)
-        {
-            *disk_evidence = Some(Box::new(self.raft_services.watermarks.collect_evidence(recipient)));
+        let Body::Consensus { watermark, relayed_watermarks, disk_evidence, messages, .. } = body else { return };
+        let tracker = &mut self.raft_services.watermarks;
+        if watermark.is_some() {
+            *relayed_watermarks = tracker.poll_relay(recipient, self.context.now);
+        }
+        if messages.iter().any(is_rejoin) {
+            *disk_evidence = Some(Box::new(tracker.collect_evidence(recipient, &self.context.map)));
         }
     }
 

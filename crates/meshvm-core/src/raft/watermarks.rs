@@ -10,6 +10,8 @@
 //! 2. Peers keep the watermarks of earlier processes, or the first heartbeat of an old disk would erase the evidence.
 //! 3. A process that has caught up in all its shards, and whose shards are all confirmed, logs that. Once durable, this
 //!    supersedes the earlier watermarks, which a rebuilt disk would lack for ever.
+//! 4. A node relays the watermarks of its peers to its other peers, so whoever hears from one disk of a commit also has
+//!    evidence about the other. Rejoin messages return them, because an audit does not wait for every node.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,16 +25,21 @@ use crate::store::Disk;
 use crate::wire::{DiskEvidence, ProcessId, Timeline, Watermark, WatermarkTable, Watermarks};
 
 const LOG_INTERVAL: Duration = Duration::from_secs(1);
+const RELAY_INTERVAL: Duration = Duration::from_secs(1);
 /// The end position of the running process.
 const OPEN_END: LogPosition = LogPosition::MAX;
 
-/// A node's own timeline, and the watermarks of its present and former peers.
+/// A node's own timeline, and the watermarks of its present and former peers and of their peers.
 #[derive(Default)]
 pub(crate) struct WatermarkTracker {
     pub timeline: Timeline,
     pub table: WatermarkTable,
     /// From the last rejoin message of each peer, with the process that sent it.
     peer_timelines: BTreeMap<NodeId, (ProcessId, Timeline)>,
+    /// From the last heartbeat of each peer.
+    received_watermarks: BTreeMap<NodeId, Watermark>,
+    /// By recipient.
+    next_relay_times: BTreeMap<NodeId, Timestamp>,
     /// The end of the last record of `timeline`.
     timeline_position: LogPosition,
     /// The nodes whose entries in `table` are not logged.
@@ -106,13 +113,23 @@ impl WatermarkTracker {
         if disk.log.end() == end { start } else { disk.log.end() }
     }
 
-    pub(crate) fn collect_evidence(&self, recipient: NodeId) -> DiskEvidence {
-        DiskEvidence { timeline: self.timeline.clone(), watermarks: self.list_watermarks(recipient) }
+    pub(crate) fn collect_evidence(&self, recipient: NodeId, map: &ClusterMap) -> DiskEvidence {
+        let peers = map.iter_shards_of(recipient).flat_map(|shard| map.get_replica_set(shard).iter_nodes());
+        let peer_watermarks = BTreeSet::from_iter(peers)
+            .into_iter()
+            .filter_map(|node| Some((node, self.table.get(&node).filter(|_| node != recipient)?.clone())))
+            .collect();
+        DiskEvidence { timeline: self.timeline.clone(), watermarks: self.list_watermarks(recipient), peer_watermarks }
     }
 
     pub(crate) fn record_evidence(&mut self, sender: NodeId, process: ProcessId, evidence: DiskEvidence, disk: &Disk) {
         self.detect_rollback(&evidence.watermarks, disk);
         self.peer_timelines.insert(sender, (process, evidence.timeline));
+        for (node, watermarks) in evidence.peer_watermarks {
+            for (process, position) in watermarks {
+                self.record_watermark(node, Watermark { process, position, has_caught_up: false });
+            }
+        }
     }
 
     /// Judges a peer that does not answer by its last rejoin message. Without one, the operator has vouched for its disk.
@@ -128,7 +145,29 @@ impl WatermarkTracker {
         self.table.get(&node).cloned().unwrap_or_default()
     }
 
-    pub(crate) fn record_watermark(&mut self, node: NodeId, Watermark { process, position, has_caught_up }: Watermark) {
+    /// Forgets the watermarks of all other nodes.
+    pub(crate) fn clear_watermarks(&mut self) {
+        (self.table, self.received_watermarks) = Default::default();
+    }
+
+    pub(crate) fn record_heartbeat(&mut self, sender: NodeId, watermark: Watermark, relayed: Vec<(NodeId, Watermark)>) {
+        self.received_watermarks.insert(sender, watermark);
+        self.record_watermark(sender, watermark);
+        relayed.into_iter().for_each(|(node, watermark)| self.record_watermark(node, watermark));
+    }
+
+    /// Returns the watermarks to relay with a heartbeat for `recipient`. They repeat, because a heartbeat may be lost.
+    pub(crate) fn poll_relay(&mut self, recipient: NodeId, now: Timestamp) -> Vec<(NodeId, Watermark)> {
+        let next_relay_time = self.next_relay_times.entry(recipient).or_default();
+        if now < *next_relay_time {
+            return Vec::new();
+        }
+        *next_relay_time = now + RELAY_INTERVAL;
+        let watermarks = self.received_watermarks.iter().map(|(&node, &watermark)| (node, watermark));
+        watermarks.filter(|&(node, _)| node != recipient).collect()
+    }
+
+    fn record_watermark(&mut self, node: NodeId, Watermark { process, position, has_caught_up }: Watermark) {
         let watermarks = self.table.entry(node).or_default();
         if watermarks.get(&process) < Some(&position) {
             watermarks.retain(|&other, _| !has_caught_up || other >= process);
@@ -143,6 +182,7 @@ impl WatermarkTracker {
             return;
         }
         self.table.retain(|node, _| map.members.contains_key(node));
+        self.received_watermarks.retain(|node, _| map.members.contains_key(node));
         let changed_nodes = std::mem::take(&mut self.changed_nodes);
         let changes = Vec::from_iter(changed_nodes.iter().filter_map(|node| self.table.get_key_value(node)));
         let start = self.get_end_without_table(disk);

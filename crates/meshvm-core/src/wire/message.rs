@@ -80,6 +80,8 @@ pub(crate) enum Body {
         is_lagging: bool,
         /// Only with heartbeats.
         watermark: Option<Watermark>,
+        /// The watermarks of the sender's other peers, with one heartbeat per second.
+        relayed_watermarks: Vec<(NodeId, Watermark)>,
         disk_evidence: Option<Box<DiskEvidence>>,
         /// Selects `Lane::Bypass` at the sender.
         #[serde(skip)]

@@ -51,6 +51,8 @@ pub(crate) struct DiskEvidence {
     pub timeline: Timeline,
     /// Of the recipient.
     pub watermarks: Watermarks,
+    /// Of the recipient's peers. The recipient may have relayed them, and then lost them.
+    pub peer_watermarks: WatermarkTable,
 }
 
 /// Lets the recipient compare its own log with the watermarks that the audit round `nonce` has collected of it.

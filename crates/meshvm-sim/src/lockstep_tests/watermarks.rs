@@ -58,9 +58,8 @@ impl Cluster {
     }
 }
 
-/// Returns four nodes, and a data shard of the first three. That shard commits an import while `VOTER` is down, and then
-/// loses it. `OBSERVER` hears nothing of that time unless `is_observed`.
-fn lose_import(is_observed: bool) -> (Cluster, ShardId) {
+/// Returns four nodes of which `VOTER` is down, and a data shard of the first three.
+fn start_without_voter() -> (Cluster, ShardId) {
     let mut cluster = Cluster { data_shard_count: 4, other_founders: vec![build_member(4)], ..Cluster::default() };
     for id in FOUR_NODES {
         cluster.start_node(id);
@@ -72,6 +71,13 @@ fn lose_import(is_observed: bool) -> (Cluster, ShardId) {
     let shard = map.data_shards().find(|&shard| !map.get_replicas(shard).contains(&OBSERVER)).unwrap();
     cluster.get_member(VOTER).node = None;
     cluster.run_connected();
+    (cluster, shard)
+}
+
+/// The shard commits an import while `VOTER` is down, and then loses it. `OBSERVER` hears nothing of that time unless
+/// `is_observed`.
+fn lose_import(is_observed: bool) -> (Cluster, ShardId) {
+    let (mut cluster, shard) = start_without_voter();
     let images = cluster.copy_disks();
     let observer = cluster.get_member(OBSERVER).node.take_if(|_| !is_observed);
     cluster.import_records(shard, 1);
@@ -101,6 +107,64 @@ fn rollback_is_silent_if_no_other_node_has_heard_of_a_lost_position() {
     let (mut cluster, _) = lose_import(false);
     cluster.run_connected();
     cluster.assert_all_shards_serve();
+}
+
+/// Like `lose_import`, but `OBSERVER` hears only from `FIRST_LEADER`. The link to `CANDIDATE` stays cut.
+fn lose_import_with_one_observed_disk() -> (Cluster, ShardId) {
+    let (mut cluster, shard) = start_without_voter();
+    cluster.cut_link = Some([CANDIDATE, OBSERVER]);
+    cluster.run_connected();
+    let images = cluster.copy_disks();
+    cluster.import_records(shard, 1);
+    cluster.run_connected();
+    ROLLED_BACK_NODES.into_iter().for_each(|id| cluster.restart_from_copy(id, &images));
+    cluster.start_node(VOTER);
+    (cluster, shard)
+}
+
+#[test]
+fn peer_of_one_old_disk_exposes_both() {
+    let (mut cluster, shard) = lose_import_with_one_observed_disk();
+    cluster.cut_link = None;
+    cluster.cut_power(&[OBSERVER]);
+    cluster.run_connected();
+    assert_eq!(cluster.get_audit(shard), Some(AuditState::RolledBack));
+}
+
+/// An audit may end without the observer's answer, if the rejoined node has answered for their shards.
+#[test]
+fn rejoin_returns_the_watermarks_that_the_old_disk_has_relayed() {
+    let (mut cluster, _) = lose_import_with_one_observed_disk();
+    cluster.run_for(SETTLING_TIME, |_, _, message| message.kind() != "audit");
+    let [witness, old_node] = [0, 1].map(|index| cluster.members[index].node.as_ref().unwrap());
+    assert!(old_node.lacks_watermark(witness));
+}
+
+/// The contract: a position that was lost before the import says nothing about it. Without the import, this is one old
+/// disk beside two restarts, and no node can tell the two runs apart.
+#[test]
+fn rollback_is_silent_if_only_an_earlier_position_of_one_disk_was_observed() {
+    for record_count in [0, 1] {
+        let (mut cluster, shard) = start_without_voter();
+        let images = cluster.copy_disks();
+        let candidate = cluster.get_member(CANDIDATE).node.take();
+        cluster.run_connected();
+        let map = cluster.build_map();
+        let is_other_shard = |&shard: &ShardId| !map.get_replicas(shard).contains(&CANDIDATE);
+        cluster.import_records(map.data_shards().find(is_other_shard).unwrap(), 1);
+        cluster.run_connected();
+        let observer = cluster.get_member(OBSERVER).node.take();
+        cluster.get_member(CANDIDATE).node = candidate;
+        cluster.run_connected();
+        cluster.import_records(shard, record_count);
+        cluster.get_member(OBSERVER).node = observer;
+        ROLLED_BACK_NODES.into_iter().for_each(|id| cluster.restart_from_copy(id, &images));
+        let [old_node, witness] = [0, 3].map(|index| cluster.members[index].node.as_ref().unwrap());
+        assert!(old_node.lacks_watermark(witness));
+        cluster.start_node(VOTER);
+        (0..2).for_each(|_| cluster.run_connected());
+        cluster.assert_all_shards_serve();
+    }
 }
 
 /// Before the observer is heard, the old disks rejoin a shard, write beyond their lost positions, and restart.
