@@ -105,3 +105,23 @@ program's own write, which the design gives up. The only new conflicts are three
 | The serializability program and the chaos program catch `ConflictError` | Confirmed. Both write after an earlier stop's read on purpose. The handler reads and writes in the same stop, so the stop has the same effect, and the checks are unchanged. The handlers would also hide a false conflict, which only the VM's tests detect. |
 | `walk.py` and the chaos program increment counters across hops | Confirmed. They only add work and a check. |
 | `changed_semantics.tar.zst` | Less strict, and not restored: both releases now give the same result, so its test no longer tells whose rules applied. |
+
+## The production client in the simulator
+
+These are the changes of [that move](client-in-the-simulator.md). Rules were removed one at a time, by run-time switches in one debug build.
+
+| Change | Outcome |
+|---|---|
+| `small_jobs_do_not_wait_for_the_checkpoints_of_a_large_one`: one run with a rate, instead of 2,000 batches | Less strict, and restored. A run keeps its rate after a lag, so it makes no burst: the test failed without the quota, but passed without the pacing of [B131](../bugs/B131-burst-after-checkpoint.md). The batches are back, sent without the client. Without the pacing, seeds 1 and 9 now take 0.56 and 1.39 s. The run with a rate stays as a second test, with one seed; without the quota of a purge it passes. |
+| The same test's failure with "small1 took 652 ms" | It hid no defect of the product. The form with a rate failed in the same way (642 ms) until the simulator's executor lost no more wake-ups. The original load, seeds and limit of 200 ms pass. |
+| `old_copies_of_the_metadata_shard_are_detected_by_a_later_map`: seeds 1 to 4 | Less strict, since one of 16 runs sufficed instead of one of 4. Restored to seed 1, which passes again. It fails without `find_lost_map`. Either of that function's two callers suffices alone. |
+| `programs_finish_while_one_node_stays_faulty`: a second outage time | Confirmed by reading. All 24 old runs remain, each program must complete, and only the revival may come from the new ones. |
+| `three_old_copies_are_detected_by_other_shards`: a client may report the loss | Confirmed. All five proofs come from other shards, and the test fails if the audit ignores them. |
+| A loss that a client reports leads to the recovery | Less strict, and tightened. It excused every invalid response, and also runs with only empty disks. Now it excuses only the two errors of a loss, and only with old copies. |
+| `retire_job` checks total counts | Less strict, because the catalog caches them. Each home is asked again. |
+| Tokens are compared by name | Less strict. The whole token is compared again, as it crosses the connection. |
+| After a recovery, a late launch may get `JobAbandoned` | Confirmed by reading. It starts nothing, and a recovered shard may have lost the deletion. Without a recovery only `JobDeleted` passes. |
+| With a backup and a recovery, the restore replaces the new job | Confirmed by reading. Seeds without a backup, and all earlier scripted tests, keep the old checks. |
+| Seeds 41937 and 93715 | Confirmed. Without the fix of [B100](../bugs/B100-snapshot-storm.md), seed 41937 stalls, and both tests of `scripted/snapshots.rs` fail. Seed 93715 was not run alone. |
+| Seed 52570 | It had lost its schedule: it passes without `has_every_replica`. `outage_waits_for_a_new_voter_that_has_lost_its_disk` replaces it, but **does not need that condition either**; none of about 400 scripted schedules did. The condition only delays the simulator's own outage, so without it a seed could raise a false alarm, but hide no defect. |
+| Six kinds of requests were exempt | Seeds now send `ScanJobs`, when a paused restore resumes after another has completed. Scripted tests require `ReportLostResults` and `LoadResults`. `meshvm-client` never sends the other three. The search for a schedule of `LoadResults` found [B710](../bugs/B710-recovered-shard-keeps-a-deleted-job.md). |

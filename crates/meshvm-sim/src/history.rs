@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_client::{BackupCounts, FinishedProgram};
-use meshvm_protocol::{JobEntry, Outcome, Record};
+use meshvm_protocol::{JobEntry, NamedToken, Outcome, Record};
 use tempfile::TempDir;
 
 use crate::JobPlan;
@@ -32,8 +32,8 @@ pub(crate) struct History {
     pub(crate) exports: Vec<ExportHistory>,
     /// The rounds of the undo workload that have passed their checks.
     pub(crate) undo_count: u64,
-    /// The index of the last round of `clients/settings.rs` whose changes are confirmed.
-    pub(crate) last_settings_round: Option<u32>,
+    /// The index of the last round of `clients/settings.rs` whose changes are confirmed, and its token.
+    pub(crate) last_settings_round: Option<(u32, NamedToken)>,
     /// The job of each run that has failed before its request arrived.
     pub(crate) unclaimed_jobs: Vec<String>,
     /// The ids of the results that were malformed, or whose program was never launched.

@@ -214,7 +214,18 @@ impl Generator {
         let ending = ending.map(|&ending| (ending_time, ending));
         let placement = [Placement::Auto, Placement::Move, Placement::Fetch][self.0.random_range(0..3)];
         let (name, kind) = (format!("j{job_index}"), ProgramKind::Walk);
-        JobPlan { name, kind, max_attempts: None, budget, placement, batches, rate: None, client_crash_times, ending }
+        JobPlan {
+            name,
+            kind,
+            max_attempts: None,
+            budget,
+            placement,
+            batches,
+            rate: None,
+            has_direct_launches: false,
+            client_crash_times,
+            ending,
+        }
     }
 
     /// Adds atomic jobs, and plain jobs on the same records.

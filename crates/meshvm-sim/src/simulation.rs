@@ -277,8 +277,13 @@ impl<'a> Simulation<'a> {
         let (mut last_commit_count, mut last_checkpoint_count) = (0, 0);
         while now <= stall_deadline.min(completion_deadline).min(scenario.heal_time + RUN_DURATION_MAX) {
             match self.run_clients(workload.as_mut(), now)? {
-                // The report stalls the shard, which the recovery then requires.
-                Some(Err(violation)) if violation.promise == Promise::NoLossIsReported && self.has_exceeded_promise => {
+                // The report stalls the shard, which the recovery then requires. Only old copies can make a shard serve
+                // without its entries.
+                Some(Err(violation))
+                    if violation.promise == Promise::NoLossIsReported
+                        && self.has_exceeded_promise
+                        && scenario.mode == crate::Mode::Unrestricted =>
+                {
                     self.count_event("losses reported by clients");
                     return self.run_clients(std::future::pending(), stall_deadline);
                 }

@@ -45,6 +45,9 @@ pub struct JobPlan {
     pub batches: Vec<(Duration, Vec<ProgramInput>)>,
     /// The `--rate` of each batch's run.
     pub rate: Option<NonZeroU32>,
+    /// Sends each batch to its homes without the production client, as many independent callers would. All that a
+    /// checkpoint has delayed then arrive at once, whereas a run keeps its `rate`.
+    pub has_direct_launches: bool,
     /// The times at which the client crashes and runs the job again, ascending.
     pub client_crash_times: Vec<Duration>,
     /// What a second client does to the job, and when.

@@ -11,18 +11,14 @@ use meshvm_sim::{Fault, FaultKind, Mode, NetworkConditions, Scenario, Target, ru
 
 const SEED_COUNT_MAX: u64 = 200;
 
-const EXEMPT_KINDS: [&str; 6] = [
+const EXEMPT_KINDS: [&str; 5] = [
     // `meshvm-admin` sends these, and `machine.rs` stands in for it.
     "Request::GetInitialization",
     "Request::Initialize",
-    // The operator in `faults.rs` sends it, because only the simulation knows which disks are current.
+    // `meshvm-admin` and the command line send it, and `faults.rs` stands in for them.
     "Request::AcceptDisks",
-    // It follows a rollback of which no node has evidence, and so a broken promise.
+    // Random faults rarely lead to these, so `scripted/disk_loss.rs` has a test that requires each.
     "ClusterRequest::ReportLostResults",
-    // It needs a recovery that loses a part of the catalog, or that returns one shard to a restore which the others have
-    // completed. Too few seeds meet either.
-    "CatalogRequest::ScanJobs",
-    // It needs a recovery that keeps a launch and loses its result, which a backup has. Too few seeds meet that.
     "RestoreRequest::LoadResults",
 ];
 
@@ -44,9 +40,11 @@ fn list_declared_kinds(directory: &Path) -> BTreeSet<String> {
     kinds
 }
 
-/// Two of four seeds end with the loss of a data shard, and a recovery. One of those then restores a backup.
+/// Two of four seeds end with the loss of a data shard, and a recovery. One of those then restores a backup, and one
+/// of the others restores it into a new cluster.
 fn build_scenario(seed: u64) -> Scenario {
     let mut scenario = Scenario::from_seed(seed, Mode::WithinPromise);
+    scenario.has_backup |= seed % 4 == 1;
     if seed % 4 >= 2 {
         let last_launch_time = scenario.jobs.iter().flat_map(|job| &job.batches).map(|batch| batch.0).max().unwrap();
         let (time, duration) = (last_launch_time + Duration::from_secs(1), Duration::from_millis(10));

@@ -148,12 +148,6 @@ fn slow_checkpoints_do_not_cause_snapshots_for_ever() {
     }
 }
 
-/// A wiped node is a voter of a shard that its map omits, when the outage of another node is due.
-#[test]
-fn outage_waits_for_a_voter_that_has_no_replica_yet() {
-    assert!(run_seed(52570, Mode::WithinPromise).counters.contains_key("outage Crash"));
-}
-
 /// Hash tables and tokio draw their seeds once per process.
 #[test]
 fn seed_replays_in_another_process() {

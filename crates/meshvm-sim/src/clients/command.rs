@@ -81,7 +81,9 @@ impl From<CommandError> for Violation {
 
 fn is_loss(error: &ClientError) -> bool {
     match error {
-        ClientError::InvalidResponse(_) | ClientError::RowsLost(_) => true,
+        // This variant is also the error of a malformed or unexpected response, which no loss excuses.
+        ClientError::InvalidResponse(message) => message.contains("has lost results or launches"),
+        ClientError::RowsLost(_) => true,
         ClientError::ImportFailed { cause, .. } => is_loss(cause),
         _ => false,
     }

@@ -39,6 +39,9 @@ pub(super) async fn run_programs<'a>(
 impl Context {
     /// Runs the job to its last result, through the crashes of its clients and its planned ending.
     pub(super) async fn run_job(&self, plan: &JobPlan) -> Result<(), Violation> {
+        if plan.has_direct_launches {
+            return self.run_job_directly(plan).await;
+        }
         let batches = plan.batches.iter().map(async |(time, programs)| {
             self.sleep_until(time.saturating_sub(RUN_LEAD_TIME)).await;
             for &crash_time in plan.client_crash_times.iter().filter(|&crash_time| crash_time > time) {
@@ -50,6 +53,29 @@ impl Context {
             self.run_batch(plan, *time, programs).await
         });
         try_join(run_concurrently(batches), self.end_job(plan)).await.map(drop)
+    }
+
+    /// See [`JobPlan::has_direct_launches`].
+    async fn run_job_directly(&self, plan: &JobPlan) -> Result<(), Violation> {
+        let create = async |client: Client| client.create_job(&plan.name, plan.build_definition()).await;
+        let job = self.prepare_command(format!("create {}", plan.name)).repeat(create).await?.number;
+        let requests = self.map.data_shards().flat_map(|shard| plan.batches.iter().map(move |batch| (shard, batch)));
+        let launches = requests.map(async |(shard, (time, programs))| {
+            let programs = self.select_programs(job, shard, programs);
+            if programs.is_empty() {
+                return Ok(());
+            }
+            self.sleep_until(*time).await;
+            let response = self.send_launches(plan, job, &programs).await;
+            if !matches!(response, Response::Jobs(JobResponse::Launched { .. })) {
+                return Err(reject_response("Launch", &response));
+            }
+            let history = ProgramHistory { first_sent_time: *time, is_acknowledged: true, results: Vec::new() };
+            self.history.borrow_mut().programs.extend(programs.iter().map(|input| (input.id.clone(), history.clone())));
+            Ok(())
+        });
+        run_concurrently(launches).await?;
+        self.check_reported_results(plan.list_programs(), self.read_results(plan).await?)
     }
 
     /// Records when launches are sent and acknowledged, and the results that the homes send.
@@ -182,9 +208,24 @@ impl Context {
         let Some((status, job)) = self.excuse_deletion(plan, command.repeat(read_status).await)? else { return Ok(()) };
         let (counts, expected) = (&status.counts, plan.list_programs().count() as u64);
         let has_counts = (counts.launched_count, counts.finished_count, counts.queued_count) == (expected, expected, 0);
-        require!(has_counts && counts.is_launch_complete, OneCorrectResult, "{expected} programs have {status:?}");
+        // Only a run tells the catalog that it has launched everything.
+        let is_launched = counts.is_launch_complete || plan.has_direct_launches;
+        require!(has_counts && is_launched, OneCorrectResult, "{expected} programs have {status:?}");
+        try_join_all(self.map.data_shards().map(|shard| self.check_home_counts(plan, job.number, shard))).await?;
         self.check_reported_results(plan.list_programs(), self.read_results(plan).await?)?;
         self.delete_planned_job(plan, job.number).await
+    }
+
+    /// Asks `shard` itself, because `job status` has only totals, and the catalog caches them.
+    async fn check_home_counts(&self, plan: &JobPlan, job: JobNumber, shard: ShardId) -> Result<(), Violation> {
+        let expected = self.select_programs(job, shard, plan.list_programs()).len() as u64;
+        let progress = match self.call_shard(shard, ShardRequest::Jobs(JobRequest::GetJobProgress { job })).await {
+            Response::Jobs(JobResponse::JobProgress(progress)) => progress,
+            response => return Err(reject_response("GetJobProgress", &response)),
+        };
+        let counts = (progress.launched_count, progress.finished_count(), progress.queued_count);
+        require!(counts == (expected, expected, 0), OneCorrectResult, "{expected} programs have {progress:?}");
+        Ok(())
     }
 
     /// Launches all programs again, which must start none, reads the results that exist, and deletes the job.

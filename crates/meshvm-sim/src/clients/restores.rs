@@ -6,12 +6,13 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::channel::oneshot;
 use futures::future::{Either, join_all, select};
 use meshvm_client::{BackupCounts, Client, ClientError, RestoreOptions, VerifiedBackup, enforce_retention};
-use meshvm_protocol::{BackupId, RequestError, RestorePhase};
+use meshvm_protocol::{BackupId, OperationRequest, RequestError, RestorePhase, RestoreRequest, ShardRequest};
 use rand::seq::IndexedRandom;
 
-use super::command::CommandError;
+use super::command::{Command, CommandError};
 use super::jobs::run_programs;
 use super::{Context, run_concurrently};
 use crate::history::{BackupHistory, History};
@@ -20,6 +21,7 @@ use crate::{JobPlan, ProgramInput, ProgramKind, Scenario, Violation};
 
 const BACKUP_DELAY_MAX: Duration = Duration::from_millis(500);
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const OVERLAP_PROBABILITY: f64 = 0.3;
 
 async fn restore_backup(client: &Client, backup: &BackupHistory, overwrite: bool) -> Result<BackupCounts, ClientError> {
     let options = RestoreOptions { may_overwrite: overwrite, ..Default::default() };
@@ -69,7 +71,46 @@ impl Context {
             self.count_event("abandoned restores");
             return self.repeat_jobs_after_loss(scenario).await;
         }
-        let is_repeat = Cell::new(false);
+        if self.draw_bool(OVERLAP_PROBABILITY) {
+            return self.overtake_paused_restore(scenario, source, backup).await;
+        }
+        self.complete_restore(scenario, source, backup).await
+    }
+
+    /// Pauses one restore after it has loaded the jobs. It resumes once another has completed, and must change nothing.
+    async fn overtake_paused_restore(
+        &self,
+        scenario: &Scenario,
+        source: &History,
+        backup: &BackupHistory,
+    ) -> Result<(), Violation> {
+        let (pause_sender, pause) = oneshot::channel();
+        let pause_sender = Cell::new(Some(pause_sender));
+        let get_send_time = |request: &ShardRequest| match request {
+            ShardRequest::Operations(OperationRequest::Restore(_, RestoreRequest::RecordLastJob(_))) => {
+                pause_sender.take().map(|sender| sender.send(()));
+                self.get_time() + Duration::from_millis(1)
+            }
+            _ => Duration::ZERO,
+        };
+        let command = Command { get_send_time: &get_send_time, ..self.prepare_command("paused restore") };
+        let restore = pin!(command.run(async |client| restore_backup(&client, backup, false).await));
+        // A process that is not polled is paused.
+        let progress = select(restore, pause).await;
+        self.complete_restore(scenario, source, backup).await?;
+        if let Either::Right((_, restore)) = progress {
+            self.count_event(if restore.await.is_ok() { "overtaken restores" } else { "refused overtaken restores" });
+        }
+        Ok(())
+    }
+
+    async fn complete_restore(
+        &self,
+        scenario: &Scenario,
+        source: &History,
+        backup: &BackupHistory,
+    ) -> Result<(), Violation> {
+        let (command, is_repeat) = (self.prepare_command("restore"), Cell::new(false));
         let restore = async |client: Client| match restore_backup(&client, backup, false).await {
             // The repeat of a restore that was interrupted after its last request finds records, and may be refused.
             Err(ClientError::InvalidArgument(_)) if is_restore_complete(&client, backup).await? => {

@@ -117,6 +117,21 @@ fn restart_of_a_new_voter_counts_as_a_failure() {
     check_scenarios(scenarios, &["outage Crash"]);
 }
 
+/// The same holds if it has lost its disk, and has yet to learn of its replicas from the map.
+#[test]
+fn outage_waits_for_a_new_voter_that_has_lost_its_disk() {
+    let scenarios = (1..=3).flat_map(|node| (0..4).map(move |step| (node, 200 + 100 * step))).map(|(node, time_ms)| {
+        let mut scenario = build_move_scenario(1, [build_node_fault(time_ms, 4, FaultKind::WipeDisk, 10)]);
+        scenario.jobs[0].batches[0].1 = build_programs(4, ProgramInput { stop_count: 300, ..Default::default() });
+        (scenario.heal_time, scenario.outage) = (get_time(time_ms + 20), Some((NodeId(node), FaultKind::Crash)));
+        scenario.config.rebuild_timeout = Duration::from_secs(2);
+        scenario
+    });
+    for scenario in scenarios {
+        check_scenarios([scenario], &["fault WipeDisk", "outage Crash"]);
+    }
+}
+
 /// It must not believe a replica that still takes it for a learner.
 #[test]
 fn new_voter_that_loses_its_disk_waits_for_all_members() {
@@ -166,8 +181,6 @@ fn old_copies_of_the_metadata_shard_are_detected_by_a_later_map() {
         });
         build_join_scenario(faults.chain([build_node_fault(950, 3, FaultKind::Isolate, 400)]))
     });
-    // It depends on the seed whether the data shard stays confirmed, without which the recovery needs `--forget-jobs`.
-    let scenarios = (1..=4).flat_map(|seed| scenarios.clone().map(|scenario| Scenario { seed, ..scenario }));
     check_scenarios(scenarios, &["regressions_detected", "recovered"]);
 }
 
@@ -225,4 +238,50 @@ fn disk_loss_during_the_restart_of_a_node_of_other_shards_needs_no_operator() {
         let counts = (report.counters["fault WipeDisk"], report.result_times.values().filter(is_in_time).count());
         assert_eq!(counts, (1, 20), "node {node}, delay {delay_ms} ms");
     }
+}
+
+/// The whole cluster goes back in time and repeats an epoch, so only the results that the client has read show the loss.
+#[test]
+fn client_reports_results_that_a_rollback_without_evidence_has_lost() {
+    let faults = [
+        build_fault(300, Target::AllNodes, FaultKind::Crash, 10),
+        build_fault(2000, Target::AllNodes, FaultKind::RollBackDisk, 10),
+    ];
+    let mut scenario =
+        Scenario { mode: Mode::Unrestricted, node_count: 3, data_shard_count: 1, ..build_scenario(0, faults) };
+    let reader = ProgramInput { stop_count: 1, read_only_hops: vec![1], ..Default::default() };
+    (scenario.jobs[0].batches[0].1, scenario.jobs[0].rate) = (build_programs(100, reader), 30.try_into().ok());
+    // In other seeds, a read meets the rollback before the run does.
+    let has_report = (0..32).any(|seed| match run_scenario(&Scenario { seed, ..scenario.clone() }, false) {
+        Ok(report) => {
+            report.list_request_kinds().contains("ClusterRequest::ReportLostResults")
+                && (report.counters["regressions_detected"] > 0 && count_recoveries(&report.counters) == 1)
+        }
+        Err(violation) => {
+            assert!(violation.follows_undetectable_rollback, "seed {seed}: {violation}");
+            false
+        }
+    });
+    assert!(has_report, "no run has stalled the shard with ReportLostResults");
+}
+
+/// The surviving replica has the launches and lacks their results. The last launch keeps the job open until the loss.
+#[test]
+fn restore_after_a_recovery_loads_lost_results() {
+    let [first, second, survivor] = list_neighbors(1);
+    let wipes = [first, second].map(|node| build_node_fault(5000, node, FaultKind::WipeDisk, 10));
+    let faults = [build_node_fault(30, survivor, FaultKind::Isolate, 5000)].into_iter().chain(wipes);
+    let mut scenario = Scenario { mode: Mode::BeyondPromise, has_backup: true, ..build_loss_scenario(faults) };
+    let job = &mut scenario.jobs[0];
+    job.client_crash_times.clear();
+    // The backup follows a random batch.
+    let late_programs = job.batches[0].1.split_off(30);
+    job.batches.extend(late_programs.into_iter().map(|program| (get_time(2500), vec![program])));
+    job.batches[1].0 = get_time(5500);
+    let has_load = (0..4).any(|seed| {
+        let report = run_scenario(&Scenario { seed, ..scenario.clone() }, false).unwrap();
+        report.list_request_kinds().contains("RestoreRequest::LoadResults")
+            && report.counters.contains_key("restores after a recovery")
+    });
+    assert!(has_load, "no restore has sent LoadResults");
 }

@@ -60,11 +60,16 @@ fn small_jobs_do_not_wait_for_the_checkpoints_of_a_large_one() {
     std::thread::scope(|scope| {
         [1, 2, 3, 7, 9]
             .into_iter()
-            .for_each(|seed| drop(scope.spawn(move || check_small_jobs_beside_checkpoints(seed))))
+            .for_each(|seed| drop(scope.spawn(move || check_small_jobs_beside_checkpoints(seed, true))))
     });
 }
 
-fn check_small_jobs_beside_checkpoints(seed: u64) {
+#[test]
+fn small_jobs_do_not_wait_for_the_checkpoints_of_a_large_run_with_a_rate() {
+    check_small_jobs_beside_checkpoints(1, false);
+}
+
+fn check_small_jobs_beside_checkpoints(seed: u64, has_direct_launches: bool) {
     let mut scenario = Scenario { seed, ..build_scenario(0, []) };
     // The least `--memory-budget`.
     (scenario.config.memory_budget_bytes, scenario.checkpoint_duration_max) = (16 << 20, Duration::from_secs(2));
@@ -79,7 +84,13 @@ fn check_small_jobs_beside_checkpoints(seed: u64) {
             ..scenario.jobs[0].clone()
         });
     }
-    (scenario.jobs[0].batches, scenario.jobs[0].rate) = (vec![(LAUNCH_TIME, programs)], 10_000.try_into().ok());
+    let large_job = &mut scenario.jobs[0];
+    if has_direct_launches {
+        let batches = (0..).zip(programs.chunks(20)).map(|(index, batch)| (get_time(2 * index), batch.to_vec()));
+        (large_job.batches, large_job.has_direct_launches) = (batches.collect(), true);
+    } else {
+        (large_job.batches, large_job.rate) = (vec![(LAUNCH_TIME, programs)], 10_000.try_into().ok());
+    }
     scenario.heal_time = get_time(7000);
     let report = run_scenario(&scenario, false).unwrap();
     for (name, time) in launches {

@@ -78,6 +78,7 @@ fn build_scenario(program_count: u32, faults: impl IntoIterator<Item = Fault>) -
             placement: Placement::Auto,
             batches,
             rate: None,
+            has_direct_launches: false,
             client_crash_times: Vec::new(),
             ending: None,
         }],

@@ -1,0 +1,6 @@
+# B710: A recovered shard keeps the keys of a deleted job
+
+- **Found by:** the simulator. `restore_after_a_recovery_loads_lost_results` fails with `NothingLeaks` if it uses `list_neighbors(4)`.
+- **Symptom:** After all jobs are deleted, the recovered shard still stores a `ProgramIdBlock` of one. It costs disk space; no wrong answer is known.
+- **Cause, from the schedule:** The job was deleted while the surviving replica was cut off. The catalog has it as deleted, so nothing repeats the purge.
+- **Fix:** Open. A recovery could purge the catalog's deleted jobs on the shards that it restarts.
