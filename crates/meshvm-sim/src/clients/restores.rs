@@ -21,7 +21,7 @@ use crate::{JobPlan, ProgramInput, ProgramKind, Scenario, Violation};
 
 const BACKUP_DELAY_MAX: Duration = Duration::from_millis(500);
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(500);
-const OVERLAP_PROBABILITY: f64 = 0.3;
+const OVERLAP_PROBABILITY: f64 = 0.5;
 
 async fn restore_backup(client: &Client, backup: &BackupHistory, overwrite: bool) -> Result<BackupCounts, ClientError> {
     let options = RestoreOptions { may_overwrite: overwrite, ..Default::default() };
@@ -85,9 +85,15 @@ impl Context {
         backup: &BackupHistory,
     ) -> Result<(), Violation> {
         let (pause_sender, pause) = oneshot::channel();
-        let pause_sender = Cell::new(Some(pause_sender));
+        let (pause_sender, has_loaded_jobs) = (Cell::new(Some(pause_sender)), Cell::new(false));
         let get_send_time = |request: &ShardRequest| match request {
             ShardRequest::Operations(OperationRequest::Restore(_, RestoreRequest::RecordLastJob(_))) => {
+                has_loaded_jobs.set(true);
+                Duration::ZERO
+            }
+            ShardRequest::Operations(OperationRequest::Restore(_, RestoreRequest::GetStatus))
+                if has_loaded_jobs.get() =>
+            {
                 pause_sender.take().map(|sender| sender.send(()));
                 self.get_time() + Duration::from_millis(1)
             }
