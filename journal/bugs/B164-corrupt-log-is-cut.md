@@ -21,6 +21,8 @@ its last segment, is damaged, so the node moves its files aside and counts as em
 ## Test and cost
 
 `a_bit_flip_at_every_offset_is_reported_or_cuts_unsynced_records` and its neighbours in `meshvm-storage/tests/log.rs`.
-`nothing_commits_before_the_sync_marker_is_durable` makes the file's sync fail on real nodes.
 
 Each group commit takes two syncs in a row instead of one ([timings](B038-recovery-drops-stops.md#cost)). A node with a damaged record copies all its replicas, where it used to catch up from the cut.
+
+[The segment header](../decisions/two-syncs-per-hop.md) has since replaced the second sync. A log whose last group commit is incomplete is now uncertain, and
+`--without-node` refuses it.

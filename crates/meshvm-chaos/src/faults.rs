@@ -2,12 +2,13 @@
 //! for the cluster to recover, so the other faults also hit elections and recoveries.
 
 use std::fmt;
+use std::io::Write;
 use std::path::Path;
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use meshvm_admin::{LocalCluster, LocalNode, wait_until};
 use meshvm_protocol::{AuditState, NodeId, ShardId};
@@ -42,6 +43,8 @@ pub enum FaultKind {
     RollbackBesideRestart,
     /// SIGKILL all nodes at once, then restart them
     ClusterKill,
+    /// The same, and tear the log's segment header on one node and on each other with probability one half
+    PowerCut,
     /// SIGTERM one node, then restart it
     Restart,
     /// Restart one node while another is dead, and end the stall with `cluster accept-disks --without-node`
@@ -73,8 +76,11 @@ pub(crate) struct Fault {
 impl fmt::Display for Fault {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let kind = self.kind.to_possible_value().expect("no kind is skipped");
-        let target =
-            if self.kind == FaultKind::ClusterKill { "all nodes".into() } else { format!("node {}", self.node) };
+        let target = if matches!(self.kind, FaultKind::ClusterKill | FaultKind::PowerCut) {
+            "all nodes".into()
+        } else {
+            format!("node {}", self.node)
+        };
         write!(formatter, "{} of {target} for {} ms", kind.get_name(), self.duration.as_millis())
     }
 }
@@ -102,7 +108,7 @@ impl Injector<'_> {
             copy_directory(&self.cluster.get_node(node).data_directory, &self.directory.join("old-copy"))?;
             self.cluster.start_node(node)?;
         }
-        if has_old_copy || matches!(kind, FaultKind::Wipe | FaultKind::RestartBesideDead) {
+        if has_old_copy || matches!(kind, FaultKind::Wipe | FaultKind::RestartBesideDead | FaultKind::PowerCut) {
             // A second loss of data before the first is repaired exceeds what three replicas cover.
             self.cluster.wait_until_healthy(self.recovery_timeout)?;
         }
@@ -163,6 +169,11 @@ impl Injector<'_> {
                 cluster.kill()?;
                 self.restart_nodes(cluster.nodes(), duration)
             }
+            FaultKind::PowerCut => {
+                cluster.kill()?;
+                peers().filter(|_| self.rng.random()).chain([target]).try_for_each(tear_segment_header)?;
+                self.restart_nodes(cluster.nodes(), duration)
+            }
             FaultKind::ClientKill | FaultKind::ClientPause | FaultKind::ClientDuplicate | FaultKind::BadPrograms => {
                 unreachable!("clients inject their own faults")
             }
@@ -214,6 +225,14 @@ impl Injector<'_> {
 fn pause_during(node: &LocalNode, action: impl FnOnce() -> Result<()>) -> Result<()> {
     node.pause()?;
     action().and(node.resume())
+}
+
+/// Zeroes the first sector of the last segment, which makes the end of the log uncertain.
+fn tear_segment_header(node: &LocalNode) -> Result<()> {
+    let paths = fs_err::read_dir(node.data_directory.join("wal"))?.flatten().map(|entry| entry.path());
+    let segment_path = paths.filter(|path| path.extension() == Some("log".as_ref())).max();
+    let segment_path = segment_path.with_context(|| format!("node {} has no log segment", node.id))?;
+    Ok(fs_err::OpenOptions::new().write(true).open(segment_path)?.write_all(&[0; 512])?)
 }
 
 fn copy_directory(source: &Path, destination: &Path) -> Result<()> {

@@ -64,6 +64,13 @@ pub trait Log: LogReader {
     /// A position after every appended record and not after any future record.
     fn end(&self) -> LogPosition;
 
+    /// Whether the log may lack the records of its last sync before some earlier start, although the driver has reported it.
+    /// A power cut during a sync looks the same as damage to that sync's records.
+    fn has_uncertain_tail(&self) -> bool;
+
+    /// Ends [`Log::has_uncertain_tail`]. After a crash, this holds only if the next record and all before it are durable.
+    fn clear_uncertain_tail(&mut self);
+
     /// How long the last sync took, including its write. It only paces clients.
     fn get_last_sync_time(&self) -> Duration;
 

@@ -14,7 +14,7 @@
 //! the loss of disks during a move. [`SalvageModel`] checks which entries of the last disk a recovery applies,
 //! and [`MovingSalvageModel`] does so during a move.
 //! [`FoundingModel`] checks that the disks of two foundings stay apart, and [`SupersessionModel`] that one process of a node remains.
-//! [`WatermarkModel`] checks the evidence that a disk went back.
+//! [`WatermarkModel`] checks the evidence that a disk went back, and [`LogTailModel`] the verdict on an incomplete group commit.
 //! [`LateBatchModel`] checks the batches of a killed import, and [`DelayedConfirmationModel`] the messages of a lost history.
 //! [`WriterFenceModel`] checks the fencing tokens of imports.
 //! [`pins`] and [`stalled_witness`] check designs for restarts beside a dead node.
@@ -26,6 +26,7 @@ pub mod delegates;
 mod fetch;
 mod founding;
 mod late_batch;
+mod log_tail;
 mod moves;
 mod moving_salvage;
 pub mod pins;
@@ -50,6 +51,10 @@ pub use confirmation::{
 pub use delayed_confirmation::{CONFIRMATION_FOLLOWS_MARK, DelayedConfirmationDefect, DelayedConfirmationModel};
 pub use founding::{FOUNDERS_AGREE, FOUNDINGS_STAY_SEPARATE, FoundingDefect, FoundingModel};
 pub use late_batch::{LATER_WRITE_SURVIVES, LateBatchDefect, LateBatchModel};
+pub use log_tail::{
+    INTACT_DISK_HAS_SYNCED_ENTRY, INTACT_LEADER_SALVAGES_RELEASED_ENTRY, LogTailDefect, LogTailModel,
+    POWER_CUT_NEEDS_NO_OPERATOR, REMAINING_DISKS_HAVE_RELEASED_ENTRY, SERVING_SHARD_HAS_RELEASED_ENTRY,
+};
 pub use moves::{MOVE_TOLERATES_ITS_HOST, MoveDefect, MoveModel, REJOIN_KEEPS_COMMITS};
 pub use moving_salvage::{MovingSalvageDefect, MovingSalvageModel, QUORUM_SALVAGES_REPORTED_STOPS};
 pub use properties::{

@@ -37,6 +37,14 @@ impl Log for SharedLog {
         self.0.borrow().end()
     }
 
+    fn has_uncertain_tail(&self) -> bool {
+        self.0.borrow().has_uncertain_tail()
+    }
+
+    fn clear_uncertain_tail(&mut self) {
+        self.0.borrow_mut().clear_uncertain_tail();
+    }
+
     fn get_last_sync_time(&self) -> Duration {
         Duration::from_micros(self.0.borrow().statistics().last_sync_microseconds.load(Ordering::Relaxed))
     }

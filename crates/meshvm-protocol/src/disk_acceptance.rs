@@ -91,8 +91,21 @@ pub enum AcceptanceError {
     Contradicted(ShardId),
     #[error("the disks of shard {0} are accepted only with --force: it is {state}", state = AuditState::RolledBack)]
     RolledBack(ShardId),
+    #[error(
+        "the log of node {node} ends in an incomplete group commit, so shard {shard} is accepted without node {absent_node} \
+         only with --accept-uncertain: a power cut during a write is harmless, but if the disk has damaged that group \
+         commit, only node {absent_node} may have its acknowledged writes"
+    )]
+    UncertainTail { shard: ShardId, node: NodeId, absent_node: NodeId },
     #[error("shard {shard} does not serve, and {cause}; `meshvm cluster status` says why")]
     Unfinished { shard: ShardId, cause: String },
+}
+
+/// Fails if a replica of `node` that waits only for `absent_node` has an uncertain tail.
+fn refuse_uncertain_tails(node: NodeId, state: &NodeRecoveryState, absent_node: NodeId) -> Result<(), AcceptanceError> {
+    let mut waiting_replicas = state.replicas.iter().filter(|replica| replica.awaited_node == Some(absent_node));
+    let replica = waiting_replicas.find(|replica| replica.has_uncertain_tail);
+    replica.map_or(Ok(()), |replica| Err(AcceptanceError::UncertainTail { shard: replica.shard, node, absent_node }))
 }
 
 /// Returns the accepted shards once every shard serves or, with `is_forced`, once no shard is unconfirmed.
@@ -101,6 +114,7 @@ pub async fn accept_disks(
     map: &ClusterMap,
     is_forced: bool,
     absent_node: Option<NodeId>,
+    accepts_uncertain_tails: bool,
 ) -> Result<BTreeSet<ShardId>, AcceptanceError> {
     let mut accepted_shards = BTreeSet::new();
     loop {
@@ -111,6 +125,9 @@ pub async fn accept_disks(
         }
         if !is_forced && let Some(replica) = replicas().find(|replica| replica.audit == Some(AuditState::RolledBack)) {
             return Err(AcceptanceError::RolledBack(replica.shard));
+        }
+        if let Some(absent_node) = absent_node.filter(|_| !accepts_uncertain_tails) {
+            states.iter().try_for_each(|(&node, state)| refuse_uncertain_tails(node, state, absent_node))?;
         }
         let serving_shards: BTreeSet<_> =
             replicas().filter(|replica| replica.is_leader).map(|replica| replica.shard).collect();

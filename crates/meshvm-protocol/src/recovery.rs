@@ -87,6 +87,8 @@ pub struct ReplicaRecoveryState {
     pub mark_generation: u32,
     /// The only peer that has not answered since the start. `None` also if the disk is empty or known to be old.
     pub awaited_node: Option<NodeId>,
+    /// The replica is rejoining with a log that may lack its last group commit.
+    pub has_uncertain_tail: bool,
     /// The latest one that the replica knows to be committed.
     pub configuration: Configuration,
     /// The replica has evidence that the shard has lost committed entries.

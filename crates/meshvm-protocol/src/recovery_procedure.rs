@@ -362,6 +362,7 @@ mod tests {
             audit: Some(audit),
             mark_generation: 1,
             awaited_node: None,
+            has_uncertain_tail: false,
             configuration: map.get_replica_set(shard).configuration,
             has_seen_loss: false,
             holds_lost_entries: false,

@@ -24,7 +24,11 @@ BUGS = {
             ),
         )
     ),
-    "voting-after-disk-loss": plant("raft/group.rs", "rejoin: Some(Rejoin::new(nonce)),", "rejoin: None,"),
+    "voting-after-disk-loss": plant(
+        "raft/group.rs",
+        "rejoin: Some(Rejoin::new(nonce, context.disk.log.0.borrow().has_uncertain_tail())),",
+        "rejoin: None,",
+    ),
     "vote-of-an-earlier-start-counts": Bug(
         (Edit("raft/group.rs", "nonce != self.nonce", "false"),),
         test_name="vote_for_an_earlier_start_elects_no_second_leader",

@@ -32,14 +32,36 @@ pub(crate) struct DiskImage {
     store: Rc<StoreEntries>,
     /// An incomplete checkpoint needs the log up to here. Damage before it would make the node discard its disk.
     required_end: LogPosition,
+    /// Where the last sync has started. Damage after that looks like a torn group commit.
+    last_group_start: LogPosition,
+    pub(crate) has_uncertain_tail: bool,
+    /// The sync of a record after this position clears `has_uncertain_tail`.
+    uncertainty_end: Option<LogPosition>,
+}
+
+/// What the next start finds in the synced part of the log.
+#[derive(Clone, Copy)]
+pub(crate) enum LogDamage {
+    /// Any suffix is missing, and nothing shows that.
+    LostSuffix,
+    /// A record of the last group commit is damaged before the segment header says that it is synced.
+    LastGroup,
 }
 
 impl DiskImage {
-    /// Keeps a random prefix of the records that are not durable.
+    /// Keeps a random prefix of the records that are not durable. The segment header of their sync may persist without them.
     pub(crate) fn lose_power(&mut self, random: &mut impl Rng) {
         let unsynced_count = self.records.range(self.durable_end..).count();
         let kept_count = if random.random() { 0 } else { random.random_range(0..=unsynced_count) };
+        self.has_uncertain_tail |= kept_count < unsynced_count && random.random();
         self.truncate_log(self.durable_end, kept_count);
+    }
+
+    /// A power cut, and damage to the first record of the last sync.
+    #[cfg(test)]
+    pub(crate) fn damage_last_group(&mut self) {
+        self.has_uncertain_tail = true;
+        self.truncate_log(self.last_group_start, 0);
     }
 
     #[cfg(test)]
@@ -53,7 +75,7 @@ impl DiskImage {
             self.records.split_off(&first_lost);
             self.log_end = first_lost - FRAME_HEADER_BYTES;
         }
-        self.durable_end = self.log_end;
+        (self.durable_end, self.uncertainty_end) = (self.log_end, None);
     }
 }
 
@@ -108,6 +130,7 @@ impl Disk {
     pub(crate) fn open_store(&self) -> Rc<dyn StoreView> {
         let mut state = self.0.borrow_mut();
         state.synced_end = state.image.log_end;
+        state.image.uncertainty_end = None;
         state.has_injected_error = false;
         drop(state);
         self.view_store()
@@ -123,10 +146,14 @@ impl Disk {
     }
 
     /// Drops a random suffix of the records from `position`, as opening the log does at a corrupt record.
-    pub(crate) fn corrupt_log(&self, position: LogPosition, random: &mut impl Rng) {
+    pub(crate) fn corrupt_log(&self, damage: LogDamage, position: LogPosition, random: &mut impl Rng) {
         let mut state = self.0.borrow_mut();
-        let position = position.max(state.image.required_end);
-        let kept_count = random.random_range(0..=state.image.records.range(position..).count());
+        let is_last_group = matches!(damage, LogDamage::LastGroup);
+        let first_position = if is_last_group { state.image.last_group_start } else { 0 };
+        let position = position.max(state.image.required_end).max(first_position);
+        let record_count = state.image.records.range(position..).count();
+        let kept_count = random.random_range(0..=record_count.saturating_sub(is_last_group.into()));
+        state.image.has_uncertain_tail |= is_last_group;
         state.image.truncate_log(position, kept_count);
         state.synced_end = state.image.log_end;
     }
@@ -143,9 +170,13 @@ impl Disk {
     /// Unless `is_durable`, the disk only claims to have synced.
     pub(crate) fn sync_log(&self, position: LogPosition, is_durable: bool) {
         let mut state = self.0.borrow_mut();
+        if position > state.synced_end {
+            state.image.last_group_start = state.synced_end;
+        }
         state.synced_end = position;
         if is_durable {
             state.image.durable_end = position;
+            state.image.has_uncertain_tail &= state.image.uncertainty_end.take_if(|end| *end < position).is_none();
         }
     }
 
@@ -239,6 +270,16 @@ impl Log for Disk {
 
     fn end(&self) -> LogPosition {
         self.0.borrow().image.log_end
+    }
+
+    fn has_uncertain_tail(&self) -> bool {
+        let image = &self.0.borrow().image;
+        image.has_uncertain_tail && image.uncertainty_end.is_none()
+    }
+
+    fn clear_uncertain_tail(&mut self) {
+        let image = &mut self.0.borrow_mut().image;
+        image.uncertainty_end.get_or_insert(image.log_end);
     }
 
     fn get_last_sync_time(&self) -> Duration {

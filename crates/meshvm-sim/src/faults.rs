@@ -6,7 +6,7 @@ use meshvm_protocol::{AuditState, DiskAcceptance, NodeId, Request, ShardId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::disk::DiskImage;
+use crate::disk::{DiskImage, LogDamage};
 use crate::machine::Machine;
 use crate::scheduler::Event;
 use crate::simulation::Simulation;
@@ -77,6 +77,8 @@ pub enum FaultKind {
     RollBackDisk,
     /// Loses a suffix of the synced log.
     CorruptLog,
+    /// A power loss, and damage to the last group commit, which leaves an uncertain tail. Seeds select it in place of some crashes.
+    DamageLastGroup,
     /// Starts the node on another machine, with an empty disk or a copy, while its process keeps running.
     ReplaceMachine {
         is_copy: bool,
@@ -100,7 +102,14 @@ impl FaultKind {
     ];
 
     pub(crate) fn loses_synced_data(self) -> bool {
-        matches!(self, Self::WipeDisk | Self::RollBackDisk | Self::CorruptLog | Self::ReplaceMachine { .. })
+        matches!(
+            self,
+            Self::WipeDisk
+                | Self::RollBackDisk
+                | Self::CorruptLog
+                | Self::DamageLastGroup
+                | Self::ReplaceMachine { .. }
+        )
     }
 }
 
@@ -190,7 +199,8 @@ impl Simulation<'_> {
             FaultKind::RollBackDisk => {
                 disk.image = machine.backups.choose(&mut scheduler.random).cloned().unwrap_or_default();
             }
-            FaultKind::CorruptLog => machine.has_corrupt_log = true,
+            FaultKind::CorruptLog => machine.log_damage = Some(LogDamage::LostSuffix),
+            FaultKind::DamageLastGroup => machine.log_damage = machine.log_damage.or(Some(LogDamage::LastGroup)),
             FaultKind::Isolate | FaultKind::CutInbound | FaultKind::CutOutbound | FaultKind::CutSomeLinks => {
                 for (sender, recipient) in peers.iter().flat_map(|&peer| [(node, peer), (peer, node)]) {
                     let is_cut = match kind {

@@ -9,7 +9,7 @@ use meshvm_protocol::{ClusterMap, Configuration, FoundingId, NodeId, NodeStatus,
 use rand::Rng;
 
 use crate::Scenario;
-use crate::disk::{Disk, DiskImage};
+use crate::disk::{Disk, DiskImage, LogDamage};
 use crate::scheduler::{Event, ProcessEvent, Scheduler};
 
 /// Every step takes virtual time, so that a busy node cannot stop the clock.
@@ -36,8 +36,7 @@ pub(crate) struct Machine {
     pub(crate) disk: Disk,
     /// Earlier contents of the disk, to which it can be rolled back.
     pub(crate) backups: Vec<DiskImage>,
-    /// Whether the next start finds a corrupt record in the log.
-    pub(crate) has_corrupt_log: bool,
+    pub(crate) log_damage: Option<LogDamage>,
     /// The status of the last process when it ended, unless the disk has lost data since.
     pub(crate) last_status: Option<NodeStatus>,
     last_configurations: Vec<(ShardId, Configuration)>,
@@ -98,7 +97,7 @@ impl Machine {
             has_lost_data: false,
             disk: Disk::default(),
             backups: Vec::new(),
-            has_corrupt_log: false,
+            log_damage: None,
             last_status: None,
             last_configurations: Vec::new(),
             checkpoint_log_growth_max: 0,
@@ -173,8 +172,8 @@ impl Machine {
         let mut config = scenario.config.clone();
         config.failure_domain = scenario.choose_failure_domain(boot_id);
         let mut startup = Startup::new(identity, config, self.disk.open_store())?;
-        if std::mem::take(&mut self.has_corrupt_log) {
-            self.disk.corrupt_log(startup.replay_position(), &mut scheduler.random);
+        if let Some(damage) = self.log_damage.take() {
+            self.disk.corrupt_log(damage, startup.replay_position(), &mut scheduler.random);
         }
         replay_log(&self.disk, &mut startup)?;
         let sync_position = self.disk.end();

@@ -412,7 +412,7 @@ impl<'a> Simulation<'a> {
             Event::Start(node) => {
                 context.get_scheduler().trace_event(format_args!("START node {node}"));
                 self.observe_restart(node);
-                let has_corrupt_log = self.machines[&node].has_corrupt_log;
+                let has_corrupt_log = self.machines[&node].log_damage.is_some();
                 let result = self.get_machine(node).start_process(&mut context.get_scheduler(), scenario);
                 self.check_node(node, result)?;
                 if has_corrupt_log {

@@ -50,7 +50,7 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
     let statuses = ["Completed", "GasExhausted", "HopsExhausted", "Failed", "Cancelled", "Conflict"];
     let expected = (mechanisms.map(str::to_owned).into_iter())
         .chain(statuses.map(|status| format!("result {status}")))
-        .chain(FaultKind::ALL.map(|kind| format!("fault {kind:?}")));
+        .chain(FaultKind::ALL.into_iter().chain([FaultKind::DamageLastGroup]).map(|kind| format!("fault {kind:?}")));
     let mut unreached: BTreeSet<_> = expected.collect();
     // The first 100 seeds must reach everything but a conflict, which is rare.
     for seed in 0..1000 {

@@ -15,7 +15,7 @@ use crate::files::{
     report_corruption, restrict_to_owner, sync_directory,
 };
 use crate::legacy_provenance::{VERSION_3_MARKER_FILE, is_legacy_copy};
-use crate::log::SYNC_MARKER_FILE;
+use crate::log::{SYNC_MARKER_FILE, remove_segments_with_header};
 use crate::provenance::{CopiedDirectory, HostId, MARKER_PREFIX, PROVENANCE_FILE, write_provenance};
 
 const CHECKSUM_FIELD: &str = "checksum";
@@ -184,9 +184,12 @@ impl DataDirectory {
     /// A file that `format_version` does not have is left from an earlier migration, over which a copy was put back. It
     /// describes another log.
     fn migrate_files(&self, format_version: u32) -> io::Result<()> {
-        if format_version < FIRST_SYNC_MARKER_VERSION && self.log_path().exists() {
-            remove_file_if_present(&self.path.join(VERSION_3_MARKER_FILE))?;
-            remove_file_if_present(&self.log_path().join(SYNC_MARKER_FILE))?;
+        if self.log_path().exists() {
+            if format_version < FIRST_SYNC_MARKER_VERSION {
+                remove_file_if_present(&self.path.join(VERSION_3_MARKER_FILE))?;
+                remove_file_if_present(&self.log_path().join(SYNC_MARKER_FILE))?;
+            }
+            remove_segments_with_header(&self.log_path())?;
             sync_directory(&self.log_path())?;
         }
         let is_copy = is_legacy_copy(&self.path, &self.log_path(), &self.store_path());

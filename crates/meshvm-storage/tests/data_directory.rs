@@ -99,14 +99,16 @@ fn second_migration_drops_the_files_of_the_first() {
     };
     let opened = open(2);
     drop(Store::open(&opened.store_path()).unwrap());
-    append_record(&opened);
-    let files = opened.log_path().read_dir().unwrap().map(|file| file.unwrap().path());
-    let old_files = files
-        .filter(|path| path.extension().is_some_and(|extension| extension == "log"))
-        .chain([directory.path().join("node.json")]);
+    // Format version 2 has segments without a header, and no sync marker.
+    let segment_path = opened.log_path().join(format!("{:020}.log", 0));
+    fs::create_dir(opened.log_path()).unwrap();
+    fs::write(&segment_path, []).unwrap();
+    let old_files = [segment_path, directory.path().join("node.json")].into_iter();
     let copies = Vec::from_iter(old_files.map(|path| (fs::read(&path).unwrap(), path)));
     drop(opened);
     append_record(&open(4));
     copies.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
-    append_record(&open(4));
+    let opened = open(4);
+    assert_eq!(LogReplay::open(&opened.log_path(), 0).unwrap().read_record().unwrap(), None);
+    append_record(&opened);
 }

@@ -1,17 +1,22 @@
 //! The log cuts a torn end and continues from there, and reports any damage to its synced records.
 
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_storage::{LogAppender, LogReplay, is_corruption};
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
 const SEGMENT_BYTES: u64 = 100;
+const HEADER_BYTES: usize = 4096;
+const SECTOR_BYTES: usize = 512;
 
 type Records = Vec<(u64, Bytes)>;
 
@@ -63,7 +68,39 @@ fn list_segments(directory: &Path) -> Vec<PathBuf> {
 }
 
 fn parse_start(path: &Path) -> u64 {
-    path.file_stem().unwrap().to_str().unwrap().parse().unwrap()
+    path.file_name().unwrap().to_str().unwrap()[..20].parse().unwrap()
+}
+
+/// Gives `content` the header that its segment has on the disk from the sync of `group` until the next one.
+fn write_open_header(content: &mut [u8], segment_start: u64, group: Range<u64>) {
+    let fields = [group.start, group.end, 0].map(u64::to_le_bytes).concat();
+    let checksum = crc32fast::hash(&[&segment_start.to_le_bytes(), &fields[..]].concat());
+    content[..32].copy_from_slice(&[&fields[..], &32u32.to_le_bytes(), &checksum.to_le_bytes()].concat());
+}
+
+fn edit_last_segment(directory: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
+    let path = list_segments(directory).pop().unwrap();
+    let mut content = fs::read(&path).unwrap();
+    edit(&mut content);
+    fs::write(path, content).unwrap();
+}
+
+/// Rewrites the segments as format versions 1 to 3 have them.
+fn remove_headers(directory: &Path) {
+    for path in list_segments(directory) {
+        let content = fs::read(&path).unwrap();
+        let legacy_path = directory.join(format!("{:020}.log", parse_start(&path)));
+        fs::write(legacy_path, content.get(HEADER_BYTES..).unwrap_or_default()).unwrap();
+        fs::remove_file(path).unwrap();
+    }
+}
+
+#[track_caller]
+fn wait_until(is_done: impl Fn() -> bool) {
+    assert!((0..60_000).any(|_| {
+        std::thread::sleep(Duration::from_millis(1));
+        is_done()
+    }));
 }
 
 #[test]
@@ -74,10 +111,7 @@ fn inline_and_background_syncs_keep_the_order_of_records_and_reports() {
     assert!(!log.appender.can_submit_inline());
     log.sync();
     log.append(Bytes::from_static(b"overwrites zeros"));
-    assert!((0..60_000).any(|_| {
-        std::thread::sleep(std::time::Duration::from_millis(1));
-        log.appender.can_submit_inline()
-    }));
+    wait_until(|| log.appender.can_submit_inline());
     log.appender.submit_inline();
     assert_eq!(log.syncs.try_recv().unwrap().unwrap(), log.appender.end());
 
@@ -89,7 +123,7 @@ fn inline_and_background_syncs_keep_the_order_of_records_and_reports() {
         } else {
             log.appender.submit()
         }
-        std::thread::sleep(std::time::Duration::from_micros(random.random_range(0..1500)));
+        std::thread::sleep(Duration::from_micros(random.random_range(0..1500)));
     }
     log.append(vec![0; 1 << 20].into());
     assert!(!log.appender.can_submit_inline());
@@ -128,8 +162,11 @@ fn check_every_offset(damage: impl Fn(&mut Vec<u8>, usize)) {
         let damaged_path = segments.iter().rfind(|path| parse_start(path) <= position).unwrap();
         for path in &segments {
             let mut content = fs::read(path).unwrap();
+            if Some(path) == segments.last() {
+                write_open_header(&mut content, parse_start(path), synced_end..log.appender.end());
+            }
             if path == damaged_path {
-                damage(&mut content, (position - parse_start(path)) as usize);
+                damage(&mut content, HEADER_BYTES + (position - parse_start(path)) as usize);
             }
             fs::write(directory.path().join(path.file_name().unwrap()), content).unwrap();
         }
@@ -141,6 +178,7 @@ fn check_every_offset(damage: impl Fn(&mut Vec<u8>, usize)) {
         let intact_count = log.records.iter().filter(|(start, data)| start + data.len() as u64 <= position).count();
         let mut recovered = TestLog::open(directory.path(), 0);
         assert_eq!(recovered.records, log.records[..intact_count], "position {position}");
+        assert!(recovered.appender.has_uncertain_tail(), "position {position}");
 
         // The same record again ends exactly where its old successor starts, which must not reappear.
         recovered.append(log.records[intact_count].1.clone());
@@ -169,10 +207,171 @@ fn damage_to_the_last_synced_record_is_reported() {
     log.sync();
     drop(log.appender);
 
-    let segment_path = list_segments(directory.path()).remove(0);
-    let mut content = fs::read(&segment_path).unwrap();
-    content[log.records[1].0 as usize] ^= 1;
-    fs::write(segment_path, content).unwrap();
+    // The header alone must show it.
+    fs::remove_file(directory.path().join("synced")).unwrap();
+    edit_last_segment(directory.path(), |content| content[HEADER_BYTES + log.records[1].0 as usize] ^= 1);
+    assert!(is_reported_as_corrupt(directory.path(), 0));
+}
+
+/// Each sector of the last sync, that of the header included, has its old or its new content.
+#[test]
+fn power_cut_that_drops_any_sectors_of_a_sync_keeps_the_earlier_records() {
+    let mut random = StdRng::seed_from_u64(3);
+    // The short records overwrite zeroed blocks, and the long ones bypass the page cache.
+    for record_bytes in [300, 400_000] {
+        let original = TempDir::new().unwrap();
+        let mut log = TestLog::open_with_segment_size(original.path(), 0, 64 << 20);
+        let mut write_group = |log: &mut TestLog| {
+            let start = log.appender.end();
+            for _ in 0..3 {
+                let record = Bytes::from(vec![random.random_range(1..=u8::MAX); record_bytes]);
+                log.records.push((log.appender.append_uncached(&[], record.clone()), record));
+            }
+            log.sync();
+            let mut content = fs::read(&list_segments(original.path())[0]).unwrap();
+            write_open_header(&mut content, 0, start..log.appender.end());
+            content
+        };
+        let mut old_content = write_group(&mut log);
+        let old_copy = copy_log(original.path());
+        let new_content = write_group(&mut log);
+        old_content.resize(new_content.len(), 0);
+        let sectors = old_content.chunks(SECTOR_BYTES).zip(new_content.chunks(SECTOR_BYTES));
+        let changed_sectors = Vec::from_iter(sectors.enumerate().filter(|(_, (old, new))| old != new));
+        let mut verdicts = std::collections::BTreeSet::new();
+        for case in 0..24 {
+            let (has_new_header, dropped_count) = (case % 2 == 0, case / 2 % 3);
+            let record_sectors = changed_sectors[1..].choose_multiple(&mut random, dropped_count);
+            let directory = copy_log(old_copy.path());
+            edit_last_segment(directory.path(), |content| {
+                content.clone_from(&new_content);
+                for (index, (old, _)) in record_sectors.chain(changed_sectors.first().filter(|_| !has_new_header)) {
+                    content[index * SECTOR_BYTES..][..old.len()].copy_from_slice(old);
+                }
+            });
+            let recovered = TestLog::open(directory.path(), 0);
+            assert!(recovered.records.len() >= 3 && log.records.starts_with(&recovered.records), "case {case}");
+            assert_eq!(recovered.records.len() == log.records.len(), dropped_count == 0, "case {case}");
+            assert_eq!(recovered.appender.has_uncertain_tail(), has_new_header && dropped_count > 0, "case {case}");
+            verdicts.insert(recovered.appender.has_uncertain_tail());
+        }
+        assert_eq!(verdicts.len(), 2);
+    }
+}
+
+#[test]
+fn damaged_header_makes_the_tail_uncertain_and_loses_no_record() {
+    let original = TempDir::new().unwrap();
+    let mut log = TestLog::open(original.path(), 0);
+    log.fill(20, 2);
+    drop(log.appender);
+    assert!(!TestLog::open(copy_log(original.path()).path(), 0).appender.has_uncertain_tail());
+    for offset in (0..32).map(Some).chain([None]) {
+        let directory = copy_log(original.path());
+        edit_last_segment(directory.path(), |content| match offset {
+            Some(offset) => content[offset] ^= 2,
+            None => content[..HEADER_BYTES].fill(0),
+        });
+        let recovered = TestLog::open(directory.path(), 0);
+        assert!(recovered.appender.has_uncertain_tail() && recovered.records == log.records, "offset {offset:?}");
+    }
+    let damages: [fn(&mut Vec<u8>); 2] = [|content| content.fill(0), Vec::clear];
+    for damage in damages {
+        let directory = copy_log(original.path());
+        edit_last_segment(directory.path(), damage);
+        assert!(is_reported_as_corrupt(directory.path(), 0));
+    }
+}
+
+#[test]
+fn log_continues_after_a_power_cut_during_the_creation_of_a_segment() {
+    let directory = TempDir::new().unwrap();
+    let mut log = TestLog::open(directory.path(), 0);
+    log.fill(20, 20);
+    fs::write(directory.path().join(format!("{:020}.v4.log", log.appender.end())), []).unwrap();
+    drop(log.appender);
+    let mut recovered = TestLog::open(directory.path(), 0);
+    assert_eq!(recovered.records, log.records);
+    recovered.fill(3, 1);
+    drop(recovered.appender);
+    assert_eq!(TestLog::open(directory.path(), 0).records, recovered.records);
+}
+
+#[test]
+fn uncertain_verdict_outlasts_restarts_and_segments_until_it_is_cleared() {
+    let directory = TempDir::new().unwrap();
+    let mut log = TestLog::open(directory.path(), 0);
+    log.fill(1, 1);
+    let end = log.appender.end();
+    drop(log);
+    edit_last_segment(directory.path(), |content| write_open_header(content, 0, end..end + 50));
+    for record_count in [0, 1, 20, 0] {
+        let mut log = TestLog::open(directory.path(), 0);
+        assert!(log.appender.has_uncertain_tail(), "before {record_count} records");
+        log.fill(record_count, 1);
+        // No record follows.
+        log.appender.clear_uncertain_tail();
+        log.appender.submit();
+    }
+    let mut log = TestLog::open(directory.path(), 0);
+    log.appender.clear_uncertain_tail();
+    assert!(!log.appender.has_uncertain_tail());
+    log.fill(1, 1);
+    drop(log);
+    assert!(!TestLog::open(directory.path(), 0).appender.has_uncertain_tail());
+}
+
+#[test]
+fn idle_log_syncs_its_header_once() {
+    let directory = TempDir::new().unwrap();
+    let mut log = TestLog::open_with_segment_size(directory.path(), 0, 64 << 20);
+    for (is_inline, expected_count) in [(false, 2), (true, 4)] {
+        log.append("record".into());
+        if is_inline {
+            wait_until(|| log.appender.can_submit_inline());
+            log.appender.submit_inline();
+        }
+        log.sync();
+        let count_syncs = || log.appender.statistics().sync_count.load(Relaxed);
+        wait_until(|| count_syncs() >= expected_count);
+        std::thread::sleep(Duration::from_millis(250));
+        assert_eq!(count_syncs(), expected_count);
+    }
+}
+
+#[test]
+fn segments_without_a_header_are_read_and_followed_by_segments_with_one() {
+    for (record_count, has_sync_marker) in [(0, true), (20, true), (20, false)] {
+        let directory = TempDir::new().unwrap();
+        let mut log = TestLog::open(directory.path(), 0);
+        log.fill(record_count, 1);
+        drop(log.appender);
+        remove_headers(directory.path());
+        if !has_sync_marker {
+            fs::remove_file(directory.path().join("synced")).unwrap();
+        }
+        edit_last_segment(directory.path(), |content| content.extend(b"a torn record"));
+
+        let mut upgraded = TestLog::open(directory.path(), 0);
+        assert!(!upgraded.appender.has_uncertain_tail() && upgraded.records == log.records);
+        upgraded.fill(30, 3);
+        for (position, content) in &upgraded.records {
+            assert_eq!(upgraded.appender.reader().read(*position, content.len()).unwrap(), content);
+        }
+        drop(upgraded.appender);
+        assert_eq!(TestLog::open(directory.path(), 0).records, upgraded.records);
+        assert!(list_segments(directory.path()).iter().all(|path| path.metadata().unwrap().len() > 0));
+    }
+}
+
+#[test]
+fn sync_marker_of_format_version_3_proves_that_a_damaged_record_was_synced() {
+    let directory = TempDir::new().unwrap();
+    let mut log = TestLog::open(directory.path(), 0);
+    log.fill(3, 3);
+    drop(log.appender);
+    remove_headers(directory.path());
+    edit_last_segment(directory.path(), |content| content[log.records[2].0 as usize - 1] ^= 1);
     assert!(is_reported_as_corrupt(directory.path(), 0));
 }
 
@@ -247,6 +446,7 @@ fn later_segment_proves_that_a_damaged_record_was_synced() {
     for path in list_segments(original.path()) {
         fs::copy(&path, directory.path().join(path.file_name().unwrap())).unwrap();
     }
+    remove_headers(directory.path());
     assert_eq!(TestLog::open(copy_log(directory.path()).path(), 0).records, log.records);
     fs::write(&list_segments(directory.path())[0], []).unwrap();
     assert!(is_reported_as_corrupt(directory.path(), 0));
@@ -278,7 +478,7 @@ fn small_syncs_zero_a_bounded_range_ahead_and_large_syncs_none() {
         let zero_bytes = log.appender.statistics().zero_bytes_written.load(Relaxed);
         assert!(expected_zero_bytes.contains(&zero_bytes), "{zero_bytes} zeros for records of {record_bytes} bytes");
         let file_bytes = list_segments(directory.path())[0].metadata().unwrap().len();
-        assert!(file_bytes <= 2 * log.appender.end() + (1 << 20), "{file_bytes}");
+        assert!(file_bytes <= HEADER_BYTES as u64 + 2 * log.appender.end() + (1 << 20), "{file_bytes}");
         drop(log.appender);
         assert!(TestLog::open(directory.path(), 0).records == log.records);
     }

@@ -7,7 +7,7 @@ use serde_json::Value;
 #[test]
 fn promises_hold_under_every_kind_of_fault() {
     let output = Command::new(env!("CARGO_BIN_EXE_meshvm"))
-        .args(["chaos", "--programs=1000", "--nodes=4", "--rounds=11", "--seed=1", "--json"])
+        .args(["chaos", "--programs=1000", "--nodes=4", "--rounds=12", "--seed=1", "--json"])
         // Small enough that the run has checkpoints.
         .arg("--node-option=--checkpoint-log-size=4MiB")
         .env_remove("MESHVM_ADDRESS")
@@ -27,6 +27,7 @@ fn promises_hold_under_every_kind_of_fault() {
         "rollback",
         "rollback-beside-restart",
         "cluster-kill",
+        "power-cut",
         "restart",
         "restart-beside-dead",
     ] {

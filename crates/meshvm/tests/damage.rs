@@ -50,7 +50,7 @@ fn undecodable_record_with_a_valid_checksum_stops_the_node_and_leaves_its_files(
     log.append(&[0x7f], Default::default());
     log.submit();
     drop(log);
-    let read_segment = || std::fs::read(directory.join(format!("wal/{:020}.log", 0))).unwrap();
+    let read_segment = || std::fs::read(directory.join(format!("wal/{:020}.v4.log", 0))).unwrap();
     let segment = read_segment();
     let arguments = format!("node start --data-dir {}", directory.display());
     test.sandbox.run_meshvm(&arguments).assert_error("an invariant is violated: cannot decode");

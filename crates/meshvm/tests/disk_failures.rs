@@ -5,7 +5,7 @@ mod support;
 
 use std::process::Child;
 
-use meshvm_admin::{ClusterOptions, wait_until};
+use meshvm_admin::{ClusterOptions, ShardHealth, wait_until};
 use meshvm_protocol::NodeId;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::{SeedableRng, rngs::StdRng};
@@ -78,22 +78,55 @@ fn nothing_commits_while_two_logs_fail_and_the_job_then_runs_once() {
     }
 }
 
-/// After a power cut, a marker that lags would make damage to a confirmed record look like a torn write.
+/// Zeroes the records of the sync that has failed, as a power cut does that keeps only the segment header.
+fn drop_unsynced_records(test: &TestCluster, id: u32) {
+    const HEADER_BYTES: usize = 4096;
+    let path = test.cluster.get_node(NodeId(id)).data_directory.join(format!("wal/{:020}.v4.log", 0));
+    let mut content = std::fs::read(&path).unwrap();
+    let synced_end = u64::from_le_bytes(*content.first_chunk().unwrap()) as usize;
+    assert!(content[HEADER_BYTES + synced_end..].iter().any(|&byte| byte != 0), "node {id} has no unsynced record");
+    content[HEADER_BYTES + synced_end..].fill(0);
+    std::fs::write(path, content).unwrap();
+}
+
 #[test]
-fn nothing_commits_before_the_sync_marker_is_durable() {
+fn logs_that_lose_their_unsynced_writes_are_uncertain_until_they_have_caught_up() {
     let test = &start_cluster();
+    let count_records = || test.run_client(&["export"]).assert_success().parse_json_lines().len();
+    let wait_for_advice = |advice: &str| {
+        let has_advice = |shard: &ShardHealth| shard.problems.iter().any(|problem| problem.contains(advice));
+        test.wait_for_health(advice, |health| health.shards.iter().all(has_advice));
+    };
+    let accept_disks = ["cluster", "accept-disks", "--without-node=3"];
     test.sandbox.write_file("record.jsonl", r#"{"partition": "p", "key": "k", "value": 1}"#);
-    let mut nodes = [1, 2].map(|id| restart_with_fault(test, id, "sync", "wal/synced"));
+    test.run_client(&["import", "record.jsonl"]).assert_success();
+    // The sync that fails is then that of a group commit, not that of an idle log.
+    let node = restart_with_fault(test, 1, "group-sync", "wal/0");
     test.sandbox.write_file("trigger", "");
-    let mut client = test.spawn_client(&["import", "record.jsonl"]);
-    let has_exited = |process: &mut Child| process.try_wait().unwrap().is_some();
-    wait_until("a process has exited", TIMEOUT, || Ok(has_exited(&mut client) || nodes.iter_mut().all(has_exited)))
-        .unwrap();
-    assert!(!has_exited(&mut client), "the import has ended without a durable sync marker");
-    client.kill().unwrap();
-    wait_for_exit(client);
-    nodes.into_iter().for_each(|node| assert_exit(node, "Input/output error"));
+    test.run_client(&["import", "record.jsonl"]).assert_success();
+    assert_exit(node, "Input/output error");
+    test.cluster.kill().unwrap();
+    drop_unsynced_records(test, 1);
+
+    test.cluster.start_node(NodeId(2)).unwrap();
+    for _ in 0..2 {
+        test.cluster.get_node(NodeId(1)).kill().unwrap();
+        test.cluster.start_node(NodeId(1)).unwrap();
+        wait_for_advice("--without-node 3 --accept-uncertain");
+        test.run_client(&accept_disks).assert_error("the log of node 1 ends in an incomplete group commit");
+    }
+    test.run_client(&[&accept_disks[..], &["--accept-uncertain"]].concat()).assert_success();
+    assert_eq!(count_records(), 1);
+
     repair_cluster(test);
+    // This commit follows the record that ends the uncertainty.
+    test.cluster.get_node(NodeId(3)).kill().unwrap();
+    test.run_client(&["import", "record.jsonl"]).assert_success();
+    test.cluster.get_node(NodeId(1)).kill().unwrap();
+    test.cluster.start_node(NodeId(1)).unwrap();
+    wait_for_advice("--without-node 3`");
+    test.run_client(&accept_disks).assert_success();
+    assert_eq!(count_records(), 1);
 }
 
 #[test]

@@ -20,6 +20,9 @@ impl Node {
         };
         // An old map may lack some of the node's replicas.
         let has_caught_up = self.replicas.values().all(is_current) && !self.membership.has_seen_later_map(context);
+        if has_caught_up {
+            context.disk.log.0.borrow_mut().clear_uncertain_tail();
+        }
         tracker.record_process(context.process, has_caught_up, &context.disk);
     }
 

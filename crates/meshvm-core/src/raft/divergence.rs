@@ -59,6 +59,6 @@ impl Group {
         tracing::error!(shard = %self.shard, entry = ?append.position, "the leader's log contradicts an applied entry");
         self.raw.raft.become_follower(append.epoch.0, INVALID_ID);
         self.log_pending_changes(context);
-        self.rejoin = Some(Rejoin::new(context.draw_random()));
+        self.rejoin = Some(Rejoin::new(context.draw_random(), self.has_uncertain_tail()));
     }
 }

@@ -120,7 +120,7 @@ impl Group {
             saved_mark: Mark::default(),
             replicated_index: saved_vote.map_or(0, |vote| vote.replicated_index),
             logged_replication: (saved_vote.map_or(0, |vote| vote.replicated_index), context.now),
-            rejoin: Some(Rejoin::new(nonce)),
+            rejoin: Some(Rejoin::new(nonce, context.disk.log.0.borrow().has_uncertain_tail())),
             election: Election::default(),
             nonce,
             written_position: 0,

@@ -15,6 +15,10 @@
 //! joining voter of a move, which commit nothing alone. Any other two restarts that overlap
 //! could hide such a loss, so they mark the shard as unconfirmed (`mark`).
 //!
+//! A log with an uncertain tail may lack its last group commit. Any number of those keep every entry that a leader has applied,
+//! because its commit record is in a later group commit (`salvage`). But the leader's disk may be the lost one, so an uncertain
+//! disk beside a lost or copied one needs the operator.
+//!
 //! The peers may have changed, too. Every change of the configuration is on the disks of two members of the previous
 //! one, so the answers name the next configuration, and the replica asks its members as well, until nothing new turns
 //! up. A node that has deleted its replica names a later configuration instead. Only a learner need not wait for all:
@@ -43,6 +47,7 @@ impl RejoinAnswer {
             reported_position,
             is_blank: true,
             is_copy: false,
+            has_uncertain_tail: false,
             has_restarted: true,
             is_founder: false,
             has_diverged: false,
@@ -100,15 +105,16 @@ pub(super) struct Rejoin {
     /// The operator has said that the cluster is new.
     may_initialize: bool,
     is_copy: bool,
+    has_uncertain_tail: bool,
 }
 
 impl Rejoin {
-    pub(super) fn new(nonce: u64) -> Self {
-        Self { nonce, ..Self::default() }
+    pub(super) fn new(nonce: u64, has_uncertain_tail: bool) -> Self {
+        Self { nonce, has_uncertain_tail, ..Self::default() }
     }
 
     pub(super) fn restart(self, nonce: u64) -> Self {
-        Self { may_initialize: self.may_initialize, is_copy: self.is_copy, ..Self::new(nonce) }
+        Self { may_initialize: self.may_initialize, is_copy: self.is_copy, ..Self::new(nonce, self.has_uncertain_tail) }
     }
 
     /// Ends a round in which the nodes of `processes` have answered, and returns whether its answers can be relied on.
@@ -207,6 +213,7 @@ impl Group {
             reported_position: self.rejoin.as_ref().map(Rejoin::get_best_position).unwrap_or_default(),
             is_blank: self.saved_vote.is_none(),
             is_copy: self.rejoin.as_ref().is_some_and(|rejoin| rejoin.is_copy),
+            has_uncertain_tail: self.has_uncertain_tail(),
             has_restarted: self.is_rejoining(),
             is_founder: self.saved_vote.is_none() && self.rejoin.as_ref().is_some_and(|rejoin| rejoin.may_initialize),
             has_diverged: false,
@@ -329,10 +336,15 @@ impl Group {
             let has_lost_disk = voters.iter().zip(disks()).any(is_suspect)
                 && (has_entries || has_every_commit)
                 && may_commit_alone(&has_restarted);
+            let has_uncertain_peer = |node: &NodeId| {
+                let mut peers = voter_sets.iter().filter(|voters| voters.contains(node)).flatten();
+                peers.any(|peer| peer != node && get_disk(peer).has_uncertain_tail)
+            };
             let rests_on_copies = has_entries
                 && absent_node.is_none()
                 && has_every_commit
-                && may_commit_alone(&|node| get_disk(node).is_copy || is_lost(node));
+                && (may_commit_alone(&|node| get_disk(node).is_copy || is_lost(node))
+                    || voters.iter().any(|node| is_suspect((node, get_disk(node))) && has_uncertain_peer(node)));
             let marks: Vec<_> = rejoin.answers.values().chain([&own_disk]).map(|disk| disk.mark).collect();
             self.finish_rejoin(context);
             if has_overlap {
@@ -375,6 +387,11 @@ impl Group {
         self.rejoin.is_some()
     }
 
+    /// After the rejoin, the floor covers what the log may have lost.
+    pub(crate) fn has_uncertain_tail(&self) -> bool {
+        self.rejoin.as_ref().is_some_and(|rejoin| rejoin.has_uncertain_tail)
+    }
+
     /// An epoch of a later incarnation shows that an override has replaced all earlier logs.
     pub(crate) fn get_floor(&self) -> EntryId {
         self.floor.unwrap_or_default().max(get_override_entry(self.epoch()))
@@ -404,7 +421,8 @@ impl Group {
     /// Voids the answers that a rejoining replica has received or requested, and `permit_initialization`.
     pub(crate) fn reset_rejoin(&mut self) {
         if let Some(rejoin) = &mut self.rejoin {
-            *rejoin = Rejoin { round: rejoin.round + 1, is_copy: rejoin.is_copy, ..Rejoin::new(rejoin.nonce) };
+            let initial = Rejoin::new(rejoin.nonce, rejoin.has_uncertain_tail);
+            *rejoin = Rejoin { round: rejoin.round + 1, is_copy: rejoin.is_copy, ..initial };
         }
     }
 
@@ -486,7 +504,8 @@ Some(Rejoin { obstacle: Some(Obstacle::NoEntries), .. }) => Some(
                 "restarted, and waits for {} to confirm what its disk may have lost{}",
                 list_peers(&|node| !answers.contains_key(&node)),
                 self.get_awaited_node(context).map_or_else(String::new, |node| format!(
-                    " (if that node is gone and this disk is no old copy, run `meshvm cluster accept-disks --without-node {node}`)"
+                    " (if that node is gone and this disk is no old copy, run `meshvm cluster accept-disks --without-node {node}{}`)",
+                    if self.has_uncertain_tail() { " --accept-uncertain" } else { "" }
                 ))
             )),
             None if self.get_leader(raft_services, context).is_some() => {

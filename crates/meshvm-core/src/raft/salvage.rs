@@ -7,6 +7,9 @@
 //! They cannot replace an entry that this replica has received from its author. Their quorum includes the author, which has
 //! the entry, or learns of it in its rejoin. The author itself logs the commit, and applies the entry once that record is durable.
 //!
+//! That record is in a later group commit than the entry, so it also shows that the entry was synced, and damage to the entry is
+//! not taken for a torn write. Therefore every write waits for it, although a recovery needs it only for program effects.
+//!
 //! During a move, the author and a follower may be no quorum, so that follower cannot tell. The leader then proposes an empty entry, a
 //! barrier, after each commit. Its record has that commit's index, so the leader applies a stop once the barrier is committed.
 
@@ -17,7 +20,7 @@ use raft::eraftpb::Entry;
 use super::{Group, LogRecord};
 use crate::context::Context;
 use crate::error::Result;
-use crate::state::{ControlEntry, EntryId, has_program_effects};
+use crate::state::{ControlEntry, EntryId, has_program_effects, needs_commit_record};
 
 /// The barriers of the leader of `epoch`.
 #[derive(Default)]
@@ -61,7 +64,7 @@ impl Group {
         has_quorum.then_some(epoch)
     }
 
-    /// Logs `committed_index` unless a recovery would apply the first unapplied entry anyway, which must be committed.
+    /// Logs `committed_index` unless the first unapplied entry, which must be committed, has a commit record or needs none.
     pub(crate) fn log_commit(&mut self, committed_index: u64, context: &mut Context) -> Result<()> {
         self.propose_barrier(committed_index, context)?;
         self.unsynced_commits.retain(|&(_, position)| position > context.disk.synced_position);
@@ -69,7 +72,7 @@ impl Group {
         let first_index = self.entries().salvageable_index + 1;
         // Behind a waiting entry, later commits are logged at once, so that their syncs overlap.
         if committed_index >= first_index
-            && (self.awaits_commit_sync(context) || (id.index >= first_index && has_program_effects(data)?))
+            && (self.awaits_commit_sync(context) || (id.index >= first_index && needs_commit_record(data)?))
         {
             self.entries_mut().salvageable_index = committed_index;
             LogRecord::Commit { shard: self.shard, index: committed_index }.append_to(&context.disk.log, Bytes::new());

@@ -7,7 +7,7 @@
 //! 2. every other marked shard has passed step 1, because shards on the same disks roll back together, and only some of
 //!    them may be contradicted;
 //! 3. if it has lost a disk, a data shard that has not is among those that answered;
-//! 4. no two of its disks are copies or lost, because a write that stays in one shard leaves no evidence;
+//! 4. no disk that is a copy or lost is beside another, or beside an uncertain one, because a write that stays in one shard leaves no evidence;
 //! 5. no two of its disks lack a watermark (`raft::watermarks`).
 //!
 //! Otherwise it waits for `meshvm cluster accept-disks` or `meshvm cluster recover`. One round serves all shards that a

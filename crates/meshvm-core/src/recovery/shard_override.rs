@@ -34,6 +34,7 @@ impl Replica {
             audit: self.get_audit_state(),
             mark_generation: self.group.get_mark().generation,
             awaited_node: self.group.get_awaited_node(context),
+            has_uncertain_tail: self.group.has_uncertain_tail(),
             configuration: *self.group.get_committed_configuration(),
             has_seen_loss: self.group.has_seen_loss(context) || self.shard.ledger.has_regressed,
             holds_lost_entries: self.group.holds_lost_entries(),

@@ -213,17 +213,35 @@ impl Command<'_> {
     fn has_program_effects(&self) -> bool {
         matches!(self, Self::Stop(_) | Self::Result { .. } | Self::Decide { .. })
     }
+
+    /// Whether anyone relies on the command once it is applied. A shard that loses one of the others only repeats it.
+    fn needs_commit_record(&self) -> bool {
+        match self {
+            Self::Write(writes) => !writes.0.is_empty(),
+            Self::Acknowledge(_) | Self::CollectLinks(_) => false,
+            _ => true,
+        }
+    }
 }
 
 /// Whether a command of the entry `data` has program effects.
 pub(crate) fn has_program_effects(data: &[u8]) -> Result<bool> {
-    if data.is_empty() || ControlEntry::is_control_entry(data) {
+    Ok(!ControlEntry::is_control_entry(data) && has_command(data, |command| command.has_program_effects())?)
+}
+
+/// Whether a leader applies the entry `data` only once its commit record is durable (see `raft::salvage`).
+pub(crate) fn needs_commit_record(data: &[u8]) -> Result<bool> {
+    Ok(ControlEntry::is_control_entry(data) || has_command(data, |command| command.needs_commit_record())?)
+}
+
+fn has_command(data: &[u8], is_selected: fn(&Command<'_>) -> bool) -> Result<bool> {
+    if data.is_empty() {
         return Ok(false);
     }
     for block in BlockReader::open_entry(data, 0)? {
         let mut commands = &block?.commands[..];
         while !commands.is_empty() {
-            if decode_next::<Command<'_>>(&mut commands)?.has_program_effects() {
+            if is_selected(&decode_next(&mut commands)?) {
                 return Ok(true);
             }
         }

@@ -64,7 +64,8 @@ pub(crate) struct Mark {
     /// The last generation in which a disk was also empty, or known to be old.
     loss_generation: u32,
     confirmed_generation: u32,
-    /// The last generation in which two disks were copies, or one was a copy and another lost.
+    /// The last generation in which two disks were copies, or one was a copy and another lost, or one was either and
+    /// another had an uncertain tail.
     #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<3, _, _>")]
     copy_generation: u32,
 }
@@ -74,7 +75,7 @@ impl Mark {
         Self { generation, loss_generation, confirmed_generation, copy_generation: 0 }
     }
 
-    /// Whether a commit may have been only on disks that were copied or lost. No witness can exclude that.
+    /// Whether a commit may have been only on disks that were copied, lost or uncertain. No witness can exclude that.
     pub(crate) fn has_unconfirmed_copies(self) -> bool {
         self.copy_generation > self.confirmed_generation
     }
@@ -158,6 +159,8 @@ pub(crate) struct RejoinAnswer {
     pub is_blank: bool,
     /// The sender is rejoining with a copied disk, which may be old.
     pub is_copy: bool,
+    /// The sender is rejoining with a log that may lack its last group commit.
+    pub has_uncertain_tail: bool,
     /// The sender is rejoining too.
     pub has_restarted: bool,
     /// The disk is blank, and `meshvm cluster init` has said that the cluster is new.

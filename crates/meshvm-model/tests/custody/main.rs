@@ -3,6 +3,7 @@
 mod delegates;
 mod founding;
 mod late_batch;
+mod log_tail;
 mod read_cache;
 mod salvage;
 mod watermarks;

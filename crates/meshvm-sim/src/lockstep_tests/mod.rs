@@ -8,6 +8,7 @@ mod elections;
 mod foundings;
 mod late_batches;
 mod locks;
+mod log_tails;
 mod long_stops;
 mod lost_disks;
 mod lost_histories;

@@ -6,12 +6,12 @@ use super::*;
 
 /// Shares other shards with the three nodes of the shard that loses a write.
 const OBSERVER: NodeId = JOINER;
-const FOUR_NODES: [NodeId; 4] = [FIRST_LEADER, CANDIDATE, VOTER, OBSERVER];
+pub(super) const FOUR_NODES: [NodeId; 4] = [FIRST_LEADER, CANDIDATE, VOTER, OBSERVER];
 const ROLLED_BACK_NODES: [NodeId; 2] = [FIRST_LEADER, CANDIDATE];
 const SETTLING_TIME: Duration = Duration::from_secs(4);
 
 impl Cluster {
-    fn accept_disks(&mut self, is_forced: bool) {
+    pub(super) fn accept_disks(&mut self, is_forced: bool) {
         self.accept_shards(is_forced, |_| true);
     }
 
@@ -26,7 +26,7 @@ impl Cluster {
         }
     }
 
-    fn run_connected(&mut self) {
+    pub(super) fn run_connected(&mut self) {
         self.run_for(SETTLING_TIME, |_, _, _| true);
     }
 
@@ -35,20 +35,20 @@ impl Cluster {
     }
 
     /// Restarts `nodes` without their unsynced records.
-    fn cut_power(&mut self, nodes: &[NodeId]) {
+    pub(super) fn cut_power(&mut self, nodes: &[NodeId]) {
         for &id in nodes {
             self.get_member(id).disk.0.borrow_mut().image.drop_unsynced_records();
             self.start_node(id);
         }
     }
 
-    fn get_audit(&self, shard: ShardId) -> Option<AuditState> {
+    pub(super) fn get_audit(&self, shard: ShardId) -> Option<AuditState> {
         let leader = self.members[self.find_leader(shard).unwrap().0 as usize - 1].node.as_ref().unwrap();
         leader.get_recovery_state().unwrap().replicas.iter().find(|replica| replica.shard == shard).unwrap().audit
     }
 
     #[track_caller]
-    fn assert_all_shards_serve(&self) {
+    pub(super) fn assert_all_shards_serve(&self) {
         assert_eq!(self.build_map().all_shards().find_map(|shard| self.get_audit(shard)), None);
     }
 
@@ -58,8 +58,7 @@ impl Cluster {
     }
 }
 
-/// Returns four nodes of which `VOTER` is down, and a data shard of the first three.
-fn start_without_voter() -> (Cluster, ShardId) {
+pub(super) fn start_four_nodes() -> Cluster {
     let mut cluster = Cluster { data_shard_count: 4, other_founders: vec![build_member(4)], ..Cluster::default() };
     for id in FOUR_NODES {
         cluster.start_node(id);
@@ -67,6 +66,12 @@ fn start_without_voter() -> (Cluster, ShardId) {
         cluster.pass_input(id, Input::Request { id: RequestId(1), request });
     }
     cluster.run_connected();
+    cluster
+}
+
+/// Returns four nodes of which `VOTER` is down, and a data shard of the first three.
+fn start_without_voter() -> (Cluster, ShardId) {
+    let mut cluster = start_four_nodes();
     let map = cluster.build_map();
     let shard = map.data_shards().find(|&shard| !map.get_replicas(shard).contains(&OBSERVER)).unwrap();
     cluster.get_member(VOTER).node = None;

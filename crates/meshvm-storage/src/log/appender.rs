@@ -16,6 +16,7 @@ pub struct LogAppender {
     statistics: Arc<LogStatistics>,
     batch: Batch,
     end: u64,
+    is_uncertain: bool,
     committer: Arc<Mutex<Committer>>,
     batches: Option<mpsc::Sender<Batch>>,
     writer_thread: Option<JoinHandle<()>>,
@@ -26,6 +27,7 @@ impl LogAppender {
     pub(super) fn start(writer: Writer, report_sync: impl FnMut(io::Result<u64>) + Send + 'static) -> io::Result<Self> {
         let (batches, receiver) = mpsc::channel();
         let (reader, statistics, end) = (writer.reader.clone(), writer.statistics.clone(), writer.position);
+        let is_uncertain = writer.is_uncertain;
         let committer = Arc::new(Mutex::new(Committer::new(writer, report_sync)));
         let thread_committer = committer.clone();
         let run_thread = move || commit_submitted_batches(&thread_committer, &receiver);
@@ -36,6 +38,7 @@ impl LogAppender {
             statistics,
             batch: Batch::default(),
             end,
+            is_uncertain,
             committer,
             batches,
             writer_thread,
@@ -84,9 +87,24 @@ impl LogAppender {
         if self.can_submit_inline()
             && let Ok(mut committer) = self.committer.lock()
         {
+            let is_thread_waiting_indefinitely = committer.header_sync_time.is_none();
             committer.commit_batches(&mut [mem::take(&mut self.batch)]);
+            if let Some(batches) = self.batches.as_ref().filter(|_| is_thread_waiting_indefinitely) {
+                let _ = batches.send(Batch::default());
+            }
         }
         self.submit();
+    }
+
+    /// Whether the log may lack records of a sync that it has reported, because a start has found an incomplete group commit.
+    /// That verdict outlasts restarts.
+    pub fn has_uncertain_tail(&self) -> bool {
+        self.is_uncertain
+    }
+
+    /// On the disk, this takes effect only after the sync of the next record, and so of all earlier ones.
+    pub fn clear_uncertain_tail(&mut self) {
+        (self.is_uncertain, self.batch.clears_uncertainty) = (false, true);
     }
 
     /// The position after the last appended record.

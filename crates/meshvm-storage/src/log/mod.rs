@@ -1,6 +1,7 @@
 //! The write-ahead log.
 //!
 //! The log is one sequence of bytes, stored in segment files that are named after the position of their first byte.
+//! A segment starts with a header (`segment_header`), which takes no positions.
 //! A record is a little-endian `u32` length that includes this 8-byte prefix, a CRC-32, and the content. The checksum
 //! covers the record's position too, so a block that was written to the wrong offset is detected.
 //!
@@ -10,6 +11,7 @@ mod appender;
 mod direct;
 mod preallocation;
 mod replay;
+mod segment_header;
 mod segments;
 mod sync_marker;
 mod write_stamp;
@@ -18,6 +20,7 @@ mod writer;
 pub use appender::LogAppender;
 pub use replay::LogReplay;
 pub use segments::LogReader;
+pub(crate) use segments::remove_segments_with_header;
 pub(crate) use sync_marker::SYNC_MARKER_FILE;
 pub(crate) use write_stamp::{StampState, read_stamp_state};
 pub use writer::LogStatistics;

@@ -51,7 +51,7 @@ impl Preallocator {
         }
         let step = (start - self.initial_position).clamp(ALLOCATION_BYTES_MIN, ALLOCATION_BYTES_MAX);
         let end = (start + step).min(segment_end).max(end);
-        let (offset, length) = (self.allocated_end - segment.start, end - self.allocated_end);
+        let (offset, length) = (segment.get_offset(self.allocated_end), end - self.allocated_end);
         // Some file systems do not support this, and the write reports a full disk.
         let _ = rustix::fs::fallocate(&segment.file, rustix::fs::FallocateFlags::empty(), offset, length);
         self.allocated_end = end;
@@ -66,7 +66,7 @@ impl Preallocator {
         let step = (self.average_group_bytes * ZEROED_GROUP_COUNT).clamp(ZEROED_BYTES_MIN, ZEROED_BYTES_MAX);
         self.written_end = end;
         while self.written_end < (end + step).min(segment_end) {
-            let offset = self.written_end - segment.start;
+            let offset = segment.get_offset(self.written_end);
             let length = (ZEROS.len() as u64 - offset % ZEROS.len() as u64).min(segment_end - self.written_end);
             // Records may still fit on a disk that has no space for the zeros.
             if segment.file.write_all_at(&ZEROS[..length as usize], offset).is_err() {

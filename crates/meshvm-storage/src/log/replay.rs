@@ -1,4 +1,4 @@
-//! Reads the log at start, and cuts it at the first torn record. Damage to a synced record is an error.
+//! Reads the log at start, and cuts it at the first torn record. Damage to a record that is known to be synced is an error.
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 
+use super::segment_header::SegmentHeader;
 use super::segments::{LogReader, Segment};
 use super::sync_marker::read_synced_position;
 use super::writer::Writer;
@@ -21,6 +22,8 @@ pub struct LogReplay {
     cursor: SegmentCursor,
     /// The records before this position have been durable, so none of them can be torn.
     synced_end: u64,
+    /// Of the last segment.
+    header: SegmentHeader,
     is_exhausted: bool,
 }
 
@@ -38,7 +41,7 @@ impl SegmentCursor {
         segment.sync()?;
         let mut file = File::open(&segment.path).add_context("open", &segment.path)?;
         let file_end = segment.check_end(position)?;
-        file.seek(SeekFrom::Start(position - segment.start)).add_context("seek in", &segment.path)?;
+        file.seek(SeekFrom::Start(segment.get_offset(position))).add_context("seek in", &segment.path)?;
         Ok(Self { segment, input: BufReader::with_capacity(READ_BUFFER_BYTES, file), position, file_end })
     }
 
@@ -61,7 +64,7 @@ impl SegmentCursor {
         }
         // Zeros are preallocated space.
         if prefix != [0; PREFIX_BYTES] {
-            let (path, offset) = (self.segment.path.display(), self.position - self.segment.start);
+            let (path, offset) = (self.segment.path.display(), self.segment.get_offset(self.position));
             tracing::warn!("the record at offset {offset} of {path} is torn or corrupt");
         }
         Ok(None)
@@ -75,13 +78,13 @@ impl LogReplay {
         let reader = LogReader::open(directory)?;
         let segment = match reader.find_segment(position) {
             Some(segment) => segment,
-            None if position == 0 && reader.find_segment(u64::MAX).is_none() => reader.create_segment(0)?,
+            None if position == 0 && reader.find_segment(u64::MAX).is_none() => reader.create_segment(0, false)?,
             None => return Err(reader.report_missing_segment(position)),
         };
         // A segment is created only after the previous one is synced.
-        let last_start = reader.find_segment(u64::MAX).map_or(0, |segment| segment.start);
-        let synced_end = read_synced_position(directory)?.max(last_start);
-        Ok(Self { reader, cursor: SegmentCursor::open(segment, position)?, synced_end, is_exhausted: false })
+        let header = SegmentHeader::read_from(&reader.find_segment(u64::MAX).expect("the log has a segment"))?;
+        let synced_end = read_synced_position(directory)?.max(header.synced_end);
+        Ok(Self { reader, cursor: SegmentCursor::open(segment, position)?, synced_end, header, is_exhausted: false })
     }
 
     /// Reports corruption if a segment between `first_position` and the next record is missing or short.
@@ -108,7 +111,7 @@ impl LogReplay {
         }
         let record = self.cursor.read_record().add_context("read", &self.cursor.segment.path)?;
         if record.is_none() && position < self.synced_end {
-            let (path, offset) = (self.cursor.segment.path.display(), position - self.cursor.segment.start);
+            let (path, offset) = (self.cursor.segment.path.display(), self.cursor.segment.get_offset(position));
             return Err(report_corruption(format!(
                 "the synced record at offset {offset} of {path} is damaged or missing"
             )));
@@ -126,11 +129,23 @@ impl LogReplay {
         report_sync: impl FnMut(io::Result<u64>) + Send + 'static,
     ) -> io::Result<LogAppender> {
         while self.read_record()?.is_some() {}
-        let SegmentCursor { segment, position, .. } = self.cursor;
+        let SegmentCursor { mut segment, position, .. } = self.cursor;
+        let is_uncertain = self.header.is_uncertain || position < self.header.intended_end;
+        if is_uncertain {
+            tracing::warn!(
+                "the end of the log is uncertain until the node has caught up: a group commit is incomplete"
+            );
+        }
+        if segment.has_header {
+            SegmentHeader::from_synced_end(position, is_uncertain).write_to(&segment)?;
+        }
         // An intact record behind the cut must not reappear once new records have filled the gap.
-        segment.file.set_len(position - segment.start).add_context("truncate", &segment.path)?;
+        segment.file.set_len(segment.get_offset(position)).add_context("truncate", &segment.path)?;
         segment.sync()?;
+        if !segment.has_header {
+            segment = self.reader.create_segment(position, is_uncertain)?;
+        }
         self.reader.synced_end.store(position, Ordering::Relaxed);
-        LogAppender::start(Writer::new(self.reader, segment, position, segment_bytes)?, report_sync)
+        LogAppender::start(Writer::new(self.reader, segment, position, segment_bytes, is_uncertain)?, report_sync)
     }
 }

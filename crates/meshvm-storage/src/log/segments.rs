@@ -10,28 +10,53 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockWriteGuard};
 use bytes::Bytes;
 use rustix::buffer::spare_capacity;
 
+use super::segment_header::{HEADER_BYTES, SegmentHeader};
 use crate::PageLoader;
 use crate::files::{
     IoContext, build_write_options, create_directory, disable_read_ahead, is_cached, read_if_cached, report_corruption,
     request_read_ahead, sync_directory,
 };
 
-const EXTENSION: &str = ".log";
+const SUFFIX: &str = ".v4.log";
+/// Of a segment of format versions 1 to 3, which has no header.
+const LEGACY_SUFFIX: &str = ".log";
 const READ_AHEAD_BYTES: u64 = 128 << 10;
 
 pub(super) struct Segment {
     pub(super) start: u64,
+    pub(super) has_header: bool,
     pub(super) path: PathBuf,
     pub(super) file: Arc<File>,
 }
 
+/// Returns the start of each segment whose name ends with `suffix`.
+fn list_segment_starts(directory: &Path, suffix: &str) -> io::Result<Vec<u64>> {
+    let mut starts = Vec::new();
+    for entry in fs::read_dir(directory).add_context("list", directory)? {
+        let name = entry.add_context("list", directory)?.file_name();
+        starts.extend(name.to_str().and_then(|name| name.strip_suffix(suffix)?.parse::<u64>().ok()));
+    }
+    Ok(starts)
+}
+
+pub(crate) fn remove_segments_with_header(directory: &Path) -> io::Result<()> {
+    list_segment_starts(directory, SUFFIX)?
+        .into_iter()
+        .try_for_each(|start| Segment::open(directory, start, true)?.remove())
+}
+
 impl Segment {
-    fn open(directory: &Path, start: u64) -> io::Result<Arc<Self>> {
-        let path = directory.join(format!("{start:020}{EXTENSION}"));
+    fn open(directory: &Path, start: u64, has_header: bool) -> io::Result<Arc<Self>> {
+        let path = directory.join(format!("{start:020}{}", if has_header { SUFFIX } else { LEGACY_SUFFIX }));
         let file = build_write_options().read(true).open(&path).add_context("open", &path)?;
         // The kernel would read beyond the end of the log, concurrently with a direct write there.
         disable_read_ahead(&file);
-        Ok(Arc::new(Self { start, file: Arc::new(file), path }))
+        Ok(Arc::new(Self { start, has_header, file: Arc::new(file), path }))
+    }
+
+    /// Returns the file offset of the log position `position`.
+    pub(super) fn get_offset(&self, position: u64) -> u64 {
+        position - self.start + if self.has_header { HEADER_BYTES } else { 0 }
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
@@ -47,7 +72,8 @@ impl Segment {
 
     /// Returns the position after the file's last byte, and reports corruption if that is before `synced_end`.
     pub(super) fn check_end(&self, synced_end: u64) -> io::Result<u64> {
-        let end = self.start + self.file.metadata().add_context("inspect", &self.path)?.len();
+        let file_bytes = self.file.metadata().add_context("inspect", &self.path)?.len();
+        let end = self.start + file_bytes.saturating_sub(self.get_offset(self.start));
         if end < synced_end {
             let path = self.path.display();
             return Err(report_corruption(format!("the log lacks the positions {end} to {synced_end} after {path}")));
@@ -74,10 +100,10 @@ impl LogReader {
     pub(super) fn open(directory: &Path) -> io::Result<Self> {
         create_directory(directory)?;
         let mut segments = BTreeMap::new();
-        for entry in fs::read_dir(directory).add_context("list", directory)? {
-            let name = entry.add_context("list", directory)?.file_name();
-            if let Some(start) = name.to_str().and_then(|name| name.strip_suffix(EXTENSION)?.parse().ok()) {
-                segments.insert(start, Segment::open(directory, start)?);
+        // An empty legacy segment has the same start as its successor.
+        for (suffix, has_header) in [(LEGACY_SUFFIX, false), (SUFFIX, true)] {
+            for start in list_segment_starts(directory, suffix)? {
+                segments.insert(start, Segment::open(directory, start, has_header)?);
             }
         }
         let initial_start = segments.keys().next().copied().unwrap_or(0);
@@ -99,11 +125,11 @@ impl LogReader {
             io::Error::new(io::ErrorKind::NotFound, format!("log position {position} was already discarded"))
         })?;
         let mut content = Vec::with_capacity(length);
-        if !read_if_cached(&segment.file, position - segment.start, length, &mut content) {
-            request_read_ahead(&segment.file, position - segment.start, self.add_read_ahead(position, length));
+        if !read_if_cached(&segment.file, segment.get_offset(position), length, &mut content) {
+            request_read_ahead(&segment.file, segment.get_offset(position), self.add_read_ahead(position, length));
         }
         while content.len() < length {
-            let offset = position - segment.start + content.len() as u64;
+            let offset = segment.get_offset(position) + content.len() as u64;
             let read = || rustix::io::pread(&segment.file, spare_capacity(&mut content), offset);
             if rustix::io::retry_on_intr(read).map_err(io::Error::from).add_context("read", &segment.path)? == 0 {
                 return Err(report_corruption(format!("{} ends at offset {offset}", segment.path.display())));
@@ -116,7 +142,7 @@ impl LogReader {
     /// If [`Self::read`] would wait for the disk, submits a load and returns its sequence number.
     pub fn prefetch(&self, position: u64, length: usize, loader: &PageLoader) -> Option<u64> {
         let segment = self.find_segment(position)?;
-        let offset = position - segment.start;
+        let offset = segment.get_offset(position);
         // The partial pages at both ends of a direct write are cached, so its middle decides too.
         let is_resident = [0, length / 2, length.saturating_sub(1)]
             .iter()
@@ -139,12 +165,14 @@ impl LogReader {
         segments.range(..=position).next_back().map(|(_, segment)| segment.clone())
     }
 
-    pub(super) fn create_segment(&self, start: u64) -> io::Result<Arc<Segment>> {
-        let segment = Segment::open(&self.directory, start)?;
+    pub(super) fn create_segment(&self, start: u64, is_uncertain: bool) -> io::Result<Arc<Segment>> {
+        let segment = Segment::open(&self.directory, start, true)?;
+        SegmentHeader::from_synced_end(start, is_uncertain).write_to(&segment)?;
         // Without a file system journal, a directory entry that is durable before its inode is invalid.
         segment.sync()?;
         sync_directory(&self.directory)?;
-        self.lock_segments().insert(start, segment.clone());
+        let empty_legacy_segment = self.lock_segments().insert(start, segment.clone());
+        empty_legacy_segment.filter(|previous| !previous.has_header).map_or(Ok(()), |previous| previous.remove())?;
         Ok(segment)
     }
 

@@ -1,22 +1,28 @@
-//! A file with a position up to which the log was synced, which tells damage from a torn end.
+//! A file with a position up to which the log was synced, which exposes a missing segment, and bounds the doubt about a
+//! segment without a valid header.
 //!
-//! The position is synced after the log and before the report. So every value on the disk is true, and covers all confirmed records.
+//! The position is written after the log's sync, so every value on the disk is true. It is synced before the first report of
+//! each segment. Format version 3 synced it before every report.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use super::compute_prefix;
 use super::write_stamp::WriteStamp;
 use crate::files::{IoContext, build_write_options, sync_directory};
 
 pub(crate) const SYNC_MARKER_FILE: &str = "synced";
+/// A copy that was taken less than this before the last sync may have the current write stamp.
+const WRITE_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct SyncMarker {
     path: PathBuf,
     file: File,
     stamp: WriteStamp,
+    next_write_time: Instant,
 }
 
 fn encode_position(position: u64) -> Vec<u8> {
@@ -39,15 +45,25 @@ impl SyncMarker {
     pub(super) fn open(directory: &Path, position: u64) -> io::Result<Self> {
         let path = directory.join(SYNC_MARKER_FILE);
         let file = build_write_options().open(&path).add_context("open", &path)?;
-        let mut marker = Self { stamp: WriteStamp::create(directory)?, file, path };
-        marker.write_position(position)?;
+        let mut marker = Self { stamp: WriteStamp::create(directory)?, next_write_time: Instant::now(), file, path };
+        marker.sync_position(position)?;
         sync_directory(directory)?;
         Ok(marker)
     }
 
+    pub(super) fn is_write_due(&self) -> bool {
+        Instant::now() >= self.next_write_time
+    }
+
+    /// Leaves the value to the kernel's writeback.
     pub(super) fn write_position(&mut self, position: u64) -> io::Result<()> {
+        self.next_write_time = Instant::now() + WRITE_INTERVAL;
         self.file.write_all_at(&encode_position(position), 0).add_context("write", &self.path)?;
-        self.file.sync_data().add_context("sync", &self.path)?;
         self.stamp.record_write(&self.file)
+    }
+
+    pub(super) fn sync_position(&mut self, position: u64) -> io::Result<()> {
+        self.write_position(position)?;
+        self.file.sync_data().add_context("sync", &self.path)
     }
 }

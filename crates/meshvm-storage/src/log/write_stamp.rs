@@ -6,21 +6,18 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use super::SYNC_MARKER_FILE;
 use crate::files::{IoContext, build_write_options, remove_file_if_present, sync_directory};
 
 /// The file is hidden, so that `wal/*` does not expand to a name that is gone a moment later.
 const STAMP_PREFIX: &str = ".written-";
-/// A copy that was taken less than this before the last sync may have the current name.
-const RENAME_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct WriteStamp {
     path: PathBuf,
     /// Neither before the file's creation nor before an earlier name, even if the clock goes back.
     time: SystemTime,
-    next_rename_time: Instant,
 }
 
 #[derive(PartialEq, Eq)]
@@ -62,14 +59,11 @@ impl WriteStamp {
         sync_directory(directory)?;
         let path = directory.join(STAMP_PREFIX);
         let file = build_write_options().open(&path).and_then(|file| file.metadata()).add_context("create", &path)?;
-        Ok(Self { path, time: file.created().unwrap_or(UNIX_EPOCH), next_rename_time: Instant::now() })
+        Ok(Self { path, time: file.created().unwrap_or(UNIX_EPOCH) })
     }
 
     /// Call after a write of `sync_marker`, and before its report. The rename needs no sync: an earlier name is valid too.
     pub(super) fn record_write(&mut self, sync_marker: &File) -> io::Result<()> {
-        if Instant::now() < self.next_rename_time {
-            return Ok(());
-        }
         self.time = self.time.max(sync_marker.metadata()?.modified()?);
         let nanoseconds = self.time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
         let path = self.path.with_file_name(format!("{STAMP_PREFIX}{nanoseconds}"));
@@ -78,7 +72,7 @@ impl WriteStamp {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             result => result.add_context("rename", &self.path)?,
         }
-        (self.path, self.next_rename_time) = (path, Instant::now() + RENAME_INTERVAL);
+        self.path = path;
         Ok(())
     }
 }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 
 use super::direct::{DIRECT_BYTES_MIN, DirectWriter};
 use super::preallocation::Preallocator;
+use super::segment_header::SegmentHeader;
 use super::segments::{LogReader, Segment};
 use super::sync_marker::SyncMarker;
 use super::{PREFIX_BYTES, compute_prefix};
@@ -22,6 +23,8 @@ const INLINE_BYTES_MAX: usize = 64 << 10;
 /// A slower sync of such a batch suspends inline syncs for `SUSPENSION_FACTOR` times its duration.
 const INLINE_DURATION_MAX: Duration = Duration::from_millis(2);
 const SUSPENSION_FACTOR: u32 = 50;
+/// A log that has had no group commit for this long syncs its header, after which damage to the last one is detected.
+const HEADER_SYNC_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub struct LogStatistics {
@@ -55,6 +58,7 @@ pub(super) struct Batch {
     heads: Vec<u8>,
     records: Vec<QueuedRecord>,
     pub(super) length: usize,
+    pub(super) clears_uncertainty: bool,
 }
 
 impl Batch {
@@ -89,11 +93,17 @@ pub(super) struct Committer {
     /// `None` after an error. The kernel may have dropped the dirty pages, so a retry would prove nothing.
     writer: Option<(Writer, ReportSync)>,
     inline_allowed_at: Instant,
+    /// Present while the header on the disk may not say that the last group commit is synced.
+    pub(super) header_sync_time: Option<Instant>,
 }
 
 impl Committer {
     pub(super) fn new(writer: Writer, report_sync: impl FnMut(io::Result<u64>) + Send + 'static) -> Self {
-        Self { writer: Some((writer, Box::new(report_sync))), inline_allowed_at: Instant::now() }
+        Self {
+            writer: Some((writer, Box::new(report_sync))),
+            inline_allowed_at: Instant::now(),
+            header_sync_time: None,
+        }
     }
 
     /// Whether the bytes from `start` to `end` are few, are the next to be written, overwrite zeros, and meet an
@@ -118,18 +128,32 @@ impl Committer {
         let is_small = length <= INLINE_BYTES_MAX && writer.preallocator.get_written_end() == written_end;
         let is_slow = is_small && duration > INLINE_DURATION_MAX;
         self.inline_allowed_at = start + duration + if is_slow { duration * SUSPENSION_FACTOR } else { duration / 2 };
+        self.header_sync_time = Some(start + duration + HEADER_SYNC_DELAY);
         let is_synced = result.is_ok();
         report_sync(result);
         self.writer = is_synced.then_some((writer, report_sync));
     }
+
+    fn sync_header(&mut self) {
+        if self.header_sync_time.take().is_some()
+            && let Some((writer, report_sync)) = &mut self.writer
+            && let Err(error) = writer.sync_header()
+        {
+            report_sync(Err(error));
+            self.writer = None;
+        }
+    }
 }
 
-/// The body of the log's thread.
+/// The body of the log's thread. An empty batch only makes it read `header_sync_time` again.
 pub(super) fn commit_submitted_batches(committer: &Mutex<Committer>, batches: &mpsc::Receiver<Batch>) {
-    let mut group = Vec::new();
-    while let Ok(first_batch) = batches.recv() {
-        let mut length = first_batch.length;
-        group.push(first_batch);
+    let (mut group, mut header_sync_time) = (Vec::new(), None::<Instant>);
+    loop {
+        let timeout = header_sync_time.map_or(Duration::MAX, |time| time.saturating_duration_since(Instant::now()));
+        let first_batch = batches.recv_timeout(timeout);
+        let is_closed = matches!(first_batch, Err(mpsc::RecvTimeoutError::Disconnected));
+        let mut length = first_batch.as_ref().map_or(0, |batch| batch.length);
+        group.extend(first_batch);
         while length < GROUP_BYTES_MAX
             && let Ok(batch) = batches.try_recv()
         {
@@ -137,7 +161,15 @@ pub(super) fn commit_submitted_batches(committer: &Mutex<Committer>, batches: &m
             group.push(batch);
         }
         let Ok(mut committer) = committer.lock() else { return };
-        committer.commit_batches(&mut group);
+        if length > 0 {
+            committer.commit_batches(&mut group);
+        } else if is_closed || committer.header_sync_time.is_some_and(|time| time <= Instant::now()) {
+            committer.sync_header();
+        }
+        if is_closed {
+            return;
+        }
+        header_sync_time = committer.header_sync_time;
         drop(committer);
         group.clear();
     }
@@ -147,6 +179,8 @@ pub(super) struct Writer {
     pub(super) reader: LogReader,
     pub(super) statistics: Arc<LogStatistics>,
     pub(super) position: u64,
+    /// See [`SegmentHeader::is_uncertain`].
+    pub(super) is_uncertain: bool,
     segment: Arc<Segment>,
     segment_bytes: u64,
     preallocator: Preallocator,
@@ -155,7 +189,13 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub(super) fn new(reader: LogReader, segment: Arc<Segment>, position: u64, segment_bytes: u64) -> io::Result<Self> {
+    pub(super) fn new(
+        reader: LogReader,
+        segment: Arc<Segment>,
+        position: u64,
+        segment_bytes: u64,
+        is_uncertain: bool,
+    ) -> io::Result<Self> {
         let mut direct_writer = DirectWriter::default();
         direct_writer.open_segment(&segment.path);
         let statistics = Arc::default();
@@ -164,6 +204,7 @@ impl Writer {
             reader,
             statistics,
             position,
+            is_uncertain,
             segment,
             segment_bytes,
             preallocator: Preallocator::new(position),
@@ -173,20 +214,32 @@ impl Writer {
 
     fn commit_group(&mut self, group: &mut [Batch], length: u64) -> io::Result<()> {
         if self.position - self.segment.start >= self.segment_bytes {
-            self.segment = self.reader.create_segment(self.position)?;
+            self.segment = self.reader.create_segment(self.position, self.is_uncertain)?;
             self.preallocator.begin_segment(self.position);
             self.direct_writer.open_segment(&self.segment.path);
         }
         let (start, segment_end) = (self.position, self.segment.start + self.segment_bytes);
         self.preallocator.allocate_blocks(&self.segment, start, start + length, segment_end);
+        let clears_uncertainty = group.iter().any(|batch| batch.clears_uncertainty);
         let mut runs = Vec::new();
         for batch in group {
             batch.encode(&mut self.position, &mut runs);
         }
         self.write_runs(start, runs).add_context("write", &self.segment.path)?;
         let zero_bytes = self.preallocator.zero_next_blocks(&self.segment, self.position, segment_end);
+        // The records are written first, so a process that is killed leaves no uncertain tail.
+        let header = SegmentHeader { synced_end: start, intended_end: self.position, is_uncertain: self.is_uncertain };
+        header.write_to(&self.segment)?;
         self.segment.sync()?;
-        self.sync_marker.write_position(self.position)?;
+        self.is_uncertain &= !clears_uncertainty;
+        // This value outlasts the process, and the next sync makes it durable.
+        SegmentHeader::from_synced_end(self.position, self.is_uncertain).write_to(&self.segment)?;
+        // A header cannot show that its own segment is missing.
+        if start == self.segment.start {
+            self.sync_marker.sync_position(self.position)?;
+        } else if self.sync_marker.is_write_due() {
+            self.sync_marker.write_position(self.position)?;
+        }
         self.reader.synced_end.store(self.position, Ordering::Relaxed);
         self.statistics.bytes_written.fetch_add(length, Ordering::Relaxed);
         self.statistics.zero_bytes_written.fetch_add(zero_bytes, Ordering::Relaxed);
@@ -194,8 +247,14 @@ impl Writer {
         Ok(())
     }
 
+    fn sync_header(&mut self) -> io::Result<()> {
+        self.segment.sync()?;
+        self.statistics.sync_count.fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    }
+
     fn write_runs(&mut self, start: u64, runs: Vec<Run<'_>>) -> io::Result<()> {
-        let (file, segment_start) = (&*self.segment.file, self.segment.start);
+        let (file, segment) = (&*self.segment.file, &self.segment);
         let (mut buffered_start, mut buffered_slices) = (start, Vec::new());
         for Run { positions, mut slices, is_cached } in runs {
             // Zeroed blocks are in the page cache already.
@@ -206,13 +265,13 @@ impl Writer {
                 buffered_slices.append(&mut slices);
                 continue;
             }
-            write_slices(file, buffered_start - segment_start, &mut buffered_slices)?;
+            write_slices(file, segment.get_offset(buffered_start), &mut buffered_slices)?;
             buffered_slices.clear();
             buffered_start = positions.end;
-            let direct_bytes = self.direct_writer.write_run(file, positions.start - segment_start, &mut slices)?;
+            let direct_bytes = self.direct_writer.write_run(file, segment.get_offset(positions.start), &mut slices)?;
             self.statistics.direct_bytes_written.fetch_add(direct_bytes, Ordering::Relaxed);
         }
-        write_slices(file, buffered_start - segment_start, &mut buffered_slices)
+        write_slices(file, segment.get_offset(buffered_start), &mut buffered_slices)
     }
 }
 

@@ -22,6 +22,9 @@ pub(super) struct Arguments {
     /// Let restarted replicas that wait only for this dead node go on, because their disks are no old copies
     #[arg(long, value_name = "ID")]
     without_node: Option<u32>,
+    /// With --without-node, also accept logs that end in an incomplete group commit, as after a power cut
+    #[arg(long, requires = "without_node")]
+    accept_uncertain: bool,
     /// How long to wait for the shards
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     timeout: u32,
@@ -53,7 +56,8 @@ pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<(
             ensure!(map.members.contains_key(&node), "--without-node is {node}, which is not a member of the cluster");
         }
         options.print_report(&Report {
-            accepted_shards: accept_disks(&transport, &map, arguments.force, absent_node).await?,
+            accepted_shards: accept_disks(&transport, &map, arguments.force, absent_node, arguments.accept_uncertain)
+                .await?,
         })
     })
 }
