@@ -76,6 +76,12 @@ BUGS = {
         "Self::from_synced_end(segment.start, true)",
         "Self::from_synced_end(segment.start, false)",
     ),
+    "zeroed-segment-counts-as-uncertain": plant_in_log(
+        "zeroed_segment_is_reported_although_the_replay_starts_after_the_sync_marker",
+        "replay.rs",
+        "if header.is_uncertain && synced_end > last_segment.start {",
+        "if false {",
+    ),
     "sync-marker-misses-a-segment": plant_in_log(
         "any_missing_segment_is_reported",
         "writer.rs",

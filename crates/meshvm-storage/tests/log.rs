@@ -283,6 +283,25 @@ fn damaged_header_makes_the_tail_uncertain_and_loses_no_record() {
     }
 }
 
+/// The sync marker on the disk is older than the checkpoint, from which the replay starts.
+#[test]
+fn zeroed_segment_is_reported_although_the_replay_starts_after_the_sync_marker() {
+    let original = TempDir::new().unwrap();
+    let mut log = TestLog::open_with_segment_size(original.path(), 0, 64 << 20);
+    log.fill(1, 1);
+    let durable_marker = fs::read(original.path().join("synced")).unwrap();
+    log.fill(3, 1);
+    let checkpoint_position = log.appender.end();
+    log.fill(5, 1);
+    drop(log.appender);
+    fs::write(original.path().join("synced"), durable_marker).unwrap();
+
+    edit_last_segment(original.path(), |content| content[..HEADER_BYTES].fill(0));
+    assert_eq!(TestLog::open(copy_log(original.path()).path(), checkpoint_position).records, log.records[4..]);
+    edit_last_segment(original.path(), |content| content.fill(0));
+    assert!(is_reported_as_corrupt(original.path(), checkpoint_position));
+}
+
 #[test]
 fn log_continues_after_a_power_cut_during_the_creation_of_a_segment() {
     let directory = TempDir::new().unwrap();

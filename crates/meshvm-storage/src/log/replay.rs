@@ -69,6 +69,11 @@ impl SegmentCursor {
         }
         Ok(None)
     }
+
+    fn report_damaged_record(&self) -> io::Error {
+        let (path, offset) = (self.segment.path.display(), self.segment.get_offset(self.position));
+        report_corruption(format!("the synced record at offset {offset} of {path} is damaged or missing"))
+    }
 }
 
 impl LogReplay {
@@ -82,8 +87,16 @@ impl LogReplay {
             None => return Err(reader.report_missing_segment(position)),
         };
         // A segment is created only after the previous one is synced.
-        let header = SegmentHeader::read_from(&reader.find_segment(u64::MAX).expect("the log has a segment"))?;
+        let last_segment = reader.find_segment(u64::MAX).expect("the log has a segment");
+        let header = SegmentHeader::read_from(&last_segment)?;
         let synced_end = read_synced_position(directory)?.max(header.synced_end);
+        // The sync marker may be older than `position`. Only the first record then tells a torn header from a zeroed segment.
+        if header.is_uncertain && synced_end > last_segment.start {
+            let mut cursor = SegmentCursor::open(last_segment.clone(), last_segment.start)?;
+            if cursor.read_record().add_context("read", &last_segment.path)?.is_none() {
+                return Err(cursor.report_damaged_record());
+            }
+        }
         Ok(Self { reader, cursor: SegmentCursor::open(segment, position)?, synced_end, header, is_exhausted: false })
     }
 
@@ -111,10 +124,7 @@ impl LogReplay {
         }
         let record = self.cursor.read_record().add_context("read", &self.cursor.segment.path)?;
         if record.is_none() && position < self.synced_end {
-            let (path, offset) = (self.cursor.segment.path.display(), self.cursor.segment.get_offset(position));
-            return Err(report_corruption(format!(
-                "the synced record at offset {offset} of {path} is damaged or missing"
-            )));
+            return Err(self.cursor.report_damaged_record());
         }
         self.is_exhausted = record.is_none();
         Ok(record)
