@@ -15,7 +15,7 @@ use crate::files::{
     report_corruption, restrict_to_owner, sync_directory,
 };
 use crate::legacy_provenance::{VERSION_3_MARKER_FILE, is_legacy_copy};
-use crate::log::{SYNC_MARKER_FILE, remove_segments_with_header};
+use crate::log::{SYNC_MARKER_FILE, move_segments_with_header};
 use crate::provenance::{CopiedDirectory, HostId, MARKER_PREFIX, PROVENANCE_FILE, write_provenance};
 
 const CHECKSUM_FIELD: &str = "checksum";
@@ -26,6 +26,7 @@ const LOCK_FILE: &str = "lock";
 const METADATA_FILE: &str = "node.json";
 const LOG_DIRECTORY: &str = "wal";
 const QUARANTINE_PREFIX: &str = "damaged-";
+const SUPERSEDED_LOG_PREFIX: &str = "superseded-log-";
 const STORE_DIRECTORY: &str = "store";
 /// [`is_locked`] holds the lock for an instant, and a killed process holds it until the kernel has closed its files.
 const LOCK_ATTEMPT_COUNT: u32 = 50;
@@ -132,8 +133,7 @@ impl DataDirectory {
     /// Moves all data to a new subdirectory `damaged-N`, which leaves the node empty. The log and the store must be
     /// closed.
     pub fn quarantine(&self, cause: &str) -> io::Result<()> {
-        let mut candidates = (1u64..).map(|index| self.path.join(format!("{QUARANTINE_PREFIX}{index}")));
-        let destination = candidates.find(|candidate| !candidate.exists()).expect("the range is unbounded");
+        let destination = self.find_unused_path(QUARANTINE_PREFIX);
         create_directory(&destination)?;
         // The metadata goes first: after a crash in between, `open` finds data without it and moves the rest.
         for name in [METADATA_FILE, LOG_DIRECTORY, STORE_DIRECTORY] {
@@ -146,6 +146,11 @@ impl DataDirectory {
         }
         tracing::error!("{cause}; moved the data to {}, and rebuilding from the other replicas", destination.display());
         self.write_metadata()
+    }
+
+    fn find_unused_path(&self, prefix: &str) -> PathBuf {
+        let mut candidates = (1u64..).map(|index| self.path.join(format!("{prefix}{index}")));
+        candidates.find(|candidate| !candidate.exists()).expect("the range is unbounded")
     }
 
     fn check_metadata(&self) -> Result<(), DataDirectoryError> {
@@ -189,7 +194,8 @@ impl DataDirectory {
                 remove_file_if_present(&self.path.join(VERSION_3_MARKER_FILE))?;
                 remove_file_if_present(&self.log_path().join(SYNC_MARKER_FILE))?;
             }
-            remove_segments_with_header(&self.log_path())?;
+            // If only the metadata was put back, they have confirmed writes.
+            move_segments_with_header(&self.log_path(), &self.find_unused_path(SUPERSEDED_LOG_PREFIX))?;
             sync_directory(&self.log_path())?;
         }
         let is_copy = is_legacy_copy(&self.path, &self.log_path(), &self.store_path());

@@ -107,8 +107,11 @@ fn second_migration_drops_the_files_of_the_first() {
     let copies = Vec::from_iter(old_files.map(|path| (fs::read(&path).unwrap(), path)));
     drop(opened);
     append_record(&open(4));
+    let segment_name = format!("{:020}.v4.log", 0);
+    let segment = fs::read(directory.path().join("wal").join(&segment_name)).unwrap();
     copies.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
     let opened = open(4);
+    assert!(fs::read(directory.path().join("superseded-log-1").join(segment_name)).unwrap() == segment);
     assert_eq!(LogReplay::open(&opened.log_path(), 0).unwrap().read_record().unwrap(), None);
     append_record(&opened);
 }

@@ -20,7 +20,7 @@ mod writer;
 pub use appender::LogAppender;
 pub use replay::LogReplay;
 pub use segments::LogReader;
-pub(crate) use segments::remove_segments_with_header;
+pub(crate) use segments::move_segments_with_header;
 pub(crate) use sync_marker::SYNC_MARKER_FILE;
 pub(crate) use write_stamp::{StampState, read_stamp_state};
 pub use writer::LogStatistics;

@@ -39,15 +39,27 @@ fn list_segment_starts(directory: &Path, suffix: &str) -> io::Result<Vec<u64>> {
     Ok(starts)
 }
 
-pub(crate) fn remove_segments_with_header(directory: &Path) -> io::Result<()> {
-    list_segment_starts(directory, SUFFIX)?
-        .into_iter()
-        .try_for_each(|start| Segment::open(directory, start, true)?.remove())
+fn format_segment_name(start: u64, has_header: bool) -> String {
+    format!("{start:020}{}", if has_header { SUFFIX } else { LEGACY_SUFFIX })
+}
+
+/// Creates `destination` only if `directory` has such a segment. Does not sync `directory`.
+pub(crate) fn move_segments_with_header(directory: &Path, destination: &Path) -> io::Result<()> {
+    for start in list_segment_starts(directory, SUFFIX)? {
+        let name = format_segment_name(start, true);
+        let source = directory.join(&name);
+        create_directory(destination)?;
+        fs::rename(&source, destination.join(name)).add_context("move", &source)?;
+        sync_directory(destination)?;
+        let (source, destination) = (source.display(), destination.display());
+        tracing::warn!("moved {source} to {destination}, because the data directory has an earlier format version");
+    }
+    Ok(())
 }
 
 impl Segment {
     fn open(directory: &Path, start: u64, has_header: bool) -> io::Result<Arc<Self>> {
-        let path = directory.join(format!("{start:020}{}", if has_header { SUFFIX } else { LEGACY_SUFFIX }));
+        let path = directory.join(format_segment_name(start, has_header));
         let file = build_write_options().read(true).open(&path).add_context("open", &path)?;
         // The kernel would read beyond the end of the log, concurrently with a direct write there.
         disable_read_ahead(&file);
