@@ -88,6 +88,13 @@ BUGS = {
         "if start == self.segment.start {",
         "if start == self.segment.start && start == 0 {",
     ),
+    "sync-marker-is-not-synced": plant_in_log(
+        "first_group_commit_of_a_segment_syncs_the_sync_marker",
+        "writer.rs",
+        "self.sync_marker.sync_position(self.position)?;",
+        "self.sync_marker.write_position(self.position)?;",
+        PROCESS_TESTS,
+    ),
     "idle-log-is-not-synced": plant_in_log(
         "idle_log_syncs_its_header_once",
         "writer.rs",

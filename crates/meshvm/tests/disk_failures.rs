@@ -78,6 +78,24 @@ fn nothing_commits_while_two_logs_fail_and_the_job_then_runs_once() {
     }
 }
 
+/// After a power cut, only the sync marker shows that the last segment is missing.
+#[test]
+fn first_group_commit_of_a_segment_syncs_the_sync_marker() {
+    const VALUE_BYTES: usize = 1 << 20;
+    let test = &start_cluster();
+    let mut random = StdRng::seed_from_u64(1);
+    // Compression may save a quarter of each value.
+    let records = (0..meshvm_storage::SEGMENT_BYTES as usize / VALUE_BYTES * 3 / 2).map(|index| {
+        let value = Alphanumeric.sample_string(&mut random, VALUE_BYTES);
+        serde_json::json!({"partition": index.to_string(), "key": "k", "value": value}).to_string()
+    });
+    test.sandbox.write_file("records.jsonl", Vec::from_iter(records).join("\n"));
+    let node = restart_with_fault(test, 1, "sync", "wal/synced");
+    test.sandbox.write_file("trigger", "");
+    test.run_client(&["import", "records.jsonl"]).assert_success();
+    assert_exit(node, "wal/synced: Input/output error");
+}
+
 /// Zeroes the records of the sync that has failed, as a power cut does that keeps only the segment header.
 fn drop_unsynced_records(test: &TestCluster, id: u32) {
     const HEADER_BYTES: usize = 4096;
