@@ -41,7 +41,8 @@ impl fmt::Display for AuditState {
             Self::AwaitingOperator => {
                 "unconfirmed: one disk is empty or old, another replica has restarted, and no shard on other disks \
                  can confirm that its disk is current; if it is, run `meshvm cluster accept-disks`, which keeps all \
-                 programs; if it is an old copy, accept the loss with `meshvm cluster recover`"
+                 programs; if it is an old copy, accept the loss with `meshvm cluster recover`; after a power cut, its \
+                 log may be uncertain, and accepting then loses the last writes if the disk has damaged them"
             }
             Self::AwaitingRecovery => "unconfirmed: it has missed a recovery, so run `meshvm cluster recover` again",
             Self::RolledBack => {

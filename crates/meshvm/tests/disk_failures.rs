@@ -3,6 +3,7 @@
 
 mod support;
 
+use std::io::Write;
 use std::process::Child;
 
 use meshvm_admin::{ClusterOptions, ShardHealth, wait_until};
@@ -145,6 +146,29 @@ fn logs_that_lose_their_unsynced_writes_are_uncertain_until_they_have_caught_up(
     wait_for_advice("--without-node 3`");
     test.run_client(&accept_disks).assert_success();
     assert_eq!(count_records(), 1);
+}
+
+#[test]
+fn status_names_the_risk_of_accepting_an_uncertain_log_beside_an_empty_disk() {
+    let test = &start_cluster();
+    test.sandbox.write_file("record.jsonl", r#"{"partition": "p", "key": "k", "value": 1}"#);
+    test.run_client(&["import", "record.jsonl"]).assert_success();
+    test.cluster.kill().unwrap();
+    let get_log_directory = |id| test.cluster.get_node(NodeId(id)).data_directory.join("wal");
+    let segment_path = get_log_directory(1).join(format!("{:020}.v4.log", 0));
+    std::fs::File::options().write(true).open(segment_path).unwrap().write_all(&[0; 512]).unwrap();
+    std::fs::remove_dir_all(get_log_directory(3)).unwrap();
+    for id in 1..=3 {
+        test.cluster.start_node(NodeId(id)).unwrap();
+    }
+    let find_advice = |shard: &ShardHealth| {
+        shard.problems.iter().find(|problem| problem.contains("no shard on other disks can confirm")).cloned()
+    };
+    test.wait_for_health("all shards wait for the operator", |health| {
+        health.shards.iter().all(|shard| find_advice(shard).is_some_and(|text| text.contains("log may be uncertain")))
+    });
+    test.run_client(&["cluster", "accept-disks"]).assert_success();
+    assert_eq!(test.run_client(&["export"]).assert_success().parse_json_lines().len(), 1);
 }
 
 #[test]
