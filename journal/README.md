@@ -34,6 +34,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Failover under full load](decisions/failover.md)
 - [What the correctness fixes cost](decisions/fix-costs.md)
 - [Admission and the hot partition](decisions/flow-control.md)
+- [What the fixes of format version 4 cost](decisions/format-4-costs.md)
 - [Gateways](decisions/gateways.md)
 - [History and undo](decisions/history-and-undo.md)
 - [Naming the hottest partitions](decisions/hot-partition-metrics.md)
@@ -82,6 +83,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Running the top level once](decisions/top-level-snapshot.md)
 - [Program traces](decisions/traces.md)
 - [Transport and the node's threads](decisions/transport.md)
+- [Two syncs per hop instead of four](decisions/two-syncs-per-hop.md)
 - [Names that may be unbound](decisions/unbound-names.md)
 - [Unconfirmed shards](decisions/unconfirmed-shards.md)
 - [Undoing jobs in reverse order](decisions/undo-in-reverse-order.md)
@@ -599,3 +601,8 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B684: a blank CSV file in a directory was refused](bugs/B684-blank-file-in-directory.md)
 - [B685: a slot was no attribute of its class](bugs/B685-slot-is-no-class-attribute.md)
 - [B686: a special method with a computed name did not check its receiver](bugs/B686-computed-special-method.md)
+- [B700: Two disks go back silently although a node has heard from one of them](bugs/B700-one-observed-disk.md)
+- [B701: `cluster recover` refuses a shard whose leader reports a loss](bugs/B701-contradicted-replica-alone.md)
+- [B710: A recovered shard keeps the keys of a deleted job](bugs/B710-recovered-shard-keeps-a-deleted-job.md)
+- [B720: A zeroed segment counts as an uncertain tail](bugs/B720-zeroed-segment-is-uncertain.md)
+- [B721: A second migration deletes confirmed log segments](bugs/B721-migration-deletes-segments.md)

@@ -80,3 +80,15 @@ and runs of the same build differ by 0.3:
 
 None was removed. They occur at a fixed rate, so their share falls with the time of a sync: all three together are 6% of a hop at 5 ms. Delaying them weakens the evidence of a rollback, or repeats more
 offers after a failover.
+
+## On a quiet machine
+
+Release builds on an idle 32-core VM with its own disk, this change against the commit before it, three alternating runs. No answer was wrong.
+
+| | Before | After |
+|---|---|---|
+| `bench lone`, median of a program of 20 hops (ms) | 46.2, 45.8, 43.4 | 35.0, 32.5, 33.1 |
+| `bench main`, wall time (s) | 5.39, 5.67, 5.61 | 5.65, 5.14, 5.31 |
+| `bench main`, CPU per stop (µs) | 111, 116, 114 | 123, 113, 117 |
+
+The gain of `main` is within its spread.
