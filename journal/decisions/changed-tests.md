@@ -125,3 +125,9 @@ These are the changes of [that move](client-in-the-simulator.md). Rules were rem
 | Seeds 41937 and 93715 | Confirmed. Without the fix of [B100](../bugs/B100-snapshot-storm.md), seed 41937 stalls, and both tests of `scripted/snapshots.rs` fail. Seed 93715 was not run alone. |
 | Seed 52570 | It had lost its schedule: it passes without `has_every_replica`. `outage_waits_for_a_new_voter_that_has_lost_its_disk` replaces it, but **does not need that condition either**; none of about 400 scripted schedules did. The condition only delays the simulator's own outage, so without it a seed could raise a false alarm, but hide no defect. |
 | Six kinds of requests were exempt | Seeds now send `ScanJobs`, when a paused restore resumes after another has completed. Scripted tests require `ReportLostResults` and `LoadResults`. `meshvm-client` never sends the other three. The search for a schedule of `LoadResults` found [B710](../bugs/B710-recovered-shard-keeps-a-deleted-job.md). |
+
+## The outage after a new voter has lost its disk
+
+With two syncs per hop, `outage_waits_for_a_new_voter_that_has_lost_its_disk` failed its own coverage check in 6 of 12 scenarios, and no promise. The
+wiped node recovered about 2 s after the wipe, the job of 300 stops ended after 1.4 s, and so the outage never began. The programs now make 600 stops. The seed,
+the faults and the assertions are unchanged, and in all 12 scenarios the outage begins at least 0.9 s before the job ends.

@@ -122,7 +122,7 @@ fn restart_of_a_new_voter_counts_as_a_failure() {
 fn outage_waits_for_a_new_voter_that_has_lost_its_disk() {
     let scenarios = (1..=3).flat_map(|node| (0..4).map(move |step| (node, 200 + 100 * step))).map(|(node, time_ms)| {
         let mut scenario = build_move_scenario(1, [build_node_fault(time_ms, 4, FaultKind::WipeDisk, 10)]);
-        scenario.jobs[0].batches[0].1 = build_programs(4, ProgramInput { stop_count: 300, ..Default::default() });
+        scenario.jobs[0].batches[0].1 = build_programs(4, ProgramInput { stop_count: 600, ..Default::default() });
         (scenario.heal_time, scenario.outage) = (get_time(time_ms + 20), Some((NodeId(node), FaultKind::Crash)));
         scenario.config.rebuild_timeout = Duration::from_secs(2);
         scenario
