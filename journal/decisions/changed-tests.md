@@ -129,5 +129,11 @@ These are the changes of [that move](client-in-the-simulator.md). Rules were rem
 ## The outage after a new voter has lost its disk
 
 With two syncs per hop, `outage_waits_for_a_new_voter_that_has_lost_its_disk` failed its own coverage check in 6 of 12 scenarios, and no promise. The
-wiped node recovered about 2 s after the wipe, the job of 300 stops ended after 1.4 s, and so the outage never began. The programs now make 600 stops. The seed,
+outage waits until every node has recovered and has its replicas, which was 2.1 s after the wipe, and the job of 300 stops ended after 1.4 s. The programs now make 600 stops. The seed,
 the faults and the assertions are unchanged, and in all 12 scenarios the outage begins at least 0.9 s before the job ends.
+
+A second reader accepted that. In the trace that it read, the node had caught up after 0.8 s, and later moves probably delayed the outage. There the node became a voter only after the wipe, and
+the test does not assert that some scenario wipes a voter.
+
+It also accepted two other changes. `late_batch_is_refused_by_another_leader_and_after_a_recovery` now requires exactly `ImportLost` after a recovery (B561).
+`origin_of_a_retry_is_listed_…` had asserted the behavior of B655; its checks of a purge no longer cover a separate retry.
