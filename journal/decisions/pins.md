@@ -1,6 +1,7 @@
 # Pins: a restart beside a dead node
 
 **State: modelled, not built.** The model is `meshvm-model/src/pins/`, and `tests/pins.rs` has a schedule for each rule.
+A [review](#review) has changed rules 1, 8 and 9, and lists what must be settled before the build.
 
 ## Problem
 
@@ -25,9 +26,9 @@ All state is per shard. *Host* is the host id, or the volume's id with exclusive
 Every message below names its sender's process and host, and counts only if that process is admitted (`raft/processes.rs`).
 
 1. **A pinned process** sends Raft messages only to its holder, and ignores all others, including those that were delayed. The one exception: as the leader, it replicates to a node that is
-   a learner in its latest configuration, and takes its responses. It still answers rejoin queries, subject to rule 8.
+   a learner in its latest configuration, and takes the responses to those entries, **but no vote request and no entry**. It still answers rejoin queries, subject to rule 8.
 2. **Pinning.** A process that has rejoined may pin itself to B at any time, if (a) it is not pinned, or is pinned to a process of B on the same host, and (b) A and B alone are a
-   quorum in its committed configuration and in every later one in its log. It first applies rule 1, then syncs a record with a new random id behind all its earlier writes, increments its
+   quorum in its committed configuration and in every later one in its log. It first applies rule 1, then syncs a record with a new random id and B's node and host behind all its earlier writes, increments its
    sequence number, and sends `Pin {id, sequence, B's process}`. The sequence number is in memory, and starts at 0.
 3. **Accepting.** B keeps one slot per peer, **in memory only**: a version (owner's process, sequence), and the id, if it has a pin. It accepts `Pin` if that names B's own
    process, B has rejoined, and the version is higher than the slot's. B may drop the id at any time. It keeps the version for as long as its process id lasts, and drops all ids when it starts another rejoin.
@@ -38,10 +39,10 @@ Every message below names its sender's process and host, and counts only if that
    **It starts pinned** to the answering process, with sequence number 0. It must never use such an answer as an ordinary one. An uncertain disk qualifies like any other that has the record.
 7. **Releasing.** A sends `Release {sequence}` to B's node. Any process of B answers, also a rejoining one or one without a replica. If (sender, sequence) is at least its slot's version, it first stores that and drops the id.
    A is free when it has an acknowledgement that names its process and its current sequence number, and that comes from the holder's **host**.
-8. **No new host for the holder.** A pinned process does not answer a rejoin query from the holder's node on another host.
-9. **A new host during overlapping restarts needs the operator.** Each replica logs, for every member and itself, the host from which it last took part: that of its last Raft message, or of its answer or query in a rejoin that the replica has completed.
-   Answers carry this table. If a rejoin overlaps another, and its own disk or any answer lists another host for one of the rejoining processes, it raises the mark as for two copies, and the mark names that node and that other host. `accept-disks`
-   then confirms it. With that the operator states that the node's process on **each named host** has ended, and has not served since the mark was raised.
+8. **No new host for the holder.** While the disk's last pin record is open, no process on that disk, **not even a rejoining one**, answers a rejoin query from the holder's node on another host,
+   or counts an answer from there. A process closes the record with another one when rule 7 has freed it, or when it has finished an ordinary rejoin.
+9. **Two lost disks.** Rule 8 fails if the owner's disk has lost the record while the holder is replaced. Those are two lost disks, which already need the operator unless one has gone back silently.
+   With `accept-disks` or `recover`, the operator then also states that no member's node runs on any machine but the one that took part in that rejoin, and that none has served since.
 
 These are policy, and any choice is safe: pin when the third voter has been silent for some seconds; pin again when B's heartbeat shows that it lacks the pin, as after its restart; release when the third
 voter is heard again, or when a move has replaced it. A pinned leader sends nothing to a promoted joiner, but A and B commit both configurations of that move alone.
@@ -51,7 +52,6 @@ voter is heard again, or when a move has replaced it. A pinned leader sends noth
 - The restart itself, a restart of both survivors, and one before the pin exists. After A's restart, B's pin is gone until B has renewed it.
 - A disk without the last pin record, and a start on another host.
 - **New:** the holder dies, or moves to another host, before the release. A and C could go on today. They need `accept-disks --without-node`, which must also free A.
-- **New, from rule 9:** a machine is replaced by another host during a power cut. Today its shards serve if a witness is intact.
 
 ## Refuted versions
 
@@ -62,13 +62,13 @@ An earlier model had no moves, marks, delayed Raft messages or reused generation
 | 2b and 4. It said only "release before a move". | C and the joiner remove B, which gets only the joint configuration, and keeps A's pin. A restarts, and rejoins without B, which is no member. It commits with C, and restarts from the copy with the pin record. B's answer suffices, and A's commit is gone. A never saw the move begin, so it could not have released. |
 | 9 | B's machine is replaced, but keeps running and keeps A's pin. A restarts on a disk from before the pin, and answers the new B during its own rejoin. The new B and C are marked, pass the audit and commit. A's newer disk is put back, and A forms a second quorum with the old B. |
 
-My first rule 9 let the operator switch off either machine. If the old one stays and is not restarted, it still has the pin, although A has rejoined through the new one. An ordinary rollback of A then loses a vote.
+Rule 9 at first sent every new host during overlapping restarts to the operator, and its mark named the machines to switch off. My first version of that let the operator switch off either machine. If the old one stays and is not restarted, it still has the pin, although A has rejoined through the new one. An ordinary rollback of A then loses a vote.
 My second named the earlier process. But the old machine can restart through its pin, and so be the later process without the marked replicas knowing it.
 
 I also tried to drop two conditions of that version. One went: a release needs the holder's host, and no longer a holder that has rejoined. The other stays. Without "B has rejoined" in rule 3, A pins itself to a replacement of B that C does not know yet,
 rejoins from an older disk through the old B, makes promises, and later uses that pin. That took three restarts.
 
-Each of the 22 variants of `PinDefect` removes one condition, and has a schedule that violates a property only with it. Searches found 19 of them. I wrote those for rules 2b, 4 and 9, because their searches take minutes;
+Each of the 25 variants of `PinDefect` removes one condition, and has a schedule that violates a property only with it. Searches found 19 of the first 22. I wrote those for rules 2b, 4 and 9, because their searches take minutes;
 they lie within the bounds below. Two conditions have no variant: the order of the steps in rule 2, which are one step in the model, and that a delayed query of the owner itself drops nothing, which only keeps the pin usable.
 
 **A loss that exists without pins.** A machine is replaced but keeps running, and the disks of both peers then go back to before the replacement. They rejoin with the old machine and mark the shard. If the audit confirms it,
@@ -82,21 +82,24 @@ The search skips states from which no rejoin can use a pin; that made it 4 to 25
 
 | Elections | Entries | Pins | Releases | Restarts | Delayed messages | Further faults | States |
 |---|---|---|---|---|---|---|---|
-| 1 | 1 | 1 | 1 | 1 | 1 | none | 59,331 |
-| 1 | 1 | 1 | 1 | 2 | 0 | disks that are put back, uncertain disks | 131,829 |
-| 0 | 1 | 2 | 1 | 2 | 0 | disks that are put back | 177,744 |
-| 0 | 1 | 1 | 1 | 2 | 1 | none | 263,600 |
-| 0 | 1 | 2 | 1 | 2 | 1 | none | 5,892,464 |
-| 0 | 1 | 1 | 1 | 3 | 0 | overlaps, disks that are put back | 791,992 |
-| 0 | 1 | 1 | 1 | 3 | 0 | reused generations | 221,995 |
-| 0 | 1 | 1 | 0 | 2 | 1 | a replacement | 781,107 |
-| 1 | 1 | 1 | 1 | 2 | 0 | a replacement, overlaps, disks that are put back | 786,955 |
+| 1 | 1 | 1 | 1 | 1 | 1 | none | 60,068 |
+| 1 | 1 | 1 | 1 | 2 | 0 | disks that are put back, uncertain disks | 140,899 |
+| 0 | 1 | 2 | 1 | 2 | 0 | disks that are put back | 185,344 |
+| 0 | 1 | 1 | 1 | 2 | 1 | none | 272,671 |
+| 0 | 1 | 2 | 1 | 2 | 1 | none | 6,215,174 |
+| 0 | 1 | 1 | 1 | 3 | 0 | overlaps, disks that are put back | 967,150 |
+| 0 | 1 | 1 | 1 | 3 | 0 | reused generations | 228,517 |
+| 0 | 1 | 1 | 0 | 2 | 1 | a replacement | 781,285 |
+| 1 | 1 | 1 | 1 | 2 | 0 | a replacement, overlaps, disks that are put back | 679,562 |
 | 0 | 1 | 1 | 0 | 3 | 0 | a replacement, reused generations | 1,781,582 |
-| 1 | 0 | 1 | 0 | 3 | 0 | a replacement, overlaps, disks that are put back | 8,409,872 |
-| 0 | 1 | 1 | 0 | 3 | 0 | a replacement, overlaps, disks that are put back | 10,246,138 |
-| 0 | 0 | 1 | 1 | 1 | 1 | a move | 477,741 |
+| 1 | 0 | 1 | 0 | 3 | 0 | a replacement, overlaps, disks that are put back | 5,535,665 |
+| 0 | 1 | 1 | 0 | 3 | 0 | a replacement, overlaps, disks that are put back | 5,410,104 |
+| 0 | 0 | 1 | 1 | 1 | 1 | a move | 483,167 |
 | 1 | 1 | 1 | 1 | 1 | 0 | a move | 1,347,363 |
-| 0 | 1 | 1 | 1 | 2 | 0 | a move | 13,418,410 |
+| 0 | 1 | 1 | 1 | 2 | 0 | a move | 13,541,620 |
+| 2 | 0 | 1 | 0 | 1 | 0 | a move | 595,555 |
+| 1 | 1 | 1 | 1 | 2 | 0 | a replacement, overlaps, disks that are put back, a silent single loss | 893,914 |
+| 0 | 1 | 1 | 0 | 3 | 0 | the same | 7,848,404 |
 
 CI runs five smaller searches. One with a move, a replacement, overlaps and two restarts had not ended after 12 minutes on two threads.
 
@@ -105,9 +108,40 @@ Each search also requires the states that it is meant to cover, such as a rejoin
 **Purpose.** With C dead, every sequence of four restarts of either survivor, with any disk that has the pin record, ends with a commit after each restart. The two also replace C, with a restart before each of
 the two configurations. With two restarts and a delayed message, every reachable state can finish its rejoin.
 
+## Review
+
+**Verdict: pins can be built, with the rules as they now stand, once the three open points below are settled.** The model's rejoin, marks and process table agree with `raft/rejoin.rs`, `mark.rs` and `processes.rs`.
+Where they differ, the product refuses more. The reduction is sound if the protocol without pins is safe, which the other models check. The model has no watermarks, and needs none: they only stall more.
+
+**The model violated rule 1.** It let a pinned leader take any Raft message from a learner. With two elections, the learner has the joint configuration of a deposed leader, asks the pinned leader for
+its vote, and gets it. The holder knows nothing of that vote, so a rollback to the pin record reuses the epoch (`PinnedLeaderVotesForLearner`). No search had two elections. A filter by peer alone has this defect.
+
+**The audit's oracle assumed too much.** It confirmed only a shard that had lost nothing, so it would hide a loss that pins add to a *single* lost disk, for which the real audit has no duty to find evidence.
+With `SingleLossIsSilent`, the audit confirms every mark and no operator stops a machine, until two disks lack data at the same time.
+
+**The new stall of rule 9 is not needed.** It stalled every replacement during a power cut, also in a cluster that never had a pin, and needed a table of hosts. Its counterexample with one lost disk has an owner whose
+disk still has the pin record, so rule 8 can read the holder from that record. My first version only refused queries. A walk refuted it: the owner finishes its own rejoin through the new host, and closes the record (`AnswerFromAnotherHostCounts`).
+One case gets worse than with the stall: the owner's disk silently loses the record while the holder is replaced, the old machine keeps running, and the later disk is then put back. That begins with a silent rollback of two disks.
+
+**The table of hosts was not enough either.** With four restarts, all three disks are empty, no disk lists the old holder's host, and its pin outlasts the operator's confirmation. So the operator's statement covers every other machine.
+The model keeps the table only to stop fewer machines, and a blank disk now lists every host.
+
+**Searches.** All rows above ran through the ignored tests with these rules. Only the largest ran before that last change, which needs overlaps to have an effect. `tests/pin_walks.rs` adds 100,000 random walks for each of four combinations,
+with up to six restarts, three pins, three elections and two delayed messages. They include a move with a replacement and with overlaps, and all pass. That is weak evidence for moves: the walks found the defects of rules 8 and 9
+once per 400 to 2,800 walks, but neither `HolderKeepsPinWithoutQuorum` in 6,000 nor `RejoiningHolderAcceptsPin` in 8,000.
+
+**Open points, from reading:**
+
+1. **The product has no host id that meets the definition above.** `HostId::conflicts_with` takes two hosts for the same if either has no identifier, `--exclusive-volumes` turns the comparison off, and there is no volume id.
+   Today one clone with the original's id is safe. With pins it loses a commit, by the schedules of `PinIsUsableFromAnotherHost` and `ReleaseByAnotherHost`. So rules 2, 5, 7 and 8 need a positive match, and a node without an id must not pin.
+   An id in a file is cloned with the volume. What remains, a clone with all identifiers of a running host, is a new contract.
+2. **`accept-disks --without-node` and `recover` free the owner while the holder may only be cut off.** The owner then commits with the third node, and one rollback to the pin record loses that (`ReleaseNeedsNoAcknowledgement`).
+   The operator must state that the absent node's process has ended. An override must also drop the ids that its replica holds, and close its own record.
+3. **Rule 1 must cover every `GroupMessage`** other than rejoin messages, and snapshots. The model has only votes and appends.
+
 ## What the model omits
 
-- Larger combinations: the table has all that ran. In particular no search has a move together with a replacement, overlaps or three restarts, and none has two delayed messages.
+- Larger combinations, which only the walks reach. In particular no exhaustive search has a move together with a replacement, overlaps or three restarts, and none has two delayed messages.
 - A second move, a cancelled one, a change of the leaving voter, the addition of the learner and its shorter rejoin, and the deletion of a replica. Deleting one must drop its pin record and the ids that it holds.
 - Snapshots, unsynced writes other than a lost last one, the first entry of a leader, and reads. A read needs a quorum of the latest epoch, which the second property covers.
 - The stalls for two blank or old disks and for a diverged one, and the jump of epochs at a mark, which only stop more. A process that repeats its rejoin after a divergence must stay pinned.

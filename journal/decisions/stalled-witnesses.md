@@ -1,6 +1,6 @@
 # An audit beside a stalled shard
 
-**State: modelled, not built.** The model is `meshvm-model/src/stalled_witness.rs`.
+**State: modelled, not built.** The model is `meshvm-model/src/stalled_witness.rs`. A [review](#review) has added rules 8 to 10, which are not modelled yet.
 
 ## Problem
 
@@ -66,7 +66,7 @@ One transfer, in either direction between any two shards, and one power cut. X i
 
 | Intact shard | Move of W | Damaged disks of W | States | In CI |
 |---|---|---|---|---|
-| no | none | 1 | 18,022 | yes |
+| no | none | 1 | 18,127 | yes |
 | yes | none | 1 | 80,802 | yes |
 | no | up to the joint configuration | 0 | 98,533 | yes |
 | yes | none | 3 | 532,620 | no |
@@ -76,6 +76,22 @@ One transfer, in either direction between any two shards, and one power cut. X i
 The whole move with a damaged disk had not ended after 5 minutes.
 
 The first version of the model took copies of all disks and tracked the applied entries. It had 5.1 million states for the second row, and passed too.
+
+## Review
+
+**Verdict: rules 1 to 7 hold for what the model has, but do not build them alone.** All six searches pass through their tests. The model knew which disks were silently old when it chose an intact witness. It no longer does, which changes
+no result. But it has no watermarks, knows each disk's condition at once, and has one transfer. Each of these hides a wrong answer that today's audit prevents. They come from reading, not from a search.
+
+| Schedule | Rule |
+|---|---|
+| X's third node is down. Its other two commit an import, and only node M hears their [watermarks](watermarks.md). Both go back in a power cut after which M is missing. X is confirmed. M returns, but rule 6 compares only ledgers, and an import is in none. X serves without it for good. | **8.** The deferred comparison repeats the check of the watermarks, and two old disks then stall X as in an audit. While X has a list, it counts as unconfirmed for `has_caught_up`, or its nodes would supersede M's evidence before M returns. |
+| W's replica B was replaced, and the new B committed X's transfer with M. After the power cut the old machine starts instead. It has heard no peer yet, so it is not "known to be old", and answers with the third replica. Two answers lack the commit. | **9.** Rule 2 needs the verdict of `recovery/rollback_check.rs` on each counted replica, after the round has collected the watermarks, and from the process that answered. |
+| X loses a transfer to W, which is an uncommitted entry on M. X is confirmed, repeats the stop, and this time the program hops to a third shard. M returns, W commits the entry, passes its own audit and runs the program too. No transfer has passed between X and W. | **10.** X does not report itself as consistent to W's audit while W is on its list. W's marked leader answers X, so they cannot wait for each other. |
+
+Rule 10 needs W to be marked, as after a power cut. So a replica's answer may count under rule 2 only if it has restarted beside another replica of W, or W has its mark.
+
+The section "Contract" is therefore incomplete. Until M returns, X may serve reads without confirmed writes of which only M has evidence. And if the lost transfer had already run beyond W, with evidence only on M, the program runs twice. Today both wait for M.
+No rule can avoid that and still serve without M. It widens the rollbacks that are silent, so the manual must say so, or the operator must opt in.
 
 ## What the model omits
 

@@ -80,6 +80,12 @@ pub enum DiskCondition {
     SilentlyOld,
 }
 
+impl DiskCondition {
+    fn appears_intact(self) -> bool {
+        matches!(self, Self::Intact | Self::SilentlyOld)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskLoss {
     Everything,
@@ -291,7 +297,7 @@ impl StalledWitnessModel {
             cluster.phase = Phase::Contradicted;
             return Some(());
         }
-        let is_trusted = matches!(replica.condition, DiskCondition::Intact | DiskCondition::SilentlyOld);
+        let is_trusted = replica.condition.appears_intact();
         ((is_trusted || self.has_defect(DiskCounts(replica.condition))) && !self.has_defect(OnlyLeaderAnswers))
             .then_some(())?;
         let counterpart = cluster.get_counterpart(WitnessShard::Stalled);
@@ -334,8 +340,9 @@ impl StalledWitnessModel {
         };
         let has_replica_answers = audit.has_consistent_replica
             && (voters & !audit.senders).count_ones() <= 1 + u32::from(self.has_defect(OneAnswer));
+        let has_known_damage = cluster.replicas.iter().any(|replica| !replica.condition.appears_intact());
         let has_intact_witness = audit.has_intact_answer
-            || (audit.has_leader_answer && cluster.count_damaged_disks() == 0)
+            || (audit.has_leader_answer && !has_known_damage)
             || self.has_defect(CountsAsIntactWitness);
         let is_complete = (has_replica_answers || audit.has_leader_answer)
             && audit.has_intact_answer == self.has_intact_shard

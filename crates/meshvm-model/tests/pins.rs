@@ -103,6 +103,14 @@ fn pins_are_safe_within_larger_bounds() {
 }
 
 #[test]
+#[ignore = "takes minutes and gigabytes; run it with --release after a change to the protocol"]
+fn pins_are_safe_with_two_elections_in_a_move_or_an_audit_that_detects_nothing() {
+    assert_safe([2, 0, 1, 0, 1, 0], &[Move], 4);
+    assert_safe([1, 1, 1, 1, 2, 0], &[Replacement, Overlap, ReturningDisks, SingleLossIsSilent], 4);
+    assert_safe([0, 1, 1, 0, 3, 0], &[Replacement, Overlap, ReturningDisks, SingleLossIsSilent], 4);
+}
+
+#[test]
 fn each_rule_for_pins_and_releases_is_needed() {
     use PinDefect::*;
     let assert_lost_commit = |defect, steps| assert_counterexample(defect, &[], NO_COMMIT_IS_LOST, steps);
@@ -173,6 +181,22 @@ fn each_rule_against_replaced_machines_is_needed() {
     assert_lost_commit(NewHostNeedsNoOperator, &[PIN, &restarts, &rejoin, &rejoin, &confirm, &commit, ROLL_BACK]);
 }
 
+/// The owner restarts on its intact disk while process 3 replaces the holder. No operator stops the old machine.
+#[test]
+fn rejoining_owner_must_refuse_a_new_host_of_its_logged_holder() {
+    use PinDefect::*;
+    let features = &[Replacement, Overlap, ReturningDisks, SingleLossIsSilent];
+    let restarts = [Replace(1, Intact), Restart(0, Intact)];
+    let rejoin = [send(Query, 3, 0), send(Query, 3, 2)];
+    let commit = [send(Append, 2, 3), Confirm(2, 3), Propose(2), send(Append, 2, 3)];
+    let steps = [PIN, &restarts, &rejoin, &rejoin, &commit, ROLL_BACK];
+    assert_counterexample(HolderIsNotLogged, features, NO_COMMIT_IS_LOST, &steps);
+
+    let rejoin_owner = [send(Query, 0, 3), send(Query, 0, 2)];
+    let steps = [PIN, &restarts, &rejoin_owner, &rejoin_owner, &rejoin, &[send(Append, 2, 0)], &commit, ROLL_BACK];
+    assert_counterexample(AnswerFromAnotherHostCounts, features, NO_COMMIT_IS_LOST, &steps);
+}
+
 /// Process 3 is the learner, and the holder is the leaving voter.
 #[test]
 fn each_rule_for_moves_is_needed() {
@@ -180,6 +204,8 @@ fn each_rule_for_moves_is_needed() {
     let promote = [AdvanceMove(2), send(Append, 2, 3), send(Campaign, 3, 0), send(Vote, 3, 2)];
     let steps = [PIN, &promote[..3], ROLL_BACK, &promote[3..]];
     assert_counterexample(PinnedFollowerAcceptsLearner, &[Move], NO_EPOCH_IS_REUSED, &steps);
+    let steps = [&[send(Campaign, 0, 1)], PIN, &promote, ROLL_BACK];
+    assert_counterexample(PinnedLeaderVotesForLearner, &[Move], NO_EPOCH_IS_REUSED, &steps);
 
     let remove_holder = [AdvanceMove(2), send(Append, 2, 3)];
     let rejoin_without_holder = [Restart(0, Intact), send(Query, 0, 2), send(Query, 0, 3)];

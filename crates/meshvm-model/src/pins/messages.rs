@@ -49,11 +49,14 @@ impl Process {
 }
 
 impl PinModel {
-    /// Rule 1.
-    pub(super) fn may_exchange_raft_messages(&self, process: &Process, peer: u8) -> bool {
+    /// Rule 1. `is_replication` is true for the entries of `process` and for their acknowledgements.
+    pub(super) fn may_exchange_raft_messages(&self, process: &Process, peer: u8, is_replication: bool) -> bool {
         let is_learner = peer == LEARNER && process.disk.get_configuration() == 0;
-        let is_permitted = process.holder.is_none_or(|(holder, _)| holder == peer)
-            || (is_learner && (process.is_leader() || self.has_defect(PinnedFollowerAcceptsLearner)));
+        let is_exempt = match process.is_leader() {
+            true => is_replication || self.has_defect(PinnedLeaderVotesForLearner),
+            false => self.has_defect(PinnedFollowerAcceptsLearner),
+        };
+        let is_permitted = process.holder.is_none_or(|(holder, _)| holder == peer) || (is_learner && is_exempt);
         !process.is_rejoining() && (is_permitted || self.has_defect(PinnedProcessUsesThirdNode))
     }
 
@@ -94,6 +97,7 @@ impl PinModel {
             PinRequest::Pin => {
                 budget.pin_count -= 1;
                 (process.holder, process.disk.pin_id) = (Some((peer.node, peer.id)), Some(budget.pin_count));
+                process.disk.holder = Some((peer.node, peer.id.host));
                 process.sequence += 1;
                 process.copies.first_pin.get_or_insert(process.disk);
                 process.copies.last_pin = Some(process.disk);
@@ -143,6 +147,8 @@ impl PinModel {
     ) -> Option<Body> {
         let &Message { sender_node, sender, body, .. } = message;
         let may_hold_pins = !process.is_rejoining() || self.has_defect(RejoiningHolderAcceptsPin);
+        let holder = process.disk.holder.filter(|_| process.holder.is_some() || !self.has_defect(HolderIsNotLogged));
+        let is_displacing = holder.is_some_and(|(node, host)| node == sender_node && host != sender.host);
         let held_pin = &mut process.held_pins[usize::from(sender_node)];
         match body {
             Body::Raft { .. } => self.handle_raft_message(process, message, membership, history),
@@ -164,17 +170,18 @@ impl PinModel {
                 let is_latest = sequence == process.sequence || self.has_defect(AcknowledgementHasNoSequence);
                 let is_on_host =
                     |holder: ProcessId| holder.host == sender.host || self.has_defect(ReleaseByAnotherHost);
-                process.holder.take_if(|&mut (node, holder)| node == sender_node && is_on_host(holder) && is_latest);
+                process.holder.take_if(|&mut (node, holder)| node == sender_node && is_on_host(holder) && is_latest)?;
+                process.disk.holder = None;
                 None
             }
             Body::Query { round, pin_id } => {
                 // Rule 8.
-                let is_displacing = |(node, holder): (u8, ProcessId)| node == sender_node && holder.host != sender.host;
-                (!process.holder.is_some_and(is_displacing) || self.has_defect(HolderMayChangeItsHost)).then_some(())?;
+                (!is_displacing || self.has_defect(HolderMayChangeItsHost)).then_some(())?;
                 let has_pin = self.pass_pin_on(&mut process.held_pins[usize::from(sender_node)], sender, pin_id);
                 (has_pin || !process.is_rejoining() || self.has_feature(PinFeature::Overlap)).then_some(())?;
                 Some(Body::Answer(Answer::new(process, round, has_pin, membership)))
             }
+            Body::Answer(_) if is_displacing && !self.has_defect(AnswerFromAnotherHostCounts) => None,
             Body::Answer(answer) => {
                 self.handle_answer(process, sender_node, sender, &answer, membership);
                 None

@@ -25,6 +25,8 @@ pub enum PinDefect {
     PinnedProcessUsesThirdNode,
     /// Rule 1: a pinned follower takes entries from a node that is a learner in its configuration.
     PinnedFollowerAcceptsLearner,
+    /// Rule 1: a pinned leader takes any Raft message from such a node, not only the responses to its entries.
+    PinnedLeaderVotesForLearner,
     /// Rule 2: a pinned process chooses another holder without a release.
     NewHolderWithoutRelease,
     /// Rule 2: a process pins itself although it forms no quorum with the holder.
@@ -63,7 +65,11 @@ pub enum PinDefect {
     ReleaseByAnotherHost,
     /// Rule 8: a pinned process answers the query of the holder's node from another host.
     HolderMayChangeItsHost,
-    /// Rule 9: the audit confirms overlapping restarts although one of them is on another host.
+    /// Rule 8: a rejoining process ignores the holder that its disk names.
+    HolderIsNotLogged,
+    /// Rule 8: a rejoin counts the answer of the logged holder's node from another host.
+    AnswerFromAnotherHostCounts,
+    /// Rule 9: a shard with two lost disks is confirmed although a replaced machine may still run.
     NewHostNeedsNoOperator,
 }
 
@@ -98,6 +104,8 @@ pub enum PinFeature {
     ReusedGenerations,
     /// Node 2 takes no step, and the others restart only while a pin permits it.
     DeadNode,
+    /// Until two disks lack data at the same time, the audit detects nothing and the operator stops no machine.
+    SingleLossIsSilent,
 }
 
 #[derive(Clone, Copy, Debug)]

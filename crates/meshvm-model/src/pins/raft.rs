@@ -48,7 +48,7 @@ impl Process {
 impl PinModel {
     pub(super) fn are_connected(&self, first: &Process, second: &Process) -> bool {
         let accepts_peer = |process: &Process, peer: &Process| {
-            self.may_exchange_raft_messages(process, peer.node) && process.admits_peer(peer)
+            self.may_exchange_raft_messages(process, peer.node, false) && process.admits_peer(peer)
         };
         first.node != second.node && accepts_peer(first, second) && accepts_peer(second, first)
     }
@@ -83,7 +83,9 @@ impl PinModel {
         history: &mut History,
     ) -> Option<Body> {
         let Body::Raft { epoch, mark, message } = body else { return None };
-        (self.may_exchange_raft_messages(process, sender_node) && epoch >= process.disk.epoch).then_some(())?;
+        let is_replication = matches!(message, RaftMessage::Acknowledgement { .. });
+        (self.may_exchange_raft_messages(process, sender_node, is_replication) && epoch >= process.disk.epoch)
+            .then_some(())?;
         let disk = &mut process.disk;
         disk.hosts[usize::from(sender_node)] = sender.host;
         if epoch > disk.epoch {

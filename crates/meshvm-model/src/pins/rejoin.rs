@@ -18,7 +18,8 @@ impl Promises {
     fn new(disk: &Disk) -> Self {
         let list_nodes =
             |host| collect_nodes((0..).zip(disk.hosts).filter(|&(_, other)| other == host).map(|(node, _)| node));
-        let nodes_by_host = if disk.epoch == 0 { [0; 2] } else { [0, 1].map(list_nodes) };
+        // A blank disk cannot exclude any host.
+        let nodes_by_host = if disk.epoch == 0 { [NodeSet::MAX; 2] } else { [0, 1].map(list_nodes) };
         Self { epoch: disk.epoch, position: disk.get_position(), mark: disk.mark, nodes_by_host }
     }
 
@@ -91,6 +92,7 @@ impl PinModel {
             }
             finish_rejoin(process, promises);
             process.holder = (!self.has_defect(SuccessorStartsUnpinned)).then_some((sender_node, sender));
+            process.disk.holder = Some((sender_node, sender.host));
         } else {
             self.evaluate_answers(process, membership);
         }
@@ -122,6 +124,7 @@ impl PinModel {
             promises.nodes_by_host[host] & collect_nodes(absent_nodes.map(|node| node as u8))
         });
         list_nodes(members).for_each(|node| disk.hosts[node] = disk.table[node].host);
+        disk.holder = None;
         finish_rejoin(process, round.promises);
         if has_overlap {
             let mark = &mut process.disk.mark;

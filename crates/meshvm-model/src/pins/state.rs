@@ -87,6 +87,8 @@ pub(super) struct Disk {
     pub hosts: [u8; NODE_COUNT],
     /// Of the last pin record.
     pub pin_id: Option<u8>,
+    /// The node and the host of that record, until a release or an ordinary rejoin follows it.
+    pub holder: Option<(u8, u8)>,
 }
 
 impl Disk {
@@ -226,6 +228,9 @@ pub(super) struct History {
     pub has_second_leader: bool,
     /// The disks of all peers went back to before a replacement. That is a loss like that of a commit, with or without pins.
     pub has_lost_admission: bool,
+    /// For each host, the nodes that have started on an old or empty disk, and have not caught up in a confirmed shard.
+    pub lost_disks_by_host: [NodeSet; 2],
+    pub has_had_two_lost_disks: bool,
     /// For the boundary of the search.
     pub has_used_pin: bool,
 }

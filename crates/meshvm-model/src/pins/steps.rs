@@ -45,7 +45,7 @@ impl PinModel {
                 budget.election_count > 0 && !process.is_leader() && self.may_campaign(process, peer, membership)
             }
             (PinRequest::Vote, Role::Candidate { .. }) | (PinRequest::Append, Role::Leader { .. }) => {
-                self.may_exchange_raft_messages(process, peer.node)
+                self.may_exchange_raft_messages(process, peer.node, request == PinRequest::Append)
                     && membership.list_members(process.disk.get_configuration()) & 1 << peer.node != 0
             }
             (PinRequest::Pin, _) => {
@@ -96,8 +96,22 @@ impl PinModel {
         }
         let id = ProcessId { generation: last_generation + 1, boot_id, host };
         let process = Process::new(previous.node, id, disk, Role::Rejoining(Default::default()), copies);
+        // The disk of one machine lacks what the node's other machine has promised.
+        if source != DiskSource::Intact || list_ids().any(|other| other.host != host) {
+            self.record_lost_disk(&mut cluster.history, &process);
+        }
         cluster.budget.restart_count -= 1;
         Some(process)
+    }
+
+    fn record_lost_disk(&self, history: &mut History, process: &Process) {
+        if self.has_feature(PinFeature::SingleLossIsSilent) && !history.has_had_two_lost_disks {
+            history.lost_disks_by_host[usize::from(process.id.host)] |= 1 << process.node;
+            let [first_nodes, second_nodes] = history.lost_disks_by_host;
+            if (first_nodes | second_nodes).count_ones() >= 2 {
+                (history.lost_disks_by_host, history.has_had_two_lost_disks) = ([0; 2], true);
+            }
+        }
     }
 
     /// Returns the response.
@@ -133,11 +147,13 @@ impl PinModel {
             && voter.disk.mark.generation <= disk.mark.generation;
         let Role::Leader { is_recorded, .. } = &mut process.role else { return None };
         let is_latest = disk.epoch > last_epoch || (disk.epoch == last_epoch && *is_recorded);
-        (has_quorum && is_latest && disk.log.starts_with(&history.committed) && !history.has_lost_admission)
-            .then_some(())?;
+        let has_lost_nothing = is_latest && disk.log.starts_with(&history.committed) && !history.has_lost_admission;
+        let is_silent = self.has_feature(PinFeature::SingleLossIsSilent) && !history.has_had_two_lost_disks;
+        (has_quorum && (has_lost_nothing || is_silent)).then_some(())?;
+        history.has_second_leader |= !*is_recorded && history.led_epochs & 1 << disk.epoch != 0;
         (*is_recorded, process.disk.mark.confirmed_generation) = (true, disk.mark.generation);
         history.led_epochs |= 1 << disk.epoch;
-        if disk.mark.operator_generation > disk.mark.confirmed_generation {
+        if disk.mark.operator_generation > disk.mark.confirmed_generation && !is_silent {
             let displaced_nodes = disk.mark.displaced_nodes_by_host;
             processes.retain(|process| displaced_nodes[usize::from(process.id.host)] & 1 << process.node == 0);
         }
@@ -182,6 +198,7 @@ impl PinModel {
                 let role = Role::Rejoining(Default::default());
                 cluster.processes[index] = Process::new(node, ProcessId { generation, ..id }, disk, role, copies);
                 cluster.budget.restart_count -= 1;
+                self.record_lost_disk(&mut cluster.history, &cluster.processes[index]);
             }
         }
         Some(())
@@ -284,6 +301,9 @@ impl Model for PinModel {
             let has_written = (process.node, process.id) == (old.node, old.id) && process.disk != old.disk;
             if has_written && self.has_feature(PinFeature::UncertainDisks) {
                 process.copies.before_last_write = Some(old.disk);
+            }
+            if !process.is_rejoining() && process.disk.floor == (0, 0) && !process.disk.mark.is_unconfirmed() {
+                cluster.history.lost_disks_by_host[usize::from(process.id.host)] &= !(1 << process.node);
             }
         }
         cluster.history.has_lost_admission |= cluster.processes.iter().any(|process| is_forgotten(process, &cluster));
