@@ -606,3 +606,4 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B710: A recovered shard keeps the keys of a deleted job](bugs/B710-recovered-shard-keeps-a-deleted-job.md)
 - [B720: A zeroed segment counts as an uncertain tail](bugs/B720-zeroed-segment-is-uncertain.md)
 - [B721: A second migration deletes confirmed log segments](bugs/B721-migration-deletes-segments.md)
+- [B740: a client kept a detour through a node that answered nothing](bugs/B740-detour-through-hung-node.md)

@@ -146,7 +146,11 @@ impl Attempt<'_> {
                 response.map_err(|error| Retry::Disconnected(error.to_string()))
             }
             leader = successor => Err(Retry::Superseded(leader)),
-            () = replacement => Err(Retry::Superseded(node)),
+            () = replacement => Err(match self.detour {
+                // A node whose core hangs still accepts connections, so a new one is no reason to keep the detour.
+                Some(_) => Retry::Disconnected("no response".to_owned()),
+                None => Retry::Superseded(node),
+            }),
             () = disconnection => Err(Retry::Disconnected("no response".to_owned())),
         }
     }

@@ -91,6 +91,27 @@ async fn failure_of_a_direct_attempt_keeps_the_detour_of_another_request() {
 }
 
 #[tokio::test]
+async fn detour_ends_when_its_node_accepts_connections_but_answers_no_request() {
+    let cluster = MockCluster::start().await;
+    // Shorter than the duration of a detour, so its expiry cannot complete the launch.
+    let client = connect_with_timeout(&cluster, Duration::from_secs(30)).await;
+    launch_program(&client, "a").await.unwrap();
+    cluster.lock_state().node_cut_off_from_client = Some(NodeId(1));
+    cluster.lock_state().commit_delay = Duration::MAX;
+    let replicas = cluster.map.get_replicas(cluster.map.locate_program(JobNumber(1), "a"));
+    let detour_node = replicas.iter().cycle().skip_while(|node| node.0 != 1).nth(1).copied();
+    let pause_detour_node = async {
+        while cluster.lock_state().forwarded_request_count == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let mut state = cluster.lock_state();
+        (state.paused_node, state.node_cut_off_from_client, state.commit_delay) = (detour_node, None, Duration::ZERO);
+    };
+    let (new_count, ()) = tokio::join!(launch_program(&client, "a"), pause_detour_node);
+    assert_eq!((new_count.unwrap(), cluster.lock_state().forwarded_request_count), (0, 1));
+}
+
+#[tokio::test]
 async fn slow_leader_gets_the_launch_once() {
     let cluster = MockCluster::start().await;
     let client = cluster.connect().await;
