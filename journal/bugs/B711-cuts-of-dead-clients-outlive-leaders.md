@@ -1,0 +1,7 @@
+# B711: The cuts of dead clients do not expire while leaders change
+
+- **Found by:** a check of recorded histories on five nodes, with a fault every 2 s and killed exports. Exports waited until the faults had ended, or failed after 120 s.
+- **Symptom:** On three nodes, 16 exports are killed and one node restarts every 5 s. A new export still waits after 70 s. Without restarts it ends after 32 s.
+  No data is lost, but the open cuts keep their previous values on disk.
+- **Cause:** `Cuts::load` sets `renewed_at` to the time at which the leader starts, so each new leader restarts the timeout of 30 s.
+- **Fix:** Open. The log could record how long a cut has been silent, or a full shard could replace a cut that no client has renewed with this leader.
