@@ -604,6 +604,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B700: Two disks go back silently although a node has heard from one of them](bugs/B700-one-observed-disk.md)
 - [B701: `cluster recover` refuses a shard whose leader reports a loss](bugs/B701-contradicted-replica-alone.md)
 - [B710: A recovered shard keeps the keys of a deleted job](bugs/B710-recovered-shard-keeps-a-deleted-job.md)
+- [B711: The cuts of dead clients do not expire while leaders change](bugs/B711-cuts-of-dead-clients-outlive-leaders.md)
 - [B720: A zeroed segment counts as an uncertain tail](bugs/B720-zeroed-segment-is-uncertain.md)
 - [B721: A second migration deletes confirmed log segments](bugs/B721-migration-deletes-segments.md)
 - [B740: a client kept a detour through a node that answered nothing](bugs/B740-detour-through-hung-node.md)
