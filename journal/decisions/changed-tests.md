@@ -137,3 +137,8 @@ the test does not assert that some scenario wipes a voter.
 
 It also accepted two other changes. `late_batch_is_refused_by_another_leader_and_after_a_recovery` now requires exactly `ImportLost` after a recovery (B561).
 `origin_of_a_retry_is_listed_…` had asserted the behavior of B655; its checks of a purge no longer cover a separate retry.
+
+## A command that started before its nodes
+
+`interrupted_abandon_completes_after_a_restart` failed once on a loaded machine with "Connection refused" from all three addresses: it ran its command
+right after spawning the nodes, as it did in `027f131`. It now waits until node 1 accepts connections, and for nothing else.

@@ -231,6 +231,9 @@ fn interrupted_abandon_completes_after_a_restart() {
     abandon.abort();
     cluster.kill().unwrap();
     cluster.nodes().iter().for_each(|node| assert!(cluster.start_node(node.id).unwrap()));
+    // A command fails at once if no node listens. It still starts before the shards serve.
+    let is_listening = || Ok(std::net::TcpStream::connect(&cluster.nodes()[0].address).is_ok());
+    wait_until("node 1 listens", TIMEOUT, is_listening).unwrap();
     bank.run_command("restore --abandon").assert_success();
     bank.import_partitions("later");
 }
