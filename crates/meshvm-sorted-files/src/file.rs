@@ -41,7 +41,7 @@ impl FileReference {
         if error.kind() == io::ErrorKind::UnexpectedEof {
             self.create_damage_error(format!("it has fewer than {} bytes", self.byte_count))
         } else {
-            error.into()
+            io::Error::new(error.kind(), format!("failed to read the record file {}: {error}", self.get_name())).into()
         }
     }
 

@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::{Kind, Record};
 use crate::cursor::Cursor;
-use crate::error::Result;
+use crate::error::{FileRange, Result};
 use crate::file::{FileReference, ReadMode, SortedFile};
 use crate::file_store::FileStore;
 use crate::filter::hash_key;
-use crate::keys::{compute_prefix_end, get_partition_prefix};
+
 use crate::run::Run;
 use crate::run_cursor::ScanScope;
 
@@ -118,9 +118,21 @@ impl FileSet {
     /// Yields the records whose keys start with `prefix` and are not less than `first_key`. If `prefix` includes a
     /// partition's name, the filters apply, and only the partition's blocks are read.
     pub fn scan(&self, prefix: &[u8], first_key: &[u8], mode: ReadMode) -> Cursor {
-        let (end_key, partition_hash) = (compute_prefix_end(prefix), get_partition_prefix(prefix).map(hash_key));
-        let scope = ScanScope { end_key, partition_hash, mode, read_ahead_bytes: 0 };
-        Cursor::new(self.iter_runs(), first_key.max(prefix), scope)
+        Cursor::new(self.iter_runs(), first_key.max(prefix), ScanScope::from_prefix(prefix, mode))
+    }
+
+    /// Returns the ranges to load before a [`Self::scan`] of `record_bytes_max` of keys and values. It decodes nothing,
+    /// so a scan that passes deleted records may still need other ranges.
+    pub fn find_missing_ranges(
+        &self,
+        prefix: &[u8],
+        first_key: &[u8],
+        record_bytes_max: usize,
+    ) -> Result<Vec<FileRange>> {
+        let (scope, mut ranges) = (ScanScope::from_prefix(prefix, ReadMode::NonBlocking), Vec::new());
+        self.iter_runs()
+            .try_for_each(|run| scope.probe_reads(run, first_key.max(prefix), record_bytes_max, &mut ranges))?;
+        Ok(ranges)
     }
 
     /// Yields the records from `first_key` up to `end_key`, exclusively.

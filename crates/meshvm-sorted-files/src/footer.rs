@@ -31,6 +31,12 @@ pub(crate) struct Footer {
     pub dictionary: Vec<u8>,
 }
 
+pub(crate) fn append_trailer(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend((bytes.len() as u32).to_le_bytes());
+    bytes.extend(SIGNATURE);
+    bytes
+}
+
 /// Returns the size of the footer that ends with `trailer`, which is included.
 pub(crate) fn decode_footer_length(trailer: &[u8; TRAILER_BYTES]) -> Option<usize> {
     Some(u32::from_le_bytes(trailer.strip_suffix(&SIGNATURE)?.try_into().ok()?) as usize + TRAILER_BYTES)
@@ -44,10 +50,7 @@ impl Footer {
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_stdvec(self).expect("a Footer has only integers and vectors");
-        bytes.extend((bytes.len() as u32).to_le_bytes());
-        bytes.extend(SIGNATURE);
-        bytes
+        append_trailer(postcard::to_stdvec(self).expect("a Footer has only integers and vectors"))
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
@@ -88,7 +91,8 @@ impl BlockIndex {
         let (mut separators, mut entries) = (Vec::new(), Vec::with_capacity(footer.block_lengths.len()));
         for (index, &(shared_length, suffix_length)) in footer.separator_lengths.iter().enumerate() {
             let suffix = suffixes.split_off(..usize::from(suffix_length))?;
-            if suffix <= separator.get(usize::from(shared_length)..)? {
+            let is_too_long = usize::from(shared_length) + suffix.len() > KEY_BYTES_MAX + 1;
+            if is_too_long || suffix <= separator.get(usize::from(shared_length)..)? {
                 return None;
             }
             separator.truncate(shared_length.into());

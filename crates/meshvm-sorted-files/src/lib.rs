@@ -25,6 +25,8 @@ mod filter;
 mod footer;
 mod keys;
 mod merge;
+#[cfg(test)]
+mod mutation_tests;
 mod options;
 mod run;
 mod run_cursor;

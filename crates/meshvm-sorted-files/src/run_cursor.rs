@@ -1,10 +1,13 @@
 //! A position among the entries of one run.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::block::{Block, Kind};
-use crate::error::Result;
-use crate::file::{ReadBuffer, ReadMode};
+use crate::error::{Error, FileRange, Result};
+use crate::file::{ReadBuffer, ReadMode, SortedFile};
+use crate::filter::hash_key;
+use crate::keys::{compute_prefix_end, get_partition_prefix};
 use crate::run::Run;
 
 const READ_AHEAD_GROWTH_MAX: usize = 16;
@@ -23,9 +26,70 @@ pub(crate) struct ScanScope {
 }
 
 impl ScanScope {
+    pub(crate) fn from_prefix(prefix: &[u8], mode: ReadMode) -> Self {
+        let (end_key, partition_hash) = (compute_prefix_end(prefix), get_partition_prefix(prefix).map(hash_key));
+        Self { end_key, partition_hash, mode, read_ahead_bytes: 0 }
+    }
+
     #[inline]
     fn is_after_end(&self, key: &[u8]) -> bool {
         self.end_key.as_deref().is_some_and(|end_key| key >= end_key)
+    }
+
+    /// Returns the first file from `file_index` on that can have `key` or a greater key of the scope, and its blocks that can.
+    fn find_blocks(&self, run: &Run, file_index: usize, key: &[u8]) -> Option<(usize, Range<usize>)> {
+        let files = run.files.iter().enumerate().skip(file_index);
+        files.take_while(|(_, file)| !self.is_after_end(key.max(&file.first_key))).find_map(|(file_index, file)| {
+            let block_count = file.index.get_block_count();
+            let is_filtered = self.partition_hash.is_some_and(|hash| !file.may_contain(hash));
+            if is_filtered && !file.has_range_tombstone(0..block_count) {
+                return None;
+            }
+            let start = file.index.find_block(key);
+            let end = self.end_key.as_ref().map_or(block_count, |end_key| file.index.find_end_block(start, end_key));
+            (!is_filtered || file.has_range_tombstone(start..end)).then_some((file_index, start..end))
+        })
+    }
+
+    /// Returns the first of `blocks`, with those that one read takes along, and grows `read_ahead_factor`.
+    fn plan_read(&self, file: &SortedFile, blocks: Range<usize>, read_ahead_factor: &mut usize) -> Range<usize> {
+        let length = *read_ahead_factor * file.get_store().get_options().read_ahead_bytes;
+        *read_ahead_factor = (2 * *read_ahead_factor).min(READ_AHEAD_GROWTH_MAX);
+        let end_offset = file.index.get_offset(blocks.start).saturating_add(length.max(self.read_ahead_bytes));
+        if file.index.get_offset(blocks.end) <= end_offset {
+            return blocks;
+        }
+        blocks.start..file.index.count_blocks_before(end_offset).max(blocks.start + 1)
+    }
+
+    /// Tries the reads that a cursor would make for `record_bytes_max` of `run` from `key` on, and appends the ranges that are not resident to `output`.
+    pub(crate) fn probe_reads(
+        &self,
+        run: &Run,
+        key: &[u8],
+        record_bytes_max: usize,
+        output: &mut Vec<FileRange>,
+    ) -> Result<()> {
+        let (mut next_file, mut read_ahead_factor, mut record_bytes) = (run.find_file(key), 1, 0);
+        let mut buffer = ReadBuffer::default();
+        while let Some((file_index, mut blocks)) = self.find_blocks(run, next_file, key) {
+            let file = &run.files[file_index];
+            while !blocks.is_empty() {
+                let read = self.plan_read(file, blocks.clone(), &mut read_ahead_factor);
+                match file.read_blocks(read.clone(), ReadMode::NonBlocking, &mut buffer) {
+                    Err(Error::NotResident(ranges)) => output.extend(ranges),
+                    result => result?,
+                }
+                let least_bytes = read.len() * file.get_store().get_options().block_bytes * 2 / 3;
+                record_bytes += least_bytes.max(file.index.get_byte_range(read.clone()).len());
+                if record_bytes > record_bytes_max {
+                    return Ok(());
+                }
+                blocks.start = read.end;
+            }
+            next_file = file_index + 1;
+        }
+        Ok(())
     }
 }
 
@@ -123,32 +187,17 @@ impl RunCursor {
     /// Moves to the first block that can have `key` or a greater key of the scope, in the files from `file_index` on.
     fn enter_file(&mut self, file_index: usize, key: &[u8], scope: &ScanScope) -> Result<()> {
         let previous_block = self.block.take();
-        for (file_index, file) in self.run.files.iter().enumerate().skip(file_index) {
-            if scope.is_after_end(key.max(&file.first_key)) {
-                break;
-            }
-            let block_count = file.index.get_block_count();
-            let is_filtered = scope.partition_hash.is_some_and(|hash| !file.may_contain(hash));
-            if is_filtered && !file.has_range_tombstone(0..block_count) {
-                continue;
-            }
-            let start = file.index.find_block(key);
-            let end = scope.end_key.as_ref().map_or(block_count, |end_key| file.index.find_end_block(start, end_key));
-            if is_filtered && !file.has_range_tombstone(start..end) {
-                continue;
-            }
-            self.end_block = end;
-            if file_index != self.file_index {
-                (self.file_index, self.buffer.blocks) = (file_index, 0..0);
-            } else if previous_block.is_some() && start == self.block_index {
-                self.block = previous_block;
-                return Ok(());
-            } else if start > self.buffer.blocks.end {
-                self.read_ahead_factor = 1;
-            }
-            return self.enter_block(start, scope);
+        let Some((file_index, blocks)) = scope.find_blocks(&self.run, file_index, key) else { return Ok(()) };
+        self.end_block = blocks.end;
+        if file_index != self.file_index {
+            (self.file_index, self.buffer.blocks) = (file_index, 0..0);
+        } else if previous_block.is_some() && blocks.start == self.block_index {
+            self.block = previous_block;
+            return Ok(());
+        } else if blocks.start > self.buffer.blocks.end {
+            self.read_ahead_factor = 1;
         }
-        Ok(())
+        self.enter_block(blocks.start, scope)
     }
 
     fn enter_block(&mut self, block_index: usize, scope: &ScanScope) -> Result<()> {
@@ -170,15 +219,8 @@ impl RunCursor {
             return Ok(());
         }
         if !self.buffer.blocks.contains(&index) {
-            let length = self.read_ahead_factor * file.get_store().get_options().read_ahead_bytes;
-            let end_offset = file.index.get_offset(index).saturating_add(length.max(scope.read_ahead_bytes));
-            let end = if file.index.get_offset(self.end_block) <= end_offset {
-                self.end_block
-            } else {
-                file.index.count_blocks_before(end_offset).max(index + 1)
-            };
-            file.read_blocks(index..end, scope.mode, &mut self.buffer)?;
-            self.read_ahead_factor = (2 * self.read_ahead_factor).min(READ_AHEAD_GROWTH_MAX);
+            let blocks = scope.plan_read(file, index..self.end_block, &mut self.read_ahead_factor);
+            file.read_blocks(blocks, scope.mode, &mut self.buffer)?;
         }
         let block = file.decode_block(index, &self.buffer)?;
         if is_cacheable {

@@ -30,6 +30,8 @@ struct State {
     unsynced_changes: Vec<(String, Option<Inode>)>,
     /// After this many more changes and syncs, all of them fail.
     remaining_operation_count: Option<u64>,
+    /// The same for reads.
+    remaining_read_count: Option<u64>,
     capacity: Option<u64>,
     read_count: u64,
     written_bytes: u64,
@@ -37,10 +39,7 @@ struct State {
 
 impl State {
     fn begin_operation(&mut self) -> io::Result<()> {
-        if let Some(count) = &mut self.remaining_operation_count {
-            *count = count.checked_sub(1).ok_or_else(|| io::Error::other("the simulated disk has failed"))?;
-        }
-        Ok(())
+        decrement_limit(&mut self.remaining_operation_count)
     }
 
     fn bind_name(&mut self, name: &str, inode: Option<Inode>) {
@@ -55,6 +54,13 @@ impl State {
     fn count_bytes(&self) -> u64 {
         self.names.values().map(|inode| lock(inode).bytes.len() as u64).sum()
     }
+}
+
+fn decrement_limit(remaining_count: &mut Option<u64>) -> io::Result<()> {
+    if let Some(count) = remaining_count {
+        *count = count.checked_sub(1).ok_or_else(|| io::Error::other("the simulated disk has failed"))?;
+    }
+    Ok(())
 }
 
 fn apply_change(names: &mut BTreeMap<String, Inode>, name: &str, inode: Option<Inode>) {
@@ -108,12 +114,17 @@ impl MemoryDirectory {
             content.evicted_pages = (0..content.bytes.len().div_ceil(PAGE_BYTES)).collect();
         }
         state.names = state.durable_names.clone();
-        state.remaining_operation_count = None;
+        (state.remaining_operation_count, state.remaining_read_count) = (None, None);
     }
 
     /// Lets `operation_count` more changes and syncs succeed, and makes all later ones fail. `None` ends that.
     pub fn fail_after(&self, operation_count: Option<u64>) {
         lock(&self.0).remaining_operation_count = operation_count;
+    }
+
+    /// Like [`Self::fail_after`], for reads.
+    pub fn fail_reads_after(&self, read_count: Option<u64>) {
+        lock(&self.0).remaining_read_count = read_count;
     }
 
     /// An append beyond `byte_count` in all files writes what fits, and fails with `StorageFull`.
@@ -226,7 +237,9 @@ impl WritableFile for MemoryFile {
 impl ReadableFile for MemoryFile {
     /// Also loads the pages into the page cache.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        lock(&self.directory.0).read_count += 1;
+        let mut state = lock(&self.directory.0);
+        decrement_limit(&mut state.remaining_read_count)?;
+        state.read_count += 1;
         let content = &mut *lock(&self.inode);
         let bytes = content.bytes.get(offset as usize..).and_then(|bytes| bytes.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);

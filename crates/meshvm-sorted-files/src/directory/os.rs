@@ -1,10 +1,13 @@
 //! A directory of the operating system.
 
-use std::fs::{self, File};
+use std::fs::DirBuilder;
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+use fs_err::os::unix::fs::OpenOptionsExt;
+use fs_err::{self as fs, File};
 
 use super::{Directory, ReadableFile, WritableFile};
 
@@ -15,8 +18,10 @@ pub struct OsDirectory {
 impl OsDirectory {
     /// Creates the directory, durably, if it is missing. Its parent must exist.
     pub fn open(path: &Path) -> io::Result<Self> {
-        match fs::create_dir(path) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+        match DirBuilder::new().mode(0o700).create(path) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
+                return Err(io::Error::new(error.kind(), format!("failed to create directory {path:?}: {error}")));
+            }
             _ => File::open(path.join(".."))?.sync_all()?,
         }
         Ok(Self { path: path.into() })
@@ -28,12 +33,12 @@ impl Directory for OsDirectory {
         // Truncating a leftover would be wrong if a crash had left it with a second name.
         match self.remove_file(name) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => Ok(Box::new(File::create_new(self.path.join(name))?)),
+            _ => Ok(Box::new(File::options().write(true).create_new(true).mode(0o600).open(self.path.join(name))?)),
         }
     }
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn ReadableFile>> {
-        let file = File::open(self.path.join(name))?;
+        let file = File::open(self.path.join(name))?.into_file();
         // Scans read ahead by themselves, and a read of one partition should load only its pages.
         #[cfg(target_os = "linux")]
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
@@ -68,7 +73,7 @@ impl WritableFile for File {
 }
 
 /// The type of the files that an [`OsDirectory`] opens.
-pub struct OsFile(pub Arc<File>);
+pub struct OsFile(pub Arc<std::fs::File>);
 
 impl ReadableFile for OsFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

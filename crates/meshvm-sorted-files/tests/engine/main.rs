@@ -1,4 +1,9 @@
 //! Tests of the public API against an in-memory model.
 
+mod crashes;
+mod damage;
+mod edits;
 mod model;
+mod reads;
+mod shapes;
 mod shard;

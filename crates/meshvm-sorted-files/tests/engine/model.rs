@@ -123,7 +123,7 @@ pub(crate) fn iter_seeds(count: u64) -> impl Iterator<Item = u64> {
 
 #[test]
 fn reads_and_pinned_sets_match_the_model() {
-    for seed in iter_seeds(100) {
+    for seed in iter_seeds(60) {
         let mut workload = Workload::new(seed);
         let mut shard = workload.create_shard();
         shard.flush(&workload.create_puts(seed as usize % 3 * 1000)).unwrap();

@@ -4,17 +4,38 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meshvm_sorted_files::{
-    Cursor, DeltaWriter, Edit, Error, FileList, FileSet, FileStore, MemoryDirectory, MergeStep, Merger, Options,
-    ReadMode, Result, RunWriter,
+    Cursor, DeltaWriter, Edit, Error, FileList, FileRange, FileSet, FileStore, MemoryDirectory, MergeStep, Merger,
+    Options, ReadMode, Result, RunWriter,
 };
 use rand::Rng;
 use rand::rngs::StdRng;
+use twox_hash::XxHash3_64;
 
 pub(crate) type Records = BTreeMap<Vec<u8>, Vec<u8>>;
 pub(crate) type Writes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
 pub(crate) fn encode_key(partition: &str, key: &str) -> Vec<u8> {
     [&[1][..], &(partition.len() as u16).to_be_bytes(), partition.as_bytes(), key.as_bytes()].concat()
+}
+
+pub(crate) fn encode_index_key(partition: &str, index: usize) -> Vec<u8> {
+    encode_key(partition, &format!("{index:08}"))
+}
+
+/// The values differ in their first 8 bytes, and compress well.
+pub(crate) fn create_puts(partition: &str, indices: impl IntoIterator<Item = usize>, value_bytes: usize) -> Writes {
+    let create_put = |index| {
+        let key = encode_index_key(partition, index);
+        let mut value = XxHash3_64::oneshot_with_seed(value_bytes as u64, &key).to_le_bytes().to_vec();
+        value.extend(b"status=delivered service=ground ".iter().cycle().take(value_bytes));
+        value.truncate(value_bytes);
+        (key, Some(value))
+    };
+    indices.into_iter().map(create_put).collect()
+}
+
+pub(crate) fn create_deletes(partition: &str, indices: impl IntoIterator<Item = usize>) -> Writes {
+    indices.into_iter().map(|index| (encode_index_key(partition, index), None)).collect()
 }
 
 pub(crate) fn create_random_bytes(random: &mut StdRng, length: usize) -> Vec<u8> {
@@ -33,15 +54,20 @@ pub(crate) fn collect_records(mut cursor: Cursor, limit: usize) -> Result<Vec<(V
     Ok(records)
 }
 
+/// Returns the size of the range.
+pub(crate) fn load_range(load: FileRange) -> Result<usize> {
+    let mut buffer = vec![0; (load.range.end - load.range.start) as usize];
+    load.file.read_at(load.range.start, &mut buffer)?;
+    Ok(buffer.len())
+}
+
 /// Repeats `read` as a node does: after each refusal, it loads the reported ranges.
 pub(crate) fn read_with_loads<T>(mut read: impl FnMut() -> Result<T>) -> Result<T> {
     loop {
         match read() {
             Err(Error::NotResident(ranges)) => {
                 assert!(!ranges.is_empty());
-                for load in ranges {
-                    load.file.read_at(load.range.start, &mut vec![0; load.range.count()])?;
-                }
+                ranges.into_iter().try_for_each(|load| load_range(load).map(drop))?;
             }
             result => return result,
         }
