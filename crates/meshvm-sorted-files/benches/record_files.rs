@@ -84,6 +84,11 @@ fn measure_time(run: impl FnOnce()) -> f64 {
     read_cpu_microseconds() - start
 }
 
+/// Reads as a node does first. The kernel may have evicted some pages.
+fn read_with_fallback<T>(read: impl Fn(ReadMode) -> Result<T, Error>) -> T {
+    read(ReadMode::NonBlocking).or_else(|_| read(ReadMode::Blocking)).unwrap()
+}
+
 /// Keys and values in one buffer, so that a writer's time includes no cache misses of the model.
 #[derive(Default)]
 struct Batch {
@@ -155,8 +160,8 @@ impl Node {
         (0..count).map(&mut choose_partition).collect()
     }
 
-    fn read_partition(&self, shard_index: usize, prefix: &[u8]) -> Result<usize, Error> {
-        let (mut cursor, mut record_count) = (self.shards[shard_index].0.scan(prefix, &[], ReadMode::NonBlocking), 0);
+    fn read_partition(&self, shard_index: usize, prefix: &[u8], mode: ReadMode) -> Result<usize, Error> {
+        let (mut cursor, mut record_count) = (self.shards[shard_index].0.scan(prefix, &[], mode), 0);
         while let Some(record) = cursor.read_next()? {
             black_box((record.get_key(), record.get_value()));
             record_count += 1;
@@ -197,7 +202,10 @@ impl Node {
             let reads: Vec<_> = reads.map(|read| (read.0, self.partitions[read.1].records.len(), read.2)).collect();
             partition_times.push(measure_time(|| {
                 for (shard_index, record_count, prefix) in &reads {
-                    assert_eq!(self.read_partition(*shard_index, prefix).unwrap(), *record_count);
+                    assert_eq!(
+                        read_with_fallback(|mode| self.read_partition(*shard_index, prefix, mode)),
+                        *record_count
+                    );
                 }
             }));
             let reads = self.choose_partitions(READ_COUNT).into_iter().map(|(shard_index, index, prefix)| {
@@ -207,7 +215,7 @@ impl Node {
             let reads: Vec<_> = reads.collect();
             get_times.push(measure_time(|| {
                 for (shard_index, key, value) in &reads {
-                    let record = self.shards[*shard_index].0.get(key, ReadMode::NonBlocking).unwrap().unwrap();
+                    let record = read_with_fallback(|mode| self.shards[*shard_index].0.get(key, mode)).unwrap();
                     assert!(record.get_value() == value);
                 }
             }));
