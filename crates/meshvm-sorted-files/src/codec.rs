@@ -12,9 +12,12 @@ const UNCOMPRESSED_TAG: u8 = 0;
 const LZ4_TAG: u8 = 1;
 const ZSTD_TAG: u8 = 2;
 const ZSTD_LEVEL: i32 = 1;
-const DICTIONARY_BYTES: usize = 16 << 10;
+const DICTIONARY_BYTES: usize = 4 << 10;
 /// The training needs a sample of several times the dictionary's size.
-const SAMPLE_BYTES_MIN: usize = 8 * DICTIONARY_BYTES;
+const SAMPLE_BYTES_MIN: usize = 16 * DICTIONARY_BYTES;
+const MEASURED_BLOCK_COUNT: usize = 32;
+/// A dictionary fits its own sample better than similar records.
+const REUSE_TOLERANCE: f64 = 1.15;
 const BLOCK_BYTES_MAX: usize = 2 * VALUE_BYTES_MAX;
 
 thread_local! {
@@ -73,6 +76,8 @@ pub(crate) struct Compressor {
     /// `None` selects LZ4.
     zstd: Option<CCtx<'static>>,
     pub dictionary: Option<Arc<Dictionary>>,
+    /// The result of `measure_sample` for the sample that trained the dictionary.
+    sample_ratio: f64,
     buffer: Vec<u8>,
 }
 
@@ -89,25 +94,38 @@ impl Compressor {
         if let Some(dictionary) = &dictionary {
             context.load_dictionary(&dictionary.bytes).map_err(convert_zstd_error)?;
         }
-        Ok(Self { zstd: Some(context), dictionary, buffer: Vec::new() })
+        Ok(Self { zstd: Some(context), dictionary, sample_ratio: 0.0, buffer: Vec::new() })
     }
 
-    /// Chooses LZ4, which decodes several times faster, unless zstd saves a third of its bytes.
-    pub(crate) fn choose(sample: &Sample, is_sample_full: bool) -> io::Result<Self> {
-        let mut lz4 = Self { zstd: None, dictionary: None, buffer: Vec::new() };
+    pub(crate) fn create_lz4() -> Self {
+        Self { zstd: None, dictionary: None, sample_ratio: 0.0, buffer: Vec::new() }
+    }
+
+    /// Keeps `previous`, the compressor of the run's last file, if its dictionary fits `sample` too. Otherwise chooses
+    /// LZ4, which decodes several times faster, unless zstd saves a third of its bytes.
+    pub(crate) fn choose(sample: &Sample, is_sample_full: bool, previous: Option<Self>) -> io::Result<Self> {
+        let has_dictionary = is_sample_full && sample.bytes.len() >= SAMPLE_BYTES_MIN;
+        if let Some(mut previous) = previous.filter(|previous| has_dictionary && previous.dictionary.is_some())
+            && previous.measure_sample(sample)? <= previous.sample_ratio * REUSE_TOLERANCE
+        {
+            return Ok(previous);
+        }
         // The training fails for too few or too uniform blocks, which need no dictionary.
-        let dictionary = (is_sample_full && sample.bytes.len() >= SAMPLE_BYTES_MIN)
-            .then(|| zstd::dict::from_continuous(&sample.bytes, &sample.lengths, DICTIONARY_BYTES).ok())
-            .flatten();
-        let mut zstd = Self::create_zstd(dictionary.and_then(Dictionary::load).map(Arc::new))?;
-        Ok(if 3 * zstd.measure_sample(sample)? <= 2 * lz4.measure_sample(sample)? { zstd } else { lz4 })
+        let train = || zstd::dict::from_continuous(&sample.bytes, &sample.lengths, DICTIONARY_BYTES).ok();
+        let dictionary = has_dictionary.then(train).flatten().and_then(Dictionary::load);
+        let (mut zstd, mut lz4) = (Self::create_zstd(dictionary.map(Arc::new))?, Self::create_lz4());
+        zstd.sample_ratio = zstd.measure_sample(sample)?;
+        Ok(if 3.0 * zstd.sample_ratio <= 2.0 * lz4.measure_sample(sample)? { zstd } else { lz4 })
     }
 
-    fn measure_sample(&mut self, sample: &Sample) -> io::Result<usize> {
-        let mut output = Vec::new();
-        let mut blocks = sample.iter_blocks().step_by(sample.lengths.len().div_ceil(16).max(1));
-        blocks.try_for_each(|block| self.compress_block(block, &mut output))?;
-        Ok(output.len())
+    /// Returns the ratio of stored to uncompressed bytes.
+    fn measure_sample(&mut self, sample: &Sample) -> io::Result<f64> {
+        let (mut output, mut input_bytes) = (Vec::new(), 0);
+        for block in sample.iter_blocks().step_by(sample.lengths.len().div_ceil(MEASURED_BLOCK_COUNT).max(1)) {
+            self.compress_block(block, &mut output)?;
+            input_bytes += block.len();
+        }
+        Ok(output.len() as f64 / input_bytes.max(1) as f64)
     }
 
     /// Appends the stored form of `block` to `output`.

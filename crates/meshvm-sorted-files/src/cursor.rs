@@ -1,5 +1,6 @@
 //! The merge of several runs, in which the newest entry of a key wins.
 
+use std::cmp::Ordering;
 use std::mem;
 
 use crate::block::{Kind, RecordRef};
@@ -19,6 +20,11 @@ pub struct Cursor {
     is_consumed: bool,
     has_failed: bool,
     finished_block_count: usize,
+}
+
+#[inline]
+fn compare_runs(left: &RunCursor, right: &RunCursor) -> Ordering {
+    (left.get_key(), right.rank).cmp(&(right.get_key(), left.rank))
 }
 
 impl Cursor {
@@ -118,7 +124,7 @@ impl Cursor {
             self.finished_block_count += if run.has_entry() { 0 } else { run.decoded_block_count };
             run.has_entry()
         });
-        self.runs.sort_by(|left, right| (left.get_key(), right.rank).cmp(&(right.get_key(), left.rank)));
+        self.runs.sort_by(compare_runs);
     }
 
     /// Moves past the entry of `runs[0]`, and past the older entries that it hides.
@@ -138,8 +144,11 @@ impl Cursor {
             }
         }
         first.advance(&self.scope)?;
-        if has_duplicate || !first.has_entry() || others.first().is_some_and(|run| run.get_key() <= first.get_key()) {
+        if has_duplicate || !first.has_entry() {
             self.sort_runs();
+        } else if others.first().is_some_and(|run| compare_runs(run, first).is_lt()) {
+            let position = others.partition_point(|run| compare_runs(run, first).is_lt());
+            self.runs[..=position].rotate_left(1);
         }
         Ok(())
     }

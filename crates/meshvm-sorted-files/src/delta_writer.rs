@@ -37,9 +37,9 @@ pub(crate) struct CoalescingWriter {
 }
 
 impl CoalescingWriter {
-    pub(crate) fn new(store: &FileStore, older_records: Cursor, has_filters: bool) -> Self {
+    pub(crate) fn new(store: &FileStore, older_records: Cursor, is_delta: bool) -> Self {
         Self {
-            output: RunWriter::new(store, has_filters),
+            output: RunWriter::new(store, is_delta),
             older_records,
             batch_length: store.get_options().tombstone_batch_length,
             tombstones: Vec::new(),

@@ -230,8 +230,7 @@ impl SortedFile {
 
     pub(crate) fn cache_block(&self, index: usize, block: &Arc<Block>, mode: ReadMode) {
         if mode != ReadMode::Background {
-            let bytes_max = self.store.get_options().cache_bytes;
-            lock(&self.store.shared.cache).insert((self.reference.hash, index), block, bytes_max);
+            lock(&self.store.shared.cache).insert((self.reference.hash, index), block);
         }
     }
 

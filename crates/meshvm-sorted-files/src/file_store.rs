@@ -42,11 +42,12 @@ impl FileStore {
     pub fn new(directory: Arc<dyn Directory>, options: Options) -> Self {
         let shared = Shared {
             directory,
+            cache: Mutex::new(BlockCache::new(options.cache_bytes)),
             options,
             pins: Mutex::default(),
             dictionaries: Mutex::default(),
             temporary_count: 0.into(),
-            cache: Mutex::default(),
+
             index_bytes: 0.into(),
         };
         Self { shared: Arc::new(shared) }
@@ -61,7 +62,7 @@ impl FileStore {
         let dictionaries = lock(&self.shared.dictionaries);
         let dictionary_bytes: usize =
             dictionaries.values().filter_map(Weak::upgrade).map(|dictionary| dictionary.get_heap_bytes()).sum();
-        self.shared.index_bytes.load(Ordering::Relaxed) + dictionary_bytes + lock(&self.shared.cache).heap_bytes
+        self.shared.index_bytes.load(Ordering::Relaxed) + dictionary_bytes + lock(&self.shared.cache).get_heap_bytes()
     }
 
     fn pin_name(&self, name: &str) -> NamePin {

@@ -8,6 +8,7 @@ use crate::block::find_partition_point;
 use crate::keys::{KEY_BYTES_MAX, count_shared_bytes};
 
 const SIGNATURE: [u8; 8] = *b"MVMREC04";
+const GROUP_LENGTH: usize = 16;
 pub(crate) const TRAILER_BYTES: usize = size_of::<u32>() + SIGNATURE.len();
 
 #[derive(Default, Serialize, Deserialize)]
@@ -66,6 +67,11 @@ impl Footer {
     }
 }
 
+/// Returns the first 8 bytes, padded with zeros. If heads differ, their keys have the same order.
+fn compute_head(key: &[u8]) -> u64 {
+    (0..8).fold(0, |head, index| head << 8 | u64::from(key.get(index).copied().unwrap_or(0)))
+}
+
 #[derive(Clone, Copy)]
 struct IndexEntry {
     hash: u64,
@@ -81,6 +87,8 @@ pub(crate) struct BlockIndex {
     prefix_length: usize,
     separators: Vec<u8>,
     entries: Vec<IndexEntry>,
+    /// The head of the last separator of each full group of blocks. A search of these has few misses of the CPU's cache.
+    group_heads: Vec<u64>,
 }
 
 impl BlockIndex {
@@ -103,7 +111,10 @@ impl BlockIndex {
             entries.push(IndexEntry { hash, end_offset, separator_end: separators.len().try_into().ok()? });
         }
         separators.shrink_to_fit();
-        Some(Self { end_key: separator, prefix_length, separators, entries })
+        let mut index = Self { end_key: separator, prefix_length, separators, entries, group_heads: Vec::new() };
+        let last_blocks = (GROUP_LENGTH - 1..index.entries.len()).step_by(GROUP_LENGTH);
+        index.group_heads = last_blocks.map(|block| compute_head(index.get_separator_suffix(block))).collect();
+        Some(index)
     }
 
     pub(crate) fn get_block_count(&self) -> usize {
@@ -143,7 +154,13 @@ impl BlockIndex {
     pub(crate) fn find_block(&self, key: &[u8]) -> usize {
         match self.strip_prefix(key) {
             Ok(suffix) => {
-                find_partition_point(0..self.entries.len(), |index| self.get_separator_suffix(index) <= suffix)
+                let head = compute_head(suffix);
+                let first_group = self.group_heads.partition_point(|&other| other < head);
+                let is_tied = self.group_heads.get(first_group) == Some(&head);
+                let last_group =
+                    if is_tied { self.group_heads.partition_point(|&other| other <= head) } else { first_group };
+                let blocks = first_group * GROUP_LENGTH..self.entries.len().min((last_group + 1) * GROUP_LENGTH);
+                find_partition_point(blocks, |index| self.get_separator_suffix(index) <= suffix)
             }
             Err(index) => index,
         }
@@ -160,6 +177,9 @@ impl BlockIndex {
     }
 
     pub(crate) fn get_heap_bytes(&self) -> usize {
-        self.end_key.capacity() + self.separators.capacity() + size_of_val(&self.entries[..])
+        self.end_key.capacity()
+            + self.separators.capacity()
+            + size_of_val(&self.entries[..])
+            + size_of_val(&self.group_heads[..])
     }
 }

@@ -8,7 +8,7 @@
 //! 4. drops the old set, and calls [`FileStore::remove_unreferenced_files`].
 //!
 //! A list has the hash of each file's footer, and a footer the hash of each block. So a read returns either what was
-//! written or [`Error::Damaged`]. `docs/record-files.md` describes the format.
+//! written or [`Error::Damaged`]. `docs/architecture/record-files.md` describes the format.
 
 mod block;
 mod cache;

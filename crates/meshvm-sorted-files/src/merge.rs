@@ -15,6 +15,8 @@ use crate::run_writer::RunWriter;
 
 /// The deltas are merged into the base when they and what they make obsolete have this fraction of its bytes.
 const BASE_MERGE_DIVISOR: u64 = 4;
+/// A delta joins the merge of the newer ones unless it is this many times larger than they are together.
+const DELTA_SIZE_RATIO: u64 = 3;
 /// A merge into the base replaces about this many files per edit, which bounds the extra disk space.
 const GROUP_FILE_COUNT: u64 = 4;
 /// A base file below this fraction of `file_bytes` is rewritten with its neighbor, so small files do not accumulate.
@@ -66,7 +68,7 @@ impl Merger {
             || weights.fold(0, u64::saturating_add) >= set.base.get_byte_count() / BASE_MERGE_DIVISOR
     }
 
-    /// Returns the index of the oldest delta to merge with all newer ones: the first that is not larger than them.
+    /// Returns the index of the oldest delta to merge with all newer ones: the first that is not much larger than them.
     fn select_deltas(&self, set: &FileSet) -> Option<usize> {
         let busy_count = self.base_merge.as_ref().map_or(0, |merge| merge.deltas.len());
         if set.deltas.len() <= self.store.get_options().delta_count_max || set.deltas.len() < busy_count + 2 {
@@ -77,7 +79,7 @@ impl Merger {
             (sizes.len() - 2).min(self.store.get_options().delta_count_max.saturating_sub(1)).max(busy_count);
         Some(
             (busy_count..last_start)
-                .find(|&index| sizes[index] <= sizes[index + 1..].iter().sum())
+                .find(|&index| sizes[index] <= DELTA_SIZE_RATIO * sizes[index + 1..].iter().sum::<u64>())
                 .unwrap_or(last_start),
         )
     }

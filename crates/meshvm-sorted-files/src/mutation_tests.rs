@@ -19,8 +19,9 @@ fn create_key(index: usize) -> Vec<u8> {
     format!("\x01\0\x04{:04}/{}", index / 4, index % 4).into_bytes()
 }
 
+/// A small run has LZ4 blocks and a filter, and a large one a dictionary.
 fn write_run(store: &FileStore, entry_count: usize) -> Run {
-    let mut writer = RunWriter::new(store, true);
+    let mut writer = RunWriter::new(store, entry_count < 100);
     for index in 0..entry_count {
         let value = format!("{{status: delivered, weight: {}, service: ground}}", index * 7919 % 1000);
         let (kind, value) = match index % 11 {
@@ -126,6 +127,6 @@ fn mutated_small_file_causes_no_panic() {
 
 #[test]
 fn mutated_file_with_a_dictionary_causes_no_panic() {
-    let footer = check_mutations(Options { sample_bytes: 128 << 10, ..Options::default() }, 3500, 300);
+    let footer = check_mutations(Options::default(), 3500, 300);
     assert!(!footer.dictionary.is_empty());
 }

@@ -25,7 +25,7 @@ impl Default for Options {
             block_bytes: 4 << 10,
             file_bytes: 16 << 20,
             large_value_bytes: 32 << 10,
-            sample_bytes: 512 << 10,
+            sample_bytes: 128 << 10,
             read_ahead_bytes: 32 << 10,
             cache_bytes: 8 << 20,
             delta_count_max: 4,

@@ -28,6 +28,7 @@ struct FileBuilder {
     /// The blocks that are not compressed yet.
     sample: Sample,
     compressor: Option<Compressor>,
+    previous_compressor: Option<Compressor>,
     unwritten_bytes: Vec<u8>,
     output: Option<TemporaryFile>,
     stored_bytes: usize,
@@ -35,10 +36,17 @@ struct FileBuilder {
 }
 
 impl FileBuilder {
+    fn new(is_delta: bool) -> Self {
+        Self { compressor: is_delta.then(Compressor::create_lz4), ..Self::default() }
+    }
+
     fn compress_blocks(&mut self, options: &Options) -> Result<()> {
         let compressor = match &mut self.compressor {
             Some(compressor) => compressor,
-            empty => empty.insert(Compressor::choose(&self.sample, self.sample.bytes.len() >= options.sample_bytes)?),
+            empty => {
+                let is_sample_full = self.sample.bytes.len() >= options.sample_bytes;
+                empty.insert(Compressor::choose(&self.sample, is_sample_full, self.previous_compressor.take())?)
+            }
         };
         for block in self.sample.iter_blocks() {
             let start = self.unwritten_bytes.len();
@@ -60,18 +68,20 @@ impl FileBuilder {
         Ok(output)
     }
 
-    fn finish(mut self, store: &FileStore, has_filter: bool) -> Result<Arc<SortedFile>> {
+    /// Publishes the file, and starts the next one.
+    fn finish(&mut self, store: &FileStore, is_delta: bool) -> Result<Arc<SortedFile>> {
         self.compress_blocks(store.get_options())?;
-        if let Some(dictionary) = self.compressor.take().and_then(|compressor| compressor.dictionary) {
+        if let Some(dictionary) = self.compressor.as_ref().and_then(|compressor| compressor.dictionary.as_ref()) {
             self.footer.dictionary.clone_from(&dictionary.bytes);
         }
-        if has_filter {
+        if is_delta {
             self.footer.filter = build_filter(&self.filter_hashes);
         }
         let footer = self.footer.encode();
         self.unwritten_bytes.extend_from_slice(&footer);
         let output = self.write_bytes(store)?;
         let reference = FileReference { hash: XxHash3_128::oneshot(&footer), byte_count: output.byte_count };
+        *self = Self { previous_compressor: self.compressor.take(), ..Self::new(is_delta) };
         output.publish(reference)
     }
 }
@@ -98,7 +108,7 @@ pub(crate) fn create_reuse_error() -> Error {
 /// Writes a [`Run`] that is independent of any other files, so that it can be added to any [`crate::FileSet`].
 pub struct RunWriter {
     store: FileStore,
-    has_filters: bool,
+    is_delta: bool,
     files: Vec<Arc<SortedFile>>,
     file: FileBuilder,
     block: BlockBuilder,
@@ -110,13 +120,14 @@ pub struct RunWriter {
 }
 
 impl RunWriter {
-    /// Filters take 1.5 to 3 bytes of memory per record. They are worth that in a run that is small beside its base.
-    pub fn new(store: &FileStore, has_filters: bool) -> Self {
+    /// `is_delta` is for a run that is small beside its base. It then has filters, which take 1.5 to 3 bytes of memory per
+    /// record, and always uses LZ4, because it is soon rewritten, and a read needs few records of each block.
+    pub fn new(store: &FileStore, is_delta: bool) -> Self {
         Self {
             store: store.clone(),
-            has_filters,
+            is_delta,
             files: Vec::new(),
-            file: FileBuilder::default(),
+            file: FileBuilder::new(is_delta),
             block: BlockBuilder::default(),
             has_large_value: false,
             last_key: Vec::new(),
@@ -165,7 +176,7 @@ impl RunWriter {
         } else {
             assign_successor(&mut self.end_key, key);
         }
-        if self.has_filters {
+        if self.is_delta {
             self.file.filter_hashes.push(hash_key(key));
             self.file.filter_hashes.extend(partition.filter(|_| starts_partition || starts_file).map(hash_key));
         }
@@ -184,8 +195,9 @@ impl RunWriter {
         if file.compressor.is_some() || file.sample.bytes.len() >= options.sample_bytes {
             file.compress_blocks(options)?;
         }
-        let is_file_full =
-            file.stored_bytes >= options.file_bytes || file.record_bytes >= COMPRESSION_RATIO_MAX * options.file_bytes;
+        let is_file_full = file.stored_bytes >= options.file_bytes
+            || file.record_bytes >= COMPRESSION_RATIO_MAX * options.file_bytes
+            || size_of_val(&file.filter_hashes[..]) >= options.file_bytes;
         let next_key = next_key.filter(|_| !is_file_full);
         // At a partition boundary, the shortest separator is above every possible key of one partition, and not above
         // any of the other. So a read of either partition does not load the other's block.
@@ -195,7 +207,7 @@ impl RunWriter {
         file.footer.push_separator(&file.last_separator, separator);
         separator.clone_into(&mut file.last_separator);
         if next_key.is_none() {
-            self.files.push(mem::take(file).finish(&self.store, self.has_filters)?);
+            self.files.push(file.finish(&self.store, self.is_delta)?);
         } else if file.unwritten_bytes.len() >= WRITE_BYTES.min(options.file_bytes / 4) {
             file.output = Some(file.write_bytes(&self.store)?);
         }

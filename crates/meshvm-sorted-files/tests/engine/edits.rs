@@ -1,7 +1,11 @@
 //! Misuse of writers, edits that are applied to another set, and the removal of files.
 
+use std::io;
+use std::sync::{Arc, OnceLock};
+
 use meshvm_sorted_files::{
-    DeltaWriter, Directory, Edit, Error, FileSet, KEY_BYTES_MAX, MergeStep, Merger, Options, Run, RunWriter,
+    DeltaWriter, Directory, Edit, Error, FileSet, FileStore, KEY_BYTES_MAX, MemoryDirectory, MergeStep, Merger,
+    Options, ReadableFile, Run, RunWriter, WritableFile,
 };
 
 use crate::shard::{Shard, Writes, assert_records, create_deletes, create_puts, encode_index_key};
@@ -134,4 +138,54 @@ fn removal_spares_unfinished_writes_unapplied_edits_and_foreign_files() {
     shard.store.remove_unreferenced_files().unwrap();
     assert_eq!(shard.directory.list_files().unwrap(), ["notes.txt"]);
     assert_eq!(shard.store.get_heap_bytes(), 0);
+}
+
+/// Stands for another thread that removes files right after each creation and rename.
+#[derive(Default)]
+struct RacingDirectory {
+    files: MemoryDirectory,
+    store: OnceLock<FileStore>,
+}
+
+impl RacingDirectory {
+    fn race<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        self.store.get().unwrap().remove_unreferenced_files()?;
+        result
+    }
+}
+
+impl Directory for RacingDirectory {
+    fn create_file(&self, name: &str) -> io::Result<Box<dyn WritableFile>> {
+        self.race(self.files.create_file(name))
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn ReadableFile>> {
+        self.race(self.files.open_file(name))
+    }
+
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        self.race(self.files.rename_file(name, new_name))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.files.remove_file(name)
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.files.list_files()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.files.sync()
+    }
+}
+
+#[test]
+fn concurrent_removal_spares_a_file_that_is_being_published() {
+    let directory = Arc::new(RacingDirectory::default());
+    let store = directory.store.get_or_init(|| FileStore::new(directory.clone(), Options::create_small()));
+    let mut writer = RunWriter::new(store, false);
+    writer.push(b"key", Some(b"value")).unwrap();
+    let run = writer.finish().unwrap();
+    assert_eq!(directory.list_files().unwrap(), [run.list_references()[0].get_name()]);
 }

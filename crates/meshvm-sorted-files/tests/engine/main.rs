@@ -3,6 +3,7 @@
 mod crashes;
 mod damage;
 mod edits;
+mod format;
 mod model;
 mod reads;
 mod shapes;

@@ -93,16 +93,21 @@ fn read_error_is_reported_with_the_name_of_the_file() {
 }
 
 #[test]
-fn cache_serves_repeated_reads_within_its_limit() {
-    let shard = create_shard(256 << 10);
+fn cache_keeps_repeatedly_read_blocks_within_its_limit() {
+    let shard = create_shard(1 << 20);
     let index_bytes = shard.store.get_heap_bytes();
-    for index in 0..PARTITION_COUNT {
-        shard.check_scan(&get_prefix(index), &[], usize::MAX, ReadMode::Blocking).unwrap();
-        let read_count = shard.directory.get_read_count();
-        shard.check_scan(&get_prefix(index), &[], usize::MAX, ReadMode::Blocking).unwrap();
-        assert_eq!(shard.directory.get_read_count(), read_count);
-    }
-    assert!((200 << 10..=256 << 10).contains(&(shard.store.get_heap_bytes() - index_bytes)));
+    let count_reads = |indices: std::ops::Range<usize>| {
+        let initial_count = shard.directory.get_read_count();
+        indices.for_each(|index| shard.check_scan(&get_prefix(index), &[], usize::MAX, ReadMode::Blocking).unwrap());
+        shard.directory.get_read_count() - initial_count
+    };
+    assert_eq!([count_reads(0..1), count_reads(0..1)], [1, 0]);
+    assert_eq!([count_reads(1..21), count_reads(21..41), count_reads(1..21)], [20; 3]);
+    // Blocks that are read once do not evict those that were read twice, unless their fingerprints have collided.
+    assert_eq!(count_reads(100..1000), 900);
+    assert!(count_reads(1..21) <= 2);
+    (1000..PARTITION_COUNT).step_by(50).for_each(|start| (0..2).for_each(|_| _ = count_reads(start..start + 50)));
+    assert!((900 << 10..=1 << 20).contains(&(shard.store.get_heap_bytes() - index_bytes)));
 }
 
 #[test]

@@ -37,6 +37,52 @@ fn incompressible_records_take_little_more_than_their_values() {
 }
 
 #[test]
+fn each_file_of_a_run_gets_the_codec_that_fits_its_records() {
+    let parts = [
+        create_puts("a", 0..40_000, 100),
+        create_incompressible_puts("b", 3000, 200),
+        create_puts("c", 0..40_000, 100),
+    ];
+    let create_shard = |writes| {
+        let mut shard = Shard::new(Options { file_bytes: 256 << 10, ..Options::default() });
+        shard.flush(writes).unwrap();
+        shard
+    };
+    let separate_bytes: u64 = parts.iter().map(|writes| create_shard(writes).set.get_byte_count()).sum();
+    let writes = parts.iter().flat_map(Writes::clone).collect();
+    let shard = create_shard(&writes);
+    assert_records(&shard.set, &shard.model);
+    assert!(
+        shard.set.get_byte_count() < separate_bytes * 11 / 10,
+        "{} of {separate_bytes}",
+        shard.set.get_byte_count()
+    );
+}
+
+#[test]
+fn hundreds_of_interleaved_runs_are_merged_in_their_order() {
+    let mut shard = create_shard(&Writes::new());
+    for run_index in 1..300 {
+        shard.install_run(&create_puts("a", (run_index..6000).step_by(run_index + 40), run_index), false).unwrap();
+    }
+    assert_records(&shard.set, &shard.model);
+    shard.finish_merges().unwrap();
+    assert_records(&shard.set, &shard.model);
+}
+
+#[test]
+fn many_small_flushes_are_rewritten_few_times() {
+    let mut shard = create_shard(&create_incompressible_puts("a", 200, 20_000));
+    let initial_bytes = shard.directory.get_written_bytes();
+    for index in 0..3000 {
+        shard.flush(&create_incompressible_puts(&format!("b{index}"), 1, 200 + index % 7)).unwrap();
+        shard.finish_merges().unwrap();
+    }
+    let factor = (shard.directory.get_written_bytes() - initial_bytes) / (shard.set.get_byte_count() - initial_bytes);
+    assert!(factor < 25, "{factor}");
+}
+
+#[test]
 fn longest_keys_are_stored_and_deleted() {
     let create_key = |index| [vec![0xff; KEY_BYTES_MAX - 1], vec![index]].concat();
     let mut shard = create_shard(&(0..=255).map(|index| (create_key(index), Some(vec![index]))).collect());

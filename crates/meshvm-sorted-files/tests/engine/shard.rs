@@ -133,8 +133,8 @@ impl Shard {
         self.commit(set, writes)
     }
 
-    pub(crate) fn install_run(&mut self, writes: &Writes, has_filters: bool) -> Result<()> {
-        let mut writer = RunWriter::new(&self.store, has_filters);
+    pub(crate) fn install_run(&mut self, writes: &Writes, is_delta: bool) -> Result<()> {
+        let mut writer = RunWriter::new(&self.store, is_delta);
         writes.iter().try_for_each(|(key, value)| writer.push(key, value.as_deref()))?;
         self.commit(self.set.add_run(writer.finish()?), writes)
     }
