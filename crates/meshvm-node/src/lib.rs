@@ -24,7 +24,9 @@ mod metrics;
 mod options;
 mod peers;
 mod quota;
+mod record_maintenance;
 mod stop_signals;
+mod store_files;
 mod store_thread;
 mod workers;
 
