@@ -317,7 +317,8 @@ fn main() {
     let mut node = Node { directory, store, shards: Vec::new(), partitions, random: StdRng::seed_from_u64(2) };
     node.load_shards(parse_argument(0, 2));
     node.measure_reads();
-    for (percentage, checkpoint_count) in [(0.6, 40), (10.0, 44)] {
+    // The second phase ends shortly before a merge into the base, when reads are slowest.
+    for (percentage, checkpoint_count) in [(0.6, 40), (10.0, 10), (10.0, 34)] {
         node.measure_updates(percentage, checkpoint_count);
         node.measure_reads();
     }

@@ -7,6 +7,7 @@ use crate::keys::{KEY_BYTES_MAX, count_shared_bytes};
 pub const VALUE_BYTES_MAX: usize = 32 << 20;
 /// Bounds the memory that the keys of a decoded block can take.
 pub(crate) const ENTRY_COUNT_MAX: usize = 1024;
+const HEADER_BYTES_MIN: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -47,6 +48,7 @@ pub(crate) struct BlockBuilder {
     pub entry_count: usize,
     /// The size of the whole keys and the values.
     pub record_bytes: usize,
+    largest_entry_bytes: usize,
 }
 
 impl BlockBuilder {
@@ -59,6 +61,13 @@ impl BlockBuilder {
         self.values.extend_from_slice(value);
         self.entry_count += 1;
         self.record_bytes += key.len() + value.len();
+        self.largest_entry_bytes = self.largest_entry_bytes.max(key.len() - shared_length + value.len());
+    }
+
+    /// Returns a value of `Footer::largest_entry_shares`.
+    pub(crate) fn compute_largest_entry_share(&self) -> u8 {
+        let entry_bytes = self.headers.len() + self.values.len();
+        (255 * (self.largest_entry_bytes + HEADER_BYTES_MIN)).div_ceil(entry_bytes) as u8
     }
 
     /// Appends the block to `output`, and starts the next one.
@@ -66,7 +75,7 @@ impl BlockBuilder {
         write_varint(output, self.entry_count);
         output.append(&mut self.headers);
         output.append(&mut self.values);
-        (self.entry_count, self.record_bytes) = (0, 0);
+        (self.entry_count, self.record_bytes, self.largest_entry_bytes) = (0, 0, 0);
     }
 }
 

@@ -13,11 +13,12 @@ use crate::codec::{Dictionary, decompress_block};
 use crate::directory::ReadableFile;
 use crate::error::{Error, FileRange, Result};
 use crate::file_store::{FileStore, NamePin};
-use crate::filter::may_contain;
+use crate::filter::{hash_key, may_contain};
 use crate::footer::{BlockIndex, Footer, TRAILER_BYTES, decode_footer_length};
 use crate::lock;
 
 pub(crate) const FILE_EXTENSION: &str = ".records";
+const FOOTER_BYTES_PER_BLOCK: usize = 16;
 const VERIFICATION_READ_BYTES: usize = 1 << 20;
 
 /// Identifies the content of a file.
@@ -91,8 +92,7 @@ pub struct SortedFile {
     pub(crate) index: BlockIndex,
     range_blocks: Vec<u32>,
     large_blocks: Vec<(u32, Vec<u8>)>,
-    /// The average stored size of the entries other than large values.
-    small_entry_bytes: u64,
+    largest_entry_shares: Vec<u8>,
     filter: Vec<[u8; 8]>,
     pub(crate) dictionary: Option<Arc<Dictionary>>,
 }
@@ -118,10 +118,6 @@ impl SortedFile {
         };
         let (mut footer, index, dictionary) =
             decode_footer().ok_or_else(|| reference.create_damage_error("its footer is malformed"))?;
-        let large_bytes: u64 =
-            footer.large_blocks.iter().map(|block| u64::from(footer.block_lengths[block.0 as usize])).sum();
-        let small_count =
-            footer.put_count.saturating_add(footer.tombstone_count).saturating_sub(footer.large_blocks.len() as u64);
         footer.filter.shrink_to_fit();
         let file = Self {
             reference,
@@ -134,7 +130,7 @@ impl SortedFile {
             index,
             range_blocks: footer.range_blocks,
             large_blocks: footer.large_blocks,
-            small_entry_bytes: reference.byte_count.saturating_sub(large_bytes).div_ceil(small_count.max(1)),
+            largest_entry_shares: footer.largest_entry_shares,
             filter: footer.filter,
             dictionary,
         };
@@ -157,6 +153,7 @@ impl SortedFile {
             + self.index.get_heap_bytes()
             + size_of_val(&self.range_blocks[..])
             + self.large_blocks.iter().map(|block| size_of_val(block) + block.1.capacity()).sum::<usize>()
+            + self.largest_entry_shares.capacity()
             + size_of_val(&self.filter[..])
     }
 
@@ -180,16 +177,18 @@ impl SortedFile {
         Some(&self.large_blocks[position].1)
     }
 
-    /// Estimates, without a read, the bytes that a newer entry for `key` makes obsolete. A put is assumed to be as
-    /// large as the small value that it replaces.
+    /// Estimates, without a read, the bytes that a newer entry for `key`, which is in the file's range, makes obsolete.
+    /// A tombstone is assumed to hide the largest entry of its block, and a put to be as large as the small value that it replaces.
     pub(crate) fn estimate_obsolete_bytes(&self, key: &[u8], is_tombstone: bool) -> u64 {
-        match self.large_blocks.binary_search_by(|block| block.1[..].cmp(key)) {
-            Ok(position) => {
-                let index = self.large_blocks[position].0 as usize;
-                self.index.get_byte_range(index..index + 1).len() as u64
-            }
-            Err(_) => u64::from(is_tombstone) * self.small_entry_bytes,
+        if !is_tombstone && self.large_blocks.is_empty() || !self.may_contain(hash_key(key)) {
+            return 0;
         }
+        let index = self.index.find_block(key);
+        if !self.get_large_key(index).map_or(is_tombstone, |large_key| large_key == key) {
+            return 0;
+        }
+        let block_bytes = (self.index.get_byte_range(index..index + 1).len() + FOOTER_BYTES_PER_BLOCK) as u64;
+        (block_bytes * u64::from(self.largest_entry_shares[index])).div_ceil(255)
     }
 
     /// Reads `blocks` with one call.

@@ -18,6 +18,8 @@ pub(crate) struct Footer {
     pub first_key: Vec<u8>,
     pub block_lengths: Vec<u32>,
     pub block_hashes: Vec<[u8; 8]>,
+    /// The size of each block's largest entry, in 255ths of the size of all its entries, rounded up.
+    pub largest_entry_shares: Vec<u8>,
     /// Each block has a separator, which is greater than its keys and not greater than those of the next block. These
     /// are the lengths of the prefix that it shares with the previous one, and of its part of `separator_suffixes`.
     pub separator_lengths: Vec<(u16, u16)>,
@@ -58,6 +60,7 @@ impl Footer {
         let footer: Self = postcard::from_bytes(bytes.split_last_chunk::<TRAILER_BYTES>()?.0).ok()?;
         let block_count = footer.block_lengths.len();
         let is_valid = footer.block_hashes.len() == block_count
+            && footer.largest_entry_shares.len() == block_count
             && footer.separator_lengths.len() == block_count
             && footer
                 .large_blocks

@@ -24,7 +24,7 @@ impl Default for Options {
         Self {
             block_bytes: 4 << 10,
             file_bytes: 16 << 20,
-            large_value_bytes: 32 << 10,
+            large_value_bytes: 8 << 10,
             sample_bytes: 128 << 10,
             read_ahead_bytes: 32 << 10,
             cache_bytes: 8 << 20,

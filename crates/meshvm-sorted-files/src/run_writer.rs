@@ -189,6 +189,7 @@ impl RunWriter {
     fn finish_block(&mut self, next_key: Option<&[u8]>) -> Result<()> {
         let (file, options) = (&mut self.file, self.store.get_options());
         file.record_bytes += self.block.record_bytes;
+        file.footer.largest_entry_shares.push(self.block.compute_largest_entry_share());
         let start = file.sample.bytes.len();
         self.block.finish(&mut file.sample.bytes);
         file.sample.lengths.push(file.sample.bytes.len() - start);

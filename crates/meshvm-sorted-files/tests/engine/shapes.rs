@@ -123,6 +123,17 @@ fn few_large_values_among_many_small_ones_free_their_space() {
 }
 
 #[test]
+fn deleted_records_that_are_larger_than_their_neighbors_free_their_space() {
+    let mut writes = create_puts("a", 0..40_000, 8);
+    let documents = create_incompressible_puts("a", 1000, 3000).into_values();
+    writes.extend((0..40_000).step_by(40).map(|index| encode_index_key("a", index)).zip(documents));
+    let mut shard = create_shard(&writes);
+    shard.flush(&create_deletes("a", (0..40_000).step_by(40))).unwrap();
+    shard.finish_merges().unwrap();
+    assert!(shard.directory.get_byte_count() < 1 << 20, "{}", shard.directory.get_byte_count());
+}
+
+#[test]
 fn partitions_of_one_record_share_blocks() {
     let shard = create_shard(&(0..50_000).flat_map(|index| create_puts(&format!("user/{index}"), [0], 8)).collect());
     for index in (0..60_000).step_by(97) {
