@@ -36,14 +36,22 @@ pub enum MergeStep {
 pub struct Merger {
     store: FileStore,
     base_merge: Option<BaseMerge>,
-    /// Merges deltas that are newer than those of `base_merge`, and takes precedence over it.
+    /// Merges deltas that are newer than those of `base_merge`.
     delta_merge: Option<DeltaMerge>,
+    /// The two merges take turns, because a stream of flushes could keep `delta_merge` busy forever.
+    is_base_turn: bool,
     is_full_merge_requested: bool,
 }
 
 impl Merger {
     pub fn new(store: &FileStore) -> Self {
-        Self { store: store.clone(), base_merge: None, delta_merge: None, is_full_merge_requested: false }
+        Self {
+            store: store.clone(),
+            base_merge: None,
+            delta_merge: None,
+            is_base_turn: false,
+            is_full_merge_requested: false,
+        }
     }
 
     /// Makes the following steps merge all deltas into the base, whatever their size.
@@ -71,17 +79,10 @@ impl Merger {
     /// Returns the index of the oldest delta to merge with all newer ones: the first that is not much larger than them.
     fn select_deltas(&self, set: &FileSet) -> Option<usize> {
         let busy_count = self.base_merge.as_ref().map_or(0, |merge| merge.deltas.len());
-        if set.deltas.len() <= self.store.get_options().delta_count_max || set.deltas.len() < busy_count + 2 {
-            return None;
-        }
-        let sizes: Vec<u64> = set.deltas.iter().map(|delta| delta.run.get_byte_count()).collect();
-        let last_start =
-            (sizes.len() - 2).min(self.store.get_options().delta_count_max.saturating_sub(1)).max(busy_count);
-        Some(
-            (busy_count..last_start)
-                .find(|&index| sizes[index] <= DELTA_SIZE_RATIO * sizes[index + 1..].iter().sum::<u64>())
-                .unwrap_or(last_start),
-        )
+        let sizes: Vec<u64> = set.deltas[busy_count..].iter().map(|delta| delta.run.get_byte_count()).collect();
+        let last_start = self.store.get_options().delta_count_max.saturating_sub(1);
+        let is_small = |&index: &usize| sizes[index] <= DELTA_SIZE_RATIO * sizes[index + 1..].iter().sum::<u64>();
+        (sizes.len() > last_start + 1).then(|| busy_count + (0..last_start).find(is_small).unwrap_or(last_start))
     }
 
     /// Merges about `work_bytes` of uncompressed keys and values. `set` is the shard's newest set, and may have gained
@@ -97,7 +98,8 @@ impl Merger {
             }
             self.delta_merge = self.select_deltas(set).map(|start| DeltaMerge::new(&self.store, set, start));
         }
-        if let Some(mut merge) = self.delta_merge.take() {
+        self.is_base_turn = !self.is_base_turn && self.base_merge.is_some();
+        if let Some(mut merge) = self.delta_merge.take_if(|_| !self.is_base_turn) {
             let push_entry = |key: &[u8], kind, value: &[u8]| merge.output.push_entry(key, kind, value);
             if copy_entries(&mut merge.input, work_bytes, push_entry)? {
                 let output = merge.output.finish()?;

@@ -13,7 +13,7 @@ pub struct Options {
     pub read_ahead_bytes: usize,
     /// The limit of the cache of decoded blocks.
     pub cache_bytes: usize,
-    /// Deltas beyond this number are merged.
+    /// Deltas beyond this number are merged. Those that are being merged into the base do not count.
     pub delta_count_max: usize,
     /// This many consecutive tombstones are compared with the older records, and become a range if none is between.
     pub tombstone_batch_length: usize,

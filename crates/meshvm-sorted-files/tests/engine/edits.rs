@@ -71,11 +71,26 @@ fn deltas_are_merged_while_a_merge_into_the_base_is_unfinished() {
     let mut shard = create_shard();
     shard.flush(&create_puts("a", (0..2000).step_by(2), 21)).unwrap();
     for round in 0..30 {
-        (0..3).for_each(|_| assert!(shard.run_merge_step(2000).unwrap()));
-        assert!(shard.set.get_delta_count() <= 2);
+        (0..4).for_each(|_| assert!(shard.run_merge_step(1000).unwrap()));
+        // The merge into the base has one delta.
+        assert!(shard.set.get_delta_count() <= 1 + 2);
         shard.flush(&create_puts("a", [round], 22)).unwrap();
     }
     shard.finish_merges().unwrap();
+    assert_records(&shard.set, &shard.model);
+}
+
+#[test]
+fn merges_of_new_deltas_do_not_starve_the_merge_into_the_base() {
+    let mut shard = create_shard();
+    shard.flush(&create_puts("a", (0..2000).step_by(2), 21)).unwrap();
+    let delta_file = shard.set.to_list().iter_files().last().unwrap();
+    // The merge into the base needs about 50 of these steps, and the new deltas could use them all.
+    for round in 0..120 {
+        shard.run_merge_step(4000).unwrap();
+        shard.flush(&create_puts("b", round * 100..(round + 1) * 100, 20)).unwrap();
+    }
+    assert!(shard.set.to_list().iter_files().all(|file| file != delta_file));
     assert_records(&shard.set, &shard.model);
 }
 
