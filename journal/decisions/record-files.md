@@ -99,7 +99,7 @@ Ratio 3 raised the measured factor for 40 equal flushes from 3.3 to 4.2, which i
 
 ## Against the targets
 
-The manual has the table for 12 shards. The size meets its target, with at most 33.6 bytes. The reads meet theirs until about 40% of the partitions have been written since the last merge into the base, and reach about 2 before the next.
+The manual has the table for 12 shards. The size meets its target, with at most 33.5 bytes. The reads meet theirs until about 40% of the partitions have been written since the last merge into the base, and reach about 2 before the next.
 The warm partition misses 12 µs on this machine with 12 shards: 13.5 µs without deltas, and 22 µs shortly before a merge. No run was made on an idle machine.
 
 A load through checkpoints merges into the base whenever it has grown by about a ninth, because LZ4 deltas take 2.3 times the bytes. Unpaced, that is up to 10 rewrites of each record (computed). Pacing makes the merges larger and fewer,
@@ -108,5 +108,5 @@ and a run that is added to an empty shard needs none.
 ## Tests
 
 The tests compare with an in-memory model after every operation, crash at every file operation with lost, torn and reordered writes, fill the disk, and damage files in six ways. Mutated blocks and footers get matching hashes, so that they
-reach the decoders. `MESHVM_SEED_FACTOR=15` ran 900 histories, 180 with every crash point, 600 with a full disk, about 17,000 damaged files and 124,500 mutations without a failure. `planted_bugs/record_files.py` has 29 bugs, and each fails its test.
+reach the decoders. `MESHVM_SEED_FACTOR=15` ran 900 histories, 180 with every crash point, 600 with a full disk, 18,000 trials of damage and 124,500 mutations without a failure. `planted_bugs/record_files.py` has 29 bugs, and each fails its test.
 B650 to B652 were found on the way.
