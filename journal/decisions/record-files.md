@@ -51,7 +51,7 @@ per record with merges, and 2.6 µs with one merge at the end. A version per rec
 
 ## Speed
 
-`cargo bench -p meshvm-sorted-files` measures the thread's CPU time on shards of 1.9 million parcels. The load average was 50 to 120 on 32 cores, and the same binary varied by 20%. The machine has no
+`cargo bench -p meshvm-sorted-files` measures the thread's CPU time on shards of 1.9 million parcels. The load average was 50 to 120 on 32 cores, and the same binary varied by 20%. The build had no link-time optimization, and the machine has no
 instruction counters. Each change was compared with a run beside it.
 
 **The roofline.** A sequential scan, which has no system call, search or cache miss per block, takes 0.40 to 0.47 µs per record here, or 6.5 to 7.5 µs per partition. The profile gives about 1.2 µs for `preadv2`, and

@@ -29,7 +29,10 @@ BUGS = {
         "false",
     ),
     "missing-record-file-is-no-damage": plant_in_files(
-        "missing_file_is_damage", "file_store.rs", 'reference.create_damage_error("it is missing")', "crate::Error::Io(error)"
+        "missing_file_is_damage",
+        "file_store.rs",
+        'reference.create_damage_error("it is missing")',
+        "crate::Error::Io(error)",
     ),
     "record-file-is-sent-unverified": plant_in_files(
         DAMAGE_TEST, "file.rs", "(first_block..end_block).try_for_each(", "(0..0).try_for_each("
