@@ -4,7 +4,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use meshvm_core::RecordFiles;
-use meshvm_procfs::{count_host_tcp_segments, read_host_cpu_time, read_memory_bytes};
+use meshvm_procfs::{count_host_tcp_segments, read_host_cpu_time, read_host_disk_counters, read_memory_bytes};
 use meshvm_protocol::{Histogram, NodeStatus};
 use meshvm_storage::{LogStatistics, StoreSize};
 use rustix::time::ClockId;
@@ -78,6 +78,10 @@ impl Metrics {
             .counters
             .extend(read_host_cpu_time().map(|time| ("host_cpu_microseconds".into(), time.as_micros() as u64)));
         status.counters.extend(count_host_tcp_segments().map(|count| ("host_tcp_segments".into(), count)));
+        let disk_names = ["host_disk_reads", "host_disk_bytes_read", "host_disk_writes", "host_disk_bytes_written"];
+        status
+            .counters
+            .extend(disk_names.map(String::from).into_iter().zip(read_host_disk_counters().into_iter().flatten()));
 
         for (name, histogram) in
             [("request_duration", &self.request_duration), ("log_sync_duration", &log.sync_duration)]
