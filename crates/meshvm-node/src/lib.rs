@@ -19,6 +19,7 @@ mod io_runtime;
 mod lifecycle;
 mod listener;
 mod memory_monitor;
+mod merge_pacing;
 mod metric_descriptions;
 mod metrics;
 mod options;

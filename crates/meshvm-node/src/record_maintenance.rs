@@ -9,13 +9,10 @@ use meshvm_core::{FatalError, RecordFiles, RecordWriter};
 use meshvm_sorted_files::{ReadMode, SortedFile};
 use meshvm_storage::check_merge_space;
 
-/// A checkpoint waits for one step, which takes some milliseconds.
-const MERGE_STEP_BYTES: usize = 1 << 20;
-/// Back-to-back checkpoints leave one step between them, so a step is larger while merging is behind.
-const CATCH_UP_STEP_BYTES: usize = 16 << 20;
-/// After a step, merging pauses for this multiple of its duration, unless it is behind or a client waits for it.
-const MERGE_PAUSE_FACTOR: u32 = 3;
+use crate::merge_pacing::{LoadSampler, MergePace, choose_pace, compute_urgent_duration, is_urgent};
+
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+const POSTPONEMENT_INTERVAL: Duration = Duration::from_millis(250);
 const REMOVAL_INTERVAL: Duration = Duration::from_millis(250);
 /// Files up to this total size are verified before the node serves, and larger ones in steps.
 const VERIFIED_BYTES_MAX: u64 = 16 << 20;
@@ -23,6 +20,9 @@ const VERIFIED_BYTES_MAX: u64 = 16 << 20;
 pub(crate) struct RecordMaintenance {
     directory: PathBuf,
     next_merge: Instant,
+    load: LoadSampler,
+    /// When the last checkpoint ended, and how long it took.
+    last_checkpoint: (Instant, Duration),
     /// `None` if no file awaits its removal.
     next_removal: Option<Instant>,
     /// The files that have not been read since the start, and the offset in the last one.
@@ -45,7 +45,15 @@ impl RecordMaintenance {
         } else {
             unverified_files.extend(files.iter_files().map(Arc::downgrade));
         }
-        Ok(Self { directory, next_merge: now, next_removal: Some(now), unverified_files, verified_offset: 0 })
+        Ok(Self {
+            directory,
+            next_merge: now,
+            load: LoadSampler::new(),
+            last_checkpoint: (now, Duration::ZERO),
+            next_removal: Some(now),
+            unverified_files,
+            verified_offset: 0,
+        })
     }
 
     pub(crate) fn request_full_merges(&mut self, writer: &mut RecordWriter) {
@@ -57,9 +65,28 @@ impl RecordMaintenance {
         Instant::now() >= self.next_merge && writer.has_merge_work()
     }
 
+    pub(crate) fn record_checkpoint(&mut self, duration: Duration) {
+        self.last_checkpoint = (Instant::now(), duration);
+    }
+
+    pub(crate) fn is_merge_urgent(&self, writer: &RecordWriter) -> bool {
+        self.last_checkpoint.0.elapsed() < compute_urgent_duration(self.last_checkpoint.1)
+            && is_urgent(writer.measure_merge_backlog())
+            && self.is_merge_due(writer)
+    }
+
     pub(crate) fn run_merge_step(&mut self, writer: &mut RecordWriter) -> Result<MergeProgress, FatalError> {
-        let (start, is_behind) = (Instant::now(), writer.is_merging_behind());
-        let work_bytes = if is_behind { CATCH_UP_STEP_BYTES } else { MERGE_STEP_BYTES };
+        let (start, backlog) = (Instant::now(), writer.measure_merge_backlog());
+        let pace = choose_pace(
+            backlog,
+            writer.has_unfinished_full_merge(),
+            self.load.is_busy(),
+            self.last_checkpoint.0.elapsed(),
+        );
+        let Some(MergePace { work_bytes, pause_factor }) = pace else {
+            self.next_merge = start + POSTPONEMENT_INTERVAL;
+            return Ok(MergeProgress::Running);
+        };
         let result = check_merge_space(&self.directory).map_err(FatalError::Io);
         let progress = match result.and_then(|()| writer.run_merge_step(work_bytes)) {
             Ok(true) => MergeProgress::Merged,
@@ -73,7 +100,6 @@ impl RecordMaintenance {
             }
             Err(error) => return Err(error),
         };
-        let pause_factor = if is_behind || writer.has_unfinished_full_merge() { 0 } else { MERGE_PAUSE_FACTOR };
         self.next_merge = Instant::now() + start.elapsed() * pause_factor;
         Ok(progress)
     }

@@ -141,6 +141,9 @@ impl Worker {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
             self.advance_merge()?;
+            while self.maintenance.is_merge_urgent(&self.files.records) {
+                self.advance_merge()?;
+            }
             self.maintenance.remove_files_if_due(&self.files.records)?;
             if Instant::now() >= self.next_step || self.is_compaction_awaited() && !self.files.keys.is_compacting() {
                 let step_pause = self.run_step()?;
@@ -204,6 +207,7 @@ impl Worker {
         let earlier_bytes = if start < self.reserve.1 { self.reserve.0.min(file_bytes) / 2 } else { 0 };
         self.reserve = (earlier_bytes.max(RESERVED_CHECKPOINT_COUNT * page_bytes), Instant::now() + IDLE_TIMEOUT);
         self.next_step = start;
+        self.maintenance.record_checkpoint(start.elapsed());
         self.metrics.checkpoint_bytes_written.add((entry_bytes + record_bytes) as usize);
         self.metrics.record_bytes_flushed.add(record_bytes as usize);
         Ok(self.report_commit(Event::CheckpointWritten)?)

@@ -176,9 +176,10 @@ impl RecordWriter {
         self.select_merge().is_some()
     }
 
-    /// Whether a table has more than twice the deltas that merges leave, which makes its reads slow.
-    pub fn is_merging_behind(&self) -> bool {
-        self.tables.values().any(|files| files.set.get_delta_count() > 2 * self.store.get_options().delta_count_max)
+    /// The most deltas of a table, as a multiple of those that merges leave, rounded up.
+    pub fn measure_merge_backlog(&self) -> usize {
+        let delta_count = self.tables.values().map(|files| files.set.get_delta_count()).max().unwrap_or(0);
+        delta_count.div_ceil(self.store.get_options().delta_count_max)
     }
 
     /// Merges about `work_bytes` of keys and values, and returns whether that has finished a part of a merge. After an

@@ -53,6 +53,10 @@ fn crash_at_every_call(sandbox: &Sandbox, options: &str) {
     start_and_crash(sandbox, "copy", options, None);
     assert_eq!(count_records(sandbox, "copy"), 0);
     let expected = (read_entries(sandbox, "copy"), list_record_files(sandbox, "copy"));
+    // A return to the earlier release by a copy over the directory leaves the record files of the first conversion.
+    wait_for_exit(sandbox.spawn_command(Command::new("cp").args(["-r", "node-1/.", "copy"]))).assert_success();
+    start_and_crash(sandbox, "copy", options, None);
+    assert!((read_entries(sandbox, "copy"), list_record_files(sandbox, "copy")) == expected);
     for crash_index in 0.. {
         copy_first_node(sandbox);
         if !start_and_crash(sandbox, "copy", options, Some(crash_index)) {
