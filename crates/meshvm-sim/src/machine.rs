@@ -8,7 +8,8 @@ use meshvm_core::{
     Checkpoint, Effects, FatalError, Identity, Input, Log, Node, RecordWriter, RequestId, Startup, Timestamp,
 };
 use meshvm_protocol::{ClusterMap, Configuration, FoundingId, NodeId, NodeStatus, ReplicaRole, Request, ShardId};
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::Scenario;
 use crate::disk::{Disk, DiskImage};
@@ -70,6 +71,8 @@ struct Process {
     checkpoint_position: u64,
     has_unreported_checkpoint: bool,
     is_merge_scheduled: bool,
+    /// Separate, so that merges do not change the other random choices of a run.
+    merge_random: SmallRng,
     /// The call behind each unanswered request. A duplicate arrives as a new request.
     call_ids: BTreeMap<RequestId, RequestId>,
     request_count: u64,
@@ -82,7 +85,7 @@ impl Process {
 
     fn schedule_merge(&mut self, scheduler: &mut Scheduler, node: NodeId, scenario: &Scenario) {
         if !std::mem::replace(&mut self.is_merge_scheduled, true) {
-            let delay = scheduler.draw_duration(scenario.checkpoint_duration_max / 4);
+            let delay = self.merge_random.random_range(Duration::ZERO..=scenario.checkpoint_duration_max / 4);
             self.schedule_event(scheduler, node, delay, ProcessEvent::MergeFiles);
         }
     }
@@ -212,6 +215,7 @@ impl Machine {
             checkpoint_position: 0,
             has_unreported_checkpoint: false,
             is_merge_scheduled: false,
+            merge_random: SmallRng::seed_from_u64(boot_id),
             call_ids: BTreeMap::new(),
             request_count: 0,
         });
@@ -333,7 +337,7 @@ impl Machine {
                 if process.has_unreported_checkpoint {
                     return Ok(());
                 }
-                let random = &mut scheduler.random;
+                let random = &mut process.merge_random;
                 if random.random_bool(FULL_MERGE_PROBABILITY) {
                     self.disk.use_record_writer(RecordWriter::request_full_merges);
                 }
