@@ -17,7 +17,7 @@ A node of the main job has 22.5 million parcels, one core, 4 GiB and 3,000 IOPS.
 | Question | Choice | Rejected |
 |---|---|---|
 | Where is the code that writes and lists files? | In the core (`RecordWriter`), called by the driver's thread, so the simulator runs it too | In the driver, where no seed would reach it |
-| How does a read return a decoded block? | `get_record` returns an owner, and a scan's visitor cannot keep its arguments. Three callers had to copy. | An arena per reader, which would keep every block of a long scan. Owned values for all keys would change about 60 callers. |
+| How does a read return a decoded block? | `get_record` returns an owner, and a scan's visitor cannot keep its arguments. Three callers had to copy. | An arena per reader, which would keep every block of a long scan. Owned values for all keys would change the callers of every other key space. |
 | Who writes a snapshot's files? | The receiver's checkpoints. The bytes count as a memtable, so the limits on memory and on slow disks, and the crash rules, apply unchanged. | A second channel to the store thread, with its own flow control |
 | What does a repeated snapshot reuse? | Complete files, by hash: the replica's own, and those of an abandoned attempt for 30 s, also across a restart | Parts of files, which have at most 16 MiB |
 | Which thread merges? | The store thread, in steps. All transactions have one writer, and the core sees states in commit order. | A third thread, which on one core gains nothing |
@@ -37,7 +37,7 @@ A start still reads the marker of an incomplete checkpoint of version 3, because
 The first version gave merges a quarter of the thread's time, whatever the node did. That failed in two ways.
 
 - The merges that an import leaves ran during the next job, and `bench main` took 9 to 21% more CPU time per stop. A busy node now postpones merges that only free space.
-- With a saturated store thread, an import added a delta per checkpoint: 13 after 14 checkpoints, with no bound. Above 16 deltas, merges now take time from checkpoints. No run has reached that since, because deltas became cheaper.
+- With a saturated store thread, an import added a delta per checkpoint: 13 after 14 checkpoints, with no bound. Above 16 deltas, merges now take time from checkpoints. An import of 1.5 million records on three cores, with about 160 checkpoints per node, then had at most 16 deltas and no election. It may not have reached that rule.
 
 `bench main --nodes 4 --manifests 100000 --programs 6000`, in µs of CPU time per stop. The runs alternated, at load averages of 36 to 110, and every answer was checked. The job reads most of its 1.6 million records for the first time, which is the worst case for blocks.
 
@@ -63,7 +63,7 @@ and starts after its files have left the page cache. Figures per stop are sums o
 | All that it writes to the device, with the history | 23 to 26 KB | 1.0 to 1.1 KB |
 | Node CPU time of an import, per million records | 19 to 22 s | 17 s |
 
-Reads are below one per stop because 250,000 partitions share few pages, and the figure should near 1.0 to 1.4 at full size. These jobs caused no merge; the engine's entry has the cost of merges per stop.
+Reads are below one per stop because nine partitions share a page, which an earlier stop has often loaded. So the figure should near 1.0 to 1.4 at full size. These jobs caused no merge; the engine's entry has the cost of merges per stop.
 
 With an earlier engine, which trained a dictionary for every delta, an import took 26 s per million records, and a restore 24 s against 9 to 12 s in LMDB. The restore is not measured again.
 That build copied a node's 4 million records as files in 1.9 s, at `--rebuild-rate 1GiB`.
@@ -75,4 +75,4 @@ at random moments of their conversions, and the export was then equal to the one
 
 - No run has had 22.5 million records per node, limited IOPS or a limited page cache.
 - The simulator's random faults do not damage record files. Tests of real processes do, and so do the engine's.
-- History and results stay in LMDB. A job's writes take about 210 bytes each per replica there, which is now more than its records.
+- History and results stay in LMDB. A stop adds about 210 bytes per replica there, against 84 bytes of record files.
