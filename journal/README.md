@@ -16,6 +16,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Classes, special methods and the library in Python](decisions/classes.md)
 - [Typing CSV cells](decisions/client-csv.md)
 - [The client through failovers and crashes](decisions/client-failover.md)
+- [The production client in the simulator](decisions/client-in-the-simulator.md)
 - [The client's launch path](decisions/client-launch-path.md)
 - [Limits on what clients take from a node](decisions/client-limits.md)
 - [Compatibility: formats, execution and the input's hash](decisions/compatibility.md)
@@ -33,6 +34,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Failover under full load](decisions/failover.md)
 - [What the correctness fixes cost](decisions/fix-costs.md)
 - [Admission and the hot partition](decisions/flow-control.md)
+- [What the fixes of format version 4 cost](decisions/format-4-costs.md)
 - [Gateways](decisions/gateways.md)
 - [History and undo](decisions/history-and-undo.md)
 - [Naming the hottest partitions](decisions/hot-partition-metrics.md)
@@ -81,12 +83,14 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Running the top level once](decisions/top-level-snapshot.md)
 - [Program traces](decisions/traces.md)
 - [Transport and the node's threads](decisions/transport.md)
+- [Two syncs per hop instead of four](decisions/two-syncs-per-hop.md)
 - [Names that may be unbound](decisions/unbound-names.md)
 - [Unconfirmed shards](decisions/unconfirmed-shards.md)
 - [Undoing jobs in reverse order](decisions/undo-in-reverse-order.md)
 - [VM: the interpreter](decisions/vm-interpreter.md)
 - [VM: packed images](decisions/vm-packed-images.md)
 - [The read set: checking writes by key](decisions/vm-read-set.md)
+- [VM: the cost of a scanned record and of a stop](decisions/vm-scan-cost.md)
 - [VM: the cost of a stop for programs of other shapes](decisions/vm-shapes.md)
 - [VM: the format of the execution state](decisions/vm-state.md)
 - [Watermarks: evidence per node that a disk has gone back in time](decisions/watermarks.md)
@@ -574,3 +578,31 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B562: a backup has the results of a deleted job](bugs/B562-backup-has-a-deleted-job.md)
 - [B570: during a deletion, the source of a job was reported as never stored](bugs/B570-source-of-a-deleted-job.md)
 - [B571: a restored shard kept the history of a deleted job](bugs/B571-restored-history-of-a-deleted-job.md)
+- [B572: during a deletion, a call said that its job did not exist](bugs/B572-call-during-a-deletion.md)
+- [B573: a leader rebuilt states that its delegate still had](bugs/B573-state-request-overtakes-its-confirmation.md)
+- [B600: the read set made ordinary loops quadratic and cubic](bugs/B600-read-set-cubic-gas.md)
+- [B601: a key that the same stop had read could conflict](bugs/B601-stop-forgets-its-reads.md)
+- [B602: a slot did not hide an inherited member](bugs/B602-slot-does-not-hide-member.md)
+- [B615: a decimal id from pandas ran again after the same id from Arrow](bugs/B615-pandas-decimal-id-runs-twice.md)
+- [B616: a path with `..` got the Hive column of the directory that it left](bugs/B616-hive-column-of-left-directory.md)
+- [B617: one wide record still turned a Parquet export into JSON](bugs/B617-one-wide-record-makes-export-json.md)
+- [B618: rows with converted ids ran twice if the repeat had another budget or code](bugs/B618-converted-ids-with-other-definition.md)
+- [B635: A chown counts as a copy, and `rsync -r --inplace` does not](bugs/B635-chown-counts-as-copy.md)
+- [B636: Network cards that swap their names make a directory a copy](bugs/B636-swapped-network-cards.md)
+- [B655: a program ran twice after the loss of a separate retry that had not written](bugs/B655-lost-separate-retry-without-writes.md)
+- [B656: a restore succeeded although the cluster kept another result](bugs/B656-restore-keeps-another-result.md)
+- [B657: a run launched programs of a job that a rollback had lost](bugs/B657-run-launches-a-lost-job.md)
+- [B658: `job status` counted failures that a lost retry had replaced](bugs/B658-status-counts-a-replaced-failure.md)
+- [B659: `job list` asked every shard for each earlier job with failures](bugs/B659-list-waits-for-origins.md)
+- [B680: a running detached job was not checked for converted ids](bugs/B680-running-job-with-converted-ids.md)
+- [B681: a deleted `--retry-failed` job without writes blocked the undo of its job](bugs/B681-deleted-retry-blocks-undo.md)
+- [B682: an undo succeeded although the undo of its separate retry had conflicts](bugs/B682-undo-ignores-conflicts-of-retry.md)
+- [B683: the results of an interrupted job replaced a complete file](bugs/B683-partial-results-replace-file.md)
+- [B684: a blank CSV file in a directory was refused](bugs/B684-blank-file-in-directory.md)
+- [B685: a slot was no attribute of its class](bugs/B685-slot-is-no-class-attribute.md)
+- [B686: a special method with a computed name did not check its receiver](bugs/B686-computed-special-method.md)
+- [B700: Two disks go back silently although a node has heard from one of them](bugs/B700-one-observed-disk.md)
+- [B701: `cluster recover` refuses a shard whose leader reports a loss](bugs/B701-contradicted-replica-alone.md)
+- [B710: A recovered shard keeps the keys of a deleted job](bugs/B710-recovered-shard-keeps-a-deleted-job.md)
+- [B720: A zeroed segment counts as an uncertain tail](bugs/B720-zeroed-segment-is-uncertain.md)
+- [B721: A second migration deletes confirmed log segments](bugs/B721-migration-deletes-segments.md)

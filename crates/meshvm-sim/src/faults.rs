@@ -6,7 +6,7 @@ use meshvm_protocol::{AuditState, DiskAcceptance, NodeId, Request, ShardId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::disk::DiskImage;
+use crate::disk::{DiskImage, LogDamage};
 use crate::machine::Machine;
 use crate::scheduler::Event;
 use crate::simulation::Simulation;
@@ -77,6 +77,8 @@ pub enum FaultKind {
     RollBackDisk,
     /// Loses a suffix of the synced log.
     CorruptLog,
+    /// A power loss, and damage to the last group commit, which leaves an uncertain tail. Seeds select it in place of some crashes.
+    DamageLastGroup,
     /// Starts the node on another machine, with an empty disk or a copy, while its process keeps running.
     ReplaceMachine {
         is_copy: bool,
@@ -100,7 +102,14 @@ impl FaultKind {
     ];
 
     pub(crate) fn loses_synced_data(self) -> bool {
-        matches!(self, Self::WipeDisk | Self::RollBackDisk | Self::CorruptLog | Self::ReplaceMachine { .. })
+        matches!(
+            self,
+            Self::WipeDisk
+                | Self::RollBackDisk
+                | Self::CorruptLog
+                | Self::DamageLastGroup
+                | Self::ReplaceMachine { .. }
+        )
     }
 }
 
@@ -190,7 +199,8 @@ impl Simulation<'_> {
             FaultKind::RollBackDisk => {
                 disk.image = machine.backups.choose(&mut scheduler.random).cloned().unwrap_or_default();
             }
-            FaultKind::CorruptLog => machine.has_corrupt_log = true,
+            FaultKind::CorruptLog => machine.log_damage = Some(LogDamage::LostSuffix),
+            FaultKind::DamageLastGroup => machine.log_damage = machine.log_damage.or(Some(LogDamage::LastGroup)),
             FaultKind::Isolate | FaultKind::CutInbound | FaultKind::CutOutbound | FaultKind::CutSomeLinks => {
                 for (sender, recipient) in peers.iter().flat_map(|&peer| [(node, peer), (peer, node)]) {
                     let is_cut = match kind {
@@ -264,11 +274,13 @@ impl Simulation<'_> {
         if !self.has_restart_during_loss || (self.scenario.mode == Mode::Unrestricted && self.has_exceeded_promise) {
             return;
         }
+        // Two disks that were lost in turn need `--force`. With fewer, a shard that asks for it has raised a false alarm.
+        let is_forced = self.machines.values().filter(|machine| machine.has_lost_data).count() >= 2;
         for machine in self.machines.values_mut() {
             let Some(mut state) = machine.get_node().and_then(|node| node.get_recovery_state().ok()) else { continue };
-            // Two disks that were lost in turn need `--force`, which must not end the wait for other shards.
+            // `--force` must not end the wait for other shards.
             state.replicas.retain(|replica| !matches!(replica.audit, Some(AuditState::AwaitingShards { .. })));
-            if let Some(acceptance) = DiskAcceptance::select_shards(&state, true, None) {
+            if let Some(acceptance) = DiskAcceptance::select_shards(&state, is_forced, None) {
                 let (call_id, _) = scheduler.open_call(Duration::ZERO);
                 machine.enqueue_request(scheduler, call_id, Request::AcceptDisks(acceptance));
             }

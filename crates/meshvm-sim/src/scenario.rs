@@ -42,6 +42,8 @@ pub struct Scenario {
     pub has_lying_disks: bool,
     /// Further clients run rounds of commands, and all client processes are killed and paused at random.
     pub has_client_rounds: bool,
+    /// A client writes a backup, and the run continues in a second cluster that restores it.
+    pub has_backup: bool,
     /// A further client runs and undoes jobs of its own. Only for `Mode::WithinPromise`.
     pub has_undo_rounds: bool,
     /// Further clients change settings and restore records, and every request arrives again later. Only for
@@ -102,6 +104,7 @@ impl Scenario {
             checkpoint_duration_max: generator.draw_duration(1_000..=500_000),
             has_lying_disks: false,
             has_client_rounds: true,
+            has_backup: seed % 17 < 2,
             has_undo_rounds: false,
             has_late_requests: false,
             uses_gateways: false,
@@ -127,6 +130,9 @@ impl Scenario {
         scenario.uses_gateways = seed % 7 >= 5;
         if seed % 11 < 5 {
             generator.add_hot_partitions(&mut scenario);
+        }
+        if mode == Mode::Unrestricted && seed % 13 < 3 {
+            scenario.add_paired_rollback(&mut generator.0);
         }
         scenario
     }
@@ -208,7 +214,18 @@ impl Generator {
         let ending = ending.map(|&ending| (ending_time, ending));
         let placement = [Placement::Auto, Placement::Move, Placement::Fetch][self.0.random_range(0..3)];
         let (name, kind) = (format!("j{job_index}"), ProgramKind::Walk);
-        JobPlan { name, kind, max_attempts: None, budget, placement, batches, rate: None, client_crash_times, ending }
+        JobPlan {
+            name,
+            kind,
+            max_attempts: None,
+            budget,
+            placement,
+            batches,
+            rate: None,
+            has_direct_launches: false,
+            client_crash_times,
+            ending,
+        }
     }
 
     /// Adds atomic jobs, and plain jobs on the same records.
@@ -378,6 +395,8 @@ impl Generator {
                 _ => self.draw_time(heal_time),
             };
             let duration = self.draw_optional(0.3, 1_000..=200_000).unwrap_or(self.draw_number(200_000..=5_000_000));
+            let damages_log = kind == FaultKind::Crash && duration.is_multiple_of(8);
+            let kind = if damages_log { FaultKind::DamageLastGroup } else { kind };
             faults.push(Fault { time, target, kind, duration: Duration::from_micros(duration.into()) });
         }
         faults

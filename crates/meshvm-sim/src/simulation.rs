@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hasher;
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::{self, Poll, Waker};
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use crate::move_faults::MoveFaultStage;
 use crate::network::{ConnectionEnd, Partitions};
 use crate::replacements::Replacement;
 use crate::rollbacks::Rollbacks;
-use crate::scheduler::{Event, Scheduler};
+use crate::scheduler::{Event, Scheduler, WakeFlag};
 use crate::violation::{require, violation};
 use crate::{Fault, Promise, Scenario, Violation, checks};
 
@@ -173,7 +174,7 @@ pub(crate) struct Simulation<'a> {
     pub(crate) rollbacks: Rollbacks,
     pub(crate) move_fault_stage: MoveFaultStage,
     counters: BTreeMap<String, u64>,
-    has_woken_client: bool,
+    wake_flag: Arc<WakeFlag>,
     peer_message_bytes: u64,
     trace_hasher: XxHash3_64,
 }
@@ -203,7 +204,7 @@ impl<'a> Simulation<'a> {
             rollbacks: Rollbacks::default(),
             move_fault_stage: MoveFaultStage::AwaitingPromotion,
             counters: BTreeMap::new(),
-            has_woken_client: false,
+            wake_flag: Arc::default(),
             peer_message_bytes: 0,
             trace_hasher: XxHash3_64::new(),
         }
@@ -225,7 +226,8 @@ impl<'a> Simulation<'a> {
         self.wait_for_collection()?;
         let export = self.run_clients(context.export_records(), context.get_time() + STALL_TIMEOUT)?;
         export.unwrap_or_else(|| Err(self.describe_stall()))?;
-        checks::check_history(scenario, &context.history.borrow())
+        checks::check_history(scenario, &context.history.borrow())?;
+        self.run_catalog_loss()
     }
 
     /// The operator's override must bring the cluster back.
@@ -255,6 +257,10 @@ impl<'a> Simulation<'a> {
     fn run_recovery(&mut self) -> Result<(), Violation> {
         let (scenario, context) = (self.scenario, self.context);
         self.recover_cluster()?;
+        let backup = context.history.borrow_mut().backup.take();
+        if backup.is_some() {
+            return self.restore_after_recovery(&History { backup, ..History::default() });
+        }
         self.finish_clients(context.run_after_recovery(scenario))?;
         self.wait_for_collection()?;
         let export = self.run_clients(context.export_records(), context.get_time() + STALL_TIMEOUT)?;
@@ -272,8 +278,19 @@ impl<'a> Simulation<'a> {
         let (mut stall_deadline, mut completion_deadline) = (now + STALL_TIMEOUT, now + COMPLETION_TIMEOUT);
         let (mut last_commit_count, mut last_checkpoint_count) = (0, 0);
         while now <= stall_deadline.min(completion_deadline).min(scenario.heal_time + RUN_DURATION_MAX) {
-            if let Some(result) = self.run_clients(workload.as_mut(), now)? {
-                return Ok(Some(result));
+            match self.run_clients(workload.as_mut(), now)? {
+                // The report stalls the shard, which the recovery then requires. Only old copies can make a shard serve
+                // without its entries.
+                Some(Err(violation))
+                    if violation.promise == Promise::NoLossIsReported
+                        && self.has_exceeded_promise
+                        && scenario.mode == crate::Mode::Unrestricted =>
+                {
+                    self.count_event("losses reported by clients");
+                    return self.run_clients(std::future::pending(), stall_deadline);
+                }
+                Some(result) => return Ok(Some(result)),
+                None => {}
             }
             let statuses = self.list_statuses();
             let sum_counters = |names: &[&str]| -> u64 {
@@ -297,12 +314,12 @@ impl<'a> Simulation<'a> {
 
     /// Runs events until `clients` finishes, or returns `None` at `deadline`.
     fn run_clients<T>(&mut self, clients: impl Future<Output = T>, deadline: Duration) -> Result<Option<T>, Violation> {
-        let mut clients = pin!(clients);
+        let (mut clients, waker) = (pin!(clients), Waker::from(self.wake_flag.clone()));
         loop {
-            if let Poll::Ready(output) = clients.as_mut().poll(&mut task::Context::from_waker(Waker::noop())) {
+            if let Poll::Ready(output) = clients.as_mut().poll(&mut task::Context::from_waker(&waker)) {
                 return Ok(Some(output));
             }
-            while !std::mem::take(&mut self.has_woken_client) {
+            while !self.wake_flag.take() {
                 let Some(event) = self.context.get_scheduler().pop_event(deadline) else { return Ok(None) };
                 self.handle_event(event)?;
             }
@@ -368,8 +385,7 @@ impl<'a> Simulation<'a> {
                 self.deliver_request(recipient, call_id, &encoded, connection)
             }
             Event::Completion { call_id, response } => {
-                self.has_woken_client |=
-                    context.get_scheduler().complete_call(call_id, response.map(|response| *response));
+                context.get_scheduler().complete_call(call_id, response.map(|response| *response));
             }
             Event::ConnectionRefused { node, peer } => {
                 self.get_machine(node).enqueue_input(&mut context.get_scheduler(), Input::PeerUnreachable(peer));
@@ -398,7 +414,7 @@ impl<'a> Simulation<'a> {
             Event::Start(node) => {
                 context.get_scheduler().trace_event(format_args!("START node {node}"));
                 self.observe_restart(node);
-                let has_corrupt_log = self.machines[&node].has_corrupt_log;
+                let has_corrupt_log = self.machines[&node].log_damage.is_some();
                 let result = self.get_machine(node).start_process(&mut context.get_scheduler(), scenario);
                 self.check_node(node, result)?;
                 if has_corrupt_log {

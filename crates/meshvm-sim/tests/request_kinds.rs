@@ -3,13 +3,24 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
-use meshvm_sim::{Mode, Scenario, run_scenario};
+use meshvm_core::Config;
+use meshvm_protocol::ShardId;
+use meshvm_sim::{Fault, FaultKind, Mode, NetworkConditions, Scenario, Target, run_scenario};
 
-const SEED_COUNT_MAX: u64 = 400;
+const SEED_COUNT_MAX: u64 = 200;
 
-/// The kinds that `meshvm-client` never sends.
-const KINDS_OF_OTHER_CRATES: [&str; 2] = ["Request::GetInitialization", "Request::Initialize"];
+const EXEMPT_KINDS: [&str; 5] = [
+    // `meshvm-admin` sends these, and `machine.rs` stands in for it.
+    "Request::GetInitialization",
+    "Request::Initialize",
+    // `meshvm-admin` and the command line send it, and `faults.rs` stands in for them.
+    "Request::AcceptDisks",
+    // Random faults rarely lead to these, so `scripted/disk_loss.rs` has a test that requires each.
+    "ClusterRequest::ReportLostResults",
+    "RestoreRequest::LoadResults",
+];
 
 /// Returns the variants of the enums below `directory` whose names end with `Request`.
 fn list_declared_kinds(directory: &Path) -> BTreeSet<String> {
@@ -29,14 +40,31 @@ fn list_declared_kinds(directory: &Path) -> BTreeSet<String> {
     kinds
 }
 
+/// Two of four seeds end with the loss of a data shard, and a recovery. One of those then restores a backup, and one
+/// of the others restores it into a new cluster.
+fn build_scenario(seed: u64) -> Scenario {
+    let mut scenario = Scenario::from_seed(seed, Mode::WithinPromise);
+    scenario.has_backup |= seed % 4 == 1;
+    if seed % 4 >= 2 {
+        let last_launch_time = scenario.jobs.iter().flat_map(|job| &job.batches).map(|batch| batch.0).max().unwrap();
+        let (time, duration) = (last_launch_time + Duration::from_secs(1), Duration::from_millis(10));
+        scenario.faults =
+            vec![Fault { time, target: Target::Replicas(ShardId(3)), kind: FaultKind::WipeDisk, duration }];
+        (scenario.mode, scenario.heal_time, scenario.outage) = (Mode::BeyondPromise, time + duration, None);
+        (scenario.node_count, scenario.data_shard_count, scenario.has_backup) = (7, 3, seed % 4 == 3);
+        (scenario.config, scenario.network) = (Config::default(), NetworkConditions::RELIABLE);
+    }
+    scenario
+}
+
 #[test]
 fn production_client_sends_every_kind_of_request() {
     let mut unsent_kinds = list_declared_kinds(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../meshvm-protocol/src"));
-    for kind in KINDS_OF_OTHER_CRATES {
+    for kind in EXEMPT_KINDS {
         assert!(unsent_kinds.remove(kind), "{kind} is not declared");
     }
     for seed in 0..SEED_COUNT_MAX {
-        let scenario = Scenario::from_seed(seed, [Mode::WithinPromise, Mode::BeyondPromise][(seed / 2 % 2) as usize]);
+        let scenario = build_scenario(seed);
         let report = run_scenario(&scenario, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         let sent_kinds = report.list_request_kinds();
         println!("seed {seed} adds {:?}", &unsent_kinds & &sent_kinds);

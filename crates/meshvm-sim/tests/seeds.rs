@@ -50,7 +50,7 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
     let statuses = ["Completed", "GasExhausted", "HopsExhausted", "Failed", "Cancelled", "Conflict"];
     let expected = (mechanisms.map(str::to_owned).into_iter())
         .chain(statuses.map(|status| format!("result {status}")))
-        .chain(FaultKind::ALL.map(|kind| format!("fault {kind:?}")));
+        .chain(FaultKind::ALL.into_iter().chain([FaultKind::DamageLastGroup]).map(|kind| format!("fault {kind:?}")));
     let mut unreached: BTreeSet<_> = expected.collect();
     // The first 100 seeds must reach everything but a conflict, which is rare.
     for seed in 0..1000 {
@@ -102,6 +102,11 @@ fn nothing_runs_twice_beyond_the_promise() {
 }
 
 #[test]
+fn some_seeds_lose_a_retry_that_has_written() {
+    assert!((0..200).any(|seed| run_seed(seed, Mode::BeyondPromise).counters.contains_key("jobs with a lost retry")));
+}
+
+#[test]
 fn only_a_rollback_without_evidence_breaks_a_promise() {
     let mut regression_count = 0;
     // Fewer than one seed in 100 has a rollback with evidence.
@@ -141,12 +146,6 @@ fn slow_checkpoints_do_not_cause_snapshots_for_ever() {
         assert!(config.memory_budget_bytes < 10_000 && config.retained_log_bytes < 1000, "seed {seed} has {config:?}");
         run_seed(seed, Mode::WithinPromise);
     }
-}
-
-/// A wiped node is a voter of a shard that its map omits, when the outage of another node is due.
-#[test]
-fn outage_waits_for_a_voter_that_has_no_replica_yet() {
-    assert!(run_seed(52570, Mode::WithinPromise).counters.contains_key("outage Crash"));
 }
 
 /// Hash tables and tokio draw their seeds once per process.

@@ -3,9 +3,10 @@
 
 mod support;
 
+use std::io::Write;
 use std::process::Child;
 
-use meshvm_admin::{ClusterOptions, wait_until};
+use meshvm_admin::{ClusterOptions, ShardHealth, wait_until};
 use meshvm_protocol::NodeId;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::{SeedableRng, rngs::StdRng};
@@ -78,22 +79,96 @@ fn nothing_commits_while_two_logs_fail_and_the_job_then_runs_once() {
     }
 }
 
-/// After a power cut, a marker that lags would make damage to a confirmed record look like a torn write.
+/// After a power cut, only the sync marker shows that the last segment is missing.
 #[test]
-fn nothing_commits_before_the_sync_marker_is_durable() {
+fn first_group_commit_of_a_segment_syncs_the_sync_marker() {
+    const VALUE_BYTES: usize = 1 << 20;
+    let test = &start_cluster();
+    let mut random = StdRng::seed_from_u64(1);
+    // Compression may save a quarter of each value.
+    let records = (0..meshvm_storage::SEGMENT_BYTES as usize / VALUE_BYTES * 3 / 2).map(|index| {
+        let value = Alphanumeric.sample_string(&mut random, VALUE_BYTES);
+        serde_json::json!({"partition": index.to_string(), "key": "k", "value": value}).to_string()
+    });
+    test.sandbox.write_file("records.jsonl", Vec::from_iter(records).join("\n"));
+    let node = restart_with_fault(test, 1, "sync", "wal/synced");
+    test.sandbox.write_file("trigger", "");
+    test.run_client(&["import", "records.jsonl"]).assert_success();
+    assert_exit(node, "wal/synced: Input/output error");
+}
+
+/// Zeroes the records of the sync that has failed, as a power cut does that keeps only the segment header.
+fn drop_unsynced_records(test: &TestCluster, id: u32) {
+    const HEADER_BYTES: usize = 4096;
+    let path = test.cluster.get_node(NodeId(id)).data_directory.join(format!("wal/{:020}.v4.log", 0));
+    let mut content = std::fs::read(&path).unwrap();
+    let synced_end = u64::from_le_bytes(*content.first_chunk().unwrap()) as usize;
+    assert!(content[HEADER_BYTES + synced_end..].iter().any(|&byte| byte != 0), "node {id} has no unsynced record");
+    content[HEADER_BYTES + synced_end..].fill(0);
+    std::fs::write(path, content).unwrap();
+}
+
+#[test]
+fn logs_that_lose_their_unsynced_writes_are_uncertain_until_they_have_caught_up() {
+    let test = &start_cluster();
+    let count_records = || test.run_client(&["export"]).assert_success().parse_json_lines().len();
+    let wait_for_advice = |advice: &str| {
+        let has_advice = |shard: &ShardHealth| shard.problems.iter().any(|problem| problem.contains(advice));
+        test.wait_for_health(advice, |health| health.shards.iter().all(has_advice));
+    };
+    let accept_disks = ["cluster", "accept-disks", "--without-node=3"];
+    test.sandbox.write_file("record.jsonl", r#"{"partition": "p", "key": "k", "value": 1}"#);
+    test.run_client(&["import", "record.jsonl"]).assert_success();
+    // The sync that fails is then that of a group commit, not that of an idle log.
+    let node = restart_with_fault(test, 1, "group-sync", "wal/0");
+    test.sandbox.write_file("trigger", "");
+    test.run_client(&["import", "record.jsonl"]).assert_success();
+    assert_exit(node, "Input/output error");
+    test.cluster.kill().unwrap();
+    drop_unsynced_records(test, 1);
+
+    test.cluster.start_node(NodeId(2)).unwrap();
+    for _ in 0..2 {
+        test.cluster.get_node(NodeId(1)).kill().unwrap();
+        test.cluster.start_node(NodeId(1)).unwrap();
+        wait_for_advice("--without-node 3 --accept-uncertain");
+        test.run_client(&accept_disks).assert_error("the log of node 1 ends in an incomplete group commit");
+    }
+    test.run_client(&[&accept_disks[..], &["--accept-uncertain"]].concat()).assert_success();
+    assert_eq!(count_records(), 1);
+
+    repair_cluster(test);
+    // This commit follows the record that ends the uncertainty.
+    test.cluster.get_node(NodeId(3)).kill().unwrap();
+    test.run_client(&["import", "record.jsonl"]).assert_success();
+    test.cluster.get_node(NodeId(1)).kill().unwrap();
+    test.cluster.start_node(NodeId(1)).unwrap();
+    wait_for_advice("--without-node 3`");
+    test.run_client(&accept_disks).assert_success();
+    assert_eq!(count_records(), 1);
+}
+
+#[test]
+fn status_names_the_risk_of_accepting_an_uncertain_log_beside_an_empty_disk() {
     let test = &start_cluster();
     test.sandbox.write_file("record.jsonl", r#"{"partition": "p", "key": "k", "value": 1}"#);
-    let mut nodes = [1, 2].map(|id| restart_with_fault(test, id, "sync", "wal/synced"));
-    test.sandbox.write_file("trigger", "");
-    let mut client = test.spawn_client(&["import", "record.jsonl"]);
-    let has_exited = |process: &mut Child| process.try_wait().unwrap().is_some();
-    wait_until("a process has exited", TIMEOUT, || Ok(has_exited(&mut client) || nodes.iter_mut().all(has_exited)))
-        .unwrap();
-    assert!(!has_exited(&mut client), "the import has ended without a durable sync marker");
-    client.kill().unwrap();
-    wait_for_exit(client);
-    nodes.into_iter().for_each(|node| assert_exit(node, "Input/output error"));
-    repair_cluster(test);
+    test.run_client(&["import", "record.jsonl"]).assert_success();
+    test.cluster.kill().unwrap();
+    let get_log_directory = |id| test.cluster.get_node(NodeId(id)).data_directory.join("wal");
+    let segment_path = get_log_directory(1).join(format!("{:020}.v4.log", 0));
+    std::fs::File::options().write(true).open(segment_path).unwrap().write_all(&[0; 512]).unwrap();
+    std::fs::remove_dir_all(get_log_directory(3)).unwrap();
+    for id in 1..=3 {
+        test.cluster.start_node(NodeId(id)).unwrap();
+    }
+    let find_advice = |shard: &ShardHealth| {
+        shard.problems.iter().find(|problem| problem.contains("no shard on other disks can confirm")).cloned()
+    };
+    test.wait_for_health("all shards wait for the operator", |health| {
+        health.shards.iter().all(|shard| find_advice(shard).is_some_and(|text| text.contains("log may be uncertain")))
+    });
+    test.run_client(&["cluster", "accept-disks"]).assert_success();
+    assert_eq!(test.run_client(&["export"]).assert_success().parse_json_lines().len(), 1);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use super::Lowerer;
 use super::module::get_simple_assignment;
 use super::scope::Symbol;
-use super::unit::Origin;
+use super::unit::CodeSource;
 use crate::bindings::{Bindings, get_bound_name};
 use crate::ir::{Constant, Expression, Statement, StatementKind};
 use crate::survey::Survey;
@@ -25,7 +25,7 @@ macro_rules! include_modules {
 }
 
 /// In the order of initialization: the top level of a module uses only earlier ones.
-static MODULES: [(&str, LazyLock<LibraryModule>); 25] = include_modules![
+static MODULES: [(&str, LazyLock<LibraryModule>); 26] = include_modules![
     "_generators",
     "_patterns",
     "_classes",
@@ -36,6 +36,7 @@ static MODULES: [(&str, LazyLock<LibraryModule>); 25] = include_modules![
     "_borrowed_methods",
     "_parameters",
     "builtins",
+    "_slots",
     "abc",
     "operator",
     "itertools",
@@ -150,7 +151,7 @@ pub(super) struct Linker {
 impl Lowerer<'_> {
     /// Returns what `name` refers to if no scope of the current code binds it.
     pub(super) fn link_builtin(&mut self, name: &str) -> Option<Symbol> {
-        if let Origin::Library(module) = self.origin
+        if let CodeSource::Library(module) = self.code_source
             && let Some(symbol) = self.link_definition(module, name)
         {
             return Some(symbol);
@@ -220,6 +221,13 @@ impl Lowerer<'_> {
         }
     }
 
+    /// Links the function through which the VM reads a slot from its class.
+    pub(super) fn link_slot_descriptors(&mut self) {
+        if self.linker.has_class_runtime && self.survey.may_declare_slots() {
+            self.register_function("slots:descriptor", "_slots", "get_slot_descriptor");
+        }
+    }
+
     /// Gives every builtin type its own copy of the special method `name`, which the program reads from an unknown type.
     pub(super) fn link_checked_methods(&mut self, name: &str) {
         if !self.is_in_library() && name.starts_with("__") && !self.linker.checked_methods.contains(name) {
@@ -244,12 +252,13 @@ impl Lowerer<'_> {
         }
         self.link_class_runtime();
         let id = self.reserve_function();
-        self.enter_unit(Origin::Library("_methods"), |lowerer| lowerer.lower_definition(id, definition))
+        self.enter_unit(CodeSource::Library("_methods"), |lowerer| lowerer.lower_definition(id, definition))
             .expect("_methods.py is valid");
         let heir = [("int", "bool"), ("object", "BaseException")].into_iter().find(|(base, _)| *base == owner);
         if let Some((_, heir)) = heir.filter(|_| name != "__repr__") {
             self.module.fallbacks.shift_insert(0, format!("{heir}.{name}"), id);
         }
+        self.module.fallbacks.insert(format!("checked:{}", id.0), id);
         // The VM takes the first match, which must not be `any.name`.
         self.module.fallbacks.shift_insert(0, registered_name, id);
         let receiver = self.module.functions[id.0].locals[0];
@@ -303,7 +312,7 @@ impl Lowerer<'_> {
                 return Some(Symbol::Constant(constant));
             }
             (Stmt::ClassDef(class), _)
-                if let Some(constant) = self.enter_unit(Origin::Library(MODULES[module_index].0), |lowerer| {
+                if let Some(constant) = self.enter_unit(CodeSource::Library(MODULES[module_index].0), |lowerer| {
                     lowerer.evaluate_exception_class(class)
                 }) =>
             {
@@ -325,7 +334,7 @@ impl Lowerer<'_> {
             let (symbol, (module, library)) = (symbol.clone(), &MODULES[module_index]);
             let statement = library.definitions[index];
             self.linker.survey.visit_stmt(statement);
-            let value = self.enter_unit(Origin::Library(module), |lowerer| match (statement, &symbol) {
+            let value = self.enter_unit(CodeSource::Library(module), |lowerer| match (statement, &symbol) {
                 (Stmt::FunctionDef(function), Symbol::Constant(Constant::Function(id))) => {
                     lowerer.lower_definition(*id, function)
                 }

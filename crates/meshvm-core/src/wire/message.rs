@@ -80,6 +80,8 @@ pub(crate) enum Body {
         is_lagging: bool,
         /// Only with heartbeats.
         watermark: Option<Watermark>,
+        /// The watermarks of the sender's other peers, with one heartbeat per second.
+        relayed_watermarks: Vec<(NodeId, Watermark)>,
         disk_evidence: Option<Box<DiskEvidence>>,
         /// Selects `Lane::Bypass` at the sender.
         #[serde(skip)]
@@ -109,6 +111,8 @@ pub(crate) enum Body {
         destination: ShardId,
         id: TransferId,
         is_forwarded: bool,
+        /// For a delegate: the stop that has produced `id`, whose confirmation it may have missed.
+        committed_stop: Option<Box<super::CommittedStop>>,
     },
     Delegate(ShardId, DelegateMessage),
     /// For each home shard, any replica answers with the serials of the programs that have their result.

@@ -2,12 +2,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select, try_join_all};
 use meshvm_client::{BackupBlock, Client, ClientError};
 use meshvm_protocol::{CutRequest, CutScope, JobEntry, OperationRequest, Record, Response, ShardRequest};
 use rand::Rng;
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use super::Context;
@@ -30,7 +32,16 @@ const EXPORT_DURATION_MAX: Duration = Duration::from_secs(15);
 
 /// More than the cuts that a shard keeps open.
 const BURST_EXPORT_COUNT: usize = 20;
-const BURST_PROBABILITY: f64 = 0.01;
+/// One of this many consecutive seeds with exports has bursts of them.
+const BURST_SEED_PERIOD: u64 = 19;
+const BURST_DURATION: Duration = Duration::from_secs(2);
+
+fn is_cut_read(request: &ShardRequest) -> bool {
+    matches!(
+        request,
+        ShardRequest::Operations(OperationRequest::Cut(_, CutRequest::Read { .. } | CutRequest::ReadJobs(_)))
+    )
+}
 
 /// Returns the records of a cut, and the jobs if it has them. Waits for `delay` after each block.
 async fn read_cut(
@@ -67,7 +78,7 @@ impl Context {
             for &time in launch_times.iter().filter(|&&time| (self.get_time()..scenario.heal_time).contains(&time)) {
                 self.sleep_until(time.saturating_sub(LAUNCH_OFFSET_MAX)).await;
                 self.sleep_randomly(2 * LAUNCH_OFFSET_MAX).await;
-                if self.draw_bool(BURST_PROBABILITY) {
+                if scenario.has_client_rounds && scenario.seed % BURST_SEED_PERIOD == 1 && self.draw_bool(0.3) {
                     self.export_in_burst().await?;
                 }
                 let crashes = self.get_scheduler().random.random_bool(CRASH_PROBABILITY);
@@ -83,11 +94,14 @@ impl Context {
         try_join_all(exporters).await.map(drop)
     }
 
+    /// Opens more cuts than the shards keep, and reads them only after a delay.
     async fn export_in_burst(&self) -> Result<(), Violation> {
-        let export = async |client: &Client| collect_lines::<Line>(client.export_records("p0")).await;
         let exports = async |client: Client| {
-            let exports = try_join_all((0..BURST_EXPORT_COUNT).map(|_| export(&client)));
-            tokio::time::timeout(PAUSING_CUT_TIMEOUT, exports).await.ok().transpose()
+            let start_export = |_| client.read_on_demand(Arc::new(Semaphore::new(1))).export_records("p0");
+            let streams = Vec::from_iter((0..BURST_EXPORT_COUNT).map(start_export));
+            sleep(BURST_DURATION).await;
+            let exports = try_join_all(streams.into_iter().map(collect_lines::<Line>));
+            tokio::time::timeout(BURST_DURATION, exports).await.ok().transpose()
         };
         Ok(self.prepare_command("burst of exports").attempt(exports).await.map(drop)?)
     }
@@ -99,17 +113,25 @@ impl Context {
             ShardRequest::Operations(OperationRequest::Cut(_, CutRequest::Open(..))) => {
                 drop(open_request.replace(Some(request.clone())))
             }
-            ShardRequest::Operations(OperationRequest::Cut(_, CutRequest::Read { .. } | CutRequest::ReadJobs(_))) => {
-                opened_time.set(opened_time.get().or(Some(self.get_time())))
-            }
+            _ if is_cut_read(request) => opened_time.set(opened_time.get().or(Some(self.get_time()))),
             _ => {}
         };
+        let (mut delay, resume_time) = (self.get_scheduler().draw_duration(READ_DELAY_MAX / 2), Cell::new(None));
+        let pause_before_reading = |request: &ShardRequest| {
+            if resume_time.get().is_none() && is_cut_read(request) {
+                opened_time.set(Some(self.get_time()));
+                resume_time.set(Some(self.get_time() + PAUSING_CUT_TIMEOUT * 5 / 2));
+            }
+            resume_time.get().unwrap_or_default()
+        };
         let mut command: Command<'_> = self.prepare_command(format!("export of {scope:?}")).with_observer(&observe);
-        let mut delay = self.get_scheduler().draw_duration(READ_DELAY_MAX / 2);
         if pauses {
-            (command.options.cut_timeout, command.pause_probability) = (PAUSING_CUT_TIMEOUT, 1.0);
-            // The consumer of the output stalls too.
-            delay *= 30;
+            command.options.cut_timeout = PAUSING_CUT_TIMEOUT;
+            match self.draw_bool(0.7) {
+                true => command.get_send_time = &pause_before_reading,
+                // Only the consumer of the output stalls.
+                false => delay += PAUSING_CUT_TIMEOUT * 3 / 2,
+            }
         }
         let duplicate_opening = async {
             loop {

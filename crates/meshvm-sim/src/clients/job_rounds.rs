@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use futures::future::{try_join, try_join_all, try_join3};
 use meshvm_client::{
-    CallOptions, Client, ClientError, DefinitionArguments, Inputs, JobFilter, JobRetry, JobRun, ResultBatch, RunOptions,
+    CallOptions, Client, ClientError, DefinitionArguments, Inputs, JobFilter, JobOutcome, JobRetry, JobRun,
+    ResultBatch, RunOptions,
 };
 use meshvm_protocol::{JobSource, Placement, RequestError, Status};
 use rand::Rng;
@@ -45,7 +46,7 @@ pub(crate) struct JobRound {
     pub(super) kind: LaunchKind,
     program_count: u32,
     is_atomic: bool,
-    has_failures: bool,
+    pub(super) has_failures: bool,
     is_cancelled: bool,
     pub(super) is_undone: bool,
     idle_hop_count: u32,
@@ -301,10 +302,14 @@ impl Context {
     /// Deletes the job as an old one, and then by its id.
     async fn delete_round(&self, job_id: &str) -> Result<(), Violation> {
         let command = self.prepare_command(format!("job delete {job_id}"));
-        self.sleep_randomly(START_DELAY_MAX / 4).await;
+        self.sleep_randomly(START_DELAY_MAX).await;
         if self.draw_bool(0.3) {
-            let filter =
-                JobFilter { prefix: Some(job_id.to_owned()), older_than: Some(Duration::ZERO), ..Default::default() };
+            let filter = JobFilter {
+                outcome: vec![JobOutcome::Completed],
+                prefix: Some(job_id.to_owned()),
+                older_than: Some(Duration::ZERO),
+                ..Default::default()
+            };
             let expire = async |client: Client| {
                 let mut jobs = client.list_expired_jobs(&filter).await?;
                 jobs.retain(|job| job.id == job_id);

@@ -92,6 +92,7 @@ impl Cluster {
             launches,
             run_id: None,
             planned_count: 0,
+            confirmed_history: None,
         })
     }
 }

@@ -10,7 +10,7 @@ mod own_writes;
 mod partition;
 mod scans;
 
-use rapidhash::v3::{DEFAULT_RAPID_SECRETS, RapidSecrets, rapidhash_v3_micro_inline};
+use meshvm_document::hash_bytes;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::key_range::KeyRange;
@@ -18,7 +18,7 @@ pub(crate) use self::partition::PartitionReads;
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
 use crate::limits::READ_SET_BYTES_MAX;
-use crate::packing::{append_serialized, take_serialized};
+use crate::packing::{append_varint, take_varint};
 
 /// With more evicted partitions, all partitions count as evicted.
 const EVICTED_COUNT_MAX: usize = 1 << 16;
@@ -51,20 +51,17 @@ impl Read {
     }
 }
 
-/// States store the results, so the function is part of their format.
-#[inline(always)]
-fn hash_bytes(bytes: &[u8], seed: u64) -> u64 {
-    rapidhash_v3_micro_inline::<true, true>(bytes, &RapidSecrets { seed, ..DEFAULT_RAPID_SECRETS })
-}
-
-#[inline]
-fn hash_key(key: &[u8]) -> u64 {
-    hash_bytes(key, DEFAULT_RAPID_SECRETS.seed)
-}
-
 /// The digest of one record. That of a missing record is zero, and that of a range is the wrapping sum of its records'.
 pub(crate) fn compute_digest(key: &[u8], document: &[u8]) -> u64 {
-    hash_bytes(document, hash_key(key))
+    combine_hashes(hash_bytes(key), hash_bytes(document))
+}
+
+/// The digest of a record. With a sum or XOR instead of the product, a range would keep its digest, always or too often,
+/// when two records exchange their values. States store the results, so this function is part of their format.
+#[inline(always)]
+pub(crate) fn combine_hashes(key_hash: u64, document_hash: u64) -> u64 {
+    let product = u128::from(key_hash) * u128::from(document_hash);
+    (product >> u64::BITS) as u64 ^ product as u64
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -94,14 +91,14 @@ impl<'a> LogRecord<'a> {
     #[inline]
     fn take(bytes: &mut &'a [u8]) -> Option<Self> {
         let partition_hash = take_hash(bytes)?;
-        let length_and_kind: usize = take_serialized(bytes)?;
+        let length_and_kind = take_varint(bytes)? as usize;
         let entries = bytes.split_off(..length_and_kind / RECORD_KINDS.len())?;
         Some(Self { partition_hash, kind: RECORD_KINDS[length_and_kind % RECORD_KINDS.len()], entries })
     }
 
     fn append_to(self, log: &mut Vec<u8>) {
         log.extend_from_slice(&self.partition_hash.to_le_bytes());
-        append_serialized(&(self.entries.len() * RECORD_KINDS.len() + self.kind as usize), log);
+        append_varint((self.entries.len() * RECORD_KINDS.len() + self.kind as usize) as u64, log);
         log.extend_from_slice(self.entries);
     }
 }

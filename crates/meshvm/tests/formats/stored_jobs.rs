@@ -173,6 +173,46 @@ fn finished_job_of_format_version_1_refuses_its_rows_with_other_ids() {
     assert!(records.iter().all(|record| record["value"]["count"] != 2), "the rows ran twice");
 }
 
+/// In `stored_jobs_3.tar.zst`, commit 027f131 has run each CSV file until it was killed: `padded-launched` after every program had
+/// ended, and the others after 3 launches. It trimmed the quoted ids of the `padded` files, which end with a space.
+#[test]
+fn interrupted_job_of_format_version_3_runs_no_row_twice() {
+    let cluster = restore_archive(include_bytes!("stored_jobs_3.tar.zst"));
+    for (name, arguments) in [
+        ("plain-named", "count.py --job-id plain-named"),
+        ("plain-unnamed", "count.py"),
+        ("padded-named", "count.py --job-id padded-named"),
+        ("padded-unnamed", "count.py"),
+        ("padded-launched", "long.py"),
+    ] {
+        let (file_name, command) = (format!("{name}.csv"), format!("run {arguments} --inputs {name}.csv"));
+        let run_job = || cluster.run_client(&Vec::from_iter(command.split_whitespace()));
+        if name.starts_with("padded") {
+            run_job().assert_error("An earlier release created it");
+            let text = std::fs::read_to_string(cluster.sandbox.get_path(&file_name)).unwrap();
+            cluster.sandbox.write_file(&file_name, text.replace(" \"", "\""));
+        }
+        assert_eq!(run_job().assert_success().parse_json_lines().len(), PROGRAM_COUNT, "{name}");
+    }
+    let records = cluster.run_client(&["export"]).assert_success().parse_json_lines();
+    assert_eq!(Vec::from_iter(records.iter().map(|record| &record["value"]["count"])), [1; 5 * PROGRAM_COUNT]);
+    assert_eq!(cluster.run_client(&["job", "list", "--json"]).parse_json()["jobs"].as_array().unwrap().len(), 5);
+}
+
+#[test]
+fn interrupted_job_of_format_version_3_refuses_other_ids_after_a_change_of_budget_or_code() {
+    let cluster = restore_archive(include_bytes!("stored_jobs_3.tar.zst"));
+    let run_job = |program: &str, options: &[&str]| {
+        cluster.run_client(&[&["run", program, "--inputs=padded-unnamed.csv"], options].concat())
+    };
+    run_job("count.py", &["--gas=99999"]).assert_error("An earlier release created it");
+    let source = std::fs::read_to_string(cluster.sandbox.get_path("count.py")).unwrap();
+    cluster.sandbox.write_file("count.py", source + "    return 1\n");
+    run_job("count.py", &[]).assert_error("An earlier release created it");
+    cluster.sandbox.write_file("other.py", "def main(row):\n    pass");
+    run_job("other.py", &[]).assert_success();
+}
+
 fn restore_archive(archive: &[u8]) -> TestCluster {
     let cluster = TestCluster::start(ClusterOptions::new(3));
     let mut archive = tar::Archive::new(zstd::Decoder::new(archive).unwrap());
@@ -303,4 +343,19 @@ fn programs_with_indirect_etags_continue_and_keep_their_direct_ones() {
         let result = cluster.run_client(&format!("job results {job_id}")).assert_success().parse_json();
         assert_eq!(result["value"], serde_json::json!([values, [false, false], true, true]), "{job_id}");
     }
+}
+
+#[test]
+fn detached_job_of_format_version_3_refuses_other_ids_until_it_has_finished() {
+    let archive_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/indirect_etags_3.tar.zst");
+    let cluster = RestoredCluster::start(&archive_path);
+    cluster.sandbox.write_file("rows.csv", "id,count\nconverted,1\n");
+    let run_rows = || cluster.run_client("run program.py --inputs rows.csv --detach");
+    run_rows().assert_error("An earlier release created it");
+    cluster.sandbox.write_file("gate.jsonl", r#"{"partition": "gate", "key": "open", "value": true}"#);
+    cluster.run_client("import gate.jsonl").assert_success();
+    for job_id in ["small", "large"] {
+        cluster.run_client(&format!("job results {job_id}")).assert_success();
+    }
+    run_rows().assert_success();
 }
