@@ -93,13 +93,14 @@ No test has failed since the merge. Clippy and the check of the planted bugs' ed
 | The simulator's `seeds.rs` | 10 of 11 |
 | The process tests `formats`, `damage`, `disk_failures` and `recovery` | 92 of 92 |
 
-Three tests were stopped without a result, on a machine with a load average of about 60. A hang is not excluded for any of them.
+These were stopped without a result, on a machine with load averages of 55 to 140:
 
-- `production_client_sends_every_kind_of_request` ran for over 6 minutes. It took 18 s of CPU time with records in LMDB.
-- `seeds_uphold_every_promise_and_reach_every_mechanism` ran for over 5 minutes.
-- `promises_hold_under_every_kind_of_fault` (`meshvm chaos`) ran for over 3 minutes, confined to two cores. It passed before the merge, which added the fault `power-cut`.
+- `production_client_sends_every_kind_of_request` **may fail**. Seeds 0 to 136 of its 200 broke no promise, but none sent `CutRequest::AwaitCapacity`; all other kinds had occurred by seed 12.
+  The record store changes every seed's schedule, so that request probably needs a workload that reaches it by design.
+- `seeds_uphold_every_promise_and_reach_every_mechanism` ran for 320 s.
+- `promises_hold_under_every_kind_of_fault` (`meshvm chaos`) ran for 216 s, confined to two cores. It passed before the merge, which added the fault `power-cut`.
 
-`outage_waits_for_a_new_voter_that_has_lost_its_disk` fails without the record store and passes with it. No change here aims at it, so that is no evidence of a fix.
+`outage_waits_for_a_new_voter_that_has_lost_its_disk` passed with 300 stops per program, before [its correction](changed-tests.md#the-outage-after-a-new-voter-has-lost-its-disk) was merged.
 Seed 92 of `--beyond-promise` failed before the merge, as it did without the record store, and has not run since.
 
 ### Tests not run
