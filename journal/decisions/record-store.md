@@ -90,18 +90,15 @@ No test has failed since the merge. Clippy and the check of the planted bugs' ed
 | `meshvm-storage` | 53 of 53 |
 | `meshvm-core` | 82 of 82 |
 | The simulator's unit and lockstep tests, and its scripted tests | 194 of 194, and 69 of 69 |
-| The simulator's `seeds.rs` | 10 of 11 |
+| The simulator's `seeds.rs` | 11 of 11 |
 | The process tests `formats`, `damage`, `disk_failures` and `recovery` | 92 of 92 |
+| The chaos test, with 12 rounds | 1 of 1 |
 
-These were stopped without a result, on a machine with load averages of 55 to 140:
+`production_client_sends_every_kind_of_request` was stopped twice without a result, and **may fail**. Seeds 0 to 164 of its 200 broke no promise, but none sent `CutRequest::AwaitCapacity`;
+all other kinds had occurred by seed 12. The record store changes every seed's schedule, so that request probably needs a workload that reaches it by design.
 
-- `production_client_sends_every_kind_of_request` **may fail**. Seeds 0 to 136 of its 200 broke no promise, but none sent `CutRequest::AwaitCapacity`; all other kinds had occurred by seed 12.
-  The record store changes every seed's schedule, so that request probably needs a workload that reaches it by design.
-- `seeds_uphold_every_promise_and_reach_every_mechanism` ran for 320 s.
-- `promises_hold_under_every_kind_of_fault` (`meshvm chaos`) ran for 216 s, confined to two cores. It passed before the merge, which added the fault `power-cut`.
-
-`outage_waits_for_a_new_voter_that_has_lost_its_disk` passed with 300 stops per program, before [its correction](changed-tests.md#the-outage-after-a-new-voter-has-lost-its-disk) was merged.
-Seed 92 of `--beyond-promise` failed before the merge, as it did without the record store, and has not run since.
+The first runs of `seeds_uphold_every_promise_and_reach_every_mechanism` and of the chaos test were stopped after 320 and 216 s, at load averages of up to 140, the latter confined to two cores. Their second runs passed in 96 and 29 s.
+Seed 92 of `--beyond-promise` failed before the merge, as it did without the record store, and has no result since.
 
 ### Tests not run
 
