@@ -73,7 +73,7 @@ but not that of filling the cache. A stale hash would hide a conflict, so debug 
 ## Scans beyond 8 MB
 
 A read of more than `POSTPONING_READ_WORDS_MAX` is followed by a collection, which copies every record and computes its ETag. So
-a record of `scan-50000` costs about eight times as much as one of `scan-256`. Milliseconds per stop, in alternating runs:
+a record of `scan-50000` cost about eight times as much as one of `scan-256`. Milliseconds per stop, in alternating runs:
 
 | Build | Runs |
 |---|---|
@@ -81,7 +81,7 @@ a record of `scan-50000` costs about eight times as much as one of `scan-256`. M
 | After | 72, 76, 98 |
 | After, with a bound of 24 MB instead of 8 | 10.7, 11.5, 17.0 |
 
-The larger bound is not adopted, because these changes were to leave gas as it is. This job's gas is equal, but a `put` of a
+The larger bound is adopted, although it can change gas slightly. This job's gas is equal, but a `put` of a
 scanned record pays for hashing its key only while no collection has computed its ETag.
 
 ## Not built

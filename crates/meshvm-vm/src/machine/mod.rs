@@ -46,7 +46,7 @@ const WINDOW_LENGTH: usize = 256;
 /// The least growth of the heap, in words, between two collections within a stop.
 const COLLECTION_INTERVAL_MIN: usize = 32 << 10;
 /// A larger read is followed by a collection, which enforces the memory limit.
-const POSTPONING_READ_WORDS_MAX: usize = 1 << 20;
+const POSTPONING_READ_WORDS_MAX: usize = 3 << 20;
 /// The size of the buffers that an idle machine may keep for the next stop.
 const IDLE_BYTES_MAX: usize = 2 << 20;
 
