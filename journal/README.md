@@ -87,6 +87,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Names that may be unbound](decisions/unbound-names.md)
 - [Unconfirmed shards](decisions/unconfirmed-shards.md)
 - [Undoing jobs in reverse order](decisions/undo-in-reverse-order.md)
+- [The record store is in the history, and not yet in the product](decisions/unreleased-record-store.md)
 - [VM: the interpreter](decisions/vm-interpreter.md)
 - [VM: packed images](decisions/vm-packed-images.md)
 - [The read set: checking writes by key](decisions/vm-read-set.md)

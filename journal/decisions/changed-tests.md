@@ -142,3 +142,5 @@ It also accepted two other changes. `late_batch_is_refused_by_another_leader_and
 
 `interrupted_abandon_completes_after_a_restart` failed once on a loaded machine with "Connection refused" from all three addresses: it ran its command
 right after spawning the nodes, as it did in `027f131`. It now waits until node 1 accepts connections, and for nothing else.
+
+A second reader accepted that, by reading: both clients fail at once if every address refuses connections, and the test still does not wait for a leader.

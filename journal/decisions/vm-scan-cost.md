@@ -91,3 +91,5 @@ scanned record pays for hashing its key only while no collection has computed it
 - **One operation for a field and its comparison with a constant.** By the disassembly it would save about 30 of the 680.
 - **Records that stay in the host's buffer.** That would save the copy and a part of the 197. The length of the heap decides
   when garbage is collected, and gas depends on that in a few operations, so gas would change.
+
+Commit `ae7eb790` has the bound of 24 MB. It is in the history without its change, because it can alter the gas of a program that reads over 8 MB at once.
