@@ -54,7 +54,9 @@ def run_cargo(workspace: Path, subcommand: str, *arguments: str) -> subprocess.C
 
 def copy_sources(workspace: Path) -> None:
     """Makes the sources in `workspace` equal to the repository's, so that Cargo rebuilds only what has differed."""
-    for source in [*REPOSITORY.glob("Cargo.*"), *REPOSITORY.glob("crates/**/*"), *REPOSITORY.glob("workload/**/*")]:
+    # `**` does not follow the symbolic links from crates to `workload`.
+    patterns = ["Cargo.*", "crates/**/*", "crates/*/workload/**/*", "workload/**/*"]
+    for source in (source for pattern in patterns for source in REPOSITORY.glob(pattern)):
         copy = workspace / source.relative_to(REPOSITORY)
         if source.is_file() and not (copy.exists() and copy.read_bytes() == source.read_bytes()):
             copy.parent.mkdir(parents=True, exist_ok=True)
