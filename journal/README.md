@@ -609,3 +609,4 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B720: A zeroed segment counts as an uncertain tail](bugs/B720-zeroed-segment-is-uncertain.md)
 - [B721: A second migration deletes confirmed log segments](bugs/B721-migration-deletes-segments.md)
 - [B740: a client kept a detour through a node that answered nothing](bugs/B740-detour-through-hung-node.md)
+- [B741: A late copy of a cancellation refuses a later retry](bugs/B741-late-cancellation-refuses-retry.md)
