@@ -610,3 +610,4 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B721: A second migration deletes confirmed log segments](bugs/B721-migration-deletes-segments.md)
 - [B740: a client kept a detour through a node that answered nothing](bugs/B740-detour-through-hung-node.md)
 - [B741: A late copy of a cancellation refuses a later retry](bugs/B741-late-cancellation-refuses-retry.md)
+- [B742: Claims and refusals answer each other without end](bugs/B742-claims-and-refusals-repeat.md)
