@@ -35,6 +35,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [What the correctness fixes cost](decisions/fix-costs.md)
 - [Admission and the hot partition](decisions/flow-control.md)
 - [What the fixes of format version 4 cost](decisions/format-4-costs.md)
+- [A benchmark of 3 billion records on a client of 32 GiB](decisions/full-size-benchmark.md)
 - [Gateways](decisions/gateways.md)
 - [History and undo](decisions/history-and-undo.md)
 - [Naming the hottest partitions](decisions/hot-partition-metrics.md)
@@ -64,6 +65,8 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Moving the state or fetching the partition](decisions/placement.md)
 - [The Python client as an extension module](decisions/python-binding.md)
 - [Read caches: stops without writes on a hot partition](decisions/read-caches.md)
+- [The sorted files of the record store](decisions/record-files.md)
+- [Records in sorted files](decisions/record-store.md)
 - [Leaving the input at the home](decisions/remote-input.md)
 - [Raft groups without Raft's timers](decisions/replication.md)
 - [Restarts beside a dead node](decisions/restarts.md)
@@ -87,7 +90,6 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Names that may be unbound](decisions/unbound-names.md)
 - [Unconfirmed shards](decisions/unconfirmed-shards.md)
 - [Undoing jobs in reverse order](decisions/undo-in-reverse-order.md)
-- [The record store is in the history, and not yet in the product](decisions/unreleased-record-store.md)
 - [VM: the interpreter](decisions/vm-interpreter.md)
 - [VM: packed images](decisions/vm-packed-images.md)
 - [The read set: checking writes by key](decisions/vm-read-set.md)
@@ -590,6 +592,9 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B618: rows with converted ids ran twice if the repeat had another budget or code](bugs/B618-converted-ids-with-other-definition.md)
 - [B635: A chown counts as a copy, and `rsync -r --inplace` does not](bugs/B635-chown-counts-as-copy.md)
 - [B636: Network cards that swap their names make a directory a copy](bugs/B636-swapped-network-cards.md)
+- [B650: a range tombstone covered live records](bugs/B650-range-tombstone-covers-live-records.md)
+- [B651: deleted records that were larger than the average kept their space](bugs/B651-deleted-large-records-keep-their-space.md)
+- [B652: merges of deltas starved the merge into the base](bugs/B652-delta-merges-starve-the-base-merge.md)
 - [B655: a program ran twice after the loss of a separate retry that had not written](bugs/B655-lost-separate-retry-without-writes.md)
 - [B656: a restore succeeded although the cluster kept another result](bugs/B656-restore-keeps-another-result.md)
 - [B657: a run launched programs of a job that a rollback had lost](bugs/B657-run-launches-a-lost-job.md)

@@ -1,5 +1,7 @@
 # Stores that are larger than memory
 
+Records have since moved to [sorted files](record-store.md), which removed the partial commits below. The rest still holds for the other keys.
+
 ## Problem
 
 With 7.8 GB of store on 4 GiB of memory (8 one-core machines), a job took 1.6 times as long as with few records. The parts of an

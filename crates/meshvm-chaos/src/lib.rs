@@ -54,6 +54,10 @@ pub use crate::report::Report;
 use crate::transactions::Transactions;
 use crate::workload::Workload;
 
+const CHECKPOINT_OPTION: &str = "--checkpoint-log-size";
+/// With a node's default, a run would end before its first checkpoint, and so before any merge of record files.
+const CHECKPOINT_LOG_SIZE: &str = "4MiB";
+
 /// Runs the load and the checks. A broken promise is part of the report; an error means that no check took place.
 pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     let run_id = format!("chaos-{:08x}", rand::random::<u32>());
@@ -62,8 +66,11 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     let scope = TemporaryScope::new()?;
     let (cluster, addresses, credentials) = match &options.target {
         Target::Local { node_count, node_arguments } => {
-            let node_arguments =
+            let mut node_arguments =
                 [&node_arguments[..], &[PeerBlocker::new(scope.directory()).format_node_argument()]].concat();
+            if !node_arguments.iter().any(|argument| argument.starts_with(CHECKPOINT_OPTION)) {
+                node_arguments.push(format!("{CHECKPOINT_OPTION}={CHECKPOINT_LOG_SIZE}"));
+            }
             let cluster_options = ClusterOptions { node_arguments, ..ClusterOptions::new(*node_count) };
             let cluster = LocalCluster::start_temporary(&options.executable, &scope, cluster_options)?;
             let addresses = cluster.nodes().iter().map(|node| node.address.clone()).collect();

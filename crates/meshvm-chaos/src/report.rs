@@ -108,6 +108,9 @@ impl fmt::Display for Report {
         }
         let fencing_counters = self.counters.iter().filter(|(name, _)| name.starts_with("fenced_"));
         writeln!(formatter, "Fencing   {}", format_counts(fencing_counters))?;
+        let storage_names = ["checkpoints_written", "record_merges", "snapshots_installed"];
+        let storage_counters = self.counters.iter().filter(|(name, _)| storage_names.contains(&name.as_str()));
+        writeln!(formatter, "Storage   {}", format_counts(storage_counters))?;
         writeln!(formatter, "Clients   {} commands ended with an error and were repeated\n", self.client_error_count)?;
         for Verdict { promise, evidence, violation_count, violations } in &self.verdicts {
             let label = if *violation_count == 0 { "PASS" } else { "FAIL" };

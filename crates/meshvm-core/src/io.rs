@@ -5,6 +5,7 @@ use std::ops::{Add, Sub};
 use std::time::Duration;
 
 use bytes::Bytes;
+use meshvm_sorted_files::FileRange;
 
 /// The time since an arbitrary origin, by the driver's monotonic clock. Only liveness depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,7 +82,7 @@ pub trait Log: LogReader {
 /// Keys and values in ascending key order.
 pub type StoreCursor<'a> = Box<dyn Iterator<Item = io::Result<(&'a [u8], &'a [u8])>> + 'a>;
 
-/// An immutable view of the key-value store as one checkpoint left it. Keys have 1 to 1,600 bytes.
+/// An immutable view of the key-value store as one commit left it. Keys have 1 to 1,600 bytes.
 pub trait StoreView {
     fn get(&self, key: &[u8]) -> io::Result<Option<&[u8]>>;
 
@@ -93,9 +94,12 @@ pub trait StoreView {
     fn prefetch(&self, _first_key: &[u8], _prefix: &[u8], _bytes_max: usize) -> Option<LoadSequence> {
         None
     }
+
+    /// Starts a load of these parts of record files, and returns it.
+    fn load_file_ranges(&self, ranges: Vec<FileRange>) -> LoadSequence;
 }
 
-/// One change that a [`crate::Checkpoint`] makes to the store.
+/// One change that a [`crate::Checkpoint`] or a [`crate::RecordWriter`] makes to the store.
 #[derive(Debug)]
 pub enum StoreWrite<'a> {
     Put {
@@ -108,11 +112,11 @@ pub enum StoreWrite<'a> {
     DeletePrefix {
         prefix: &'a [u8],
     },
-    /// The driver may commit the changes since the last commit, atomically.
-    OptionalCommit,
-    /// It must do so. This ends the checkpoint.
+    /// The driver makes the changes since the last commit durable, atomically, before it returns.
     Commit,
 }
+
+pub type StoreSink<'a> = dyn FnMut(StoreWrite<'_>) -> io::Result<()> + 'a;
 
 /// Chosen by the driver to match a response to its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

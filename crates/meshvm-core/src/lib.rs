@@ -9,7 +9,7 @@
 //! |---|---|
 //! | `error`, `codec`, `io`, `config`, `metrics` | What the driver provides, and what every layer uses |
 //! | `token` | The names of programs and transfers, and the fencing token |
-//! | `store` | A shard's keys and values: memtables over the driver's checkpointed store |
+//! | `store` | A shard's keys and values: memtables over the record files and the driver's store |
 //! | `state` | The replicated state machine of a shard, and the commands that change it |
 //! | `flow` | Memory pools, per-job quotas, congestion, the shares of the workers |
 //! | `wire` | The messages between nodes |
@@ -51,7 +51,7 @@ pub use self::config::{Config, Identity};
 pub use self::error::{FatalError, Supersession};
 pub use self::flow::{CHECKPOINT_STALL_TIMEOUT, MEMORY_PRESSURE_PERCENT};
 pub use self::io::{
-    LoadSequence, Log, LogPosition, LogReader, RequestId, StoreCursor, StoreView, StoreWrite, Timestamp,
+    LoadSequence, Log, LogPosition, LogReader, RequestId, StoreCursor, StoreSink, StoreView, StoreWrite, Timestamp,
 };
 pub use self::metrics::COUNTER_DESCRIPTIONS;
 pub use self::node::{Checkpoint, Effects, Input, Node, Startup};
@@ -60,4 +60,4 @@ pub use self::wire::{Lane, PeerMessage, STALL_TIMEOUT};
 pub use self::node::DISK_FORMAT_VERSION;
 
 pub use self::stop::{PageRequest, StopTask, TaskResult, install_panic_hook};
-pub use self::store::RecordPage;
+pub use self::store::{LegacyRecords, RecordFiles, RecordPage, RecordWriter, StoreState};

@@ -1,5 +1,6 @@
 //! Connects the core's `Log` and `StoreView` to `meshvm-storage`.
 
+use std::any::Any;
 use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;
@@ -7,8 +8,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_core::{LoadSequence, Log, LogPosition, LogReader, StoreCursor, StoreView};
+use meshvm_core::{LoadSequence, Log, LogPosition, LogReader, StoreCursor, StoreState, StoreView};
+use meshvm_sorted_files::{FileRange, OsFile};
 use meshvm_storage::{LogAppender, PageLoader, StoreSnapshot};
+
+use crate::store_files::CommittedStore;
 
 /// The core appends through one clone, and the driver submits through another after each step.
 #[derive(Clone)]
@@ -62,7 +66,13 @@ impl LogReader for BackgroundLogReader {
     }
 }
 
-pub(crate) struct SnapshotView(pub(crate) StoreSnapshot, pub(crate) PageLoader);
+impl CommittedStore {
+    pub(crate) fn into_state(self, loader: &PageLoader) -> StoreState {
+        StoreState { view: Rc::new(SnapshotView(self.0, loader.clone())), record_files: self.1 }
+    }
+}
+
+struct SnapshotView(StoreSnapshot, PageLoader);
 
 impl StoreView for SnapshotView {
     fn get(&self, key: &[u8]) -> io::Result<Option<&[u8]>> {
@@ -75,5 +85,13 @@ impl StoreView for SnapshotView {
 
     fn prefetch(&self, first_key: &[u8], prefix: &[u8], bytes_max: usize) -> Option<LoadSequence> {
         self.0.prefetch(first_key, prefix, bytes_max, &self.1)
+    }
+
+    fn load_file_ranges(&self, ranges: Vec<FileRange>) -> LoadSequence {
+        let submit_load = |FileRange { file, range }| {
+            let OsFile(file) = (&*file as &dyn Any).downcast_ref().expect("the record files are in an OsDirectory");
+            self.1.submit(file.clone(), vec![range])
+        };
+        ranges.into_iter().map(submit_load).last().expect("a load has a range")
     }
 }

@@ -2,11 +2,11 @@
 
 use meshvm_core::{FatalError, LoadSequence, PageRequest, PeerMessage, RecordPage, TaskResult};
 use meshvm_protocol::{NodeId, Request};
-use meshvm_storage::StoreSnapshot;
 use meshvm_transport::{FrameReader, FrameWriter, PeerHello};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::clients::Responder;
+use crate::store_files::CommittedStore;
 
 pub(crate) enum Event {
     /// `_permit` holds the messages' share of their lane's limit until the core has them.
@@ -17,8 +17,8 @@ pub(crate) enum Event {
     },
     Request(Request, Responder),
     LogSynced(u64),
-    CheckpointWritten(StoreSnapshot),
-    StoreReplaced(StoreSnapshot),
+    CheckpointWritten(CommittedStore),
+    StoreReplaced(CommittedStore),
     PagesLoaded(LoadSequence),
     PeerConnected(PeerHello, Box<(FrameReader, FrameWriter)>),
     PeerUnreachable(NodeId),

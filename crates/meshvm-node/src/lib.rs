@@ -19,12 +19,15 @@ mod io_runtime;
 mod lifecycle;
 mod listener;
 mod memory_monitor;
+mod merge_pacing;
 mod metric_descriptions;
 mod metrics;
 mod options;
 mod peers;
 mod quota;
+mod record_maintenance;
 mod stop_signals;
+mod store_files;
 mod store_thread;
 mod workers;
 

@@ -1,5 +1,6 @@
-//! The thread that writes checkpoints. Between them, it compacts and verifies the store in steps.
+//! The thread that writes checkpoints. Between them, it merges record files, and compacts and verifies the store, in steps.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -7,14 +8,16 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use meshvm_core::{Checkpoint, FatalError, StoreWrite};
+use meshvm_core::{Checkpoint, FatalError, RecordFiles, RecordWriter};
 use meshvm_protocol::{ClusterResponse, RequestError, Response};
-use meshvm_storage::{CompactionProgress, Store, StoreSize, StoreWriter};
+use meshvm_storage::{CompactionProgress, StoreSize};
 
 use crate::clients::Responder;
 use crate::disk::BackgroundLogReader;
 use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
+use crate::record_maintenance::{MergeProgress, RecordMaintenance};
+use crate::store_files::{CommittedStore, StoreFiles};
 
 const COMPACTION_STEP_BYTES: usize = 8 << 20;
 const VERIFICATION_STEP_BYTES: usize = 1 << 20;
@@ -50,20 +53,23 @@ struct Flags {
 
 impl StoreThread {
     pub(crate) fn start(
-        store: Store,
+        files: StoreFiles,
+        maintenance: RecordMaintenance,
         log: BackgroundLogReader,
         inbox: Inbox,
         metrics: Arc<Metrics>,
     ) -> io::Result<Self> {
         let ((tasks, receiver), flags, now) = (mpsc::channel(), Arc::<Flags>::default(), Instant::now());
-        metrics.record_store_size(store.measure_size());
+        metrics.record_store_size(files.keys.store().measure_size(), &files.records.get_committed_files());
         let mut worker = Worker {
-            writer: StoreWriter::new(store),
+            files,
+            maintenance,
             log,
             inbox,
             metrics,
             flags: flags.clone(),
             responders: Vec::new(),
+            next_step: now,
             reserve: (u64::MAX, now + IDLE_TIMEOUT),
             next_automatic_compaction: now,
         };
@@ -104,13 +110,16 @@ fn needs_compaction(size: StoreSize, reserved_bytes: u64) -> bool {
 }
 
 struct Worker {
-    writer: StoreWriter,
+    files: StoreFiles,
+    maintenance: RecordMaintenance,
     log: BackgroundLogReader,
     inbox: Inbox,
     metrics: Arc<Metrics>,
     flags: Arc<Flags>,
-    /// They wait for the end of a compaction.
-    responders: Vec<Responder>,
+    /// They wait for the end of the full merges and then of a compaction, each with the size of the files before.
+    responders: Vec<(Responder, u64)>,
+    /// When the next step of a compaction or verification is due.
+    next_step: Instant,
     /// The bytes of free pages that checkpoints are expected to reuse, and until when.
     reserve: (u64, Instant),
     next_automatic_compaction: Instant,
@@ -124,12 +133,25 @@ impl Worker {
         loop {
             match tasks.recv_timeout(pause) {
                 Ok(Task::Checkpoint(checkpoint)) => self.write_checkpoint(written_checkpoint.insert(*checkpoint))?,
-                Ok(Task::Compaction(responder)) => self.responders.push(responder),
+                Ok(Task::Compaction(responder)) => {
+                    self.responders.push((responder, self.files.measure_file_bytes()));
+                    self.maintenance.request_full_merges(&mut self.files.records);
+                }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
-            pause = self.run_step()?;
-            if self.writer.close_replaced_files() {
+            self.advance_merge()?;
+            while self.maintenance.is_merge_urgent(&self.files.records) {
+                self.advance_merge()?;
+            }
+            self.maintenance.remove_files_if_due(&self.files.records)?;
+            if Instant::now() >= self.next_step || self.is_compaction_awaited() && !self.files.keys.is_compacting() {
+                let step_pause = self.run_step()?;
+                self.next_step = Instant::now() + step_pause;
+            }
+            let deadline = self.maintenance.get_deadline(&self.files.records).unwrap_or(self.next_step);
+            pause = deadline.min(self.next_step).saturating_duration_since(Instant::now());
+            if self.files.keys.close_replaced_files() {
                 pause = pause.min(CLOSE_INTERVAL);
             }
             written_checkpoint.take_if(|checkpoint| checkpoint.is_released());
@@ -140,82 +162,131 @@ impl Worker {
         }
     }
 
+    fn is_compaction_awaited(&self) -> bool {
+        !self.responders.is_empty() && !self.files.records.has_unfinished_full_merge()
+    }
+
     /// Returns the pause until the next step.
-    fn run_step(&mut self) -> io::Result<Duration> {
-        let (start, size) = (Instant::now(), self.writer.store().measure_size());
+    fn run_step(&mut self) -> Result<Duration, FatalError> {
+        let (start, size) = (Instant::now(), self.files.keys.store().measure_size());
         let reserved_bytes = if start < self.reserve.1 { self.reserve.0 } else { 0 };
-        if self.writer.is_compacting()
-            || !self.responders.is_empty()
+        if self.files.keys.is_compacting()
+            || self.is_compaction_awaited()
             || (start >= self.next_automatic_compaction && needs_compaction(size, reserved_bytes))
         {
             self.advance_compaction(size.file_bytes)?;
-            Ok(start.elapsed() * COMPACTION_PAUSE_FACTOR)
-        } else if !self.writer.is_verified() {
-            self.writer.verify_entries(VERIFICATION_STEP_BYTES)?;
-            Ok(start.elapsed() * VERIFICATION_PAUSE_FACTOR)
+            return Ok(start.elapsed() * COMPACTION_PAUSE_FACTOR);
+        } else if !self.files.keys.is_verified() {
+            self.files.keys.verify_entries(VERIFICATION_STEP_BYTES)?;
+        } else if !self.maintenance.is_verified() {
+            self.maintenance.verify_files(VERIFICATION_STEP_BYTES)?;
         } else {
-            Ok(self.reserve.1.checked_duration_since(start).unwrap_or(IDLE_TIMEOUT))
+            return Ok(self.reserve.1.checked_duration_since(start).unwrap_or(IDLE_TIMEOUT));
         }
+        Ok(start.elapsed() * VERIFICATION_PAUSE_FACTOR)
     }
 
     fn write_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<(), FatalError> {
         self.flags.is_writing.store(true, Ordering::Relaxed);
-        let (start, store) = (Instant::now(), self.writer.store());
-        let (mut open_batch, mut entry_bytes, mut page_bytes) = (None, 0, 0);
-        checkpoint.write_to(&self.log, &mut |write| {
-            if self.flags.is_cancelled.load(Ordering::Relaxed) {
-                return Err(io::Error::other("the node is stopping"));
-            }
-            let batch = match &mut open_batch {
-                Some(batch) => batch,
-                None => open_batch.insert(self.writer.begin_batch()?),
-            };
-            match write {
-                StoreWrite::Put { key, value } => batch.put(key, value),
-                StoreWrite::Delete { key } => batch.delete(key),
-                StoreWrite::DeletePrefix { prefix } => batch.delete_prefix(prefix),
-                StoreWrite::OptionalCommit if !batch.is_full() => Ok(()),
-                StoreWrite::OptionalCommit | StoreWrite::Commit => {
-                    entry_bytes += open_batch.take().expect("a batch is open").commit()?;
-                    page_bytes += store.measure_size().written_bytes;
-                    Ok(())
+        let (start, old_files) = (Instant::now(), self.files.records.get_current_files());
+        let entry_bytes = self.files.commit(|records, sink| {
+            checkpoint.write_to(&self.log, records, &mut |write| {
+                if self.flags.is_cancelled.load(Ordering::Relaxed) {
+                    return Err(io::Error::other("the node is stopping"));
                 }
-            }
+                sink(write)
+            })
         })?;
+        let record_bytes = measure_new_files(&old_files, &self.files.records);
+        let StoreSize { file_bytes, written_bytes: page_bytes, .. } = self.files.keys.store().measure_size();
         tracing::debug!(
-            "wrote a checkpoint of {entry_bytes} bytes to {page_bytes} bytes of pages in {:?}",
+            "wrote a checkpoint of {record_bytes} bytes of record files, and {entry_bytes} bytes to {page_bytes} bytes \
+             of pages, in {:?}",
             start.elapsed()
         );
-        let earlier_bytes =
-            if start < self.reserve.1 { self.reserve.0.min(store.measure_size().file_bytes) / 2 } else { 0 };
+        let earlier_bytes = if start < self.reserve.1 { self.reserve.0.min(file_bytes) / 2 } else { 0 };
         self.reserve = (earlier_bytes.max(RESERVED_CHECKPOINT_COUNT * page_bytes), Instant::now() + IDLE_TIMEOUT);
-        self.metrics.checkpoint_bytes_written.add(entry_bytes as usize);
-        self.metrics.record_store_size(store.measure_size());
-        self.inbox.push(Event::CheckpointWritten(store.take_snapshot()?));
+        self.next_step = start;
+        self.maintenance.record_checkpoint(start.elapsed());
+        self.metrics.checkpoint_bytes_written.add((entry_bytes + record_bytes) as usize);
+        self.metrics.record_bytes_flushed.add(record_bytes as usize);
+        Ok(self.report_commit(Event::CheckpointWritten)?)
+    }
+
+    fn report_commit(&mut self, create_event: fn(CommittedStore) -> Event) -> io::Result<()> {
+        let store = self.files.take_snapshot()?;
+        self.metrics.record_store_size(self.files.keys.store().measure_size(), &store.1);
+        self.maintenance.schedule_removal();
+        self.inbox.push(create_event(store));
+        Ok(())
+    }
+
+    fn advance_merge(&mut self) -> Result<(), FatalError> {
+        if !self.maintenance.is_merge_due(&self.files.records) {
+            return Ok(());
+        }
+        self.flags.is_writing.store(true, Ordering::Relaxed);
+        let old_files = self.files.records.get_current_files();
+        let progress = self.maintenance.run_merge_step(&mut self.files.records)?;
+        match &progress {
+            MergeProgress::Running => {}
+            MergeProgress::Merged => {
+                self.metrics.record_merges.add(1);
+                self.metrics.record_bytes_merged.add(measure_new_files(&old_files, &self.files.records) as usize);
+            }
+            MergeProgress::DiskFull(error) => {
+                tracing::warn!("cannot merge record files: {error}");
+                self.respond_with_error(error);
+            }
+        }
+        // The replaced files are freed only after a commit, and `cluster compact` reports the committed ones.
+        let is_urgent = matches!(progress, MergeProgress::DiskFull(_)) || self.is_compaction_awaited();
+        if self.files.records.needs_commit(is_urgent) {
+            self.files.commit(RecordWriter::commit_lists)?;
+            self.report_commit(Event::StoreReplaced)?;
+        }
         Ok(())
     }
 
     fn advance_compaction(&mut self, old_file_bytes: u64) -> io::Result<()> {
         self.flags.is_writing.store(true, Ordering::Relaxed);
-        let response = match self.writer.advance_compaction(COMPACTION_STEP_BYTES)? {
-            CompactionProgress::Running => return Ok(()),
+        match self.files.keys.advance_compaction(COMPACTION_STEP_BYTES)? {
+            CompactionProgress::Running => {}
             CompactionProgress::Finished => {
-                let size = self.writer.store().measure_size();
-                tracing::info!("compacted the store from {old_file_bytes} to {} bytes", size.file_bytes);
+                let file_bytes = self.files.keys.store().measure_size().file_bytes;
+                tracing::info!("compacted the store from {old_file_bytes} to {file_bytes} bytes");
                 self.metrics.store_compactions.add(1);
-                self.metrics.record_store_size(size);
-                self.inbox.push(Event::StoreReplaced(self.writer.store().take_snapshot()?));
-                Response::Cluster(ClusterResponse::StoreCompacted { old_file_bytes, new_file_bytes: size.file_bytes })
+                self.report_commit(Event::StoreReplaced)?;
+                if self.is_compaction_awaited() {
+                    let new_file_bytes = self.files.measure_file_bytes();
+                    for (responder, old_file_bytes) in self.responders.drain(..) {
+                        responder.respond(Response::Cluster(ClusterResponse::StoreCompacted {
+                            old_file_bytes,
+                            new_file_bytes,
+                        }));
+                    }
+                }
             }
             CompactionProgress::Failed(error) => {
                 tracing::warn!("cannot compact the store: {error}");
                 self.next_automatic_compaction = Instant::now() + COMPACTION_RETRY_INTERVAL;
-                Response::Error(RequestError::Invalid(error.to_string()))
+                self.respond_with_error(&error);
             }
-        };
-        self.responders.drain(..).for_each(|responder| responder.respond(response.clone()));
+        }
         Ok(())
     }
+
+    fn respond_with_error(&mut self, error: &io::Error) {
+        let response = Response::Error(RequestError::Invalid(error.to_string()));
+        self.responders.drain(..).for_each(|(responder, _)| responder.respond(response.clone()));
+    }
+}
+
+/// The size of the files that `writer` has and `old_files` lacks.
+fn measure_new_files(old_files: &RecordFiles, writer: &RecordWriter) -> u64 {
+    let [old, new] = [old_files, &writer.get_current_files()]
+        .map(|files| BTreeSet::from_iter(files.iter_files().map(|file| file.get_reference())));
+    new.difference(&old).map(|file| file.byte_count).sum()
 }
 
 #[cfg(test)]

@@ -22,6 +22,22 @@ pub fn read_device_written_bytes() -> Option<u64> {
     Some(read_counter("vmstat", "pgpgout")? << 10)
 }
 
+/// Returns the reads, bytes read, writes and bytes written that the host's disks have completed since boot, from
+/// `/sys/block`. Partitions and virtual devices are omitted, because their disks count the same operations.
+pub fn read_host_disk_counters() -> Option<[u64; 4]> {
+    const SECTOR_BYTES: u64 = 512;
+    let mut totals = [0; 4];
+    let directories = std::fs::read_dir("/sys/block").ok()?.flatten().map(|entry| entry.path());
+    let disks = directories.filter(|directory| directory.join("device").exists());
+    for text in disks.filter_map(|directory| read_to_string(directory.join("stat")).ok()) {
+        let fields: Vec<u64> = text.split_whitespace().map_while(|field| field.parse().ok()).collect();
+        let [read_count, _, read_sectors, _, write_count, _, written_sectors] = *fields.first_chunk()?;
+        let counters = [read_count, read_sectors * SECTOR_BYTES, write_count, written_sectors * SECTOR_BYTES];
+        totals.iter_mut().zip(counters).for_each(|(total, counter)| *total += counter);
+    }
+    Some(totals)
+}
+
 /// Returns the time that the host's cores have spent on any process or interrupt.
 pub fn read_host_cpu_time() -> Option<Duration> {
     let text = read_to_string("/proc/stat").ok()?;

@@ -43,8 +43,8 @@ BUGS = {
     "delegate-no-prefix-rule": plant("leader/delegation/batches.rs", "is_current &= !has_writes;", ""),
     "delegate-delta-omits-deletions": plant(
         "leader/delegation/updates.rs",
-        "encode_write(key, reader.get_inline(&keys::extend(&prefix, key))?, &mut writes);",
-        "reader.get_inline(&keys::extend(&prefix, key))?.inspect(|value| encode_write(key, Some(value), &mut writes));",
+        "encode_write(key, reader.get_record(&keys::extend(&prefix, key))?.as_deref(), &mut writes);",
+        "reader.get_record(&keys::extend(&prefix, key))?.inspect(|value| encode_write(key, Some(value), &mut writes));",
     ),
     "delegate-delta-from-dropped-changes": plant(
         "leader/tail/versions.rs", "&& base.sequence >= self.first_sequence", ""

@@ -3,10 +3,6 @@
 from . import Bug, Edit, plant_in_audit, plant_in_recovery
 
 BUGS = {
-    "overridden-shard-commits-records-ahead": Bug(
-        (Edit("node/checkpoint.rs", "&& replica.durability == Durability::Durable", ""),),
-        test_name="crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica",
-    ),
     "forged-receipt-stalls-a-shard": Bug(
         (Edit("state/receipts.rs", "== u128::from_le_bytes(receipt.code)", "> 0"),),
         test_name="only_the_authentic_receipt_of_a_lost_launch_stalls_its_shard",

@@ -1,25 +1,21 @@
-//! A node's disk: a write-ahead log and a store that enforce the contracts of the core's traits.
+//! A node's disk: a write-ahead log that enforces the contracts of the core's traits, and the state of its store.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::Bound;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_core::{
-    Checkpoint, FatalError, LoadSequence, Log, LogPosition, LogReader, StoreCursor, StoreView, StoreWrite,
-};
+use meshvm_core::{FatalError, LoadSequence, Log, LogPosition, LogReader, RecordWriter, StoreState};
 use rand::Rng;
 
+use crate::read_monitor::ReadMonitor;
+use crate::store::StoreImage;
+
 const FRAME_HEADER_BYTES: u64 = 8;
-const KEY_BYTES_MAX: usize = 1600;
-const TABLE_PREFIX_BYTES: usize = 5;
 /// The page cache is emptied when it has this many ranges.
 const CACHED_RANGE_COUNT_MAX: usize = 256;
-
-type StoreEntries = BTreeMap<Bytes, Bytes>;
 
 /// What a copy of the data directory holds.
 #[derive(Clone, Default)]
@@ -29,9 +25,7 @@ pub(crate) struct DiskImage {
     /// The records before this position survive a crash.
     durable_end: LogPosition,
     discarded_before: LogPosition,
-    store: Rc<StoreEntries>,
-    /// An incomplete checkpoint needs the log up to here. Damage before it would make the node discard its disk.
-    required_end: LogPosition,
+    pub(crate) store: StoreImage,
     /// Where the last sync has started. Damage after that looks like a torn group commit.
     last_group_start: LogPosition,
     pub(crate) has_uncertain_tail: bool,
@@ -51,6 +45,7 @@ pub(crate) enum LogDamage {
 impl DiskImage {
     /// Keeps a random prefix of the records that are not durable. The segment header of their sync may persist without them.
     pub(crate) fn lose_power(&mut self, random: &mut impl Rng) {
+        self.store.directory.lose_power(random);
         let unsynced_count = self.records.range(self.durable_end..).count();
         let kept_count = if random.random() { 0 } else { random.random_range(0..=unsynced_count) };
         self.has_uncertain_tail |= kept_count < unsynced_count && random.random();
@@ -84,28 +79,23 @@ pub(crate) struct DiskState {
     pub(crate) image: DiskImage,
     /// The position last reported as synced.
     synced_end: LogPosition,
-    /// The number of reads that succeed before an injected error.
-    pub(crate) reads_until_error: Option<u32>,
-    pub(crate) has_injected_error: bool,
+    pub(crate) reads: ReadMonitor,
     /// The first breach of a trait's contract by the core.
     pub(crate) misuse: Option<String>,
     /// The first keys and log positions that have been loaded, or `None` if everything is resident.
     pub(crate) page_cache: Option<BTreeSet<Vec<u8>>>,
     pub(crate) last_load: LoadSequence,
-    /// The calls of `StoreView::prefetch` and of `StoreView::get`.
-    pub(crate) prefetch_count: u64,
-    pub(crate) lookup_count: u64,
+    /// That of the last start.
+    pub(crate) record_writer: Option<RecordWriter>,
 }
 
 impl DiskState {
-    fn begin_read(&mut self) -> io::Result<()> {
-        let Some(count) = self.reads_until_error else { return Ok(()) };
-        self.reads_until_error = count.checked_sub(1);
-        self.has_injected_error |= count == 0;
-        if count == 0 { Err(io::Error::other("injected read error")) } else { Ok(()) }
+    /// A disk that only claims to sync its log does so at a checkpoint.
+    pub(crate) fn make_synced_log_durable(&mut self) {
+        self.image.durable_end = self.synced_end;
     }
 
-    fn prefetch_range(&mut self, name: &[u8]) -> Option<LoadSequence> {
+    pub(crate) fn prefetch_range(&mut self, name: &[u8]) -> Option<LoadSequence> {
         let page_cache = self.page_cache.as_mut()?;
         if page_cache.len() == CACHED_RANGE_COUNT_MAX {
             page_cache.clear();
@@ -116,7 +106,7 @@ impl DiskState {
         })
     }
 
-    fn report_misuse(&mut self, description: String) -> io::Error {
+    pub(crate) fn report_misuse(&mut self, description: String) -> io::Error {
         io::Error::other(self.misuse.get_or_insert(description).clone())
     }
 }
@@ -127,17 +117,14 @@ pub(crate) struct Disk(pub(crate) Rc<RefCell<DiskState>>);
 
 impl Disk {
     /// Prepares a start of the node, and returns the store.
-    pub(crate) fn open_store(&self) -> Rc<dyn StoreView> {
+    pub(crate) fn open_store(&self) -> Result<StoreState, FatalError> {
         let mut state = self.0.borrow_mut();
         state.synced_end = state.image.log_end;
         state.image.uncertainty_end = None;
-        state.has_injected_error = false;
+        state.reads.lock().has_injected_error = false;
         drop(state);
-        self.view_store()
-    }
-
-    pub(crate) fn view_store(&self) -> Rc<dyn StoreView> {
-        Rc::new(Store { entries: self.0.borrow().image.store.clone(), disk: self.clone() })
+        self.open_record_files()?;
+        Ok(self.view_store())
     }
 
     #[cfg(test)]
@@ -150,7 +137,7 @@ impl Disk {
         let mut state = self.0.borrow_mut();
         let is_last_group = matches!(damage, LogDamage::LastGroup);
         let first_position = if is_last_group { state.image.last_group_start } else { 0 };
-        let position = position.max(state.image.required_end).max(first_position);
+        let position = position.max(first_position);
         let record_count = state.image.records.range(position..).count();
         let kept_count = random.random_range(0..=record_count.saturating_sub(is_last_group.into()));
         state.image.has_uncertain_tail |= is_last_group;
@@ -179,70 +166,12 @@ impl Disk {
             state.image.has_uncertain_tail &= state.image.uncertainty_end.take_if(|end| *end < position).is_none();
         }
     }
-
-    /// Commits a random number of the checkpoint's optional parts, as a crash during it does.
-    pub(crate) fn interrupt_checkpoint(&self, checkpoint: &Checkpoint, random: &mut impl Rng) {
-        let mut part_count = 0;
-        // An injected read error ends the checkpoint as the crash does.
-        let _ = checkpoint.write_to(self, &mut |write| {
-            part_count += usize::from(matches!(write, StoreWrite::OptionalCommit));
-            Ok(())
-        });
-        let _ = self.write_checkpoint(checkpoint, Some(random.random_range(0..=part_count)));
-    }
-
-    /// With a `part_count`, only that many optional parts are committed.
-    pub(crate) fn write_checkpoint(
-        &self,
-        checkpoint: &Checkpoint,
-        part_count: Option<usize>,
-    ) -> Result<(), FatalError> {
-        let mut passed_count = 0;
-        let mut entries = StoreEntries::clone(&self.0.borrow().image.store);
-        let mut last_keys = BTreeMap::<Vec<u8>, Vec<u8>>::new();
-        checkpoint.write_to(self, &mut |write| {
-            // The real store fails a large transaction that passes over a key range twice.
-            if let StoreWrite::Put { key, .. } | StoreWrite::Delete { key } = write
-                && !key.starts_with(b"partial")
-            {
-                let table = key[..key.len().min(TABLE_PREFIX_BYTES)].to_vec();
-                if let Some(previous_key) = last_keys.insert(table, key.to_vec()).filter(|previous| **previous >= *key)
-                {
-                    return Err(self
-                        .0
-                        .borrow_mut()
-                        .report_misuse(format!("store key {key:?} follows {previous_key:?}")));
-                }
-            }
-            match write {
-                StoreWrite::Put { key, .. } if !(1..=KEY_BYTES_MAX).contains(&key.len()) => {
-                    return Err(self.0.borrow_mut().report_misuse(format!("store key of {} bytes", key.len())));
-                }
-                StoreWrite::Put { key, value } => {
-                    entries.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
-                }
-                StoreWrite::Delete { key } => drop(entries.remove(key)),
-                StoreWrite::DeletePrefix { prefix } => entries.retain(|key, _| !key.starts_with(prefix)),
-                StoreWrite::OptionalCommit | StoreWrite::Commit => {
-                    passed_count += 1;
-                    let is_optional = matches!(write, StoreWrite::OptionalCommit);
-                    if part_count == is_optional.then_some(passed_count) {
-                        let state = &mut *self.0.borrow_mut();
-                        state.image.store = Rc::new(std::mem::take(&mut entries));
-                        state.image.durable_end = state.synced_end;
-                        state.image.required_end = if is_optional { state.synced_end } else { 0 };
-                    }
-                }
-            }
-            Ok(())
-        })
-    }
 }
 
 impl LogReader for Disk {
     fn read(&self, position: LogPosition, length: usize) -> io::Result<Bytes> {
         let mut state = self.0.borrow_mut();
-        state.begin_read()?;
+        state.reads.begin_read()?;
         let readable = state.image.discarded_before..state.synced_end;
         let bytes = state.image.records.range(..=position).next_back().and_then(|(&start, record)| {
             let offset = (position - start) as usize;
@@ -293,28 +222,5 @@ impl Log for Disk {
         if let Some((&first_kept, _)) = image.records.range(..=position).next_back() {
             image.records = image.records.split_off(&first_kept);
         }
-    }
-}
-
-struct Store {
-    entries: Rc<StoreEntries>,
-    disk: Disk,
-}
-
-impl StoreView for Store {
-    fn prefetch(&self, first_key: &[u8], _: &[u8], _: usize) -> Option<LoadSequence> {
-        self.disk.0.borrow_mut().prefetch_count += 1;
-        self.disk.0.borrow_mut().prefetch_range(first_key)
-    }
-
-    fn get(&self, key: &[u8]) -> io::Result<Option<&[u8]>> {
-        self.disk.0.borrow_mut().begin_read()?;
-        self.disk.0.borrow_mut().lookup_count += 1;
-        Ok(self.entries.get(key).map(|value| &value[..]))
-    }
-
-    fn scan(&self, first_key: &[u8]) -> io::Result<StoreCursor<'_>> {
-        let entries = self.entries.range::<[u8], _>((Bound::Included(first_key), Bound::Unbounded));
-        Ok(Box::new(entries.map(|(key, value)| self.disk.0.borrow_mut().begin_read().map(|()| (&key[..], &value[..])))))
     }
 }

@@ -191,7 +191,7 @@ impl Simulation<'_> {
             FaultKind::CutLinkTo(peer) => self.partitions.cut_link(node, peer, until),
             FaultKind::Pause => machine.paused_until = until,
             FaultKind::StallDisk => machine.disk_stalled_until = until,
-            FaultKind::FailRead => disk.reads_until_error = Some(scheduler.random.random_range(0..8)),
+            FaultKind::FailRead => disk.reads.lock().reads_until_error = Some(scheduler.random.random_range(0..8)),
             FaultKind::JumpClock => {
                 machine.clock_offset += duration * *[1, 10, 5000].choose(&mut scheduler.random).unwrap()
             }
@@ -309,7 +309,7 @@ impl Simulation<'_> {
         scheduler.schedule_event(Duration::ZERO, Event::RenewOutage);
         scheduler.schedule_event(OPERATOR_POLL_INTERVAL, Event::AcceptDisks);
         for (&node, machine) in &mut self.machines {
-            machine.disk.0.borrow_mut().reads_until_error = None;
+            machine.disk.0.borrow().reads.lock().reads_until_error = None;
             scheduler.schedule_event(Duration::ZERO, Event::Start(node));
         }
     }

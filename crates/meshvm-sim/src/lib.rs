@@ -16,6 +16,7 @@ mod machine;
 mod membership;
 mod move_faults;
 mod network;
+mod read_monitor;
 mod replacements;
 mod request_kinds;
 mod restore_run;
@@ -23,6 +24,7 @@ mod rollbacks;
 mod scenario;
 mod scheduler;
 mod simulation;
+mod store;
 mod violation;
 mod workload;
 

@@ -4,9 +4,12 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshvm_core::{Checkpoint, Effects, FatalError, Identity, Input, Log, Node, RequestId, Startup, Timestamp};
+use meshvm_core::{
+    Checkpoint, Effects, FatalError, Identity, Input, Log, Node, RecordWriter, RequestId, Startup, Timestamp,
+};
 use meshvm_protocol::{ClusterMap, Configuration, FoundingId, NodeId, NodeStatus, ReplicaRole, Request, ShardId};
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::Scenario;
 use crate::disk::{Disk, DiskImage, LogDamage};
@@ -22,6 +25,10 @@ const CANCELLATION_INTERVAL: Duration = Duration::from_millis(2);
 const MEMORY_PRESSURE_SEED_PERIOD: u64 = 7;
 /// In one of this many consecutive seeds, reads miss the page cache.
 const COLD_CACHE_SEED_PERIOD: u64 = 11;
+/// A step of a merge has 2 to one of these powers bytes of work.
+const MERGE_STEP_EXPONENTS: std::ops::Range<u32> = 8..16;
+/// Before a step, as `cluster compact` requests.
+const FULL_MERGE_PROBABILITY: f64 = 0.02;
 
 pub(crate) struct Machine {
     id: NodeId,
@@ -42,6 +49,8 @@ pub(crate) struct Machine {
     last_configurations: Vec<(ShardId, Configuration)>,
     /// The most that the log has grown during one checkpoint.
     pub(crate) checkpoint_log_growth_max: u64,
+    /// The commits of merges, by all processes.
+    pub(crate) merge_commit_count: u64,
     pub(crate) paused_until: Duration,
     pub(crate) disk_stalled_until: Duration,
     pub(crate) clock_offset: Duration,
@@ -59,6 +68,10 @@ struct Process {
     checkpoint: Option<Checkpoint>,
     /// The end of the log when the checkpoint in progress was handed over.
     checkpoint_position: u64,
+    has_unreported_checkpoint: bool,
+    is_merge_scheduled: bool,
+    /// Separate, so that merges do not change the other random choices of a run.
+    merge_random: SmallRng,
     /// The call behind each unanswered request. A duplicate arrives as a new request.
     call_ids: BTreeMap<RequestId, RequestId>,
     request_count: u64,
@@ -67,6 +80,13 @@ struct Process {
 impl Process {
     fn schedule_event(&self, scheduler: &mut Scheduler, node: NodeId, delay: Duration, event: ProcessEvent) {
         scheduler.schedule_event(delay, Event::Process { node, boot_id: self.boot_id, event });
+    }
+
+    fn schedule_merge(&mut self, scheduler: &mut Scheduler, node: NodeId, scenario: &Scenario) {
+        if !std::mem::replace(&mut self.is_merge_scheduled, true) {
+            let delay = self.merge_random.random_range(Duration::ZERO..=scenario.checkpoint_duration_max / 4);
+            self.schedule_event(scheduler, node, delay, ProcessEvent::MergeFiles);
+        }
     }
 
     fn wake_by(&mut self, scheduler: &mut Scheduler, node: NodeId, delay: Duration) {
@@ -101,6 +121,7 @@ impl Machine {
             last_status: None,
             last_configurations: Vec::new(),
             checkpoint_log_growth_max: 0,
+            merge_commit_count: 0,
             paused_until: Duration::ZERO,
             disk_stalled_until: Duration::ZERO,
             clock_offset: Duration::ZERO,
@@ -113,7 +134,7 @@ impl Machine {
         self.map_version_max = self.map_version_max.max(self.get_map().map_or(0, |map| map.version));
         self.last_configurations = self.list_configurations();
         let disk = std::mem::take(&mut self.disk);
-        disk.0.borrow_mut().reads_until_error = None;
+        disk.0.borrow().reads.lock().reads_until_error = None;
         self.disk.0.borrow_mut().image = disk.0.borrow().image.clone();
         let (process, clock_offset) = (self.process.take(), self.clock_offset);
         Self { disk, process, clock_offset, ..Self::new(self.id, self.first_map.clone()) }
@@ -171,7 +192,7 @@ impl Machine {
         let identity = Identity { node: self.id, boot_id, map: self.first_map.clone() };
         let mut config = scenario.config.clone();
         config.failure_domain = scenario.choose_failure_domain(boot_id);
-        let mut startup = Startup::new(identity, config, self.disk.open_store())?;
+        let mut startup = Startup::new(identity, config, self.disk.open_store()?)?;
         if let Some(damage) = self.log_damage.take() {
             self.disk.corrupt_log(damage, startup.replay_position(), &mut scheduler.random);
         }
@@ -191,10 +212,14 @@ impl Machine {
             sync_map_version: 0,
             checkpoint: None,
             checkpoint_position: 0,
+            has_unreported_checkpoint: false,
+            is_merge_scheduled: false,
+            merge_random: SmallRng::seed_from_u64(boot_id),
             call_ids: BTreeMap::new(),
             request_count: 0,
         });
         process.wake_by(scheduler, self.id, Duration::ZERO);
+        process.schedule_merge(scheduler, self.id, scenario);
         // The operator repeats `cluster init` until the disk loses data. Then only a delayed request arrives.
         let first_boot_id = *self.first_boot_id.get_or_insert(boot_id);
         let boot_id = if self.has_lost_data { first_boot_id } else { boot_id };
@@ -208,7 +233,8 @@ impl Machine {
         let disk = Disk::default();
         disk.0.borrow_mut().image = self.disk.0.borrow().image.clone();
         let identity = Identity { node: self.id, boot_id: 0, map: self.first_map.clone() };
-        let node = Startup::new(identity, scenario.config.clone(), disk.open_store()).and_then(|mut startup| {
+        let node = disk.open_store().and_then(|store| {
+            let mut startup = Startup::new(identity, scenario.config.clone(), store)?;
             replay_log(&disk, &mut startup)?;
             startup.finish(Box::new(disk), Timestamp::default())
         });
@@ -221,8 +247,8 @@ impl Machine {
         self.last_status = status.clone().or(self.last_status.take());
         self.map_version_max = self.map_version_max.max(self.get_map().map_or(0, |map| map.version));
         self.last_configurations = self.list_configurations();
-        if let Some(checkpoint) = self.process.take().and_then(|process| process.checkpoint) {
-            self.disk.interrupt_checkpoint(&checkpoint, &mut scheduler.random);
+        if let Some(process) = self.process.take() {
+            self.disk.interrupt_store_work(process.checkpoint.as_ref(), &mut scheduler.random);
         }
         self.paused_until = Duration::ZERO;
         self.disk.0.borrow_mut().image.lose_power(&mut scheduler.random);
@@ -298,12 +324,35 @@ impl Machine {
                 self.enqueue_input(scheduler, Input::LogSynced(position));
             }
             ProcessEvent::WriteCheckpoint => {
-                self.disk.write_checkpoint(&process.checkpoint.take().expect("a checkpoint is in progress"), None)?;
+                self.disk.write_checkpoint(&process.checkpoint.take().expect("a checkpoint is in progress"))?;
+                process.has_unreported_checkpoint = true;
                 let delay = scheduler.draw_duration(scenario.checkpoint_duration_max);
                 process.schedule_event(scheduler, self.id, delay, ProcessEvent::ReportCheckpoint);
             }
             ProcessEvent::ReportLoad(load) => self.enqueue_input(scheduler, Input::PagesLoaded(load)),
+            ProcessEvent::MergeFiles => {
+                process.is_merge_scheduled = false;
+                // The store thread reports a checkpoint before it does anything else.
+                if process.has_unreported_checkpoint {
+                    return Ok(());
+                }
+                let random = &mut process.merge_random;
+                if random.random_bool(FULL_MERGE_PROBABILITY) {
+                    self.disk.use_record_writer(RecordWriter::request_full_merges);
+                }
+                let is_replaced =
+                    self.disk.merge_files(1 << random.random_range(MERGE_STEP_EXPONENTS), random.random())?;
+                if self.disk.use_record_writer(|writer| writer.has_merge_work()) {
+                    process.schedule_merge(scheduler, self.id, scenario);
+                }
+                if is_replaced {
+                    self.merge_commit_count += 1;
+                    self.enqueue_input(scheduler, Input::StoreReplaced(self.disk.view_store()));
+                }
+            }
             ProcessEvent::ReportCheckpoint => {
+                process.has_unreported_checkpoint = false;
+                process.schedule_merge(scheduler, self.id, scenario);
                 let growth = self.disk.end() - process.checkpoint_position;
                 self.checkpoint_log_growth_max = self.checkpoint_log_growth_max.max(growth);
                 self.enqueue_input(scheduler, Input::CheckpointWritten(self.disk.view_store()));

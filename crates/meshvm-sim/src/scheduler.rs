@@ -81,6 +81,7 @@ pub(crate) enum ProcessEvent {
     SyncLog(LogPosition),
     WriteCheckpoint,
     ReportCheckpoint,
+    MergeFiles,
     ReportLoad(meshvm_core::LoadSequence),
     RunTask(Box<meshvm_core::StopTask>),
     ReportTask(Box<meshvm_core::TaskResult>, Duration),

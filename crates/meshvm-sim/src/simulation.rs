@@ -127,6 +127,8 @@ fn run_cluster(
     for name in ["fenced_commands", "fenced_states"] {
         require!(counters[name] == 0, NodesStayHealthy, "{name} is {}", counters[name]);
     }
+    let merge_commit_count = simulation.machines.values().map(|machine| machine.merge_commit_count).sum();
+    counters.insert("merges committed".to_owned(), merge_commit_count);
     counters.insert("undo rounds".to_owned(), context.history.borrow().undo_count);
     counters.insert("replayed requests".to_owned(), context.history.borrow().replayed_count);
     let statuses = checks::count_statuses(&context.history.borrow());
@@ -440,7 +442,7 @@ impl<'a> Simulation<'a> {
         require!(disk.misuse.is_none(), NodesStayHealthy, "node {node} misused its disk: {:?}", disk.misuse);
         let Err(error) = result else { return Ok(true) };
         let is_superseded = self.replaced_nodes.contains(&node) && matches!(error, FatalError::Superseded(_));
-        let is_expected = is_superseded || (disk.has_injected_error && matches!(error, FatalError::Io(_)));
+        let is_expected = is_superseded || (disk.reads.lock().has_injected_error && matches!(error, FatalError::Io(_)));
         require!(is_expected, NodesStayHealthy, "node {node} stopped: {error:?}");
         drop(disk);
         self.context.get_scheduler().trace_event(format_args!("STOP node {node}: {error:?}"));

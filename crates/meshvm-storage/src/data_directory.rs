@@ -14,6 +14,7 @@ use crate::files::{
     IoContext, build_write_options, create_directory, is_corruption, remove_file_if_present, replace_file,
     report_corruption, restrict_to_owner, sync_directory,
 };
+use crate::free_space::check_copy_space;
 use crate::legacy_provenance::{VERSION_3_MARKER_FILE, is_legacy_copy};
 use crate::log::{SYNC_MARKER_FILE, move_segments_with_header};
 use crate::provenance::{CopiedDirectory, HostId, MARKER_PREFIX, PROVENANCE_FILE, write_provenance};
@@ -22,10 +23,12 @@ const CHECKSUM_FIELD: &str = "checksum";
 const FIRST_CHECKSUM_VERSION: u64 = 3;
 const FIRST_SYNC_MARKER_VERSION: u32 = 3;
 const FIRST_PROVENANCE_VERSION: u32 = 4;
+const FIRST_RECORD_FILE_VERSION: u32 = 4;
 const LOCK_FILE: &str = "lock";
 const METADATA_FILE: &str = "node.json";
 const LOG_DIRECTORY: &str = "wal";
 const QUARANTINE_PREFIX: &str = "damaged-";
+const RECORD_DIRECTORY: &str = "records";
 const SUPERSEDED_LOG_PREFIX: &str = "superseded-log-";
 const STORE_DIRECTORY: &str = "store";
 /// [`is_locked`] holds the lock for an instant, and a killed process holds it until the kernel has closed its files.
@@ -60,6 +63,8 @@ pub enum DataDirectoryError {
     ForeignNode { path: PathBuf, actual: NodeId, expected: NodeId },
     #[error("the data directory {0} was created with another shard count or another placement of shards on nodes")]
     PlacementChanged(PathBuf),
+    #[error("{0}; the data directory is unchanged, so free some space or start the earlier release")]
+    Conversion(io::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -75,7 +80,8 @@ impl DataDirectory {
     /// Locks `path`, and initializes it or checks that it belongs to `metadata`. Members' addresses may have changed.
     ///
     /// A directory of an earlier format version is migrated by one atomic replacement of `node.json`, which precedes
-    /// every write in the new format. The old log records and stored values remain valid.
+    /// every write in the new format. The old log records and stored values remain valid, and the node then moves the
+    /// records from the store to their files.
     pub fn open(path: &Path, metadata: NodeMetadata) -> Result<Self, DataDirectoryError> {
         create_directory(path)?;
         let directory = Self { path: path.to_owned(), metadata, _lock: acquire_lock(path)? };
@@ -130,6 +136,11 @@ impl DataDirectory {
         self.path.join(STORE_DIRECTORY)
     }
 
+    /// It is inside the store, whose transactions list its files.
+    pub fn records_path(&self) -> PathBuf {
+        self.store_path().join(RECORD_DIRECTORY)
+    }
+
     /// Moves all data to a new subdirectory `damaged-N`, which leaves the node empty. The log and the store must be
     /// closed.
     pub fn quarantine(&self, cause: &str) -> io::Result<()> {
@@ -176,6 +187,14 @@ impl DataDirectory {
         let mut shards = stored.map.all_shards().chain(expected.map.all_shards());
         if shards.any(|shard| stored.map.get_replicas(shard) != expected.map.get_replicas(shard)) {
             return Err(DataDirectoryError::PlacementChanged(path));
+        }
+        if stored.format_version < expected.format_version.min(FIRST_RECORD_FILE_VERSION) && self.store_path().exists()
+        {
+            // The records and the other keys are both copied, and neither grows. Until `node.json` is replaced, the
+            // earlier release can still start.
+            let used_bytes = Store::read_used_bytes(&self.store_path());
+            check_copy_space("the conversion", &self.store_path(), used_bytes)
+                .map_err(DataDirectoryError::Conversion)?;
         }
         if stored.format_version < expected.format_version.min(FIRST_PROVENANCE_VERSION) {
             self.migrate_files(stored.format_version)?;

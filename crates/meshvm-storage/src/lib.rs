@@ -4,6 +4,7 @@
 
 mod data_directory;
 mod files;
+mod free_space;
 mod legacy_provenance;
 mod log;
 mod page_loader;
@@ -14,6 +15,7 @@ pub use data_directory::{
     DataDirectory, DataDirectoryError, NodeMetadata, encode_metadata, has_quarantined_data, is_locked, read_metadata,
 };
 pub use files::{create_directory, is_corruption, replace_file};
+pub use free_space::check_merge_space;
 pub use log::{LogAppender, LogReader, LogReplay, LogStatistics, SEGMENT_BYTES};
 pub use page_loader::PageLoader;
 pub use provenance::{CopiedDirectory, HostId};

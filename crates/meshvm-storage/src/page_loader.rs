@@ -31,7 +31,7 @@ impl PageLoader {
     }
 
     /// Returns the sequence number of the load.
-    pub(crate) fn submit(&self, file: Arc<File>, ranges: Vec<Range<u64>>) -> u64 {
+    pub fn submit(&self, file: Arc<File>, ranges: Vec<Range<u64>>) -> u64 {
         let (sequence, sender) = &mut *self.0.lock().unwrap_or_else(PoisonError::into_inner);
         *sequence += 1;
         // The thread ends only when `sender` is dropped.

@@ -146,15 +146,18 @@ fn ascending_keys_fill_their_leaves_wherever_they_are_inserted() {
 }
 
 #[test]
-fn scattered_writes_fill_a_batch_and_consecutive_ones_do_not() {
+fn removal_of_key_ranges_keeps_the_other_keys_and_shrinks_the_file() {
     let directory = TempDir::new().unwrap();
-    let writer = StoreWriter::new(Store::open(directory.path()).unwrap());
-    for (step, is_full) in [(1, false), (2, true)] {
-        let mut batch = writer.begin_batch().unwrap();
-        (0..40_000).step_by(step).for_each(|index| batch.put(&build_key(index), &[0; 1300]).unwrap());
-        assert_eq!(batch.is_full(), is_full);
-        batch.commit().unwrap();
-    }
+    let (mut writer, mut model) = (StoreWriter::new(Store::open(directory.path()).unwrap()), Model::new());
+    put_range(writer.store(), 0..40_000, &mut model);
+    let old_bytes = writer.store().measure_size().file_bytes;
+    let ranges = [0..10_000, 10_001..39_000].map(|range| build_key(range.start)..build_key(range.end));
+    writer.remove_key_ranges(ranges.to_vec()).unwrap();
+    model.retain(|key, _| ranges.iter().all(|range| !range.contains(key)));
+    assert_eq!(model.len(), 1001);
+    assert!(writer.store().measure_size().file_bytes < old_bytes / 10);
+    drop(writer);
+    assert_matches(&Store::open(directory.path()).unwrap().take_snapshot().unwrap(), &model);
 }
 
 #[test]

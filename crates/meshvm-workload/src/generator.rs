@@ -1,19 +1,23 @@
 //! Records and inputs with the distributions of `workload/generate.py`. The output depends only on the options.
+//!
+//! A partition or an input is a function of the options and its index, so the generator's memory is constant.
 
 use std::io::Write;
 use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rand::distr::weighted::WeightedIndex;
+use compact_str::{CompactString, format_compact};
 use rand::prelude::*;
+use rand_distr::Zipf;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::invoice::{InvoiceFormat, LINE_WIDTH};
+use crate::permutation::{NUMBER_LIMIT, Permutation};
 use crate::shared_partitions::{SharedInput, SharedPartitions};
 
-const MANIFEST_NUMBER_LIMIT: usize = 1_000_000_000;
+const MANIFEST_DIGIT_COUNT: usize = 9;
 const NUMERIC_COLUMN_COUNT: usize = 8;
 const REFERENCE_ALPHABET: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 const RECORD_LINE_BYTES: usize = 240;
@@ -99,9 +103,9 @@ pub fn generate_dataset(options: &DatasetOptions, output_directory: &Path) -> Re
 
 pub struct Generator {
     options: DatasetOptions,
-    /// In order of descending popularity.
-    manifests: Vec<String>,
-    successor_distribution: WeightedIndex<f64>,
+    /// Maps the index of a manifest to the number in its name. Lower indices are more popular.
+    manifest_numbers: Permutation,
+    successor_ranks: Zipf<f64>,
 }
 
 #[derive(Clone, Copy)]
@@ -113,40 +117,81 @@ enum RandomStream {
 
 impl Generator {
     pub fn new(options: &DatasetOptions) -> Result<Self> {
-        let DatasetOptions { manifest_count, partition_prefix, .. } = options;
+        let DatasetOptions { manifest_count, zipf_exponent, .. } = *options;
         ensure!(
-            (1..=MANIFEST_NUMBER_LIMIT).contains(manifest_count),
-            "manifest_count is {manifest_count}, but must be between 1 and {MANIFEST_NUMBER_LIMIT}"
+            (1..=NUMBER_LIMIT).contains(&manifest_count),
+            "manifest_count is {manifest_count}, but must be between 1 and {NUMBER_LIMIT}"
         );
-        let mut rng = seed_rng(options.seed, RandomStream::Names, 0);
-        let numbers = rand::seq::index::sample(&mut rng, MANIFEST_NUMBER_LIMIT, *manifest_count);
-        let weights = (1..=*manifest_count).map(|rank| (rank as f64).powf(-options.zipf_exponent));
         Ok(Self {
             options: options.clone(),
-            manifests: numbers.iter().map(|number| format!("{partition_prefix}{number:09}")).collect(),
-            successor_distribution: WeightedIndex::new(weights)
-                .with_context(|| format!("zipf_exponent is {}", options.zipf_exponent))?,
+            manifest_numbers: Permutation { seed: seed_rng(options.seed, RandomStream::Names, 0).random() },
+            successor_ranks: Zipf::new(manifest_count as f64, zipf_exponent)
+                .ok()
+                .filter(|_| zipf_exponent.is_finite())
+                .with_context(|| format!("zipf_exponent is {zipf_exponent}, but must be finite and at least 0"))?,
         })
     }
 
+    pub fn options(&self) -> &DatasetOptions {
+        &self.options
+    }
+
     pub fn write_records(&self, path: &Path) -> Result<()> {
-        let item_bytes = RECORD_LINE_BYTES * self.options.parcels_per_manifest;
-        let shared = self.options.get_shared_input();
-        let shared_count = shared.as_ref().map_or(0, |shared| shared.partitions.partition_count);
-        write_items(path, 0..self.manifests.len() + shared_count, item_bytes, |index, output| {
-            match shared.as_ref().filter(|_| index >= self.manifests.len()) {
-                Some(shared) => {
-                    self.append_partition(index, &shared.get_partition(index), shared.partitions.record_count, output)
-                }
-                None => self.append_partition(index, &self.manifests[index], self.options.parcels_per_manifest, output),
-            }
-        })
+        write_synced_file(path, |file| self.stream_records(file))
     }
 
     /// Writes the inputs of the programs `invoice-N` for each N in `program_indices`.
     pub fn write_inputs(&self, path: &Path, program_indices: Range<usize>) -> Result<()> {
+        write_synced_file(path, |file| self.stream_inputs(file, program_indices))
+    }
+
+    pub fn stream_records(&self, writer: &mut impl Write) -> Result<()> {
+        let DatasetOptions { manifest_count, parcels_per_manifest, .. } = self.options;
+        let shared = self.options.get_shared_input();
+        let partition_count = manifest_count + shared.as_ref().map_or(0, |shared| shared.partitions.partition_count);
+        write_items(writer, 0..partition_count, RECORD_LINE_BYTES * parcels_per_manifest, |index, output| match shared
+            .as_ref()
+            .filter(|_| index >= manifest_count)
+        {
+            Some(shared) => {
+                self.append_partition(index, &shared.get_partition(index), shared.partitions.record_count, output)
+            }
+            None => self.append_manifest(index, output),
+        })
+    }
+
+    pub fn stream_inputs(&self, writer: &mut impl Write, program_indices: Range<usize>) -> Result<()> {
         let item_bytes = self.options.estimate_input_line_bytes();
-        write_items(path, program_indices, item_bytes, |index, output| self.append_input(index, output))
+        write_items(writer, program_indices, item_bytes, |index, output| self.append_input(index, output))
+    }
+
+    /// Returns the records of the manifest at `index` as JSON lines.
+    pub fn format_manifest(&self, index: usize) -> String {
+        let mut lines = Vec::with_capacity(RECORD_LINE_BYTES * self.options.parcels_per_manifest);
+        self.append_manifest(index, &mut lines).expect("a write to memory succeeds");
+        String::from_utf8(lines).expect("formatted text is UTF-8")
+    }
+
+    pub(super) fn get_manifest_name(&self, index: usize) -> CompactString {
+        let number = self.manifest_numbers.get_number(index);
+        format_compact!("{}{number:0MANIFEST_DIGIT_COUNT$}", self.options.partition_prefix)
+    }
+
+    /// Returns `None` if `name` is not a manifest of the dataset.
+    pub(super) fn find_manifest_index(&self, name: &str) -> Option<usize> {
+        let digits = name.strip_prefix(&self.options.partition_prefix)?;
+        let is_canonical = digits.len() == MANIFEST_DIGIT_COUNT && digits.bytes().all(|byte| byte.is_ascii_digit());
+        let index = self.manifest_numbers.get_index(digits.parse().ok().filter(|_| is_canonical)?);
+        (index < self.options.manifest_count).then_some(index)
+    }
+
+    fn sample_successor_index(&self, rng: &mut StdRng) -> usize {
+        // Rounding can yield a rank above `manifest_count`.
+        (self.successor_ranks.sample(rng) as usize).clamp(1, self.options.manifest_count) - 1
+    }
+
+    fn append_manifest(&self, index: usize, output: &mut Vec<u8>) -> std::io::Result<()> {
+        self.append_partition(index, &self.get_manifest_name(index), self.options.parcels_per_manifest, output)
     }
 
     fn append_partition(
@@ -177,7 +222,7 @@ impl Generator {
                 rng.random_range(1..=8),
                 rng.random_range(50..=20_000),
                 rng.random_range(0..100_000),
-                self.manifests[self.successor_distribution.sample(&mut rng)],
+                self.get_manifest_name(self.sample_successor_index(&mut rng)),
             )?;
         }
         Ok(())
@@ -189,7 +234,7 @@ impl Generator {
         write!(
             output,
             r#"{{"id":"invoice-{program_index}","input":{{"first_manifest":"{}","stop_count":{},"invoice":"#,
-            self.manifests[rng.random_range(0..self.manifests.len())],
+            self.get_manifest_name(rng.random_range(0..self.options.manifest_count)),
             rng.random_range(stop_counts.clone()),
         )?;
         let line_count = rng.random_range(invoice_bytes.start() / LINE_WIDTH..=invoice_bytes.end() / LINE_WIDTH);
@@ -213,14 +258,20 @@ fn seed_rng(seed: u64, stream: RandomStream, index: usize) -> StdRng {
     StdRng::from_seed(words.as_flattened().try_into().expect("four words are 32 bytes"))
 }
 
-/// Writes the items in order, and syncs them so that their writeback does not overlap a timed run.
+/// Syncs the file so that its writeback does not overlap a timed run.
+fn write_synced_file(path: &Path, write_content: impl FnOnce(&mut fs_err::File) -> Result<()>) -> Result<()> {
+    let mut file = fs_err::File::create(path)?;
+    write_content(&mut file)?;
+    Ok(file.sync_data()?)
+}
+
+/// Generates the items in parallel, and writes them in order.
 fn write_items(
-    path: &Path,
+    writer: &mut impl Write,
     indices: Range<usize>,
     item_bytes: usize,
     append_item: impl Fn(usize, &mut Vec<u8>) -> std::io::Result<()> + Sync,
 ) -> Result<()> {
-    let mut file = fs_err::File::create(path)?;
     let mut buffers = vec![Vec::new(); rayon::current_num_threads()];
     let items_per_buffer = (BATCH_BYTES / buffers.len() / item_bytes.max(1)).max(1);
     for batch_start in indices.clone().step_by(items_per_buffer * buffers.len()) {
@@ -229,7 +280,7 @@ fn write_items(
             let start = batch_start + buffer_index * items_per_buffer;
             (start..indices.end.min(start + items_per_buffer)).try_for_each(|index| append_item(index, buffer))
         })?;
-        buffers.iter().try_for_each(|buffer| file.write_all(buffer))?;
+        buffers.iter().try_for_each(|buffer| writer.write_all(buffer))?;
     }
-    Ok(file.sync_data()?)
+    Ok(())
 }

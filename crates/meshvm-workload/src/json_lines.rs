@@ -14,10 +14,9 @@ pub(super) fn filter_map_lines<Line: DeserializeOwned, Output: Send>(
     path: &Path,
     convert: impl Fn(Line) -> Result<Option<Output>> + Sync,
 ) -> Result<impl Iterator<Item = Output>> {
-    let mut reader = BufReader::new(fs_err::File::open(path)?);
-    let chunks = std::iter::from_fn(|| read_chunk(&mut reader).transpose()).par_bridge();
-    let convert_chunk = |chunk: std::io::Result<Vec<u8>>| {
-        let chunk = String::from_utf8(chunk?)?;
+    let chunks = split_into_chunks(fs_err::File::open(path)?);
+    let convert_chunk = |chunk: Result<String>| {
+        let chunk = chunk?;
         let convert_line = |line: &str| {
             let output = serde_json::from_str(line).map_err(anyhow::Error::from).and_then(&convert);
             output.with_context(|| format!("invalid line {line:.200}")).transpose()
@@ -26,6 +25,13 @@ pub(super) fn filter_map_lines<Line: DeserializeOwned, Output: Send>(
     };
     let outputs: Result<Vec<_>> = chunks.map(convert_chunk).collect();
     Ok(outputs.with_context(|| path.display().to_string())?.into_iter().flatten())
+}
+
+/// Returns the text of `reader` in chunks of whole lines, in no particular order.
+pub(super) fn split_into_chunks(reader: impl Read + Send) -> impl ParallelIterator<Item = Result<String>> {
+    let mut reader = BufReader::new(reader);
+    let chunks = std::iter::from_fn(move || read_chunk(&mut reader).transpose()).par_bridge();
+    chunks.map(|chunk| Ok(String::from_utf8(chunk?)?))
 }
 
 /// Returns whole lines, or `None` at the end of the file.

@@ -2,24 +2,29 @@
 //! run's answers.
 
 pub mod bad_programs;
+mod digest;
 mod generator;
 mod invoice;
 mod json_lines;
 mod model;
+mod permutation;
 mod python;
 mod replay;
 mod shapes;
 mod shared_partitions;
+mod sparse_replay;
 mod store;
 mod transfers;
 mod verdict;
 
+pub use digest::RecordDigest;
 pub use generator::{Dataset, DatasetOptions, Generator, generate_dataset};
 pub use invoice::InvoiceFormat;
 pub use python::{get_workload_directory, run_python_script};
 pub use replay::{Replay, Requests, verify_run};
 pub use shapes::Shape;
 pub use shared_partitions::SharedPartitions;
+pub use sparse_replay::SparseReplay;
 pub use transfers::{Transfer, TransferLedger, TransferOptions};
 pub use verdict::Verdict;
 

@@ -88,7 +88,7 @@ impl Execution {
     pub(super) fn run_stop(&mut self, manifest: &mut Manifest) {
         let stop_index = self.stop_index();
         let ticket = get_last_ticket(manifest) + 1;
-        manifest.counter = Some((TICKET_KEY, ticket.into()));
+        set_last_ticket(manifest, ticket);
         self.audit.trail.push((self.manifest.clone(), ticket));
 
         let loaded_parcels = manifest.parcels.iter().filter(|(_, parcel)| parcel.status != "returned");
@@ -114,6 +114,10 @@ impl Execution {
 
 pub(super) fn get_last_ticket(manifest: &Manifest) -> u64 {
     manifest.counter.as_ref().and_then(|(_, ticket)| ticket.as_u64()).unwrap_or(0)
+}
+
+pub(super) fn set_last_ticket(manifest: &mut Manifest, ticket: u64) {
+    manifest.counter = Some((TICKET_KEY, ticket.into()));
 }
 
 fn compute_rate_cents(parcel: &Parcel) -> i64 {

@@ -33,16 +33,22 @@ impl Requests {
 
 /// Checks any number of overlapping jobs. It retains only the programs that depend on a job not yet added.
 pub struct Replay {
-    store: Store,
+    pub(super) store: Store,
     /// Programs by the partition and ticket of their next stop.
     waiting_programs: FxHashMap<(CompactString, u64), Box<Program>>,
-    verdict: Verdict,
+    pub(super) verdict: Verdict,
 }
 
-struct Program {
+pub(super) struct Program {
     id: String,
     execution: Execution,
     reported: Completion<Audit>,
+}
+
+impl Program {
+    pub(super) fn list_reported_partitions(&self) -> impl Iterator<Item = &CompactString> {
+        self.reported.value.trail.iter().map(|(partition, _)| partition)
+    }
 }
 
 impl Replay {
@@ -53,26 +59,40 @@ impl Replay {
     }
 
     pub fn add_job(&mut self, requests: &Requests, results_path: &Path) -> Result<()> {
-        let mut runnable_programs = Vec::new();
-        for (id, reported) in self.verdict.read_completions(results_path, &requests.0)? {
-            let execution = Execution::new(requests.0[&id].clone());
-            runnable_programs.push(Box::new(Program { id, execution, reported }));
-        }
-        while let Some(program) = runnable_programs.pop() {
-            self.advance_program(program, &mut runnable_programs);
-        }
+        let programs = self.read_programs(requests, results_path)?;
+        self.run_programs(programs);
         Ok(())
     }
 
     pub fn finish(mut self, export_path: &Path) -> Result<Verdict> {
-        if let Some((partition, ticket)) = self.waiting_programs.keys().min() {
-            self.verdict.add_violation(format_args!(
-                "{} programs wait for a ticket that no result reports, for example before {ticket} of {partition:?}",
-                self.waiting_programs.len()
-            ));
-        }
+        self.reject_waiting_programs();
         self.store.compare_with_export(export_path, &mut self.verdict)?;
         Ok(self.verdict)
+    }
+
+    /// Returns the programs that have completed, each before its first stop.
+    pub(super) fn read_programs(&mut self, requests: &Requests, results_path: &Path) -> Result<Vec<Program>> {
+        let create_program =
+            |(id, reported): (String, _)| Program { execution: Execution::new(requests.0[&id].clone()), id, reported };
+        Ok(self.verdict.read_completions(results_path, &requests.0)?.into_iter().map(create_program).collect())
+    }
+
+    pub(super) fn run_programs(&mut self, programs: Vec<Program>) {
+        let mut runnable_programs: Vec<_> = programs.into_iter().map(Box::new).collect();
+        while let Some(program) = runnable_programs.pop() {
+            self.advance_program(program, &mut runnable_programs);
+        }
+    }
+
+    /// Discards the programs that wait for a ticket, which is a violation.
+    pub(super) fn reject_waiting_programs(&mut self) {
+        let waiting_programs = std::mem::take(&mut self.waiting_programs);
+        if let Some((partition, ticket)) = waiting_programs.keys().min() {
+            self.verdict.add_violation(format_args!(
+                "{} programs wait for a ticket that no result reports, for example before {ticket} of {partition:?}",
+                waiting_programs.len()
+            ));
+        }
     }
 
     /// Runs `program` until it ends or must wait, and adds the programs that it unblocks to `runnable_programs`.

@@ -44,21 +44,21 @@ pub(super) struct Store {
 }
 
 #[derive(Deserialize)]
-struct RecordLine<Content> {
-    partition: CompactString,
-    key: CompactString,
-    value: Content,
+pub(super) struct RecordLine<Content> {
+    pub(super) partition: CompactString,
+    pub(super) key: CompactString,
+    pub(super) value: Content,
 }
 
 impl Manifest {
     /// Returns the keys of the parcels, of the inserted records, and of the counter.
-    fn keys(&self) -> impl Iterator<Item = &str> {
+    pub(super) fn keys(&self) -> impl Iterator<Item = &str> {
         let keys = self.parcels.iter().map(|(key, _)| key).chain(self.inserted_records.iter().map(|(key, _)| key));
         keys.map(CompactString::as_str).chain(self.counter.iter().map(|(key, _)| *key))
     }
 
     /// Returns the index of `key` in `keys`, and the expected value if `json` differs from it.
-    fn compare_record(&self, key: &str, json: &str) -> Option<(usize, Option<String>)> {
+    pub(super) fn compare_record(&self, key: &str, json: &str) -> Option<(usize, Option<String>)> {
         fn compare<T: for<'a> Deserialize<'a> + PartialEq + std::fmt::Debug>(
             expected: &T,
             json: &str,

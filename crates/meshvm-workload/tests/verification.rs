@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use meshvm_workload::{
-    Dataset, DatasetOptions, Generator, InvoiceFormat, RECONCILE_SOURCE, Replay, Requests, Shape, SharedPartitions,
-    Verdict, generate_dataset, run_python_script, verify_run,
+    Dataset, DatasetOptions, Generator, InvoiceFormat, RECONCILE_SOURCE, RecordDigest, Replay, Requests, Shape,
+    SharedPartitions, SparseReplay, Verdict, generate_dataset, run_python_script, verify_run,
 };
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -73,6 +73,20 @@ impl ReferenceRun {
     fn with_options(source: &str, options: DatasetOptions) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let dataset = generate_dataset(&options, directory.path()).unwrap();
+        Self::with_dataset(source, options, directory, dataset)
+    }
+
+    /// Runs `reconcile.py` with the next inputs on the final records of this run.
+    fn run_second_job(&self) -> Self {
+        let (directory, program_count) = (tempfile::tempdir().unwrap(), self.options.program_count);
+        let records_path = self.write_lines("second-records", &self.records);
+        let dataset = Dataset { records_path, ..Dataset::in_directory(directory.path()) };
+        let generator = Generator::new(&self.options).unwrap();
+        generator.write_inputs(&dataset.inputs_path, program_count..2 * program_count).unwrap();
+        Self::with_dataset(RECONCILE_SOURCE, self.options.clone(), directory, dataset)
+    }
+
+    fn with_dataset(source: &str, options: DatasetOptions, directory: TempDir, dataset: Dataset) -> Self {
         let [program, results, export] = ["program.py", "results", "export"].map(|name| directory.path().join(name));
         std::fs::write(&program, source).unwrap();
         let output = run_python_script("run_reference.py", &program, &dataset, &results, &export).unwrap();
@@ -208,6 +222,97 @@ fn overlapping_jobs_are_checked_together() {
     }
     let verdict = replay.finish(&run.write_lines("export", &run.records)).unwrap();
     assert!(verdict.is_correct() && verdict.program_count == PROGRAM_COUNT as u64, "{verdict}");
+}
+
+/// Two jobs that leave most partitions untouched.
+fn run_consecutive_jobs() -> [ReferenceRun; 2] {
+    let options = DatasetOptions { manifest_count: 300, invoice_bytes: 1024..=2048, ..DatasetOptions::new(7, 6) };
+    let first = ReferenceRun::with_options(RECONCILE_SOURCE, options);
+    let second = first.run_second_job();
+    [first, second]
+}
+
+/// Checks `jobs` in their order, after `corrupt` has changed the results and the records of the last one.
+fn verify_sparsely(jobs: [&ReferenceRun; 2], corrupt: impl FnOnce(&mut Vec<Value>, &mut Vec<Value>)) -> Verdict {
+    let (mut results, mut records) = (jobs[1].results.clone(), jobs[1].records.clone());
+    corrupt(&mut results, &mut records);
+    let generator = Generator::new(&jobs[0].options).unwrap();
+    let mut replay = SparseReplay::new(&generator).unwrap();
+    for (job, results) in jobs.into_iter().zip([&jobs[0].results, &results]) {
+        let requests = Requests::load(&job.dataset.inputs_path).unwrap();
+        replay.add_job(&requests, &job.write_lines("results", results)).unwrap();
+    }
+    // The parts are out of order, and they split partitions.
+    let check_part = |part| replay.check_export(std::fs::File::open(jobs[1].write_lines("export", part)).unwrap());
+    let digest = records.rchunks(1001).map(check_part).sum::<anyhow::Result<RecordDigest>>().unwrap();
+    replay.finish(digest)
+}
+
+#[test]
+fn sparse_check_of_consecutive_jobs_is_exact() {
+    let [first, second] = &run_consecutive_jobs();
+    let verdict = verify_sparsely([first, second], |_, _| ());
+    assert!(verdict.is_correct(), "{verdict}");
+    assert_eq!((verdict.program_count, verdict.record_count), (12, second.records.len() as u64));
+    for (name, corrupt) in CORRUPTIONS {
+        assert!(!verify_sparsely([first, second], corrupt).is_correct(), "{name} was not reported");
+    }
+    let reordered = verify_sparsely([second, first], |_, records| *records = second.records.clone()).to_string();
+    assert!(reordered.contains("wait for a ticket"), "{reordered}");
+}
+
+#[test]
+fn sparse_check_reports_wrong_writes_in_touched_and_untouched_partitions() {
+    let [first, second] = &run_consecutive_jobs();
+    let records = &second.records;
+    let has_ticket =
+        |partition| records.iter().any(|other| other["partition"] == partition && other["key"] == "ticket");
+    let touched_index = records.iter().position(|record| record["value"]["revision"] == 1).unwrap();
+    let untouched_index = records.iter().position(|record| !has_ticket(record["partition"].clone())).unwrap();
+    type RecordCorruption = fn(&mut Vec<Value>, usize);
+    let corruptions: [(&str, RecordCorruption); 7] = [
+        ("is missing", |records, index| drop(records.remove(index))),
+        ("is repeated", |records, index| records.push(records[index].clone())),
+        ("expected Parcel", |records, index| increment(&mut records[index]["value"]["revision"], -1)),
+        ("expected Parcel", |records, index| increment(&mut records[index]["value"]["revision"], 1)),
+        ("expected Parcel", |records, index| records[index]["value"]["status"] = json!("lost")),
+        ("expected no record", |records, index| records[index]["key"] = json!("parcel/99")),
+        // The count stays the same.
+        ("is repeated", |records, index| records[index + 1] = records[index].clone()),
+    ];
+    for (touched_text, corrupt) in corruptions {
+        for (index, expected_text) in [(touched_index, touched_text), (untouched_index, "untouched partitions")] {
+            let verdict = verify_sparsely([first, second], |_, records| corrupt(records, index)).to_string();
+            assert!(verdict.contains(expected_text), "{expected_text}: {verdict}");
+        }
+    }
+}
+
+#[test]
+fn digests_of_parts_add_up_to_the_whole() {
+    let generator = Generator::new(&DatasetOptions::new(7, 50)).unwrap();
+    let mut lines = Vec::new();
+    generator.stream_records(&mut lines).unwrap();
+    let mut replay = SparseReplay::new(&generator).unwrap();
+    let digest = replay.compute_untouched_digest(37..100) + replay.compute_untouched_digest(0..37);
+    assert_eq!((replay.check_export(&lines[..]).unwrap(), digest.record_count), (digest, 1600));
+}
+
+#[test]
+fn generator_of_three_billion_records_has_the_zipf_skew() {
+    let (manifest_count, sample_count) = (187_500_000, 5000);
+    let generator = Generator::new(&DatasetOptions { manifest_count, ..DatasetOptions::new(7, 1) }).unwrap();
+    let list_records = |index| -> Vec<Value> {
+        generator.format_manifest(index).lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    };
+    let popular_names: std::collections::HashSet<_> =
+        (0..1000).map(|index| list_records(index)[0]["partition"].clone()).collect();
+    let records = (manifest_count - sample_count..manifest_count).flat_map(list_records);
+    let popular_count = records.filter(|record| popular_names.contains(&record["value"]["next_manifest"])).count();
+    // The sum of rank^-0.8 over the first N ranks is about 5 N^0.2 + zeta(0.8).
+    let sum_weights = |rank_count: f64| 5.0 * rank_count.powf(0.2) - 4.4375;
+    let expected_count = (sample_count * 16) as f64 * sum_weights(1000.0) / sum_weights(manifest_count as f64);
+    assert!((popular_count as f64 / expected_count - 1.0).abs() < 0.05, "{popular_count} against {expected_count}");
 }
 
 #[test]

@@ -118,10 +118,36 @@ fn relayed_messages_give_right_answers_also_while_relays_are_paused() {
 }
 
 #[test]
+fn full_size_case_checks_twenty_jobs_and_every_record() {
+    let report = run_case(&Sandbox::new(), "full-size", 5, "--nodes 3 --records-per-node 16000");
+    let (details, verdict) = (&report["details"], &report["verdict"]);
+    let jobs = details["jobs"].as_array().unwrap();
+    let mut seconds: Vec<_> = jobs.iter().map(|job| job["wall_seconds"].as_f64().unwrap()).collect();
+    seconds.sort_by(f64::total_cmp);
+    assert_eq!((seconds.len(), &verdict["program_count"]), (20, &100.into()));
+    assert_eq!(details["median_job_seconds"], seconds[9].midpoint(seconds[10]));
+    assert_eq!(details["worst_job_seconds"], seconds[19]);
+    assert_eq!(verdict["stop_count"], jobs.iter().map(|job| job["stop_count"].as_u64().unwrap()).sum::<u64>());
+    assert!(jobs.iter().all(|job| job["log_bytes"].as_u64() > Some(0) && job["disk_write_count"].is_u64()), "{report}");
+    let touched_count = details["touched_partition_count"].as_u64().unwrap();
+    assert!((1..3000).contains(&touched_count), "{report}");
+    assert_eq!(details["untouched_record_count"], 48_000 - 16 * touched_count);
+    assert_eq!(verdict["record_count"], 48_000 + touched_count);
+}
+
+#[test]
+fn options_of_other_cases_are_refused() {
+    let sandbox = Sandbox::new();
+    sandbox.run_meshvm("bench main --records-per-node 10").assert_error("apply only to full-size");
+    sandbox.run_meshvm("bench full-size --data-directory data --generate-only").assert_error("has no data files");
+}
+
+#[test]
 fn remote_runs_share_a_cluster_and_check_only_their_own_records() {
     let cluster = TestCluster::start(ClusterOptions::new(3));
     let options = format!("--remote --manifests 400 --address {}", cluster.cluster.format_address_option());
-    let reports = [(); 2].map(|()| run_case(&cluster.sandbox, "main", 30, &options));
+    let cases = [("main", ""), ("full-size", " --jobs 2"), ("main", "")];
+    let reports = cases.map(|(case, jobs)| run_case(&cluster.sandbox, case, 30, &format!("{options}{jobs}")));
     let record_count: u64 = reports.iter().map(|report| report["verdict"]["record_count"].as_u64().unwrap()).sum();
     assert_eq!(cluster.run_client(&["export"]).assert_success().stdout.lines().count() as u64, record_count);
     cluster.run_client(&["bench", "failover", "--remote"]).assert_error("a case that is one job");

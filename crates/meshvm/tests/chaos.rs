@@ -8,8 +8,6 @@ use serde_json::Value;
 fn promises_hold_under_every_kind_of_fault() {
     let output = Command::new(env!("CARGO_BIN_EXE_meshvm"))
         .args(["chaos", "--programs=1000", "--nodes=4", "--rounds=12", "--seed=1", "--json"])
-        // Small enough that the run has checkpoints.
-        .arg("--node-option=--checkpoint-log-size=4MiB")
         .env_remove("MESHVM_ADDRESS")
         .output()
         .unwrap();
@@ -35,6 +33,9 @@ fn promises_hold_under_every_kind_of_fault() {
     }
     for kind in ["client-kill", "client-pause", "client-duplicate", "bad-programs"] {
         assert!(report["fault_counts"][kind].as_u64() > Some(0), "{report}");
+    }
+    for name in ["checkpoints_written", "record_merges", "snapshots_installed"] {
+        assert!(report["counters"][name].as_u64() > Some(0), "{report}");
     }
     for status in ["completed", "failed", "gas_exhausted", "hops_exhausted"] {
         assert!(report["status_counts"][status].as_u64() > Some(0), "{report}");

@@ -8,7 +8,7 @@ use meshvm_admin::{ClusterOptions, NodeHealth};
 use meshvm_storage::{LogReplay, SEGMENT_BYTES};
 use serde_json::json;
 
-use self::support::{TestCluster, assert_private};
+use self::support::{TIMEOUT, TestCluster, assert_private};
 
 #[test]
 fn node_whose_store_is_truncated_restarts_itself_and_rebuilds() {
@@ -39,6 +39,31 @@ fn node_whose_store_is_truncated_restarts_itself_and_rebuilds() {
     }
     test.run_client(&["export", "--output=export.jsonl"]).assert_success();
     assert_private(&test.sandbox.get_path("export.jsonl"));
+}
+
+#[test]
+fn node_whose_record_file_is_damaged_or_missing_rebuilds() {
+    let test = TestCluster::start(ClusterOptions { shard_count: Some(1), ..ClusterOptions::new(3) });
+    let records: Vec<_> =
+        (0..2000).map(|index| json!({"partition": "p", "key": format!("{index:04}"), "value": index})).collect();
+    test.sandbox.write_file("records.jsonl", records.iter().map(|record| format!("{record}\n")).collect::<String>());
+    test.run_client(&["import", "records.jsonl"]).assert_success();
+    test.run_client(&["cluster", "compact"]).assert_success();
+    // In the end, no original copy of the records is left.
+    for (index, node) in test.cluster.nodes().iter().enumerate() {
+        node.kill().unwrap();
+        let path = node.data_directory.join("store/records").read_dir().unwrap().next().unwrap().unwrap().path();
+        let mut content = std::fs::read(&path).unwrap();
+        match index {
+            0 => content[100] ^= 1,
+            _ => content.truncate(content.len() / 2),
+        }
+        if index < 2 { std::fs::write(&path, content) } else { std::fs::remove_file(&path) }.unwrap();
+        test.cluster.start(TIMEOUT).unwrap();
+        test.wait_for_health("the node has rebuilt its replicas", |health| health.is_healthy);
+        assert!(node.data_directory.join("damaged-1/store/records").exists());
+        assert_eq!(test.run_client(&["export"]).assert_success().parse_json_lines(), records);
+    }
 }
 
 #[test]

@@ -187,11 +187,13 @@ impl Memory {
         }
     }
 
-    /// Sets the limits of the queues and caches that drain by themselves, for a process of `measured_bytes`.
-    pub(crate) fn scale_limits(&mut self, budget_bytes: usize, measured_bytes: usize) {
+    /// Sets the limits of the queues and caches that drain by themselves, for a process of `measured_bytes`. They
+    /// share what `record_file_bytes`, the indexes and the cache of the record files, leaves of the budget.
+    pub(crate) fn scale_limits(&mut self, budget_bytes: usize, record_file_bytes: usize, measured_bytes: usize) {
         let excess_percent = 100.0 * measured_bytes as f64 / budget_bytes as f64 - MEMORY_PRESSURE_PERCENT as f64;
         let pressure = (excess_percent / (FULL_PRESSURE_PERCENT - MEMORY_PRESSURE_PERCENT) as f64).clamp(0.0, 1.0);
-        let mut scaled = Self::new((budget_bytes as f64 * (1.0 - pressure * (1.0 - SCALE_MIN))) as usize);
+        let scale = (1.0 - pressure * (1.0 - SCALE_MIN)).min(1.0 - record_file_bytes as f64 / budget_bytes as f64);
+        let mut scaled = Self::new((budget_bytes as f64 * scale.max(SCALE_MIN)) as usize);
         for (limit, scaled_limit) in self.list_scalable_limits().zip(scaled.list_scalable_limits()) {
             *limit = *scaled_limit;
         }
@@ -289,10 +291,12 @@ mod tests {
         let (full_limit, memtable_limit) = (memory.inbox.limit, memory.memtable_limit);
         let _reservation = memory.inbox.reserve(full_limit / 2);
         for (measured_percent, expected_percent) in [(60, 100), (70, 60), (80, 20), (500, 20), (10, 100)] {
-            memory.scale_limits(BUDGET_BYTES, BUDGET_BYTES / 100 * measured_percent);
+            memory.scale_limits(BUDGET_BYTES, 0, BUDGET_BYTES / 100 * measured_percent);
             assert!(memory.inbox.limit.abs_diff(full_limit / 100 * expected_percent) <= 1, "at {measured_percent}%");
             assert_eq!(memory.inbox.is_below_limit(), expected_percent > 50);
             assert_eq!(memory.memtable_limit, memtable_limit);
         }
+        memory.scale_limits(BUDGET_BYTES, BUDGET_BYTES / 4, BUDGET_BYTES / 4);
+        assert_eq!(memory.inbox.limit, full_limit / 4 * 3);
     }
 }

@@ -109,7 +109,7 @@ impl Footprint {
     /// Returns the writes that commit the footprint over the records of `reader`.
     pub(crate) fn into_writes(mut self, reader: &TableReader<'_>) -> Result<Memtable> {
         for (key, adds) in self.adds {
-            let sum = reader.get_inline(&key)?.and_then(|document| adds.apply(document));
+            let sum = reader.get_record(&key)?.and_then(|document| adds.apply(&document));
             let sum = sum
                 .ok_or_else(|| FatalError::ViolatedInvariant(format!("{adds:?} do not apply to the record {key:?}")))?;
             self.writes.put_sum(key, sum[..].into());

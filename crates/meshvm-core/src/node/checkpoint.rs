@@ -1,14 +1,12 @@
 //! Checkpoints: they move the memtables into the store, atomically with each shard's ledger and applied entry, so
 //! that the log before them can be deleted.
 //!
-//! Only records may be committed ahead of the rest, which keeps the store's transactions small. Their writes do not
-//! depend on what they replace, so after a crash, replay up to the checkpoint's applied entry hides all of them.
+//! Records go to new files, which are durable before the checkpoint's one transaction lists them.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, mem};
 
 use bytes::Bytes;
 use meshvm_protocol::{ClusterMap, FoundingId, NodeId, RecoveryHistory, Response, ShardId};
@@ -17,18 +15,21 @@ use serde::{Deserialize, Serialize};
 use crate::codec::encode;
 use crate::context::Context;
 use crate::error::FatalError;
-use crate::io::{LogPosition, LogReader, RequestId, StoreView, StoreWrite, Timestamp};
+use crate::io::{LogPosition, LogReader, RequestId, StoreSink, StoreWrite, Timestamp};
 use crate::raft::{LogRecord, RaftServices, Vote};
 use crate::replica::{Durability, Replica};
 use crate::state::{EntryId, Ledger};
-use crate::store::{FrozenTable, Key, LoggedValue, Memtable, TableId, UnpackedCommands, ValueRef, keys};
+use crate::store::{
+    FrozenTable, Key, LoggedValue, Memtable, RecordWriter, StoreState, TableId, UnpackedCommands, ValueRef, keys,
+};
 use crate::wire::{Mark, ProcessId, Timeline, WatermarkTable};
 
 /// The version of the log records, commands, keys and checkpoints that the core writes. It reads all earlier ones.
 pub const DISK_FORMAT_VERSION: u32 = 4;
 /// Followed by the index of a part.
 pub(crate) const MANIFEST_PREFIX: &[u8] = b"manifest";
-/// Followed by a table id. The value is the `EntryId` as of which an incomplete checkpoint has stored some records.
+/// Followed by a table id. Only format versions up to 3 wrote these. The value is the `EntryId` as of which an incomplete
+/// checkpoint has stored some records.
 const PARTIAL_PREFIX: &[u8] = b"partial";
 /// Fits in one page. A value of megabytes needs a run of free pages, and without one the store's file grows.
 const MANIFEST_PART_BYTES: usize = 4000;
@@ -92,32 +93,39 @@ pub(crate) fn encode_partial_key(table: TableId) -> Key {
 /// The changes that bring the store up to one point of the log. It is written on any thread.
 pub struct Checkpoint {
     dropped_tables: Vec<TableId>,
-    /// Each with its applied entry, if its records may be committed ahead.
-    tables: Vec<(Arc<FrozenTable>, Option<EntryId>)>,
+    tables: Vec<Arc<FrozenTable>>,
     manifest: Manifest,
 }
 
 impl Checkpoint {
     /// Whether the core has released the memtables, so that dropping this frees them on the caller's thread.
     pub fn is_released(&self) -> bool {
-        self.tables.iter().all(|(table, _)| Arc::strong_count(table) == 1)
+        self.tables.iter().all(|table| Arc::strong_count(table) == 1)
     }
 
-    /// Passes the changes to `sink` in order.
+    /// The size of the records' values before their compression, for tests of the memtables' limits.
+    pub fn measure_record_bytes(&self) -> Result<usize, FatalError> {
+        let measure_table = |table: &Arc<FrozenTable>| {
+            let values = table.iter_record_writes()?.filter_map(|(_, value)| value);
+            Ok(values.map(|value| value.expect_inline().len()).sum::<usize>())
+        };
+        self.tables.iter().map(measure_table).sum()
+    }
+
+    /// Writes the records to files, and passes the other changes to `sink` as one transaction. After an error,
+    /// `records` must not be used again.
     pub fn write_to(
         &self,
         log: &dyn LogReader,
-        sink: &mut dyn FnMut(StoreWrite<'_>) -> io::Result<()>,
+        records: &mut RecordWriter,
+        sink: &mut StoreSink<'_>,
     ) -> Result<(), FatalError> {
-        let mut cache = std::array::from_fn(|_| UnpackedCommands::default());
-        for (table, applied) in &self.tables {
-            let Some(applied) = applied else { continue };
-            sink(StoreWrite::Put { key: &encode_partial_key(table.id), value: &encode(applied) })?;
-            for write in table.iter_record_writes()? {
-                pass_write(table.id, write, log, &mut cache, sink)?;
-                sink(StoreWrite::OptionalCommit)?;
-            }
-        }
+        self.dropped_tables.iter().for_each(|&table| records.drop_table(table));
+        self.tables.iter().try_for_each(|table| records.write_table(table))?;
+        records.commit_with(sink, |sink| self.write_other_keys(log, sink))
+    }
+
+    fn write_other_keys(&self, log: &dyn LogReader, sink: &mut StoreSink<'_>) -> Result<(), FatalError> {
         sink(StoreWrite::DeletePrefix { prefix: PARTIAL_PREFIX })?;
         sink(StoreWrite::DeletePrefix { prefix: MANIFEST_PREFIX })?;
         for (index, value) in (0u32..).zip(encode(&self.manifest).chunks(MANIFEST_PART_BYTES)) {
@@ -126,13 +134,11 @@ impl Checkpoint {
         for table in &self.dropped_tables {
             sink(StoreWrite::DeletePrefix { prefix: &table.build_store_key(&[]) })?;
         }
-        for (table, applied) in &self.tables {
-            let record_writes = applied.is_none().then(|| table.iter_record_writes()).transpose()?;
-            for write in record_writes.into_iter().flatten().chain(table.iter_other_writes()) {
-                pass_write(table.id, write, log, &mut cache, sink)?;
-            }
+        let mut cache = std::array::from_fn(|_| UnpackedCommands::default());
+        for table in &self.tables {
+            table.iter_other_writes().try_for_each(|write| pass_write(table.id, write, log, &mut cache, sink))?;
         }
-        Ok(sink(StoreWrite::Commit)?)
+        Ok(())
     }
 }
 
@@ -141,7 +147,7 @@ fn pass_write(
     (key, value): (&[u8], Option<ValueRef<'_>>),
     log: &dyn LogReader,
     cache: &mut [UnpackedCommands; CACHED_BLOCK_COUNT],
-    sink: &mut dyn FnMut(StoreWrite<'_>) -> io::Result<()>,
+    sink: &mut StoreSink<'_>,
 ) -> Result<(), FatalError> {
     let key = &table.build_store_key(key);
     Ok(match value {
@@ -211,6 +217,7 @@ impl Checkpointer {
         raft_services: &RaftServices,
         context: &mut Context,
     ) -> Option<Checkpoint> {
+        context.disk.tables.expire_spare_files(raft_services.is_downloading(), context.now);
         context.memory.memtable_bytes = measure_memtables(replicas);
         if !self.is_forced && context.memory.memtable_bytes < context.memory.memtable_limit / REQUEST_THRESHOLD_DIVISOR
         {
@@ -293,7 +300,7 @@ impl Checkpointer {
 
     pub(crate) fn finish(
         &mut self,
-        store: Rc<dyn StoreView>,
+        store: StoreState,
         replicas: &mut BTreeMap<ShardId, Replica>,
         raft_services: &RaftServices,
         context: &mut Context,
@@ -308,7 +315,7 @@ impl Checkpointer {
             retained_position.min(self.log_position.saturating_sub(context.config.checkpoint_log_bytes));
         let mut needed_position = self.referenced_position;
         for replica in replicas.values_mut() {
-            replica.iter_tables().for_each(|table| table.finish_checkpoint(store.clone()));
+            replica.iter_tables().for_each(|table| table.finish_checkpoint(&store));
             if replica.durability == Durability::InCheckpoint {
                 replica.durability = Durability::Durable;
                 let record = LogRecord::Snapshot { shard: replica.shard.id, applied: replica.shard.applied };
@@ -333,12 +340,8 @@ impl Checkpointer {
 }
 
 /// `store` has the same entries as the current one.
-pub(crate) fn replace_store(
-    store: Rc<dyn StoreView>,
-    replicas: &mut BTreeMap<ShardId, Replica>,
-    context: &mut Context,
-) {
-    replicas.values_mut().flat_map(Replica::iter_tables).for_each(|table| table.replace_store(store.clone()));
+pub(crate) fn replace_store(store: StoreState, replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) {
+    replicas.values_mut().flat_map(Replica::iter_tables).for_each(|table| table.replace_store(&store));
     context.disk.tables.store = store;
 }
 
@@ -386,12 +389,9 @@ fn freeze(
             Default::default()
         };
         keep_count -= logged_values.len();
-        let was_in_manifest = mem::replace(&mut shard.table.is_in_manifest, true);
-        // After an override, no replay of the log reaches `shard.applied`.
-        let is_replayable = was_in_manifest && replica.durability == Durability::Durable;
-        tables.push((shard.table.begin_checkpoint(kept), is_replayable.then_some(shard.applied)));
+        tables.push(shard.table.begin_checkpoint(kept));
         if let Some(table) = replica.snapshots.get_download_table() {
-            tables.push((table.begin_checkpoint(Memtable::default()), None));
+            tables.push(table.begin_checkpoint(Memtable::default()));
             manifest.orphan_tables.push(table.id);
         }
         if replica.durability == Durability::NeedsCheckpoint {

@@ -1,13 +1,13 @@
 //! What the driver passes to a node, and what it must do in return.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use meshvm_protocol::{NodeId, Request, Response};
 
 use super::checkpoint::Checkpoint;
-use crate::io::{LoadSequence, LogPosition, RequestId, StoreView};
+use crate::io::{LoadSequence, LogPosition, RequestId};
 use crate::stop::{StopTask, TaskResult};
+use crate::store::StoreState;
 use crate::wire::PeerMessage;
 
 pub enum Input {
@@ -17,12 +17,12 @@ pub enum Input {
     Request { id: RequestId, request: Request },
     /// Every record before this position, an earlier value of [`Log::end`], is durable.
     LogSynced(LogPosition),
-    /// The last [`Effects::checkpoint`] is durable, and this view shows it.
-    CheckpointWritten(Rc<dyn StoreView>),
+    /// The last [`Effects::checkpoint`] is durable, and this state shows it.
+    CheckpointWritten(StoreState),
     /// A task of [`Effects::tasks`] has ended.
     TaskFinished(Box<TaskResult>),
-    /// This view has the same entries as the last one, which the driver wants to release.
-    StoreReplaced(Rc<dyn StoreView>),
+    /// After a merge or a compaction. This state has the same entries as the last one, which the driver wants to release.
+    StoreReplaced(StoreState),
     /// This load has finished, and so have all before it.
     PagesLoaded(LoadSequence),
     /// An optional hint that speeds up failover: the connection to this peer was refused or reset.

@@ -119,7 +119,10 @@ impl Node {
             Input::TaskFinished(result) => self.handle_task_result(*result),
             Input::StoreReplaced(store) => replace_store(store, &mut self.replicas, context),
             Input::PagesLoaded(load) => self.handle_loaded_pages(load)?,
-            Input::MemoryMeasured(bytes) => context.memory.scale_limits(context.config.memory_budget_bytes, bytes),
+            Input::MemoryMeasured(bytes) => {
+                let record_file_bytes = context.disk.tables.store.record_files.heap_bytes;
+                context.memory.scale_limits(context.config.memory_budget_bytes, record_file_bytes, bytes)
+            }
             Input::ConsensusProgress(node, byte_count) => {
                 self.raft_services.node_lag.record_progress(byte_count);
                 self.raft_services.liveness.record_keepalive(node, context.now);

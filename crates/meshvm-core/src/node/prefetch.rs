@@ -11,6 +11,7 @@ use super::Node;
 use crate::error::{Result, create_busy_error};
 use crate::io::{LoadSequence, RequestId};
 use crate::placement::RECORD_BYTES_MAX;
+use crate::raft::prefetch_chunk;
 use crate::store::{LOAD_COUNT_MAX, Table, keys};
 use crate::wire::{Body, PayloadId, RunAheadMessage, SnapshotMessage, SnapshotRequest};
 
@@ -128,9 +129,9 @@ impl Node {
             {
                 keys::encode_launch_input(serial)
             }
-            Body::Snapshot(_, SnapshotMessage::Request(SnapshotRequest { ref start_after, .. })) => {
+            Body::Snapshot(_, SnapshotMessage::Request(SnapshotRequest { ref position, .. })) => {
                 let table = replica.snapshots.get_upload_table(sender).unwrap_or(&replica.shard.table);
-                return table.prefetch_range(&[], start_after, add_margin(self.context.config.snapshot_chunk_bytes));
+                return prefetch_chunk(table, position, add_margin(self.context.config.snapshot_chunk_bytes));
             }
             _ => return None,
         };

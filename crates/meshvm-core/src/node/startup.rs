@@ -22,7 +22,7 @@ use crate::membership::reconcile_replicas;
 use crate::raft::{Group, LogRecord, RaftLog, RaftServices, Vote, WatermarkTracker};
 use crate::replica::Replica;
 use crate::state::{EntryId, Shard};
-use crate::store::{Disk, Memtable, SharedLog, Table, Tables};
+use crate::store::{Disk, Memtable, SharedLog, StoreState, Table, Tables};
 use crate::wire::{Mark, ProcessId, Timeline, WatermarkTable};
 
 struct ReplayedReplica {
@@ -37,7 +37,8 @@ impl ReplayedReplica {
         Self { entries: RaftLog::new(shard.applied), shard, vote, mark }
     }
 
-    /// Applies the entries of which an incomplete checkpoint may have stored some writes. They were committed.
+    /// Applies the entries of which an incomplete checkpoint of format version 3 may have stored some writes. They
+    /// were committed.
     fn apply_stored_entries(&mut self, store: &dyn StoreView) -> Result<(), FatalError> {
         let Some(stored) = store.get(&encode_partial_key(self.shard.table.id))? else { return Ok(()) };
         let id: EntryId = decode(stored)?;
@@ -74,16 +75,15 @@ pub struct Startup {
 
 impl Startup {
     /// An empty `store` means a new or wiped node.
-    pub fn new(mut identity: Identity, config: Config, store: Rc<dyn StoreView>) -> Result<Self, FatalError> {
-        let manifest = read_manifest(&*store)?;
-        let tables = Tables { store, next_id: manifest.next_table, dropped: manifest.orphan_tables };
+    pub fn new(mut identity: Identity, config: Config, store: StoreState) -> Result<Self, FatalError> {
+        let manifest = read_manifest(&*store.view)?;
+        let tables = Tables::open(store, manifest.next_table, manifest.orphan_tables);
         let mut replicas = BTreeMap::new();
         if let Some(map) = manifest.map.filter(|map| map.version > identity.map.version) {
             identity.map = map;
         }
         for (id, SavedReplica { table, applied, vote, mark, ledger, logged_values }) in manifest.replicas {
-            let mut table = Table::new(table, tables.store.clone());
-            table.is_in_manifest = true;
+            let mut table = Table::new(table, &tables.store);
             table.active = Memtable::from_logged(&logged_values);
             replicas.insert(
                 id,
@@ -226,7 +226,7 @@ impl Startup {
             let message = format!("the log ends at {}, before its checkpoint at {}", log.end(), self.replay_position);
             return Err(FatalError::Damaged(message));
         }
-        self.replicas.values_mut().try_for_each(|replica| replica.apply_stored_entries(&*self.tables.store))?;
+        self.replicas.values_mut().try_for_each(|replica| replica.apply_stored_entries(&*self.tables.store.view))?;
         self.replicas.values_mut().for_each(|replica| replica.shard.table.defer_records());
         let disk = Disk::new(SharedLog(Rc::new(RefCell::new(log))), self.tables, now);
         let watermarks = WatermarkTracker::open(self.timeline, self.watermarks, &disk);
@@ -295,6 +295,10 @@ mod tests {
         fn scan(&self, _: &[u8]) -> std::io::Result<StoreCursor<'_>> {
             Ok(Box::new(std::iter::empty()))
         }
+
+        fn load_file_ranges(&self, _: Vec<meshvm_sorted_files::FileRange>) -> crate::LoadSequence {
+            unreachable!("the store lists no files")
+        }
     }
 
     #[test]
@@ -303,7 +307,8 @@ mod tests {
             [(7, 1, 2, Some(2)), (8, 1, 2, Some(0)), (7, 1, 4, None), (7, 2, 2, None)]
         {
             let store = Rc::new(PartialStore(encode(&EntryId { epoch: Epoch(epoch), index }).to_vec()));
-            let shard = Shard::create_empty(ShardId(1), Table::new(TableId(table), store.clone()));
+            let state = StoreState { view: store.clone(), record_files: Default::default() };
+            let shard = Shard::create_empty(ShardId(1), Table::new(TableId(table), &state));
             let mut replica = ReplayedReplica::new(shard, None, Mark::default());
             (1..=3).for_each(|index| replica.entries.append(EntryId { epoch: Epoch(1), index }, Bytes::new(), 0));
             let applied_index = match replica.apply_stored_entries(&*store) {

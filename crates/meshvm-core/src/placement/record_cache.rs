@@ -240,7 +240,11 @@ mod tests {
     }
 
     fn read_key<'a>(cache: &'a RecordCache, key: &str) -> (Coverage, Option<&'a [u8]>) {
-        let value = cache.read_records(None).get_inline(&keys::encode_record("p", key)).unwrap();
+        let value = cache.read_records(None).get_record(&keys::encode_record("p", key)).unwrap();
+        let value = value.map(|value| match value {
+            crate::store::RecordValue::Borrowed(value) => value,
+            crate::store::RecordValue::Decoded(_) => unreachable!("a cache has no files"),
+        });
         (cache.get_coverage(&[get_key_range(key.as_bytes())]), value)
     }
 

@@ -20,6 +20,7 @@ mod raft_log;
 mod rejoin;
 mod salvage;
 mod snapshot;
+mod snapshot_reader;
 mod watermarks;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +34,7 @@ use self::liveness::Liveness;
 pub(crate) use self::log_record::{LogRecord, Vote};
 pub(crate) use self::raft_log::RaftLog;
 pub(crate) use self::snapshot::Snapshots;
+pub(crate) use self::snapshot_reader::prefetch_chunk;
 pub(crate) use self::watermarks::WatermarkTracker;
 use crate::context::Context;
 use crate::flow::Throttle;
@@ -55,6 +57,10 @@ pub(crate) struct RaftServices {
 }
 
 impl RaftServices {
+    pub(crate) fn is_downloading(&self) -> bool {
+        self.snapshot_download_count > 0
+    }
+
     pub(crate) fn new(watermarks: WatermarkTracker, context: &Context) -> Self {
         Self {
             liveness: Liveness::new(&context.config, context.now),

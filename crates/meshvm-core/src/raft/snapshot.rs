@@ -4,23 +4,28 @@
 //! until the copy is complete. All downloads of a node share one limit on bytes per second. If the
 //! source's log has outgrown a transfer, the repeat keeps pace with that log, and later downloads repay the excess.
 //!
+//! The record files are copied as they are, and the receiver skips those that it has, also from an earlier attempt. Its
+//! checkpoints write and verify them.
+//!
 //! No timeout can tell a slow chunk from a lost one. So the source answers a repeated request only with
 //! `SnapshotMessage::ChunkSent`, which follows the chunk on its connection. If that arrives first, the chunk is lost.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{Configuration, NodeId, ShardId};
+use twox_hash::XxHash3_64;
 
 use super::RaftServices;
+use super::snapshot_reader::read_chunk;
+use crate::codec::encode;
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::{LogPosition, Timestamp};
 use crate::state::{EntryId, Shard};
-use crate::store::{Table, UnpackedCommands, keys};
-use crate::wire::{Body, SnapshotChunk, SnapshotMessage, SnapshotRequest};
+use crate::store::{FileReceiver, Table, keys};
+use crate::wire::{Body, SnapshotChunk, SnapshotMessage, SnapshotPair, SnapshotPosition, SnapshotRequest};
 
 const DOWNLOAD_COUNT_MAX: usize = 3;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
@@ -38,6 +43,7 @@ const LOG_BYTES_PER_RECEIVED_BYTE: u64 = 4 * DOWNLOAD_COUNT_MAX as u64;
 
 struct Upload {
     index: u64,
+    file_list_hash: u64,
     /// `None` once the receiver has all chunks, because it holds memory and a reader of the store.
     snapshot: Option<Shard>,
     /// Of the last request that was answered with a chunk.
@@ -47,8 +53,8 @@ struct Upload {
     disk_wait: Option<(Timestamp, LogPosition)>,
     /// The same for the start of the transfer.
     start: (Timestamp, LogPosition),
-    /// The `start_after` and the size of the furthest chunk that was sent.
-    last_chunk: (Vec<u8>, u64),
+    /// The position and the size of the furthest chunk that was sent.
+    last_chunk: (SnapshotPosition, u64),
     /// The size of the chunks before it.
     received_bytes: u64,
     /// The previous transfer to this receiver has expired, so this one must keep pace with the log.
@@ -59,6 +65,7 @@ impl Upload {
     fn new(shard: &Shard, is_repeat: bool, context: &Context) -> Self {
         Self {
             index: shard.applied.index,
+            file_list_hash: XxHash3_64::oneshot(&encode(&shard.table.get_record_files().to_list())),
             snapshot: Some(shard.clone()),
             nonce: None,
             last_message: context.now,
@@ -85,8 +92,10 @@ struct Download {
     source: NodeId,
     /// Known from the first chunk on.
     applied: Option<EntryId>,
+    file_list_hash: u64,
+    files: Option<FileReceiver>,
     table: Table,
-    last_key: Vec<u8>,
+    position: SnapshotPosition,
     /// The nonce and the time of the request whose chunk is awaited.
     request: Option<(u64, Timestamp)>,
     /// When the rate permits the next chunk.
@@ -136,15 +145,19 @@ impl Snapshots {
     pub(crate) fn serve_request(
         &mut self,
         receiver: NodeId,
-        SnapshotRequest { nonce, index, start_after }: SnapshotRequest,
+        SnapshotRequest { nonce, index, file_list_hash, position }: SnapshotRequest,
         shard: &Shard,
         context: &mut Context,
     ) -> Result<SnapshotMessage> {
-        if index.is_none() && self.get_upload_table(receiver).is_none() {
+        if index.is_none() && self.get_upload_table(receiver).is_none() && !shard.table.awaits_received_files() {
             self.uploads.insert(receiver, Upload::new(shard, self.slow_receivers.remove(&receiver), context));
         }
-        let upload = self.uploads.get_mut(&receiver).filter(|upload| index.is_none_or(|index| index == upload.index));
+        let is_requested = |upload: &&mut Upload| {
+            index.is_none_or(|index| (index, file_list_hash) == (upload.index, upload.file_list_hash))
+        };
+        let upload = self.uploads.get_mut(&receiver).filter(is_requested);
         let Some(Upload {
+            file_list_hash,
             snapshot: Some(snapshot),
             nonce: last_nonce,
             last_message,
@@ -160,29 +173,29 @@ impl Snapshots {
         if last_nonce.replace(nonce) == Some(nonce) {
             return Ok(SnapshotMessage::ChunkSent { nonce });
         }
-        snapshot.table.index_records()?;
-        let (mut pairs, mut bytes) = (Vec::new(), 0);
-        let mut cache = UnpackedCommands::default();
-        snapshot.table.read().scan(&[], &keys::get_successor(&start_after), |key, value| {
-            let value = value.read_cached(&context.disk.log, &mut cache)?;
-            bytes += key.len() + value.len();
-            pairs.push((Bytes::copy_from_slice(key), value));
-            Ok(if bytes < context.config.snapshot_chunk_bytes {
-                ControlFlow::Continue(())
-            } else {
-                ControlFlow::Break(())
-            })
-        })?;
-        if start_after > last_chunk.0 {
+        let bytes_max = context.config.snapshot_chunk_bytes;
+        let (file_bytes, pairs) = read_chunk(&mut snapshot.table, &position, bytes_max, context)?;
+        let mut chunk = SnapshotChunk {
+            applied: snapshot.applied,
+            file_list_hash: *file_list_hash,
+            file_list: (position == SnapshotPosition::default()).then(|| snapshot.table.get_record_files().to_list()),
+            position,
+            file_bytes,
+            pairs,
+            ledger: None,
+            processes: Default::default(),
+        };
+        if chunk.position > last_chunk.0 {
             *received_bytes += last_chunk.1;
         }
-        if start_after >= last_chunk.0 {
-            *last_chunk = (start_after.clone(), bytes as u64);
+        if chunk.position >= last_chunk.0 {
+            *last_chunk = (chunk.position.clone(), chunk.estimate_bytes() as u64);
         }
-        let ledger = (bytes < context.config.snapshot_chunk_bytes).then(|| Box::new(snapshot.ledger.clone()));
-        let configuration = ledger.as_ref().and_then(|ledger| ledger.configuration);
-        let processes = context.list_processes(configuration.iter().flat_map(Configuration::iter_members));
-        let chunk = SnapshotChunk { applied: snapshot.applied, start_after, pairs, ledger, processes };
+        if chunk.estimate_bytes() < bytes_max {
+            chunk.processes =
+                context.list_processes(snapshot.ledger.configuration.iter().flat_map(Configuration::iter_members));
+            chunk.ledger = Some(Box::new(snapshot.ledger.clone()));
+        }
         Ok(SnapshotMessage::Chunk(chunk))
     }
 
@@ -251,8 +264,10 @@ impl Snapshots {
             self.download = Some(Download {
                 source,
                 applied: None,
+                file_list_hash: 0,
+                files: None,
                 table: context.disk.tables.create(),
-                last_key: Vec::new(),
+                position: SnapshotPosition::default(),
                 request: None,
                 resume_time: raft_services.snapshot_throttle.get_resume_time(),
                 last_progress: context.now,
@@ -268,8 +283,9 @@ impl Snapshots {
     }
 
     pub(crate) fn cancel_download(&mut self, raft_services: &mut RaftServices, context: &mut Context) {
-        let table = self.end_download(raft_services);
-        context.disk.tables.dropped.extend(table.map(|table| table.id));
+        if let Some(table) = self.end_download(raft_services) {
+            context.disk.tables.abandon_download(table.id);
+        }
     }
 
     /// Returns the copied shard after the last chunk.
@@ -282,18 +298,18 @@ impl Snapshots {
         context: &mut Context,
     ) -> Option<Shard> {
         let download = self.download.as_mut().filter(|download| {
-            (download.source, &download.last_key) == (sender, &chunk.start_after)
-                && download.applied.is_none_or(|applied| applied == chunk.applied)
+            (download.source, &download.position) == (sender, &chunk.position)
+                && download
+                    .applied
+                    .is_none_or(|applied| (applied, download.file_list_hash) == (chunk.applied, chunk.file_list_hash))
         })?;
-        download.applied = Some(chunk.applied);
+        (download.applied, download.file_list_hash) = (Some(chunk.applied), chunk.file_list_hash);
         download.resume_time = raft_services.snapshot_throttle.record_bytes(chunk.estimate_bytes(), context.now);
         (download.request, download.last_progress) = (None, context.now);
-        if let Some((last_key, _)) = chunk.pairs.last() {
-            download.last_key = last_key.to_vec();
+        if let Some(list) = chunk.file_list {
+            download.files = Some(FileReceiver::new(list, context.disk.tables.iter_local_files(shard.table.id)));
         }
-        for (key, value) in chunk.pairs {
-            download.table.active.insert_new(key[..].into(), value[..].into());
-        }
+        download.store_chunk(chunk.file_bytes, chunk.pairs);
         let Some(ledger) = chunk.ledger else {
             self.tick(shard.id, raft_services, context);
             return None;
@@ -334,9 +350,10 @@ impl Snapshots {
 
     fn send_message(&mut self, shard: ShardId, context: &mut Context) {
         let (source, message) = match (&self.download, self.installation) {
-            (Some(Download { source, request: Some((nonce, _)), applied, last_key, .. }), _) => {
-                let (index, start_after) = (applied.map(|applied| applied.index), last_key.clone());
-                (*source, SnapshotMessage::Request(SnapshotRequest { nonce: *nonce, index, start_after }))
+            (Some(Download { source, request: Some((nonce, _)), applied, file_list_hash, position, .. }), _) => {
+                let (index, position) = (applied.map(|applied| applied.index), position.clone());
+                let request = SnapshotRequest { nonce: *nonce, index, file_list_hash: *file_list_hash, position };
+                (*source, SnapshotMessage::Request(request))
             }
             (Some(Download { source, applied: Some(applied), .. }), _) => {
                 let awaits_disk = context.memory.must_await_checkpoint();
@@ -358,6 +375,22 @@ impl Snapshots {
 }
 
 impl Download {
+    fn store_chunk(&mut self, file_bytes: Bytes, pairs: Vec<SnapshotPair>) {
+        let files = self.files.as_mut().expect("the first chunk has the list of files");
+        self.table.append_received_parts(files.receive_bytes(file_bytes));
+        self.position.file_offset = files.get_offset();
+        if let Some((last_key, _)) = pairs.last() {
+            self.position.start_after = last_key.to_vec();
+        }
+        for (key, value) in pairs {
+            match value {
+                // The files may have an older value of a record, so its deletion needs a tombstone.
+                Some(value) if !keys::is_record(&key) => self.table.active.insert_new(key[..].into(), value[..].into()),
+                value => self.table.active.write(&key, value.as_deref()),
+            }
+        }
+    }
+
     /// Before the first chunk, another source loses no progress. A deposed leader may send heartbeats, and receive nothing.
     fn get_replacement_timeout(&self) -> Duration {
         if self.applied.is_some() { CHUNK_REPLACEMENT_TIMEOUT } else { SOURCE_REPLACEMENT_TIMEOUT }

@@ -98,7 +98,7 @@ mod tests {
 
     use super::*;
     use crate::io::{StoreCursor, StoreView};
-    use crate::store::{Table, TableId};
+    use crate::store::{StoreState, Table, TableId};
     use crate::token::AttemptId;
 
     struct EmptyStore;
@@ -111,11 +111,16 @@ mod tests {
         fn scan(&self, _: &[u8]) -> io::Result<StoreCursor<'_>> {
             Ok(Box::new(std::iter::empty()))
         }
+
+        fn load_file_ranges(&self, _: Vec<meshvm_sorted_files::FileRange>) -> crate::LoadSequence {
+            unreachable!("the store lists no files")
+        }
     }
 
     impl Shard {
         pub(crate) fn create_without_store(id: ShardId) -> Self {
-            Self::create_empty(id, Table::new(TableId(0), Rc::new(EmptyStore)))
+            let store = StoreState { view: Rc::new(EmptyStore), record_files: Default::default() };
+            Self::create_empty(id, Table::new(TableId(0), &store))
         }
     }
 

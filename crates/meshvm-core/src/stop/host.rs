@@ -54,14 +54,14 @@ impl Host for StopHost<'_, '_> {
             return;
         }
         let key = keys::extend(self.partition_prefix, key.as_bytes());
-        let read_record = || {
-            if let Some(reads) = &mut self.reads {
-                reads.push(get_key_range(&key[self.partition_prefix.len()..]));
-            }
-            self.reader.get(&key)
-        };
-        match self.writes.get(&key).map_or_else(read_record, Ok) {
-            Ok(Some(value)) => visit(value.expect_inline()),
+        if let Some(written) = self.writes.get(&key) {
+            return written.into_iter().for_each(|value| visit(value.expect_inline()));
+        }
+        if let Some(reads) = &mut self.reads {
+            reads.push(get_key_range(&key[self.partition_prefix.len()..]));
+        }
+        match self.reader.get_record(&key) {
+            Ok(Some(value)) => visit(&value),
             Ok(None) => {}
             Err(error) => self.failure = Some(error),
         }

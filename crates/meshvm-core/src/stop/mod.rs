@@ -146,7 +146,7 @@ impl RunningStop {
         let mut failure = host.failure;
         // The history needs the old values. If one is not in memory, the stop waits for it here instead of blocking later.
         if failure.is_none() && host.reader.is_backed_by_store() {
-            failure = host.writes.iter_from(&[]).find_map(|(key, _)| host.reader.get(key).err());
+            failure = host.writes.iter_from(&[]).find_map(|(key, _)| host.reader.get_record(key).err());
         }
         // A panic fails the program only if it recurs on a worker, whose reads are validated.
         let ending = ending.unwrap_or_default();

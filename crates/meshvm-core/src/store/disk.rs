@@ -2,15 +2,20 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use meshvm_sorted_files::SortedFile;
 
+use super::StoreState;
 use super::table::{Table, TableId};
-use crate::io::{LoadSequence, Log, LogPosition, LogReader, StoreView, Timestamp};
+use crate::io::{LoadSequence, Log, LogPosition, LogReader, Timestamp};
 
 /// A saturated disk still finishes some load within this time.
 pub(crate) const LOAD_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The files of an abandoned snapshot are kept for this long after the last download, for the next attempt.
+const SPARE_FILE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The node's log, shared with the Raft groups, which read old entries back.
 #[derive(Clone)]
@@ -34,15 +39,46 @@ impl LogReader for SharedLog {
 
 /// Hands out the ids of new tables, and remembers the tables that the next checkpoint deletes.
 pub(crate) struct Tables {
-    pub store: Rc<dyn StoreView>,
+    pub store: StoreState,
     pub next_id: TableId,
     pub dropped: Vec<TableId>,
+    /// The files of abandoned snapshots.
+    spare_files: Vec<Arc<SortedFile>>,
+    spare_file_deadline: Option<Timestamp>,
 }
 
 impl Tables {
+    /// `orphans` are the snapshots that were incomplete at the last checkpoint.
+    pub(crate) fn open(store: StoreState, next_id: TableId, orphans: Vec<TableId>) -> Self {
+        let mut tables =
+            Self { store, next_id, dropped: Vec::new(), spare_files: Vec::new(), spare_file_deadline: None };
+        orphans.into_iter().for_each(|table| tables.abandon_download(table));
+        tables
+    }
+
     pub(crate) fn create(&mut self) -> Table {
         self.next_id.0 += 1;
-        Table::new(TableId(self.next_id.0 - 1), self.store.clone())
+        Table::new(TableId(self.next_id.0 - 1), &self.store)
+    }
+
+    pub(crate) fn abandon_download(&mut self, table: TableId) {
+        self.dropped.push(table);
+        self.spare_files.extend(self.store.record_files.iter_table_files(table).cloned());
+        self.spare_files.sort_by_key(|file| file.get_reference());
+        self.spare_files.dedup_by_key(|file| file.get_reference());
+    }
+
+    /// The files that a snapshot which replaces `table` need not copy.
+    pub(crate) fn iter_local_files(&self, table: TableId) -> impl Iterator<Item = &Arc<SortedFile>> {
+        self.store.record_files.iter_table_files(table).chain(&self.spare_files)
+    }
+
+    pub(crate) fn expire_spare_files(&mut self, is_downloading: bool, now: Timestamp) {
+        if is_downloading || self.spare_files.is_empty() {
+            self.spare_file_deadline = None;
+        } else if now >= *self.spare_file_deadline.get_or_insert(now + SPARE_FILE_TIMEOUT) {
+            self.spare_files.clear();
+        }
     }
 }
 

@@ -91,7 +91,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
-    use crate::store::{Memtable, PartitionCopy, TableReader};
+    use crate::store::{Memtable, PartitionCopy, TableReader, ValueRef};
 
     const KEY_COUNT: u16 = 600;
 
@@ -121,7 +121,7 @@ mod tests {
                 reader = if is_cached { reader.with_gap_cache(cache) } else { reader };
             }
             let mut found_keys = Vec::new();
-            let visit = |key: &[u8], _| {
+            let visit = |key: &[u8], _: ValueRef<'_>| {
                 found_keys.push(Key::from_slice(key));
                 Ok(if found_keys.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
             };

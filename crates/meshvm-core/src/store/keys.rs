@@ -121,6 +121,11 @@ pub(crate) fn get_record_prefix() -> Key {
     join(Space::Record, &[])
 }
 
+/// The least key after all records, which have the least keys.
+pub(crate) fn get_record_end() -> Key {
+    join(Space::Link, &[])
+}
+
 pub(crate) fn is_record(key: &[u8]) -> bool {
     key.first() == Some(&(Space::Record as u8))
 }

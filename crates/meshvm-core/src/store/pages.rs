@@ -130,7 +130,7 @@ mod tests {
         }
         let request_page = |key, bytes_max| RecordPage::read(&TableReader::from_copy(&records), key, bytes_max).ok();
         let (pages, mut record_count) = (PageCache::new(&request_page), 0);
-        let count_record = |_, _| {
+        let count_record = |_: &[u8], _: crate::store::ValueRef<'_>| {
             record_count += 1;
             Ok(ControlFlow::Continue(()))
         };

@@ -199,15 +199,16 @@ mod tests {
             }
             let reader = TableReader::from_copy(&copy).overlay(&layers);
             for (key, value) in &expected {
-                prop_assert_eq!(reader.get_inline(key).unwrap(), *value);
+                let actual = reader.get_record(key).unwrap();
+                prop_assert_eq!(actual.as_deref(), *value);
             }
             let mut scanned = Vec::new();
             reader.scan(&prefix, &first_key, |key, value| {
-                scanned.push((key, Some(value.expect_inline())));
+                scanned.push((key.to_vec(), value.expect_inline().to_vec()));
                 Ok(ControlFlow::Continue(()))
             }).unwrap();
             expected.retain(|key, value| value.is_some() && key.starts_with(&prefix) && **key >= first_key[..]);
-            prop_assert_eq!(scanned, Vec::from_iter(expected));
+            prop_assert_eq!(scanned, Vec::from_iter(expected.iter().map(|(key, value)| (key.to_vec(), value.unwrap().to_vec()))));
         }
     }
 }

@@ -1,22 +1,40 @@
 //! Reads that merge layers of memtables over the store, or over a copy of one partition.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Deref};
 
+use meshvm_sorted_files::Record;
 use smallvec::SmallVec;
 
 use super::gaps::{GapFinder, Jump, LayerGaps};
 use super::pages::PageCache;
 use super::partition_copy::IndexedRecord;
-use super::{GapCache, Memtable, PartitionCopy, TableId, ValueRef, keys};
+use super::stored_table::{EntryCursor, StoredTable, create_cursor};
+use super::{GapCache, Memtable, PartitionCopy, ValueRef, keys};
 use crate::error::Result;
-use crate::io::StoreView;
+
+/// The value of a record, which may own the decoded block that holds it.
+pub(crate) enum RecordValue<'a> {
+    Borrowed(&'a [u8]),
+    Decoded(Record),
+}
+
+impl Deref for RecordValue<'_> {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Borrowed(value) => value,
+            Self::Decoded(record) => record.get_value(),
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 enum Base<'a> {
-    /// Without `has_records`, the table has deferred writes, and reading a record is a bug.
+    /// Without `has_records`, the table has deferred writes or awaits files, and reading a record is a bug.
     Store {
-        table: TableId,
-        store: &'a dyn StoreView,
+        table: &'a StoredTable,
         has_records: bool,
     },
     Copy(&'a PartitionCopy),
@@ -31,8 +49,8 @@ pub(crate) struct TableReader<'a> {
 }
 
 impl<'a> TableReader<'a> {
-    pub(super) fn from_store(table: TableId, store: &'a dyn StoreView, has_records: bool) -> Self {
-        Self { base: Base::Store { table, store, has_records }, layers: SmallVec::new(), gap_caches: SmallVec::new() }
+    pub(super) fn from_store(table: &'a StoredTable, has_records: bool) -> Self {
+        Self { base: Base::Store { table, has_records }, layers: SmallVec::new(), gap_caches: SmallVec::new() }
     }
 
     /// Sees only the records of one partition.
@@ -69,25 +87,29 @@ impl<'a> TableReader<'a> {
         matches!(self.base, Base::Store { .. })
     }
 
-    fn check_records(&self, key_or_prefix: &[u8]) {
-        if let Base::Store { table, has_records: false, .. } = self.base {
-            assert!(
-                !key_or_prefix.is_empty() && !keys::is_record(key_or_prefix),
-                "{table:?} has not indexed its records"
-            );
-        }
-    }
-
+    /// For any key but that of a record.
     pub(crate) fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'a>>> {
-        self.check_records(key);
+        assert!(!keys::is_record(key), "record {key:?} must be read with get_record");
         Ok(match (self.layers.iter().rev().find_map(|layer| layer.get(key)), self.base) {
             (Some(value), _) => value,
-            (None, Base::Store { table, store, .. }) => store.get(&table.build_store_key(key))?.map(ValueRef::Inline),
-            (None, Base::Pages(pages)) => {
-                pages.get_page(key, &self.layers).and_then(|page| page.records.get(key)).map(ValueRef::Inline)
-            }
-            (None, Base::Copy(copy)) => copy.get(key).map(ValueRef::Inline),
+            (None, Base::Store { table, .. }) => table.get(key)?.map(ValueRef::Inline),
+            (None, Base::Pages(_) | Base::Copy(_)) => None,
         })
+    }
+
+    fn check_records(&self) {
+        assert!(!matches!(self.base, Base::Store { has_records: false, .. }), "the table cannot read its records");
+    }
+
+    pub(crate) fn get_record(&self, key: &[u8]) -> Result<Option<RecordValue<'a>>> {
+        self.check_records();
+        let value = match (self.layers.iter().rev().find_map(|layer| layer.get(key)), self.base) {
+            (Some(value), _) => value.map(ValueRef::expect_inline),
+            (None, Base::Store { table, .. }) => return Ok(table.get_record(key)?.map(RecordValue::Decoded)),
+            (None, Base::Pages(pages)) => pages.get_page(key, &self.layers).and_then(|page| page.records.get(key)),
+            (None, Base::Copy(copy)) => copy.get(key),
+        };
+        Ok(value.map(RecordValue::Borrowed))
     }
 
     pub(crate) fn get_inline(&self, key: &[u8]) -> Result<Option<&'a [u8]>> {
@@ -116,14 +138,14 @@ impl<'a> TableReader<'a> {
         (!self.layers.iter().any(has_key)).then(|| copy.iter(prefix, first_key))
     }
 
-    /// Visits, in order, the keys that start with `prefix` and are not less than `first_key`.
+    /// Visits, in order, the keys that start with `prefix` and are not less than `first_key`. They must be either all
+    /// records or none.
     pub(crate) fn scan(
         &self,
         prefix: &[u8],
         first_key: &[u8],
-        mut visit: impl FnMut(&'a [u8], ValueRef<'a>) -> Result<ControlFlow<()>>,
+        mut visit: impl FnMut(&[u8], ValueRef<'_>) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
-        self.check_records(prefix);
         let mut gap_finder = GapFinder::new(if keys::is_record(prefix) { &self.gap_caches } else { &[] });
         let mut jump: Option<Jump<'a>> = None;
         loop {
@@ -133,22 +155,41 @@ impl<'a> TableReader<'a> {
             };
             let get_first_key = |layer_index| if layer_index < base_layer_count { base_key } else { first_key };
             let next_jump = match self.base {
-                Base::Store { table, store, .. } => {
-                    let store_prefix = table.build_store_key(prefix);
-                    let mut cursor = store.scan(&table.build_store_key(base_key))?;
-                    let read_next = || {
-                        let stored = cursor.next().transpose()?.filter(|(key, _)| key.starts_with(&store_prefix));
-                        Ok(stored.map(|(key, value)| (&key[TableId::PREFIX_BYTES..], value)))
-                    };
-                    self.merge(prefix, get_first_key, read_next, &mut gap_finder, &mut visit)?
+                Base::Store { table, .. } if keys::is_record(prefix) => {
+                    self.check_records();
+                    self.merge(
+                        prefix,
+                        get_first_key,
+                        table.scan_records(prefix, base_key),
+                        &mut gap_finder,
+                        &mut visit,
+                    )?
+                }
+                Base::Store { table, .. } => {
+                    assert!(!prefix.is_empty() || base_key >= &keys::get_record_end()[..], "the scan includes records");
+                    let mut entries = table.scan(prefix, base_key)?;
+                    let cursor = create_cursor(|| Ok(entries.next().transpose()?));
+                    self.merge(prefix, get_first_key, cursor, &mut gap_finder, &mut visit)?
                 }
                 Base::Pages(pages) => {
                     let mut records = pages.iter(prefix, base_key, &self.layers);
-                    self.merge(prefix, get_first_key, || Ok(records.next()), &mut gap_finder, &mut visit)?
+                    self.merge(
+                        prefix,
+                        get_first_key,
+                        create_cursor(|| Ok(records.next())),
+                        &mut gap_finder,
+                        &mut visit,
+                    )?
                 }
                 Base::Copy(copy) => {
                     let mut records = copy.iter(prefix, base_key).map(|(key, value, _)| (key, value));
-                    self.merge(prefix, get_first_key, || Ok(records.next()), &mut gap_finder, &mut visit)?
+                    self.merge(
+                        prefix,
+                        get_first_key,
+                        create_cursor(|| Ok(records.next())),
+                        &mut gap_finder,
+                        &mut visit,
+                    )?
                 }
             };
             if next_jump.is_none() {
@@ -163,9 +204,9 @@ impl<'a> TableReader<'a> {
         &self,
         prefix: &[u8],
         get_first_key: impl Fn(usize) -> &'k [u8],
-        mut read_stored: impl FnMut() -> Result<Option<(&'a [u8], &'a [u8])>>,
+        mut base: impl EntryCursor,
         gap_finder: &mut GapFinder<'a, '_>,
-        mut visit: impl FnMut(&'a [u8], ValueRef<'a>) -> Result<ControlFlow<()>>,
+        mut visit: impl FnMut(&[u8], ValueRef<'_>) -> Result<ControlFlow<()>>,
     ) -> Result<Option<Jump<'a>>> {
         // Each cursor is a layer's next slot, the rest and its index. Newer layers come first, so they win ties.
         let mut cursors: SmallVec<[_; 4]> = SmallVec::new();
@@ -173,7 +214,7 @@ impl<'a> TableReader<'a> {
             let mut rest = layer.iter_from(get_first_key(layer_index)).take_while(|(key, _)| key.starts_with(prefix));
             cursors.extend(rest.next().map(|head| (head, rest, layer_index)));
         }
-        let mut stored = read_stored()?;
+        let mut stored = base.read_next()?;
         loop {
             let recent = cursors.iter().map(|(head, _, index)| (*head, *index)).min_by_key(|((key, _), _)| *key);
             while let Some((key, value)) = stored {
@@ -187,7 +228,7 @@ impl<'a> TableReader<'a> {
                 if order.is_none_or(|order| order.is_lt()) && visit(key, ValueRef::Inline(value))?.is_break() {
                     return Ok(None);
                 }
-                stored = read_stored()?;
+                stored = base.read_next()?;
             }
             let Some(((key, value), layer_index)) = recent else { return Ok(None) };
             if let Some(value) = value {

@@ -1,24 +1,24 @@
 //! One shard's layers of memtables over the store.
 
 use std::mem;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
+use meshvm_sorted_files::FileSet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::memtable::SLOT_OVERHEAD_BYTES;
-use super::non_blocking::NonBlockingStore;
+use super::stored_table::StoredTable;
 use super::writes::{DeferredWrites, encode_write, visit_writes};
-use super::{GapCache, LinkId, Memtable, Slice, TableReader, Value, ValueRef, keys};
+use super::{GapCache, LinkId, Memtable, ReceivedPart, Slice, StoreState, TableReader, Value, ValueRef, keys};
 use crate::error::Result;
-use crate::io::{LoadSequence, LogPosition, LogReader, StoreView};
+use crate::io::{LoadSequence, LogPosition, LogReader};
 use crate::token::AttemptId;
 
 /// Prefixes a table's keys in the node's store. A snapshot is installed under a new id, next to the old table.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct TableId(pub u32);
 
 impl TableId {
@@ -30,11 +30,19 @@ impl TableId {
         store_key.extend_from_slice(key);
         store_key
     }
+
+    /// Inverts [`Self::build_store_key`].
+    pub(super) fn split_store_key(store_key: &[u8]) -> Option<(Self, &[u8])> {
+        let (id, key) = store_key.strip_prefix(b"t")?.split_first_chunk()?;
+        Some((Self(u32::from_be_bytes(*id)), key))
+    }
 }
 
 /// What one checkpoint writes of one table.
 pub(crate) struct FrozenTable {
     pub id: TableId,
+    /// Older than `memtable`.
+    pub(super) received_parts: Vec<ReceivedPart>,
     memtable: Memtable,
     /// Newer than `memtable`.
     deferred_writes: DeferredWrites,
@@ -42,16 +50,24 @@ pub(crate) struct FrozenTable {
 
 impl FrozenTable {
     /// Returns the last write of each record, in key order.
-    pub(crate) fn iter_record_writes(&self) -> Result<impl Iterator<Item = (&[u8], Option<ValueRef<'_>>)>> {
-        let older = self.memtable.iter_from(&[]).take_while(|(key, _)| keys::is_record(key));
-        let newer = self.deferred_writes.sort_writes()?;
-        Ok(older.merge_join_by(newer, |older, newer| older.0.cmp(newer.0)).map(EitherOrBoth::into_right))
+    pub(crate) fn iter_record_writes(&self) -> Result<impl Iterator<Item = Write<'_>>> {
+        Ok(merge_record_writes(self.memtable.iter_from(&[]), self.deferred_writes.sort_writes()?))
     }
 
-    /// Records have the least keys, and these follow them.
-    pub(crate) fn iter_other_writes(&self) -> impl Iterator<Item = (&[u8], Option<ValueRef<'_>>)> {
-        self.memtable.iter_from(&[keys::get_record_prefix()[0] + 1])
+    pub(crate) fn iter_other_writes(&self) -> impl Iterator<Item = Write<'_>> {
+        self.memtable.iter_from(&keys::get_record_end())
     }
+}
+
+/// A key with its value, or with `None` if it is deleted.
+type Write<'a> = (&'a [u8], Option<ValueRef<'a>>);
+
+fn merge_record_writes<'a>(
+    older: impl Iterator<Item = Write<'a>>,
+    newer: impl Iterator<Item = Write<'a>>,
+) -> impl Iterator<Item = Write<'a>> {
+    let writes = older.merge_join_by(newer, |older, newer| older.0.cmp(newer.0)).map(EitherOrBoth::into_right);
+    writes.take_while(|(key, _)| keys::is_record(key))
 }
 
 /// A clone is a consistent snapshot, provided that the log from `first_log_position` is kept.
@@ -72,16 +88,17 @@ pub(crate) struct Table {
     frozen: Option<Arc<FrozenTable>>,
     /// The deferred writes of `frozen` are in `active` too.
     is_frozen_indexed: bool,
-    store: NonBlockingStore,
-    /// The table was a replica's in the last checkpoint, so a start replays the log over it.
-    pub is_in_manifest: bool,
+    stored: StoredTable,
+    /// The files of a snapshot that the next checkpoint writes, and their size.
+    received_parts: Vec<ReceivedPart>,
+    received_bytes: usize,
     /// Records are written only by `apply_writes`, which keeps this valid. It is empty while they are deferred.
     gaps: GapCache,
 }
 
 impl Table {
     /// The records cannot be read until `index_records`.
-    pub(crate) fn new(id: TableId, store: Rc<dyn StoreView>) -> Self {
+    pub(crate) fn new(id: TableId, store: &StoreState) -> Self {
         Self {
             id,
             active: Memtable::default(),
@@ -91,8 +108,9 @@ impl Table {
             deferred_footprints: FxHashMap::default(),
             frozen: None,
             is_frozen_indexed: false,
-            store: NonBlockingStore::new(store),
-            is_in_manifest: false,
+            stored: StoredTable::new(id, store),
+            received_parts: Vec::new(),
+            received_bytes: 0,
             gaps: GapCache::default(),
         }
     }
@@ -178,7 +196,7 @@ impl Table {
         let link_bytes = self.deferred_links.len() * 2 * size_of::<(LinkId, Value)>();
         let write_bytes = self.deferred_writes.as_ref().map_or(0, |writes| writes.byte_count)
             + self.deferred_write_count * SLOT_OVERHEAD_BYTES;
-        self.active.memory_bytes() + footprint_bytes + link_bytes + write_bytes
+        self.active.memory_bytes() + footprint_bytes + link_bytes + write_bytes + self.received_bytes
     }
 
     /// About the number of deletions that the next checkpoint would write. It takes linear time.
@@ -195,34 +213,59 @@ impl Table {
     pub(crate) fn begin_checkpoint(&mut self, kept: Memtable) -> Arc<FrozenTable> {
         assert!(self.frozen.is_none(), "a checkpoint of {:?} is already in progress", self.id);
         let deferred_writes = self.deferred_writes.as_mut().map(mem::take).unwrap_or_default();
-        let frozen = FrozenTable { id: self.id, memtable: mem::replace(&mut self.active, kept), deferred_writes };
-        (self.is_frozen_indexed, self.deferred_write_count) = (false, 0);
+        let (received_parts, memtable) = (mem::take(&mut self.received_parts), mem::replace(&mut self.active, kept));
+        let frozen = FrozenTable { id: self.id, received_parts, memtable, deferred_writes };
+        (self.is_frozen_indexed, self.deferred_write_count, self.received_bytes) = (false, 0, 0);
         self.frozen.insert(Arc::new(frozen)).clone()
     }
 
-    pub(crate) fn finish_checkpoint(&mut self, store: Rc<dyn StoreView>) {
+    pub(crate) fn finish_checkpoint(&mut self, store: &StoreState) {
         self.frozen = None;
         self.replace_store(store);
         self.gaps = GapCache::default();
     }
 
-    pub(crate) fn replace_store(&mut self, store: Rc<dyn StoreView>) {
-        self.store = NonBlockingStore::new(store);
+    pub(crate) fn replace_store(&mut self, store: &StoreState) {
+        self.stored = StoredTable::new(self.id, store);
+    }
+
+    /// All parts of a snapshot must precede its writes of records.
+    pub(crate) fn append_received_parts(&mut self, parts: Vec<ReceivedPart>) {
+        self.received_bytes += parts.iter().map(ReceivedPart::measure_bytes).sum::<usize>();
+        self.received_parts.extend(parts);
+    }
+
+    /// Whether the records cannot be read or copied, because a checkpoint must first write the files of a snapshot.
+    pub(crate) fn awaits_received_files(&self) -> bool {
+        !self.received_parts.is_empty() || self.frozen.as_ref().is_some_and(|frozen| !frozen.received_parts.is_empty())
+    }
+
+    /// The records as of the last checkpoint. [`Self::iter_record_writes`] has the changes since.
+    pub(crate) fn get_record_files(&self) -> &FileSet {
+        &self.stored.records
+    }
+
+    /// Reads `bytes_max`, or up to their end, from `offset` in the concatenation of [`Self::get_record_files`].
+    pub(crate) fn read_file_bytes(&self, offset: u64, bytes_max: usize) -> Result<Vec<u8>> {
+        self.stored.read_file_bytes(offset, bytes_max)
+    }
+
+    /// Returns the last write of each record from `first_key` on that is not in the files, in key order.
+    pub(crate) fn iter_record_writes<'a>(&'a self, first_key: &'a [u8]) -> impl Iterator<Item = Write<'a>> {
+        assert!(self.deferred_writes.is_none(), "{:?} has not indexed its records", self.id);
+        let older = self.frozen.iter().flat_map(|frozen| frozen.memtable.iter_from(first_key));
+        merge_record_writes(older, self.active.iter_from(first_key))
     }
 
     /// Calls `read`. If it reads records that are not resident, those reads fail, and its result is replaced by the load
     /// after which to call it again.
     pub(crate) fn call_without_blocking<T>(&self, read: impl FnOnce() -> T) -> Result<T, LoadSequence> {
-        self.store.call_without_blocking(read)
+        self.stored.call_without_blocking(read)
     }
 
-    /// See [`StoreView::prefetch`].
+    /// See [`crate::StoreView::prefetch`].
     pub(crate) fn prefetch_range(&self, prefix: &[u8], first_key: &[u8], bytes_max: usize) -> Option<LoadSequence> {
-        self.store.prefetch(
-            &self.id.build_store_key(first_key.max(prefix)),
-            &self.id.build_store_key(prefix),
-            bytes_max,
-        )
+        self.stored.prefetch_range(prefix, first_key, bytes_max)
     }
 
     /// Like `prefetch_range`, for one value, which may be in `log`.
@@ -244,8 +287,8 @@ impl Table {
     }
 
     pub(crate) fn read(&self) -> TableReader<'_> {
-        let has_records = self.deferred_writes.is_none();
-        let reader = TableReader::from_store(self.id, &self.store, has_records);
+        let has_records = self.deferred_writes.is_none() && !self.awaits_received_files();
+        let reader = TableReader::from_store(&self.stored, has_records);
         reader.overlay(self.iter_memtables()).with_gap_cache(&self.gaps)
     }
 

@@ -27,7 +27,8 @@ pub use self::message::{Lane, PeerMessage, STALL_TIMEOUT};
 pub(crate) use self::offered_state::OfferedState;
 pub(crate) use self::process::{AdmissionMessage, AdmittedState, FoundingRefusal, ProcessId, ProcessList};
 pub(crate) use self::raft::{
-    LogSummary, Mark, RaftKind, RaftMessage, RejoinAnswer, RejoinQuery, SnapshotChunk, SnapshotMessage, SnapshotRequest,
+    LogSummary, Mark, RaftKind, RaftMessage, RejoinAnswer, RejoinQuery, SnapshotChunk, SnapshotMessage, SnapshotPair,
+    SnapshotPosition, SnapshotRequest,
 };
 pub(crate) use self::run_ahead::{PredictedStop, RunAheadMessage};
 pub(crate) use self::watermark::{DiskEvidence, Timeline, Watermark, WatermarkQuery, WatermarkTable, Watermarks};

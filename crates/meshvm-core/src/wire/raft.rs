@@ -4,6 +4,7 @@
 
 use bytes::Bytes;
 use meshvm_protocol::{Configuration, Epoch};
+use meshvm_sorted_files::FileList;
 use serde::{Deserialize, Serialize};
 
 use super::process::ProcessList;
@@ -203,19 +204,38 @@ pub(crate) enum SnapshotMessage {
     },
 }
 
-/// Asks for the keys after `start_after` of the snapshot at `index`, or of a new snapshot.
+/// A snapshot consists of the concatenation of its record files, then the writes of records that they lack, and then
+/// all other keys.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SnapshotPosition {
+    pub file_offset: u64,
+    /// Empty until the end of the files.
+    pub start_after: Vec<u8>,
+}
+
+/// A key and its value. `None` deletes a record of the files.
+pub(crate) type SnapshotPair = (Bytes, Option<Bytes>);
+
+/// Asks for the part from `position` on of the snapshot at `index`, or of a new snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SnapshotRequest {
     pub nonce: u64,
     pub index: Option<u64>,
-    pub start_after: Vec<u8>,
+    /// That of the chunks so far. Ignored without `index`.
+    pub file_list_hash: u64,
+    pub position: SnapshotPosition,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SnapshotChunk {
     pub applied: EntryId,
-    pub start_after: Vec<u8>,
-    pub pairs: Vec<(Bytes, Bytes)>,
+    /// The files of two snapshots at one entry can differ.
+    pub file_list_hash: u64,
+    pub position: SnapshotPosition,
+    /// Present in the first chunk.
+    pub file_list: Option<FileList>,
+    pub file_bytes: Bytes,
+    pub pairs: Vec<SnapshotPair>,
     /// Present in the last chunk.
     pub ledger: Option<Box<Ledger>>,
     /// Of the members of the configuration in `ledger`.
@@ -224,6 +244,7 @@ pub(crate) struct SnapshotChunk {
 
 impl SnapshotChunk {
     pub(crate) fn estimate_bytes(&self) -> usize {
-        self.pairs.iter().map(|(key, value)| key.len() + value.len()).sum()
+        let pair_bytes = self.pairs.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
+        self.file_bytes.len() + pair_bytes.sum::<usize>()
     }
 }

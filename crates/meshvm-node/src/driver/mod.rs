@@ -12,16 +12,18 @@ use std::time::Instant;
 use meshvm_core::{Config, Effects, FatalError, Identity, Input, LoadSequence, Node, RequestId, Startup, Timestamp};
 use meshvm_protocol::{ClusterResponse, NodeId, Request, Response};
 use meshvm_storage::{
-    CopiedDirectory, DataDirectory, HostId, LogReplay, PageLoader, SEGMENT_BYTES, Store, has_quarantined_data,
+    CopiedDirectory, DataDirectory, HostId, LogReplay, PageLoader, SEGMENT_BYTES, has_quarantined_data,
 };
 use rustc_hash::FxHashMap;
 
 use crate::clients::Responder;
-use crate::disk::{BackgroundLogReader, SharedLog, SnapshotView};
+use crate::disk::{BackgroundLogReader, SharedLog};
 use crate::inbox::{Event, Inbox};
 use crate::memory_monitor::MemoryMonitor;
 use crate::metrics::Metrics;
 use crate::peers::{KeepaliveThread, PeerChannels};
+use crate::record_maintenance::RecordMaintenance;
+use crate::store_files::StoreFiles;
 use crate::store_thread::StoreThread;
 use crate::workers::WorkerPool;
 use crate::{NodeError, NodeOptions};
@@ -55,7 +57,8 @@ impl Driver {
     pub(crate) fn recover(options: &NodeOptions, directory: &DataDirectory, inbox: &Inbox) -> Result<Self, NodeError> {
         let copied_directory =
             directory.detect_copy(if options.has_exclusive_volumes { HostId::default() } else { HostId::read() })?;
-        let store = Store::open(&directory.store_path())?;
+        let store = StoreFiles::open(directory, options.config.memory_budget_bytes)?;
+        let maintenance = RecordMaintenance::new(directory.records_path(), &store.records.get_committed_files())?;
         let identity = Identity { node: options.node, boot_id: rand::random(), map: options.map.clone() };
         let clock_origin = Instant::now();
         let worker_count = options.choose_worker_count();
@@ -71,8 +74,7 @@ impl Driver {
             loader_inbox.push(Event::PagesLoaded(load));
             core_thread.unpark();
         })?;
-        let mut startup =
-            Startup::new(identity, config, Rc::new(SnapshotView(store.take_snapshot()?, page_loader.clone())))?;
+        let mut startup = Startup::new(identity, config, store.take_snapshot()?.into_state(&page_loader))?;
         let mut replay = LogReplay::open(&directory.log_path(), startup.replay_position())?;
         replay.check_segments(startup.get_first_needed_position())?;
         while let Some((position, record)) = replay.read_record()? {
@@ -84,10 +86,11 @@ impl Driver {
             core_thread.unpark();
         })?;
         let metrics = Arc::<Metrics>::default();
-        let store_thread =
-            StoreThread::start(store, BackgroundLogReader(appender.reader().clone()), inbox.clone(), metrics.clone())?;
+        let log_reader = BackgroundLogReader(appender.reader().clone());
         let log = SharedLog(Rc::new(RefCell::new(appender)), page_loader.clone());
         let mut node = startup.finish(Box::new(log.clone()), Timestamp(clock_origin.elapsed()))?;
+        // It removes files, so it starts only when the store has been found to match the log.
+        let store_thread = StoreThread::start(store, maintenance, log_reader, inbox.clone(), metrics.clone())?;
         if let Some(CopiedDirectory { cause, .. }) = &copied_directory {
             tracing::warn!("the data directory was copied or restored, so it may be old: {cause}");
             node.distrust_disk();
@@ -146,11 +149,11 @@ impl Driver {
                 self.node.handle(now, Input::Request { id, request })
             }
             Event::LogSynced(position) => self.node.handle(now, Input::LogSynced(position)),
-            Event::CheckpointWritten(snapshot) => self
-                .node
-                .handle(now, Input::CheckpointWritten(Rc::new(SnapshotView(snapshot, self.page_loader.clone())))),
-            Event::StoreReplaced(snapshot) => {
-                self.node.handle(now, Input::StoreReplaced(Rc::new(SnapshotView(snapshot, self.page_loader.clone()))))
+            Event::CheckpointWritten(store) => {
+                self.node.handle(now, Input::CheckpointWritten(store.into_state(&self.page_loader)))
+            }
+            Event::StoreReplaced(store) => {
+                self.node.handle(now, Input::StoreReplaced(store.into_state(&self.page_loader)))
             }
             Event::PagesLoaded(finished_load) => {
                 for (_, event) in Vec::from_iter(self.delayed_events.extract_if(.., |(load, _)| *load <= finished_load))

@@ -99,15 +99,8 @@ impl Cluster {
         let (mut bytes_max, leader) = (0, self.find_leader(SHARD).unwrap());
         for _ in 0..STEP_COUNT_MAX {
             self.step_nodes(|_, _, _| true);
-            let (Member { disk, unwritten_checkpoint, .. }, mut byte_count) = (self.get_member(id), 0);
-            if let Some(checkpoint) = unwritten_checkpoint {
-                let mut count_bytes = |write: StoreWrite<'_>| {
-                    byte_count += if let StoreWrite::Put { value, .. } = write { value.len() } else { 0 };
-                    Ok(())
-                };
-                checkpoint.write_to(disk, &mut count_bytes).unwrap();
-            }
-            bytes_max = bytes_max.max(byte_count);
+            let checkpoint = self.get_member(id).unwritten_checkpoint.as_ref();
+            bytes_max = bytes_max.max(checkpoint.map_or(0, |checkpoint| checkpoint.measure_record_bytes().unwrap()));
             self.write_checkpoints(&ALL_NODES);
         }
         assert_eq!(

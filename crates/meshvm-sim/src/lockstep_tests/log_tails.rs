@@ -26,7 +26,7 @@ impl Cluster {
     }
 
     /// Returns in the step that acknowledges the batch.
-    fn import_batch(&mut self, shard: ShardId) {
+    fn import_unclosed_batch(&mut self, shard: ShardId) {
         let response = self.call_shard(shard, ShardRequest::Records(RecordRequest::OpenImport { nonce: 0 }));
         let Response::Records(RecordResponse::ImportOpened { import_id }) = response else {
             panic!("OpenImport returned {response:?}")
@@ -56,7 +56,7 @@ impl Cluster {
 #[test]
 fn acknowledged_import_survives_damage_to_the_last_group_commit_of_all_disks() {
     let mut cluster = Cluster::elect_first_leader();
-    cluster.import_batch(SHARD);
+    cluster.import_unclosed_batch(SHARD);
     cluster.damage_last_groups(&ALL_NODES);
     cluster.run_connected();
     cluster.assert_all_shards_serve();
@@ -82,7 +82,7 @@ fn acknowledged_launch_survives_damage_to_the_last_group_commit_of_all_disks() {
 #[test]
 fn read_waits_for_no_commit_record() {
     let mut cluster = Cluster::elect_first_leader();
-    cluster.import_batch(SHARD);
+    cluster.import_unclosed_batch(SHARD);
     cluster.run_connected();
     let leader = cluster.find_leader(SHARD).unwrap();
     let count_log_records = |cluster: &mut Cluster| cluster.get_member(leader).disk.list_records(0).unwrap().len();
@@ -95,7 +95,7 @@ fn read_waits_for_no_commit_record() {
 #[test]
 fn torn_group_commits_on_all_disks_need_no_operator() {
     let mut cluster = Cluster::elect_first_leader();
-    cluster.import_batch(SHARD);
+    cluster.import_unclosed_batch(SHARD);
     for _ in 0..2 {
         cluster.run_connected();
         ALL_NODES.into_iter().for_each(|id| cluster.get_member(id).is_disk_stalled = true);
@@ -118,7 +118,7 @@ fn uncertain_disk_beside_a_blank_one_needs_the_operator_despite_a_witness() {
     for is_uncertain in [false, true] {
         let mut cluster = start_four_nodes();
         let shard = cluster.find_shard_of_first_nodes();
-        cluster.import_batch(shard);
+        cluster.import_unclosed_batch(shard);
         cluster.run_connected();
         cluster.wipe_disk(FIRST_LEADER);
         cluster.cut_power(&FOUR_NODES);

@@ -18,20 +18,29 @@ fn stop_that_exceeds_the_slice_timeout_has_the_same_outcome_on_a_worker() {
     assert_eq!(inline.1, moved.1);
 }
 
+/// Returns a cluster whose files have a record for every tenth of the keys up to `key_count`.
+fn store_old_values(key_count: u64) -> Cluster {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let partition = cluster.find_partition(DATA_SHARD);
+    let records = (0..key_count).step_by(10).map(|index| build_record(&partition, &index.to_string(), 0));
+    cluster.import_batch(DATA_SHARD, records.collect());
+    cluster.force_checkpoints();
+    cluster
+}
+
 #[test]
 fn many_writes_wait_for_their_old_values_without_blocking() {
     for (header, result_count) in [("", 0), ("@atomic", 1)] {
-        let mut cluster = Cluster::initialize(2, Config::default());
+        let mut cluster = store_old_values(20_000);
         cluster.launch_job(1, 1, header, "hop(data)\nfor index in range(20_000): put(str(index), 1)");
         cluster.run_until(|cluster| cluster.sum_counter("tasks_started") == 1, |_, _, _| true);
         let leader = cluster.find_leader(DATA_SHARD).unwrap();
         let disk = cluster.get_member(leader).disk.clone();
-        disk.0.borrow_mut().page_cache = Some(Default::default());
+        disk.get_record_directory().evict_pages();
         cluster.run_tasks();
         cluster.run_for(Duration::from_millis(200), |_, _, _| true);
         assert_eq!(["disk_waits", "results_committed"].map(|name| cluster.sum_counter(name)), [1, result_count]);
 
-        disk.0.borrow_mut().page_cache = None;
         let last_load = disk.0.borrow().last_load;
         cluster.pass_input(leader, Input::PagesLoaded(last_load));
         cluster.run_until_result_count(1);
@@ -41,9 +50,9 @@ fn many_writes_wait_for_their_old_values_without_blocking() {
 
 const LARGE_WRITE_COUNT: u64 = 60_000;
 
-/// Returns the most prefetches and the most lookups of the store in one step of a large commit.
+/// Returns the percentage of the prefetches, and that of the reads, of a large commit that its largest step has.
 fn measure_commit_steps(header: &str) -> [u64; 2] {
-    let mut cluster = Cluster::initialize(2, Config::default());
+    let mut cluster = store_old_values(LARGE_WRITE_COUNT);
     cluster.launch_job(
         1,
         1,
@@ -54,30 +63,37 @@ fn measure_commit_steps(header: &str) -> [u64; 2] {
     let leader = cluster.find_leader(DATA_SHARD).unwrap();
     let disk = cluster.get_member(leader).disk.clone();
     cluster.run_tasks();
-    let [mut prefetch_count_max, mut lookup_count_max] = [0; 2];
+    let take_counts = || {
+        let disk = disk.0.borrow();
+        let reads = &mut *disk.reads.lock();
+        [&mut reads.non_blocking_read_count, &mut reads.blocking_read_count].map(std::mem::take)
+    };
+    take_counts();
+    let mut counts = Vec::new();
     for _ in 0..200 {
         cluster.step_nodes(|_, _, _| true);
-        let mut disk = disk.0.borrow_mut();
-        prefetch_count_max = std::mem::take(&mut disk.prefetch_count).max(prefetch_count_max);
-        lookup_count_max = std::mem::take(&mut disk.lookup_count).max(lookup_count_max);
+        counts.push(take_counts());
     }
     assert_eq!(cluster.sum_counter("results_committed"), 1);
     assert_first_record(&mut cluster, "0");
-    [prefetch_count_max, lookup_count_max]
+    [0, 1].map(|kind| {
+        let step_counts = counts.iter().map(|counts| counts[kind]);
+        100 * step_counts.clone().max().unwrap() / step_counts.sum::<u64>()
+    })
 }
 
 #[test]
 fn large_commit_prefetches_in_several_steps() {
     for header in ["", "@atomic"] {
-        let [prefetch_count, _] = measure_commit_steps(header);
-        assert!((1000..LARGE_WRITE_COUNT / 2).contains(&prefetch_count), "{prefetch_count}");
+        let [prefetch_percentage, _] = measure_commit_steps(header);
+        assert!((1..50).contains(&prefetch_percentage), "{prefetch_percentage}");
     }
 }
 
 #[test]
 #[should_panic(expected = "one step has read most old values")]
 fn large_commit_reads_its_old_values_in_several_steps() {
-    assert!(measure_commit_steps("")[1] < LARGE_WRITE_COUNT / 2, "one step has read most old values");
+    assert!(measure_commit_steps("")[1] < 50, "one step has read most old values");
 }
 
 fn assert_first_record(cluster: &mut Cluster, key: &str) {

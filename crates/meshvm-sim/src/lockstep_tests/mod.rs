@@ -22,6 +22,7 @@ mod programs;
 mod purges;
 mod rebuild_load;
 mod receipts;
+mod record_files;
 mod remote_inputs;
 mod replacements;
 mod replica_problems;
@@ -36,8 +37,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshvm_core::{
-    Checkpoint, Config, Effects, Identity, Input, Lane, Log, Node, PeerMessage, RequestId, Startup, StopTask,
-    StoreWrite, Timestamp,
+    Checkpoint, Config, Effects, Identity, Input, Lane, Log, Node, PeerMessage, RequestId, Startup, StopTask, Timestamp,
 };
 use meshvm_protocol::{
     ClusterId, ClusterMap, FoundingId, MembershipChange, NodeId, ReplicaRecoveryState, ReplicaStatus, Request,
@@ -141,7 +141,7 @@ impl Cluster {
         let config = self.config.clone();
         let (identity, now) = (Identity { node: id, boot_id: self.start_count, map }, Timestamp(self.now));
         let member = self.get_member(id);
-        let mut startup = Startup::new(identity, config, member.disk.open_store()).unwrap();
+        let mut startup = Startup::new(identity, config, member.disk.open_store().unwrap()).unwrap();
         for (position, record) in member.disk.list_records(startup.replay_position()).unwrap() {
             startup.replay_record(position, record).unwrap();
         }
@@ -226,11 +226,23 @@ impl Cluster {
         for &id in nodes {
             let Member { disk, unwritten_checkpoint, is_checkpoint_stalled, .. } = self.get_member(id);
             if let Some(checkpoint) = unwritten_checkpoint.take_if(|_| !*is_checkpoint_stalled) {
-                disk.write_checkpoint(&checkpoint, None).unwrap();
+                disk.write_checkpoint(&checkpoint).unwrap();
                 let store = disk.view_store();
                 self.pass_input(id, Input::CheckpointWritten(store));
+                self.finish_merges(id);
             }
         }
+    }
+
+    /// Also removes the unused files.
+    fn finish_merges(&mut self, id: NodeId) {
+        let disk = self.get_member(id).disk.clone();
+        while disk.use_record_writer(|writer| writer.has_merge_work()) {
+            if disk.merge_files(usize::MAX, false).unwrap() {
+                self.pass_input(id, Input::StoreReplaced(disk.view_store()));
+            }
+        }
+        disk.use_record_writer(|writer| writer.remove_unused_files()).unwrap();
     }
 
     fn run_isolated(&mut self, duration: Duration) {

@@ -6,6 +6,8 @@ use meshvm_protocol::{
     OperationRequest, OperationResponse, ProgramIdentity, RecoveryHistory, RecoveryStep, RestorePhase, RestoreRequest,
     RestoreRun, RetryClaim, ShardOverride, SubmissionKey, SubmissionOpening, SubmissionRequest,
 };
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 use super::requests::JOB;
 use super::*;
@@ -26,7 +28,7 @@ impl Cluster {
     pub(super) fn write_pending_checkpoint(&mut self, id: NodeId) {
         let Member { disk, unwritten_checkpoint, .. } = self.get_member(id);
         if let Some(checkpoint) = unwritten_checkpoint.take() {
-            disk.write_checkpoint(&checkpoint, None).unwrap();
+            disk.write_checkpoint(&checkpoint).unwrap();
             let store = disk.view_store();
             self.pass_input(id, Input::CheckpointWritten(store));
         }
@@ -47,23 +49,27 @@ impl Cluster {
     }
 }
 
-/// No log has the applied entry of an overridden shard, so a start would report records that are stored ahead as damage.
+/// No log has the applied entry of an overridden shard, so its records must not be stored without the rest.
 #[test]
 fn crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica() {
-    for (part_count, expected) in
-        [(Some(1), Incarnation(0)), (Some(RECORD_COUNT), Incarnation(0)), (None, Incarnation(1))]
-    {
+    for (crash_seed, expected) in (0..8).map(|seed| (Some(seed), Incarnation(0))).chain([(None, Incarnation(1))]) {
         let mut cluster = Cluster::elect_first_leader();
         let (shard, disk) = (cluster.get_first_node().map().locate_partition("p"), cluster.members[0].disk.clone());
-        // Only the records of a table that an earlier checkpoint lists are ever stored ahead.
-        disk.write_checkpoint(&cluster.override_shard(ShardId::METADATA), None).unwrap();
+        disk.write_checkpoint(&cluster.override_shard(ShardId::METADATA)).unwrap();
         cluster.pass_input(FIRST_LEADER, Input::CheckpointWritten(disk.view_store()));
         (0..RECORD_COUNT).for_each(|index| cluster.import_record("p", &index.to_string(), 1));
         cluster.run_for(Duration::from_secs(1), |_, _, _| true);
 
-        disk.write_checkpoint(&cluster.override_shard(shard), part_count).unwrap();
+        let checkpoint = cluster.override_shard(shard);
+        match crash_seed.map(SmallRng::seed_from_u64) {
+            Some(mut random) => {
+                disk.interrupt_store_work(Some(&checkpoint), &mut random);
+                disk.get_record_directory().lose_power(&mut random);
+            }
+            None => disk.write_checkpoint(&checkpoint).unwrap(),
+        }
         cluster.start_node(FIRST_LEADER);
-        assert_eq!(cluster.get_log_incarnation(shard), expected, "part_count is {part_count:?}");
+        assert_eq!(cluster.get_log_incarnation(shard), expected, "crash_seed is {crash_seed:?}");
     }
 }
 
@@ -295,7 +301,7 @@ fn store_from_before_a_snapshot_is_reported_as_damage() {
         let mut cluster = Cluster::elect_first_leader();
         let disk = cluster.members[0].disk.clone();
         let old_store = disk.view_store();
-        disk.write_checkpoint(&cluster.override_shard(ShardId(1)), None).unwrap();
+        disk.write_checkpoint(&cluster.override_shard(ShardId(1))).unwrap();
         // A real log discards only whole segments.
         let (earlier_records, log_end) = (disk.list_records(0).unwrap(), disk.end());
         cluster.pass_input(FIRST_LEADER, Input::CheckpointWritten(disk.view_store()));

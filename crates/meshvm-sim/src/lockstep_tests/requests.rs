@@ -59,11 +59,14 @@ impl Cluster {
 
     pub(super) fn import_record(&mut self, partition: &str, key: &str, value: i64) {
         let shard = self.build_map().locate_partition(partition);
+        self.import_batch(shard, vec![build_record(partition, key, value)]);
+    }
+
+    pub(super) fn import_batch(&mut self, shard: ShardId, records: Vec<Record>) {
         let response = self.call_shard(shard, ShardRequest::Records(RecordRequest::OpenImport { nonce: 0 }));
         let Response::Records(RecordResponse::ImportOpened { import_id }) = response else {
             panic!("OpenImport returned {response:?}")
         };
-        let records = vec![build_record(partition, key, value)];
         let response = self.call_shard(
             shard,
             ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index: 0, records }),

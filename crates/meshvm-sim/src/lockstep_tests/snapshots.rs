@@ -11,9 +11,11 @@ const VALUE_BYTES: usize = 20_000;
 const VALUE_COUNT: usize = 3;
 const REBUILD_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Returns the cluster and the wiped node, whose peers have no old entries. Each chunk has one value.
+/// Returns the cluster and the wiped node, whose peers have no old entries. Its files fill `VALUE_COUNT` chunks of
+/// `VALUE_BYTES`, and a small chunk follows them.
 fn wipe_follower(config: Config) -> (Cluster, NodeId) {
-    let config = Config { checkpoint_log_bytes: 10_000, retained_log_bytes: 1, snapshot_chunk_bytes: 1000, ..config };
+    let config =
+        Config { checkpoint_log_bytes: 10_000, retained_log_bytes: 1, snapshot_chunk_bytes: VALUE_BYTES, ..config };
     let mut cluster = Cluster::initialize(1, config);
     cluster.import_texts((0..VALUE_COUNT).map(|index| vec![(index, draw_text(index, VALUE_BYTES))]));
     let receiver = cluster.find_follower();

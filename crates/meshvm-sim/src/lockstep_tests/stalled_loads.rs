@@ -21,7 +21,11 @@ fn stall_leader() -> (Cluster, NodeId) {
     let mut cluster = Cluster::initialize(2, Config::default());
     let leader = cluster.find_leader(STALLED_SHARD).unwrap();
     assert_ne!(cluster.find_leader(HOME), Some(leader));
+    cluster.import_record(&cluster.find_partition(STALLED_SHARD), "value", 1);
+    cluster.force_checkpoints();
+    cluster.run_for(Duration::from_secs(1), |_, _, _| true);
     let member = cluster.get_member(leader);
+    member.disk.get_record_directory().evict_pages();
     member.is_disk_stalled = true;
     member.disk.0.borrow_mut().page_cache = Some(Default::default());
     (cluster, leader)

@@ -6,9 +6,6 @@ use super::compaction::Compaction;
 use super::{Store, StoreTransaction};
 use crate::page_loader::QUEUE_DEPTH;
 
-/// LMDB sorts all pages that a transaction has spilled whenever it spills 128 more, which takes quadratic time. Up to
-/// this many changed leaves, that is a small part of the work (journal/decisions/large-stores.md).
-const TRANSACTION_LEAF_COUNT_MAX: usize = 16_384;
 const QUEUED_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Clone, Copy)]
@@ -59,11 +56,6 @@ impl<'a> WriteBatch<'a> {
 
     pub fn delete_prefix(&mut self, prefix: &[u8]) -> io::Result<()> {
         self.queue_write(Operation::DeletePrefix, prefix, &[])
-    }
-
-    /// Whether further writes are faster in a new batch.
-    pub fn is_full(&self) -> bool {
-        self.transaction.get_changed_leaf_count() >= TRANSACTION_LEAF_COUNT_MAX
     }
 
     /// Returns, once the changes are durable, the total length of the entries that were put.

@@ -4,16 +4,16 @@
 //! both files. The reads are verified, so the copy cannot turn damage into a valid store.
 
 use std::cell::OnceCell;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, io};
 
 use super::{DATA_FILE, HASH_FILE, Store};
 use crate::files::{IoContext, sync_directory};
+use crate::free_space::check_copy_space;
 
 const DIRECTORY_PREFIX: &str = "compaction-";
-/// A compaction fails rather than leave less than this, or than a tenth of the file system, for the log.
-const RESERVED_BYTES_MAX: u64 = 2 << 30;
 
 /// heed refuses to open a path twice, and knows a compacted store by the path of its copy.
 static NEXT_DIRECTORY_INDEX: AtomicU64 = AtomicU64::new(1);
@@ -24,6 +24,8 @@ pub(super) struct Compaction {
     next_key: Option<Vec<u8>>,
     /// An error of `target`, which ends only the compaction.
     pub(super) failure: OnceCell<io::Error>,
+    /// The keys that the copy lacks.
+    omitted_ranges: Vec<Range<Vec<u8>>>,
     directory: PathBuf,
 }
 
@@ -38,28 +40,16 @@ pub(super) fn remove_incomplete_copies(store_directory: &Path) -> io::Result<()>
     Ok(())
 }
 
-fn check_available_space(directory: &Path, copy_bytes: u64) -> io::Result<()> {
-    let statistics = rustix::fs::statvfs(directory)?;
-    let [available_bytes, total_bytes] =
-        [statistics.f_bavail, statistics.f_blocks].map(|count| count.saturating_mul(statistics.f_frsize));
-    let required_bytes = copy_bytes + RESERVED_BYTES_MAX.min(total_bytes / 10);
-    if available_bytes < required_bytes {
-        let message = format!(
-            "a compaction of {} needs {required_bytes} bytes of free disk space, but {available_bytes} are available",
-            directory.display()
-        );
-        return Err(io::Error::new(io::ErrorKind::StorageFull, message));
-    }
-    Ok(())
-}
-
 impl Compaction {
-    pub(super) fn begin(source: &Store) -> io::Result<Self> {
-        check_available_space(&source.paths.directory, source.measure_size().used_bytes)?;
+    pub(super) fn begin(source: &Store, omitted_ranges: Vec<Range<Vec<u8>>>) -> io::Result<Self> {
+        // With omitted keys the size of the copy is unknown, and each step checks for its own space.
+        if omitted_ranges.is_empty() {
+            check_copy_space("a compaction", &source.paths.directory, source.measure_size().used_bytes)?;
+        }
         let index = NEXT_DIRECTORY_INDEX.fetch_add(1, Ordering::Relaxed);
         let directory = source.paths.directory.join(format!("{DIRECTORY_PREFIX}{index}"));
         let target = Store::open_with_limit(&directory, source.verified_bytes_max)?;
-        Ok(Self { target, next_key: Some(Vec::new()), failure: OnceCell::new(), directory })
+        Ok(Self { target, next_key: Some(Vec::new()), failure: OnceCell::new(), omitted_ranges, directory })
     }
 
     pub(super) fn has_copied(&self, key: &[u8]) -> bool {
@@ -75,8 +65,14 @@ impl Compaction {
         let Some(first_key) = self.next_key.as_ref().filter(|_| !self.has_ended()) else { return Ok(()) };
         let (snapshot, mut entries) = (source.take_snapshot()?, Vec::new());
         self.next_key = snapshot.visit_entries(first_key, bytes_max, |entry| entries.push(entry))?;
+        let find_range =
+            |key: &[u8]| self.omitted_ranges.iter().find(|range| (&range.start[..]..&range.end[..]).contains(&key));
+        entries.retain(|(key, _)| find_range(key).is_none());
+        if let Some(range) = self.next_key.as_deref().and_then(find_range) {
+            self.next_key = Some(range.end.clone());
+        }
         let write_entries = || {
-            check_available_space(&source.paths.directory, bytes_max as u64)?;
+            check_copy_space("a compaction", &source.paths.directory, bytes_max as u64)?;
             let mut transaction = self.target.begin_transaction()?;
             entries.into_iter().try_for_each(|(key, value)| transaction.put(key, value))?;
             transaction.commit()
@@ -87,11 +83,11 @@ impl Compaction {
         Ok(())
     }
 
-    /// Fails unless the copy is complete and equals `source`.
+    /// Fails unless the copy is complete and, if it omits no keys, equals `source`.
     pub(super) fn verify_copy(&mut self, source: &Store) -> io::Result<()> {
         self.failure.take().map_or(Ok(()), Err)?;
         let [expected, actual] = [source, &self.target].map(|store| store.lock_page_hashes().checksum_sum);
-        if expected != actual {
+        if self.omitted_ranges.is_empty() && expected != actual {
             return Err(io::Error::other(format!("the copied entries add up to {actual}, not to {expected}")));
         }
         Ok(())

@@ -117,6 +117,10 @@ impl Commit {
         })
     }
 
+    pub(super) fn get_used_bytes(&self) -> u64 {
+        self.used_page_count.min(self.page_count) * self.page_bytes as u64
+    }
+
     pub(super) fn get_file_bytes(&self) -> u64 {
         self.page_count * self.page_bytes as u64
     }

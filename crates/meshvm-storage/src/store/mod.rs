@@ -157,7 +157,7 @@ impl Store {
         let hashes = self.lock_page_hashes();
         hashes.commit.map_or_else(StoreSize::default, |commit| StoreSize {
             file_bytes: commit.get_file_bytes(),
-            used_bytes: commit.used_page_count.min(commit.page_count) * commit.page_bytes as u64,
+            used_bytes: commit.get_used_bytes(),
             written_bytes: hashes.written_bytes,
         })
     }
@@ -177,6 +177,12 @@ impl Store {
     /// Whether the store in `directory` has been large enough to save its page hashes, which takes a checkpoint.
     pub(crate) fn has_saved_hashes(directory: &Path) -> bool {
         directory.join(HASH_FILE).metadata().is_ok_and(|file| file.len() > 0)
+    }
+
+    /// The size of the pages that hold entries, or 0 if that is unknown. It does not open the store.
+    pub(crate) fn read_used_bytes(directory: &Path) -> u64 {
+        let commit = File::open(directory.join(DATA_FILE)).and_then(|file| Commit::read(&file));
+        commit.map_or(0, |commit| commit.get_used_bytes())
     }
 
     pub(crate) fn exists(directory: &Path) -> io::Result<bool> {

@@ -163,13 +163,13 @@ impl PageVerifier {
     }
 
     /// Verifies the leaf of `entry` unless a write transaction has made it. Changing a damaged one can corrupt the
-    /// heap. Returns whether it was verified.
-    pub(super) fn verify_committed_leaf(&self, entry: &Entry<'_>) -> io::Result<bool> {
+    /// heap.
+    pub(super) fn verify_committed_leaf(&self, entry: &Entry<'_>) -> io::Result<()> {
         let byte = entry.key.as_ptr();
         if self.hashes.table.get(self.locate_page(byte)) == UNUSED {
-            return Ok(false);
+            return Ok(());
         }
-        self.verify_page(byte).map(|()| true)
+        self.verify_page(byte)
     }
 
     fn locate_page(&self, byte: *const u8) -> u64 {

@@ -89,20 +89,33 @@ impl StoreSnapshot {
         bytes_max: usize,
         mut visit: impl FnMut((&'a [u8], &'a [u8])),
     ) -> io::Result<Option<Vec<u8>>> {
-        let (mut visited_bytes, mut requested_bytes) = (0, 0);
-        for entry in self.scan(first_key)? {
+        let mut visited_bytes = 0;
+        for entry in self.scan_with_read_ahead(first_key)? {
             let (key, value) = entry?;
             if visited_bytes >= bytes_max {
                 return Ok(Some(key.to_vec()));
-            }
-            if visited_bytes >= requested_bytes {
-                requested_bytes = visited_bytes + READ_AHEAD_BYTES / 2;
-                self.store.paths.call_lmdb(|| Ok(self.store.read_ahead(&self.pages, key, READ_AHEAD_BYTES)))?;
             }
             visited_bytes += key.len() + value.len();
             visit((key, value));
         }
         Ok(None)
+    }
+
+    /// Like [`Self::scan`], for a long scan of pages that may not be in the page cache.
+    pub fn scan_with_read_ahead(
+        &self,
+        first_key: &[u8],
+    ) -> io::Result<impl Iterator<Item = io::Result<(&[u8], &[u8])>> + use<'_>> {
+        let (mut visited_bytes, mut requested_bytes) = (0, 0);
+        Ok(self.scan(first_key)?.map(move |entry| {
+            let (key, value) = entry?;
+            if visited_bytes >= requested_bytes {
+                requested_bytes = visited_bytes + READ_AHEAD_BYTES / 2;
+                self.store.paths.call_lmdb(|| Ok(self.store.read_ahead(&self.pages, key, READ_AHEAD_BYTES)))?;
+            }
+            visited_bytes += key.len() + value.len();
+            Ok((key, value))
+        }))
     }
 
     /// Returns the entries from `first_key` on, in ascending key order. An error is the last item.

@@ -80,7 +80,6 @@ pub struct StoreTransaction<'a> {
     displaced_entries: Vec<(Vec<u8>, Vec<u8>)>,
     /// Keys whose leaf was requested last.
     requested_keys: Range<Vec<u8>>,
-    changed_leaf_count: usize,
     writeback: Writeback,
     dirty_bytes: usize,
     written_bytes: u64,
@@ -100,7 +99,6 @@ impl<'a> StoreTransaction<'a> {
             gap: None,
             displaced_entries: Vec::new(),
             requested_keys: Range::default(),
-            changed_leaf_count: 0,
             writeback,
             dirty_bytes: 0,
             written_bytes: 0,
@@ -166,11 +164,6 @@ impl<'a> StoreTransaction<'a> {
             self.store.save_hashes();
             Ok(self.written_bytes)
         })
-    }
-
-    /// About the number of the previous commit's leaves that this transaction has changed.
-    pub(super) fn get_changed_leaf_count(&self) -> usize {
-        self.changed_leaf_count
     }
 
     /// Starts to read the leaf that a write of `key` changes, and returns the number of requests to the device.
@@ -251,7 +244,7 @@ impl<'a> StoreTransaction<'a> {
             None => {}
         }
         let next = Entry::find_lower_bound(key, self.store.database, &self.transaction)?;
-        self.changed_leaf_count += usize::from(self.pages.verify_committed_leaf(&next)?);
+        self.pages.verify_committed_leaf(&next)?;
         Ok(Gap::new(key.to_vec(), next.trailer.previous_key_hash, &next))
     }
 

@@ -1,10 +1,13 @@
 //! The one writer of a store. Between its batches, it can verify and compact the store in steps.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::compaction::Compaction;
 use super::{Store, WriteBatch};
+
+const REMOVAL_STEP_BYTES: usize = 8 << 20;
 
 pub enum CompactionProgress {
     Running,
@@ -55,7 +58,8 @@ impl StoreWriter {
 
     /// Begins or continues a compaction, and copies about `bytes_max` of entries. An error is one of the store itself.
     pub fn advance_compaction(&mut self, bytes_max: usize) -> io::Result<CompactionProgress> {
-        let mut compaction = match self.compaction.take().map_or_else(|| Compaction::begin(&self.store), Ok) {
+        let mut compaction = match self.compaction.take().map_or_else(|| Compaction::begin(&self.store, Vec::new()), Ok)
+        {
             Ok(compaction) => compaction,
             Err(error) => return Ok(CompactionProgress::Failed(error)),
         };
@@ -71,6 +75,20 @@ impl StoreWriter {
         self.replaced_stores.push(std::mem::replace(&mut self.store, store));
         self.unverified_key = None;
         Ok(CompactionProgress::Finished)
+    }
+
+    /// Deletes the keys in `ranges` atomically, by a compaction that skips them, so its time follows the other keys.
+    pub fn remove_key_ranges(&mut self, ranges: Vec<Range<Vec<u8>>>) -> io::Result<()> {
+        self.compaction = Some(Compaction::begin(&self.store, ranges)?);
+        loop {
+            match self.advance_compaction(REMOVAL_STEP_BYTES)? {
+                CompactionProgress::Running => {}
+                CompactionProgress::Finished => break,
+                CompactionProgress::Failed(error) => return Err(error),
+            }
+        }
+        self.close_replaced_files();
+        Ok(())
     }
 
     /// Frees the replaced files that no snapshot uses, and returns whether any remain.

@@ -1,7 +1,7 @@
 //! Runs a `meshvm` client command and measures its process.
 
 use std::io::Read;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -47,6 +47,21 @@ pub(super) fn run_client(scope: &TemporaryScope, command: &mut Command) -> Resul
     );
     let peak_rss_bytes = sampler.join().expect("the sampler does not panic");
     Ok(ClientUsage { wall_time, cpu_time: exit.rusage.utime + exit.rusage.stime, peak_rss_bytes, stderr })
+}
+
+/// Runs `command` while `transfer` takes and uses its pipe. The command's messages go to this process's stderr.
+pub(super) fn run_streaming_client<T>(
+    scope: &TemporaryScope,
+    command: &mut Command,
+    transfer: impl FnOnce(&mut Child) -> Result<T>,
+) -> Result<T> {
+    let mut child = scope.spawn_process(command.stderr(Stdio::inherit()))?;
+    let outcome = transfer(&mut child);
+    let status = child.wait()?;
+    let cause = outcome.as_ref().err().map(|error| format!(": {error:#}")).unwrap_or_default();
+    let name = command.get_args().next().unwrap_or_default().display();
+    ensure!(status.success(), "`meshvm {name}` ended with {status}{cause}");
+    outcome
 }
 
 /// Measures `work` that this process does as a client.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use meshvm_procfs::read_device_written_bytes;
-use meshvm_protocol::{NodeId, NodeStatus};
+use meshvm_protocol::{ClusterMap, NodeId, NodeStatus};
 use serde::Serialize;
 
 use super::target::Target;
@@ -58,6 +58,16 @@ impl NodeUsage {
             *sums.entry(name.clone()).or_default() += increase;
         }
         sums
+    }
+
+    /// Sums a counter that all nodes of a machine share, once for each host name in the addresses of `map`. Returns
+    /// `None` if no node has the counter.
+    pub(super) fn sum_host_counter(&self, map: &ClusterMap, name: &str) -> Option<u64> {
+        let increases = map.members.iter().filter_map(|(id, member)| {
+            let (host, _port) = member.address.rsplit_once(':')?;
+            Some((host, *self.nodes.get(id)?.counters.get(name)?))
+        });
+        BTreeMap::from_iter(increases).into_values().reduce(|sum, increase| sum + increase)
     }
 
     /// Returns each node's maximum of the gauge `name`.

@@ -34,9 +34,15 @@ pub(crate) struct Settings {
     /// The seed of the data and the faults [default: random]
     #[arg(long)]
     pub(crate) seed: Option<u64>,
-    /// The number of programs in the job, or in flight [default: by case, mostly 50000]
+    /// The number of programs in the job, or in flight [default: by case, mostly 50000; full-size: 125 per node]
     #[arg(long = "programs", value_name = "N")]
     pub(crate) program_count: Option<NonZeroUsize>,
+    /// The size of the dataset of full-size, without replicas [default: 7500000]
+    #[arg(long, value_name = "N", conflicts_with = "manifest_count")]
+    pub(crate) records_per_node: Option<NonZeroUsize>,
+    /// The number of consecutive jobs of full-size [default: 20]
+    #[arg(long = "jobs", value_name = "N")]
+    pub(crate) job_count: Option<NonZeroUsize>,
     /// The length of the load (sustained: 1800, pauses: 120, failover: 60, atomic-conflict: 3 per level), pause
     /// (memory: 5) or idle time (dense: 10)
     #[arg(long = "duration", value_name = "SECONDS")]

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use meshvm_admin::{ClusterOptions, LocalCluster, Machine, TemporaryScope, choose_node_count, wait_until};
@@ -31,13 +31,27 @@ pub(super) struct Session<Cluster = LocalCluster> {
     /// `None` stands for `reconcile.py`.
     shape: Option<Shape>,
     machine: Machine,
-    import_duration: Duration,
+    pub(super) import_duration: Duration,
+}
+
+/// The files that a session generates before it opens its cluster.
+#[derive(Clone, Copy)]
+pub(super) enum DataFiles<'a> {
+    Generated(&'a DatasetOptions),
+    /// The case generates its data from `seed` when it needs it.
+    Omitted {
+        seed: u64,
+    },
 }
 
 impl Session {
     /// Generates the data and starts an empty cluster.
     pub(super) fn start(settings: &Settings, options: &DatasetOptions, shape: Option<Shape>) -> Result<Self> {
-        let session = Self::prepare(settings, options, shape, |scope, machine| {
+        Self::start_with_files(settings, DataFiles::Generated(options), shape)
+    }
+
+    pub(super) fn start_with_files(settings: &Settings, files: DataFiles, shape: Option<Shape>) -> Result<Self> {
+        let session = Self::prepare(settings, files, shape, |scope, machine| {
             let node_count = settings.node_count.unwrap_or(choose_node_count(machine));
             let credentials = settings.tls.then(|| scope.directory().join("credentials"));
             credentials.iter().try_for_each(|directory| meshvm_transport::create_credentials(directory, &[]))?;
@@ -104,7 +118,7 @@ impl<Cluster: Target> Session<Cluster> {
     /// Generates the data, and then calls `open_cluster`.
     pub(super) fn prepare(
         settings: &Settings,
-        options: &DatasetOptions,
+        files: DataFiles,
         shape: Option<Shape>,
         open_cluster: impl FnOnce(&TemporaryScope, &Machine) -> Result<Cluster>,
     ) -> Result<Self> {
@@ -113,8 +127,12 @@ impl<Cluster: Target> Session<Cluster> {
         if machine.is_disk_in_memory {
             eprintln!("warning: {} is a tmpfs, so no figure includes a disk write", scope.directory().display());
         }
-        let (dataset, seed) =
-            prepare_dataset(options, settings.data_directory.as_deref().unwrap_or(scope.directory()))?;
+        let (dataset, seed) = match files {
+            DataFiles::Generated(options) => {
+                prepare_dataset(options, settings.data_directory.as_deref().unwrap_or(scope.directory()))?
+            }
+            DataFiles::Omitted { seed } => (Dataset::in_directory(scope.directory()), seed),
+        };
         let program_path = scope.directory().join("program.py");
         fs_err::write(&program_path, shape.map_or(RECONCILE_SOURCE, Shape::source))?;
 
@@ -133,6 +151,18 @@ impl<Cluster: Target> Session<Cluster> {
         Ok(self.run_command(self.cluster.build_client_command()?.arg("import").arg(path))?.wall_time)
     }
 
+    /// Sleeps until `--start-at`, if it is set.
+    pub(super) fn wait_for_start_time(&self) -> Result<()> {
+        let Some(seconds) = self.settings.start_time else { return Ok(()) };
+        // Otherwise the first sample would delay the job while it opens a connection to every node.
+        self.cluster.monitor().get_health()?;
+        match (UNIX_EPOCH + Duration::from_secs(seconds.into())).duration_since(SystemTime::now()) {
+            Ok(delay) => std::thread::sleep(delay),
+            Err(error) => eprintln!("warning: the import ended {:.1?} after --start-at", error.duration()),
+        }
+        Ok(())
+    }
+
     pub(super) fn get_results_path(&self) -> PathBuf {
         self.scope.directory().join("results.jsonl")
     }
@@ -144,25 +174,31 @@ impl<Cluster: Target> Session<Cluster> {
         accompany: impl FnOnce(&Meter, &(dyn Fn() -> bool + Sync)) -> Result<T>,
     ) -> Result<(Figures, NodeUsage, T)> {
         eprintln!("running the job");
+        let (((summary, client), output), nodes) = measure_nodes(&self.cluster, |meter| {
+            std::thread::scope(|threads| {
+                let job = threads.spawn(|| self.run_job(&self.get_results_path()));
+                let output = accompany(meter, &|| job.is_finished());
+                Ok((job.join().expect("the job's thread does not panic")?, output?))
+            })
+        })?;
+        Ok((Figures::new(&summary, &client, &nodes), nodes, output))
+    }
+
+    /// Times `meshvm run` on the dataset's inputs.
+    pub(super) fn run_job(&self, results_path: &Path) -> Result<(WorkSummary, ClientUsage)> {
         let mut command = self.cluster.build_client_command()?;
         command
             .args(["run", "--json", "--new-job"])
             .arg(&self.program_path)
             .arg("--inputs")
             .arg(&self.dataset.inputs_path);
-        command.arg("--output").arg(self.get_results_path());
+        command.arg("--output").arg(results_path);
         command.arg("--placement").arg(format_variant(&self.settings.placement));
         command.args(self.settings.rate.map(|rate| format!("--rate={rate}")));
-        let ((client, output), nodes) = measure_nodes(&self.cluster, |meter| {
-            std::thread::scope(|threads| {
-                let job = threads.spawn(|| self.run_command(&mut command));
-                let output = accompany(meter, &|| job.is_finished());
-                Ok((job.join().expect("the job's thread does not panic")?, output?))
-            })
-        })?;
+        let client = self.run_command(&mut command)?;
         let summary: WorkSummary = serde_json::from_str(client.stderr.lines().last().unwrap_or_default())
             .with_context(|| format!("`meshvm run` printed no summary: {}", client.stderr))?;
-        Ok((Figures::new(&summary, &client, &nodes), nodes, output))
+        Ok((summary, client))
     }
 
     /// Checks the job of `measure_job`.
@@ -184,7 +220,12 @@ impl<Cluster: Target> Session<Cluster> {
         let export_start = Instant::now();
         let export = self.cluster.export_dataset(&export_path, &self.scope);
         self.cluster.check_processes().and(export)?;
-        Ok(Report {
+        let export_duration = export_start.elapsed();
+        Ok(self.create_report(figures, export_duration, verify(&export_path)?))
+    }
+
+    pub(super) fn create_report(&self, figures: Figures, export_duration: Duration, verdict: Verdict) -> Report {
+        Report {
             case: None,
             seed: self.seed,
             core_count: self.machine.core_count,
@@ -193,12 +234,12 @@ impl<Cluster: Target> Session<Cluster> {
             tls: self.settings.tls,
             placement: self.settings.placement,
             import_seconds: self.import_duration.as_secs_f64(),
-            export_seconds: export_start.elapsed().as_secs_f64(),
+            export_seconds: export_duration.as_secs_f64(),
             figures,
             details: Default::default(),
-            verdict: verify(&export_path)?,
+            verdict,
             reference: None,
-        })
+        }
     }
 
     fn run_command(&self, command: &mut Command) -> Result<ClientUsage> {

@@ -13,6 +13,7 @@ const EXAMPLES: &str = "\
 Examples:
   meshvm bench main
   meshvm bench hot --programs 5000 --nodes 4 --seed 7 --json
+  meshvm bench full-size --nodes 3 --records-per-node 500000
   meshvm bench sustained --duration 120
   meshvm bench memory -- --memory-budget 256MiB
   meshvm bench main --remote --address a:7400 --credentials ./credentials
@@ -31,6 +32,7 @@ pub(crate) struct Arguments {
 pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
     meshvm_admin::clean_up_on_signal()?;
     let Arguments { case, settings } = arguments;
+    case.validate_settings(&settings)?;
     if let Some(directory) = settings.data_directory.as_ref().filter(|_| settings.is_generation_only) {
         return case.generate_dataset(&settings, directory).map(|()| ExitCode::SUCCESS);
     }

@@ -3,6 +3,7 @@
 //! A fixture is an archive of `node-1/` to `node-3/`, `expected.json` and, from version 2 on, `backup/`. Never change
 //! a released one; for a new format version, add one with `cargo test -p meshvm --test formats -- --ignored`.
 
+mod conversion;
 mod expectation;
 mod generator;
 mod stopped_clusters;
@@ -71,6 +72,11 @@ struct RestoredCluster {
 
 impl RestoredCluster {
     fn start(fixture_path: &Path) -> Self {
+        Self::start_after(fixture_path, |_, _| {})
+    }
+
+    /// Calls `prepare` before the nodes start, with the options that they need.
+    fn start_after(fixture_path: &Path, prepare: impl FnOnce(&Sandbox, &str)) -> Self {
         let sandbox = Sandbox::new();
         let decoder = zstd::Decoder::new(File::open(fixture_path).unwrap()).unwrap();
         let mut archive = tar::Archive::new(decoder);
@@ -94,6 +100,7 @@ impl RestoredCluster {
             create_credentials(&directory, &[]).unwrap();
             (addresses, Some(lock), Some(Credentials::load_for_node(&directory).unwrap()), "--credentials credentials")
         };
+        prepare(&sandbox, credentials_option);
         let start_node = |node: usize| {
             let arguments = format!("--log=error node start --data-dir node-{node} {credentials_option}");
             sandbox.spawn_command(&mut support::build_command(arguments.split_whitespace()))
@@ -161,7 +168,10 @@ impl Drop for RestoredCluster {
 }
 
 fn check_fixture(fixture_path: &Path) {
-    let cluster = RestoredCluster::start(fixture_path);
+    check_cluster(&RestoredCluster::start(fixture_path));
+}
+
+fn check_cluster(cluster: &RestoredCluster) {
     let expected: Expectation =
         serde_json::from_slice(&fs::read(cluster.sandbox.get_path(EXPECTATION_FILE)).unwrap()).unwrap();
     for (job_id, job) in &expected.jobs {

@@ -1,6 +1,8 @@
 //! `cluster compact`.
 
-use meshvm_admin::ClusterOptions;
+use meshvm_admin::{ClusterOptions, wait_until};
+use rand::distr::{Alphanumeric, SampleString};
+use rand::{SeedableRng, rngs::StdRng};
 use serde_json::json;
 
 use crate::support::{TIMEOUT, TestCluster, wait_for_exit};
@@ -26,9 +28,10 @@ def main(request):
 
 fn start_loaded_cluster() -> TestCluster {
     let test = TestCluster::start(ClusterOptions::new(3));
+    let mut random = StdRng::seed_from_u64(1);
     let records = (0..PARTITION_COUNT * RECORDS_PER_PARTITION).map(|index| {
         let partition = format!("p{}", index / RECORDS_PER_PARTITION);
-        format!("{}\n", json!({"partition": partition, "key": format!("k{index}"), "value": "x".repeat(1000)}))
+        format!("{}\n", json!({"partition": partition, "key": format!("k{index}"), "value": Alphanumeric.sample_string(&mut random, 1000)}))
     });
     test.sandbox.write_file("records.jsonl", records.collect::<String>());
     let inputs = (0..PARTITION_COUNT).map(|index| format!("{}\n", json!({"id": index, "input": format!("p{index}")})));
@@ -48,6 +51,7 @@ fn assert_record_counts(test: &TestCluster, expected_count: usize) {
 #[test]
 fn compaction_returns_the_space_of_deleted_records_while_jobs_run() {
     let test = start_loaded_cluster();
+    let loaded_bytes = test.cluster.get_health().nodes[0].gauges["store_file_bytes"];
     test.run_client(&["run", "delete.py", "--inputs=inputs.jsonl", "--job-id=deletion"]).assert_success();
     // The job's history has the deleted values.
     test.run_client(&["job", "delete", "deletion"]).assert_success();
@@ -56,8 +60,14 @@ fn compaction_returns_the_space_of_deleted_records_while_jobs_run() {
     assert_record_counts(&test, 5);
     let report = wait_for_exit(compaction).assert_success().parse_json();
     for (index, node) in test.cluster.nodes().iter().enumerate() {
-        let file_bytes = node.data_directory.join("store/data.mdb").metadata().unwrap().len();
-        assert!(file_bytes < report["nodes"][index]["old_bytes"].as_u64().unwrap() / 8, "{file_bytes}, {report}");
+        let (store, bytes_max) = (node.data_directory.join("store"), loaded_bytes / 8);
+        // A replaced file is removed once the core's thread has released it.
+        let is_shrunk = || {
+            let record_files = store.join("records").read_dir()?.flatten().flat_map(|file| file.metadata());
+            Ok(record_files.chain([store.join("data.mdb").metadata()?]).map(|file| file.len()).sum::<u64>() < bytes_max)
+        };
+        wait_until("the replaced files are removed", TIMEOUT, is_shrunk).unwrap();
+        assert!(report["nodes"][index]["new_bytes"].as_u64().unwrap() < bytes_max, "{loaded_bytes}, {report}");
     }
     assert_record_counts(&test, 5);
     test.run_client(&["cluster", "compact", "9"]).assert_error("the cluster has no node 9");

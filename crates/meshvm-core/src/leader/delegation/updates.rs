@@ -55,7 +55,7 @@ impl DelegationServer<'_> {
             while !is_full(&writes)
                 && let Some(key) = changed_keys.next()
             {
-                encode_write(key, reader.get_inline(&keys::extend(&prefix, key))?, &mut writes);
+                encode_write(key, reader.get_record(&keys::extend(&prefix, key))?.as_deref(), &mut writes);
             }
             if changed_keys.len() == 0 {
                 update.refreshed_ranges.push(range);
@@ -94,7 +94,7 @@ fn read_range(
     let (first_key, length_max, mut end) =
         (keys::extend(prefix, &range.start), writes.len() + bytes_max, range.end.clone());
     if *range == get_key_range(&range.start) {
-        reader.get_inline(&first_key)?.inspect(|value| encode_write(&range.start, Some(value), writes));
+        reader.get_record(&first_key)?.inspect(|value| encode_write(&range.start, Some(value), writes));
         return Ok(end);
     }
     reader.scan(prefix, &first_key, |key, value| {

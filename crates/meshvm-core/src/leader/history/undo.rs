@@ -281,9 +281,9 @@ impl PageBuilder {
                 return Ok(ControlFlow::Break(()));
             }
             let (key, plan) = (&plan_key[prefix.len()..], value.expect_inline());
-            let (names, current) = (keys::decode_record(key)?, reader.get_inline(key)?);
+            let (names, current) = (keys::decode_record(key)?, reader.get_record(key)?);
             let record = RecordCursor { partition: names.0.to_owned(), key: names.1.to_owned() };
-            match decode::<PlanEntry>(plan)?.decide_revert(current) {
+            match decode::<PlanEntry>(plan)?.decide_revert(current.as_deref()) {
                 Decision::Skip => {}
                 Decision::Write { is_change: false, .. } if request.mode != UndoMode::Revert => {}
                 Decision::Conflict => self.page.conflicts.push(record.clone()),
@@ -308,7 +308,7 @@ impl PageBuilder {
                 }
                 Decision::Reverted => self.page.reverted_count += 1,
             }
-            self.byte_count += RECORD_OVERHEAD_BYTES + key.len() + plan.len() + current.map_or(0, <[u8]>::len);
+            self.byte_count += RECORD_OVERHEAD_BYTES + key.len() + plan.len() + current.map_or(0, |value| value.len());
             (self.page.last_record, self.page.has_more) = (Some(record), false);
             Ok(ControlFlow::Continue(()))
         })

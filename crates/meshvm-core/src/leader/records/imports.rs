@@ -28,7 +28,7 @@ use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_
 use crate::leader::tail::{BatchVersion, REQUEST_BYTES_MAX, Tail};
 use crate::locks::{Access, LockTable, Owner};
 use crate::state::Shard;
-use crate::store::{Key, Memtable, SLOT_OVERHEAD_BYTES, ValueRef, keys};
+use crate::store::{Key, Memtable, SLOT_OVERHEAD_BYTES, keys};
 use crate::token::{AttemptId, QueueKey};
 
 /// After this, a blocked batch is refused with the reason, and its client tries again. Until then, it keeps only its claims
@@ -665,12 +665,9 @@ fn merge_next_part(batch: &ImportBatch, tail: &Tail, shard: &Shard) -> Result<Re
             return Ok(Ok((writes, index)));
         }
         let table_key = keys::encode_record(partition, key);
-        let stored = match writes.get(&table_key) {
-            Some(earlier) => earlier.map(ValueRef::expect_inline),
-            None => reader.get_inline(&table_key)?,
-        };
+        let stored = reader.overlay([&writes]).get_record(&table_key)?;
         merged.clear();
-        let problem = match meshvm_document::merge_maps(stored.unwrap_or(EMPTY_MAP), value, &mut merged) {
+        let problem = match meshvm_document::merge_maps(stored.as_deref().unwrap_or(EMPTY_MAP), value, &mut merged) {
             Ok(()) if merged.len() <= RECORD_BYTES_MAX => {
                 byte_count += merged.len();
                 writes.put(table_key, merged[..].into());

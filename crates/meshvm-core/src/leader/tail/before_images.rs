@@ -9,7 +9,7 @@ use meshvm_protocol::{BATCH_BYTES, CUT_COPY_BYTES_MAX, Record, RecordCursor};
 
 use crate::error::{FatalError, Result};
 use crate::locks::Footprint;
-use crate::store::{Memtable, TableReader, keys};
+use crate::store::{Key, Memtable, TableReader, keys};
 
 /// What a page counts for each key beyond its bytes.
 pub(super) const KEY_OVERHEAD_BYTES: usize = 32;
@@ -27,7 +27,8 @@ pub(crate) fn collect_before_images<'a>(
         for &clock in clocks {
             let image_key = keys::encode_before_image(clock, key);
             if reader.get(&image_key)?.is_none() {
-                let document = reader.get_inline(key)?.unwrap_or_default();
+                let document = reader.get_record(key)?;
+                let document = document.as_deref().unwrap_or_default();
                 copied_bytes += image_key.len() + document.len();
                 if copied_bytes > bytes_max && !images.is_empty() {
                     return Ok((images, false));
@@ -70,31 +71,34 @@ fn split_key(key: &[u8]) -> Result<RecordCursor> {
 
 /// Visits, in order, the keys that start with `prefix` and are not less than `first_key`, as the cut at `clock` has
 /// them. Their values must be inline. Returns `Break` if `visit` did.
-pub(crate) fn scan_cut<'a>(
-    reader: &TableReader<'a>,
+pub(crate) fn scan_cut(
+    reader: &TableReader<'_>,
     clock: u32,
     prefix: &[u8],
     first_key: &[u8],
-    mut visit: impl FnMut(&'a [u8], CutValue<'a>) -> Result<ControlFlow<()>>,
+    mut visit: impl FnMut(&[u8], CutValue<'_>) -> Result<ControlFlow<()>>,
 ) -> Result<ControlFlow<()>> {
     let image_prefix = keys::encode_before_image(clock, prefix);
     let find_image = |first_key: &[u8]| {
         let mut image = None;
         reader.scan(&image_prefix, &keys::encode_before_image(clock, first_key), |key, value| {
-            image = Some((&key[image_prefix.len() - prefix.len()..], value.expect_inline()));
+            image = Some((Key::from_slice(&key[image_prefix.len() - prefix.len()..]), value.expect_inline().to_vec()));
             Ok(ControlFlow::Break(()))
         })?;
         Ok::<_, FatalError>(image)
     };
     let mut next_image = find_image(first_key)?;
     // Visits the images up to the key of `current`, and then `current` unless it has an image.
-    let mut advance = |mut current: Option<(&'a [u8], &'a [u8])>| {
+    let mut advance = |mut current: Option<(&[u8], &[u8])>| {
         let last_key = current.map(|(key, _)| key);
-        while let Some((key, image)) = next_image.filter(|(key, _)| last_key.is_none_or(|last_key| *key <= last_key)) {
-            if visit(key, CutValue::Image(image))?.is_break() {
+        while let Some((key, image)) =
+            next_image.take_if(|(key, _)| last_key.is_none_or(|last_key| key[..] <= *last_key))
+        {
+            if visit(&key, CutValue::Image(&image))?.is_break() {
                 return Ok(ControlFlow::Break(()));
             }
-            (current, next_image) = (current.filter(|_| Some(key) != last_key), find_image(&keys::get_successor(key))?);
+            (current, next_image) =
+                (current.filter(|_| Some(&key[..]) != last_key), find_image(&keys::get_successor(&key))?);
         }
         current.map_or(Ok(ControlFlow::Continue(())), |(key, value)| visit(key, CutValue::Current(value)))
     };

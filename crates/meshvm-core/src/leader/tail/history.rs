@@ -163,9 +163,10 @@ impl Tail {
             self.write_buffer.clear();
             while let Some((key, value)) = writes.next_if(|_| self.write_buffer.len() + old_values.len() < ITEM_BYTES) {
                 value.encode(key, &mut self.write_buffer);
+                let stored = (replaced_bytes <= REPLACED_BYTES_MAX).then(|| reader.get_record(key)).transpose()?;
                 let mut old_value = OldValue::TooLarge;
-                if replaced_bytes <= REPLACED_BYTES_MAX {
-                    old_value = OldValue::new(reader.get_inline(key)?, value.get_document());
+                if let Some(stored) = &stored {
+                    old_value = OldValue::new(stored.as_deref(), value.get_document());
                 }
                 if let OldValue::Delta { middle, .. } = old_value {
                     replaced_bytes += middle.0.len();

@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::io::LoadSequence;
 use crate::state::Shard;
 
-/// Each round loads one more level of the tree. The limit applies if the loaded pages are evicted at once.
+/// Each round loads the blocks of one more delta, or of the base. The limit applies if the loaded pages are evicted at once.
 const ROUND_COUNT_MAX: u8 = 8;
 /// The keys that one call checks, at about 2 µs each.
 const STEP_KEY_COUNT: usize = 8192;

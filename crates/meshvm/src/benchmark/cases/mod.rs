@@ -4,6 +4,7 @@ mod atomic;
 mod bad_programs;
 mod dense;
 mod failover;
+mod full_size;
 mod isolation;
 mod large_job;
 mod lone;
@@ -11,7 +12,7 @@ mod memory;
 mod sustained;
 
 use std::path::Path;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
@@ -20,8 +21,7 @@ use serde::Serialize;
 
 use super::balance::describe_balance;
 use super::remote::RemoteCluster;
-use super::session::{Session, prepare_dataset};
-use super::target::Target;
+use super::session::{DataFiles, Session, prepare_dataset};
 use super::{Report, Settings};
 use crate::options::GlobalOptions;
 
@@ -34,6 +34,8 @@ const SINGLE_PARTITION_EXPONENT: f64 = 64.0;
 pub(crate) enum Case {
     /// 50,000 reconciliation programs at once: 5 to 40 stops, 4 to 64 KB of state, Zipf-skewed partitions
     Main,
+    /// 20 consecutive `main` jobs on 7.5 million records per node, with 125 programs per node and job
+    FullSize,
     /// 10,000 programs that scan 256 records at each stop
     Scan,
     /// `main` with a fifth of the stops on one partition
@@ -93,6 +95,16 @@ pub(crate) enum Case {
 }
 
 impl Case {
+    pub(crate) fn validate_settings(self, settings: &Settings) -> Result<()> {
+        if self == Self::FullSize {
+            ensure!(settings.data_directory.is_none(), "full-size has no data files, so it takes no --data-directory");
+        } else {
+            let is_unset = settings.records_per_node.is_none() && settings.job_count.is_none();
+            ensure!(is_unset, "--records-per-node and --jobs apply only to full-size");
+        }
+        Ok(())
+    }
+
     pub(crate) fn generate_dataset(self, settings: &Settings, directory: &Path) -> Result<()> {
         prepare_dataset(&self.choose_dataset(settings), directory).map(drop)
     }
@@ -100,21 +112,23 @@ impl Case {
     /// Runs the case on the cluster that `global_options` name.
     pub(crate) fn run_remotely(self, settings: &Settings, global_options: &GlobalOptions) -> Result<Report> {
         let is_single_job = matches!(self, Self::Main | Self::Scan | Self::Hot | Self::LargeState);
-        ensure!(is_single_job || self.get_shape().is_some(), "--remote needs a case that is one job, such as main");
+        ensure!(
+            is_single_job || self.get_shape().is_some() || self == Self::FullSize,
+            "--remote needs full-size or a case that is one job, such as main"
+        );
         let cluster = RemoteCluster::connect(global_options)?;
         let options =
             DatasetOptions { partition_prefix: cluster.partition_prefix.clone(), ..self.choose_dataset(settings) };
         let settings = Settings { tls: global_options.credentials.is_some(), ..settings.clone() };
-        let mut session = Session::prepare(&settings, &options, self.get_shape(), |_, _| Ok(cluster))?;
-        session.import_records()?;
-        if let Some(seconds) = settings.start_time {
-            // Otherwise the first sample would delay the job while it opens a connection to every node.
-            session.cluster.monitor().get_health()?;
-            match (UNIX_EPOCH + Duration::from_secs(seconds.into())).duration_since(SystemTime::now()) {
-                Ok(delay) => std::thread::sleep(delay),
-                Err(error) => eprintln!("warning: the import ended {:.1?} after --start-at", error.duration()),
-            }
+        if self == Self::FullSize {
+            let files = DataFiles::Omitted { seed: options.seed };
+            let session = Session::prepare(&settings, files, None, |_, _| Ok(cluster))?;
+            return Ok(Report { case: Some(self), ..full_size::run(session, &options)? });
         }
+        let files = DataFiles::Generated(&options);
+        let mut session = Session::prepare(&settings, files, self.get_shape(), |_, _| Ok(cluster))?;
+        session.import_records()?;
+        session.wait_for_start_time()?;
         let (figures, nodes, ()) = session.measure_job(|_, _| Ok(()))?;
         Ok(Report { case: Some(self), ..session.verify_job(figures)? }.with_details(describe_balance(&nodes)))
     }
@@ -122,6 +136,10 @@ impl Case {
     pub(crate) fn run(self, settings: &Settings) -> Result<Report> {
         let options = self.choose_dataset(settings);
         let report = match self {
+            Self::FullSize => {
+                let session = Session::start_with_files(settings, DataFiles::Omitted { seed: options.seed }, None)?;
+                full_size::run(session, &options)
+            }
             Self::Lone => lone::run(settings, &options),
             Self::Sustained => sustained::run(settings, &options),
             Self::Pauses => sustained::run_with_pauses(settings, &options),

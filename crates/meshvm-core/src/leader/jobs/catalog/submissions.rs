@@ -216,7 +216,7 @@ impl Catalog<'_> {
         for prefix in keys::list_catalog_prefixes(job) {
             self.reader.scan(&prefix, &prefix, |key, value| {
                 if self.writes.len() >= PAGE_LENGTH || byte_count >= DELETED_BYTES_MAX {
-                    next_key.get_or_insert(key);
+                    next_key.get_or_insert_with(|| key.to_vec());
                     return Ok(ControlFlow::Break(()));
                 }
                 byte_count += value.expect_inline().len();

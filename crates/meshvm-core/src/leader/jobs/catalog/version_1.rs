@@ -67,10 +67,10 @@ impl Catalog<'_> {
         }
         let mut page = Vec::new();
         self.reader.scan(&keys::encode_catalog(""), &migration.next_key, |key, value| {
-            page.push((key, value.expect_inline()));
+            page.push((key.to_vec(), value.expect_inline().to_vec()));
             Ok(limit_page(page.len()))
         })?;
-        for &(key, value) in &page {
+        for (key, value) in &page {
             migration.next_key = keys::get_successor(key).to_vec();
             if value.first() != Some(&RECORD_MARKER) {
                 let StoredJob { name, fingerprint, .. } = decode(value)?;
