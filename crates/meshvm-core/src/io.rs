@@ -1,10 +1,13 @@
 //! The clock, the log and the store, which the driver provides and the core reads synchronously.
 
+use std::fmt::Debug;
 use std::io;
-use std::ops::{Add, Sub};
+use std::ops::{Add, Range, Sub};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use meshvm_protocol::NodeId;
 use meshvm_sorted_files::FileRange;
 
 /// The time since an arbitrary origin, by the driver's monotonic clock. Only liveness depends on it.
@@ -117,6 +120,23 @@ pub enum StoreWrite<'a> {
 }
 
 pub type StoreSink<'a> = dyn FnMut(StoreWrite<'_>) -> io::Result<()> + 'a;
+
+/// A sparse file in memory, which one node writes and the other nodes of its host read. No call blocks.
+pub trait SharedFile: Debug + Send + Sync {
+    /// Returns whether it has filled `buffer`. A concurrent write or discard can leave any mixture of bytes in it.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> bool;
+
+    /// Returns whether it has written all `bytes`.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> bool;
+
+    /// Frees the memory of `range`, which then reads as zeros.
+    fn discard_range(&self, range: Range<u64>);
+}
+
+pub trait SharedFiles {
+    /// Always returns the file of the calling node. That of another node may be missing, or from an earlier process.
+    fn open_file(&self, node: NodeId, now: Timestamp) -> Option<Arc<dyn SharedFile>>;
+}
 
 /// Chosen by the driver to match a response to its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -51,7 +51,8 @@ pub use self::config::{Config, Identity};
 pub use self::error::{FatalError, Supersession};
 pub use self::flow::{CHECKPOINT_STALL_TIMEOUT, MEMORY_PRESSURE_PERCENT};
 pub use self::io::{
-    LoadSequence, Log, LogPosition, LogReader, RequestId, StoreCursor, StoreSink, StoreView, StoreWrite, Timestamp,
+    LoadSequence, Log, LogPosition, LogReader, RequestId, SharedFile, SharedFiles, StoreCursor, StoreSink, StoreView,
+    StoreWrite, Timestamp,
 };
 pub use self::metrics::COUNTER_DESCRIPTIONS;
 pub use self::node::{Checkpoint, Effects, Input, Node, Startup};

@@ -78,6 +78,10 @@ impl InputHash {
     pub(crate) fn compute(input: &[u8]) -> Self {
         Self(XxHash3_64::oneshot(input).to_le_bytes())
     }
+
+    pub(crate) fn to_u64(self) -> u64 {
+        u64::from_le_bytes(self.0)
+    }
 }
 
 /// Where a state's launch input is, and which bytes it has.

@@ -26,6 +26,7 @@ mod options;
 mod peers;
 mod quota;
 mod record_maintenance;
+mod shared_files;
 mod stop_signals;
 mod store_files;
 mod store_thread;

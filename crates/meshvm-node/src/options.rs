@@ -27,7 +27,7 @@ pub struct NodeOptions {
     pub has_io_thread: Option<bool>,
     /// Off by default, so that without credentials, processes of the same user connect through a Unix socket, at half
     /// the CPU time per message (journal/decisions/transport.md). Turn it on to apply firewall rules or delays to local
-    /// traffic.
+    /// traffic. Nodes then share no launch inputs in memory either.
     pub is_tcp_only: bool,
     /// Off by default, so that a disk on another host counts as a copy, which keeps two clones from forming a quorum
     /// (journal/bugs/B025-replaced-machine-returns.md). Turn it on if volumes move between hosts and are never cloned:
@@ -65,6 +65,13 @@ impl NodeOptions {
     pub(crate) fn count_local_nodes(&self) -> usize {
         let own_address = &self.map.members[&self.node].address;
         self.map.members.values().filter(|member| is_same_host(own_address, &member.address)).count()
+    }
+
+    /// Whether stops read launch inputs from the memory of their homes. Between hosts, few homes would be local. With relays,
+    /// a node would need descriptors for too many peers.
+    pub(crate) fn shares_inputs(&self) -> bool {
+        let node_count = self.map.members.len();
+        !self.is_tcp_only && self.count_local_nodes() == node_count && node_count <= self.config.relay_threshold
     }
 
     /// Rounds down.

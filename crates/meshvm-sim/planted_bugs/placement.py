@@ -7,6 +7,13 @@ BUGS = {
         (Edit("leader/execution/previews.rs", "hash_state(state) == transfer.state_hash", "true"),),
         test_name="token_takes_only_the_preview_that_has_its_hashes",
     ),
+    "shared-input-not-verified": plant(
+        "stop/shared_input.rs", "if buffer[data_end..][..CHECKSUM_BYTES] != checksum {", "if false {"
+    ),
+    "shared-input-checksum-omits-the-hash": Bug(
+        (Edit("stop/shared_input.rs", "self.hash.to_u64().wrapping_add(block_index as u64)", "block_index as u64"),),
+        test_name="block_that_is_torn_misplaced_replaced_or_discarded_is_refused",
+    ),
     "delegate-version-not-checked": plant("leader/tail/versions.rs", "version == self.version,", "true,"),
     "delegate-version-ignores-epoch": Bug(
         (Edit("leader/tail/versions.rs", "version == self.version,", "version.sequence == self.version.sequence,"),),

@@ -23,6 +23,7 @@ mod restore_run;
 mod rollbacks;
 mod scenario;
 mod scheduler;
+mod shared_files;
 mod simulation;
 mod store;
 mod violation;

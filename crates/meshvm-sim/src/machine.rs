@@ -199,7 +199,11 @@ impl Machine {
         replay_log(&self.disk, &mut startup)?;
         let sync_position = self.disk.end();
         self.clock_offset = scheduler.draw_duration(Duration::from_secs(100));
-        let node = startup.finish(Box::new(self.disk.clone()), Timestamp(scheduler.now + self.clock_offset))?;
+        let mut node = startup.finish(Box::new(self.disk.clone()), Timestamp(scheduler.now + self.clock_offset))?;
+        if scenario.shares_inputs {
+            scheduler.shared_files.create_file(self.id, boot_id);
+            node.set_shared_files(scheduler.shared_files.clone());
+        }
         let has_cold_cache = scenario.seed % COLD_CACHE_SEED_PERIOD == COLD_CACHE_SEED_PERIOD - 1;
         self.disk.0.borrow_mut().page_cache = has_cold_cache.then(Default::default);
         let process = self.process.insert(Process {

@@ -51,6 +51,8 @@ pub struct Scenario {
     pub has_late_requests: bool,
     /// Clients send half of their requests through a random node.
     pub uses_gateways: bool,
+    /// Stops read launch inputs from the memory of their homes.
+    pub shares_inputs: bool,
     /// What clients state in `JobRequest::Launch`.
     pub planned_count: u64,
     pub jobs: Vec<JobPlan>,
@@ -108,6 +110,7 @@ impl Scenario {
             has_undo_rounds: false,
             has_late_requests: false,
             uses_gateways: false,
+            shares_inputs: seed % 15 == 9 || seed % 7 == 3,
             planned_count: 0,
             faults: generator.draw_faults(mode, node_count, &jobs, heal_time),
             jobs,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Wake;
@@ -15,6 +16,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::faults::FaultKind;
 use crate::network::ConnectionEnd;
+use crate::shared_files::HostFiles;
 
 const TRACE_LINE_CHARACTERS_MAX: usize = 600;
 
@@ -104,6 +106,7 @@ impl Wake for WakeFlag {
 }
 
 pub(crate) struct Scheduler {
+    pub shared_files: Rc<HostFiles>,
     pub(crate) now: Duration,
     pub(crate) random: SmallRng,
     /// Keyed by due time, then by the order of scheduling.
@@ -119,6 +122,7 @@ pub(crate) struct Scheduler {
 impl Scheduler {
     pub(crate) fn new(seed: u64, is_tracing: bool) -> Self {
         Self {
+            shared_files: Rc::default(),
             now: Duration::ZERO,
             random: SmallRng::seed_from_u64(!seed),
             events: BTreeMap::new(),

@@ -5,6 +5,7 @@
 
 mod client;
 mod credentials;
+mod descriptors;
 mod error;
 mod frame;
 mod handshake;
@@ -17,6 +18,7 @@ mod versions;
 
 pub use client::{CallId, Connection, InMemoryServer};
 pub use credentials::{Credentials, CredentialsError, create_credentials};
+pub use descriptors::{DescriptorRequest, serve_descriptor};
 pub use error::TransportError;
 pub use frame::{FRAME_BYTES_MAX, FrameReader, FrameWriter, ReadHalf, WriteHalf};
 pub use handshake::{

@@ -6,11 +6,13 @@
 
 use std::io::{self, Write};
 use std::net::{Shutdown, SocketAddr};
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream as Socket;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use rustix::net::sockopt::socket_peercred;
 use socket2::SockRef;
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
@@ -36,13 +38,19 @@ pub(crate) async fn connect_locally(address: &str) -> Option<(ReadHalf, WriteHal
     split_local_socket(UnixStream::connect(format_socket_name(address)).await.ok()?).ok()
 }
 
-/// Fails if the other side belongs to another user.
-pub(crate) fn split_local_socket(socket: UnixStream) -> io::Result<(ReadHalf, WriteHalf)> {
-    let (expected, actual) = (rustix::process::geteuid().as_raw(), socket.peer_cred()?.uid());
+/// Fails if the other side of the Unix `socket` belongs to another user.
+pub(crate) fn check_peer_user(socket: impl AsFd) -> io::Result<()> {
+    let (expected, actual) = (rustix::process::geteuid().as_raw(), socket_peercred(socket)?.uid.as_raw());
     if actual != expected {
         let message = format!("the other side of the Unix socket has user id {actual}, not {expected}");
         return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
     }
+    Ok(())
+}
+
+/// Fails if the other side belongs to another user.
+pub(crate) fn split_local_socket(socket: UnixStream) -> io::Result<(ReadHalf, WriteHalf)> {
+    check_peer_user(&socket)?;
     SockRef::from(&socket).set_send_buffer_size(SEND_BUFFER_BYTES)?;
     let socket = Arc::new(socket.into_std()?);
     let reader = LocalReader(register_socket(socket.clone(), Interest::READABLE)?);

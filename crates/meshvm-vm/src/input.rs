@@ -1,6 +1,7 @@
 //! The launch input, of which a machine may have only parts.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
+use std::fmt::Debug;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -51,6 +52,11 @@ impl InputPart {
     pub fn is_new(&self) -> bool {
         self.usage == PartUsage::Requested
     }
+
+    /// `range` is in the whole input.
+    fn get_bytes(&self, range: &Range<usize>) -> Option<&[u8]> {
+        self.bytes.get(range.start.checked_sub(self.offset)?..range.end - self.offset)
+    }
 }
 
 /// The first read of a stop that no single part could serve.
@@ -60,6 +66,17 @@ pub struct MissingInput {
     pub input_length: usize,
 }
 
+/// Supplies parts of the input to a running stop, which then need not run again.
+pub trait InputSource: Debug + Send {
+    /// Returns a part that has all of `missing.range`, or `None` to void the stop. The stop has `part_count` parts from
+    /// this source so far.
+    fn read_part(&self, missing: MissingInput, part_count: usize) -> Option<InputPart>;
+}
+
+/// A list that grows while earlier items are borrowed.
+#[derive(Debug, Default)]
+struct SuppliedParts(OnceCell<Option<Box<(InputPart, Self)>>>);
+
 #[derive(Debug, Default)]
 pub(crate) struct Input {
     length: usize,
@@ -67,6 +84,9 @@ pub(crate) struct Input {
     whole: Bytes,
     /// Each with whether it has been read.
     parts: Vec<(InputPart, Cell<bool>)>,
+    source: Option<Box<dyn InputSource>>,
+    /// From `source`. They are not passed on.
+    supplied_parts: SuppliedParts,
     missing_bounds: Cell<Option<(usize, usize)>>,
     /// Serves the reads that `parts` cannot, which `observed_ranges` then covers.
     observed: Bytes,
@@ -100,16 +120,34 @@ impl Input {
         if range.end > self.length || range.is_empty() {
             return (range.end <= self.length).then_some(&[]);
         }
-        let found = self.parts.iter().find_map(|(part, was_read)| {
-            let bytes = part.bytes.get(range.start.checked_sub(part.offset)?..range.end - part.offset)?;
-            was_read.set(true);
-            Some(bytes)
-        });
+        let found =
+            self.parts.iter().find_map(|(part, was_read)| part.get_bytes(&range).inspect(|_| was_read.set(true)));
+        let found = found.or_else(|| self.get_from_source(&range));
         let found = found.or_else(|| self.observed.get(range.clone()).filter(|_| self.record_read(range.clone())));
         if found.is_none() && self.missing_bounds.get().is_none() {
             self.missing_bounds.set(Some((range.start, range.end)));
         }
         found
+    }
+
+    fn get_from_source(&self, range: &Range<usize>) -> Option<&[u8]> {
+        let (source, mut parts, mut part_count) = (self.source.as_ref()?, &self.supplied_parts, 0);
+        loop {
+            let read_part = || {
+                let part =
+                    source.read_part(MissingInput { range: range.clone(), input_length: self.length }, part_count)?;
+                part.get_bytes(range).is_some().then(|| Box::new((part, SuppliedParts::default())))
+            };
+            let (part, later_parts) = parts.0.get_or_init(read_part).as_deref()?;
+            if let Some(bytes) = part.get_bytes(range) {
+                return Some(bytes);
+            }
+            (parts, part_count) = (later_parts, part_count + 1);
+        }
+    }
+
+    pub(crate) fn set_source(&mut self, source: Box<dyn InputSource>) {
+        self.source = Some(source);
     }
 
     /// Returns whether the observed reads are within their limits.
@@ -210,6 +248,27 @@ mod tests {
         input.take_observed_ranges();
         assert_eq!((1..100).take_while(|index| input.get(index * 1000..index * 1000 + 1).is_some()).count(), 16);
         assert!(input.get_missing().is_some());
+    }
+
+    /// Supplies two parts of 100 bytes, each filled with the number of earlier parts.
+    #[derive(Debug)]
+    struct TwoParts;
+
+    impl InputSource for TwoParts {
+        fn read_part(&self, missing: MissingInput, part_count: usize) -> Option<InputPart> {
+            (part_count < 2).then(|| InputPart::new(missing.range.start, vec![part_count as u8; 100].into()))
+        }
+    }
+
+    #[test]
+    fn source_supplies_each_part_once_and_its_refusal_voids_the_stop() {
+        let mut input = Input::from_parts(1000, &[]);
+        input.set_source(Box::new(TwoParts));
+        let bytes = [0, 500, 99, 550].map(|offset| input.get(offset..offset + 1).map(|bytes| bytes[0]));
+        assert_eq!((bytes, input.get_missing()), ([0, 1, 0, 1].map(Some), None));
+        assert!(input.build_state(Bytes::new(), 2).input_parts.is_empty());
+        assert_eq!(input.get(100..101), None);
+        assert_eq!(input.get_missing(), Some(MissingInput { range: 100..101, input_length: 1000 }));
     }
 
     #[test]

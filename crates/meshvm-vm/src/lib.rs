@@ -31,7 +31,7 @@ mod value;
 pub use fingerprint::EXECUTION_FINGERPRINT;
 pub use gas_reserve::Interruption;
 pub use host::{Host, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, RecordVisitor};
-pub use input::{InputPart, MissingInput};
+pub use input::{InputPart, InputSource, MissingInput};
 pub use library::find_unsupported_pattern_feature;
 pub use machine::{Machine, StateError, Summary, append_snapshot, read_output, read_summary, unpack_image};
 pub use module::{LoadError, Module};

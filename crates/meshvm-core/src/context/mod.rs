@@ -3,6 +3,7 @@
 mod outgoing;
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use meshvm_protocol::{ClusterMap, FoundingId, NodeId, RecoveryHistory, ShardId};
@@ -11,7 +12,7 @@ use twox_hash::XxHash3_64;
 use self::outgoing::Outgoing;
 use crate::config::{Config, Identity};
 use crate::flow::{Congestion, Memory, Pool};
-use crate::io::{LogPosition, Timestamp};
+use crate::io::{LogPosition, SharedFiles, Timestamp};
 use crate::metrics::{Counters, Distributions};
 use crate::routing::{Assignments, Router, Routes};
 use crate::store::Disk;
@@ -42,6 +43,8 @@ pub(crate) struct Context {
     pub config: Config,
     pub now: Timestamp,
     pub disk: Disk,
+    /// Present if all nodes are on one host.
+    pub shared_files: Option<Rc<dyn SharedFiles>>,
     pub memory: Memory,
     /// The keys and ranges that stops need of partial copies.
     pub read_sets: Pool,
@@ -75,6 +78,7 @@ impl Context {
             map: identity.map,
             now,
             disk,
+            shared_files: None,
             memory: Memory::new(config.memory_budget_bytes),
             read_sets: Pool::new((config.memory_budget_bytes / 16).min(READ_SETS_BYTES_MAX)),
             counters: Counters::default(),

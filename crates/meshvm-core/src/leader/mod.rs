@@ -103,7 +103,7 @@ impl Leader {
             collector: LinkCollector::new(shard),
             participant: Participant::load(services, shard, context)?,
             coordinator: Coordinator::load(shard)?,
-            executor: Executor::default(),
+            executor: Executor::new(shard, context),
             delegation: Delegation::default(),
             launcher: Launcher::new(shard),
             result_readers: ResultReaders::default(),

@@ -20,6 +20,7 @@ mod watermarks;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::rc::Rc;
 use std::time::Duration;
 
 use meshvm_protocol::{ClusterMap, Configuration, FoundingId, ShardId};
@@ -35,7 +36,7 @@ pub use self::startup::Startup;
 use self::timers::{Timer, TimerQueue};
 use crate::context::Context;
 use crate::error::FatalError;
-use crate::io::{Timestamp, find_earliest};
+use crate::io::{SharedFiles, Timestamp, find_earliest};
 use crate::leader::{Leader, LeaderServices};
 use crate::membership::Membership;
 use crate::raft::RaftServices;
@@ -193,6 +194,11 @@ impl Node {
     /// `key` must be the same on all nodes, and unknown to clients without the admin role.
     pub fn set_receipt_key(&mut self, key: [u8; 32]) {
         self.context.receipt_key = key;
+    }
+
+    /// Lets stops read launch inputs from the memory of their homes. Call it before the first input.
+    pub fn set_shared_files(&mut self, files: Rc<dyn SharedFiles>) {
+        self.context.shared_files = Some(files);
     }
 
     /// Updates [`crate::Config::clock_origin`], which changes when the system's clock is set.

@@ -8,6 +8,7 @@ use crate::error::Result;
 use crate::state::strip_trace;
 use crate::stop::{Ending, LoadedJob, RunningStop, Runtime};
 use crate::store::{KeyRange, Memtable};
+use crate::token::Transfer;
 
 #[expect(clippy::large_enum_variant, reason = "the large variant is the common one, and is never stored")]
 pub(crate) enum RunOutcome {
@@ -30,10 +31,10 @@ pub(crate) struct CopyRun {
     pub reads: Vec<KeyRange>,
 }
 
-/// `state` is that of a plain program, with its trace.
+/// `state` is that of the plain hop `transfer`, with its trace.
 pub(super) fn run_on_copy(
     job: &LoadedJob,
-    state: &State,
+    (state, transfer): (&State, &Transfer),
     cache: &RecordCache,
     earlier_writes: Option<&UnconfirmedWrites>,
     runtime: &mut Runtime,
@@ -43,6 +44,7 @@ pub(super) fn run_on_copy(
     let Ok(mut stop) = RunningStop::resume(job, &state, runtime) else {
         return Ok(CopyRun { outcome: RunOutcome::Unsuitable, gas: 0, reads: Vec::new() });
     };
+    stop.open_shared_input(transfer.program, transfer.get_input(), context);
     stop.reads = cache.is_partial().then(Vec::new);
     let ending = stop.run_slice(cache.read_records(earlier_writes), None, context)?;
     let (missing_input, gas) = (stop.get_missing_input(), stop.slice_gas_used);

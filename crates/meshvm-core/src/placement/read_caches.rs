@@ -20,7 +20,7 @@ use crate::flow::Reservation;
 use crate::io::Timestamp;
 use crate::stop::{LoadedJob, Runtime};
 use crate::store::{KeyRange, get_whole_range};
-use crate::token::QueueKey;
+use crate::token::{QueueKey, Transfer};
 use crate::wire::{
     Body, CacheReader, CustodyMessage, DelegateMessage, DelegateRequest, JobLoad, RefreshRequest, RefreshResponse,
     RelayHeader,
@@ -100,11 +100,11 @@ impl ReadCache {
     pub(crate) fn run_stop(
         &self,
         job: &LoadedJob,
-        state: &State,
+        hop: (&State, &Transfer),
         runtime: &mut Runtime,
         context: &Context,
     ) -> Result<CopyRun> {
-        run_on_copy(job, state, &self.records, None, runtime, context)
+        run_on_copy(job, hop, &self.records, None, runtime, context)
     }
 
     /// Adds the `reads` of a stop that has lacked records `miss_count` times to the next request.

@@ -51,7 +51,8 @@ fn run_stop(
     let Some(job) = runtime.modules.get(holding.token.transfer.program.job) else {
         return Ok((RunOutcome::Unsuitable, 0));
     };
-    let CopyRun { outcome, gas, reads } = run_on_copy(&job, &holding.state, cache, earlier_writes, runtime, context)?;
+    let CopyRun { outcome, gas, reads } =
+        run_on_copy(&job, (&holding.state, &holding.token.transfer), cache, earlier_writes, runtime, context)?;
     holding.reads = ReadSet::default();
     let Some(reads) = ReadSet::try_reserve(reads, context) else { return Ok((RunOutcome::Unsuitable, gas)) };
     holding.reads = reads;

@@ -10,6 +10,7 @@ mod panics;
 mod predicted_parts;
 mod prepared;
 mod reloads;
+mod shared_input;
 mod stopwatch;
 mod task;
 mod trace;
@@ -30,6 +31,8 @@ pub use self::panics::install_panic_hook;
 use self::panics::{GuardedHost, catch_vm_panic};
 use self::predicted_parts::PredictedParts;
 pub(crate) use self::prepared::Ending;
+use self::shared_input::InputSlot;
+pub(crate) use self::shared_input::SharedInput;
 pub(crate) use self::stopwatch::Stopwatch;
 pub use self::task::{PageRequest, StopTask, TaskResult};
 pub(crate) use self::task::{RunEnd, StopRun};
@@ -39,6 +42,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::locks::{Holder, LockTable};
 use crate::store::{GapCache, Key, KeyRange, Memtable, TableReader, keys};
+use crate::token::{InputReference, ProgramKey};
 
 /// The work of a stop outside the interpreter, in gas.
 pub(crate) const STOP_OVERHEAD_GAS: u64 = 4000;
@@ -161,6 +165,13 @@ impl RunningStop {
     /// If there is any, the stop cannot continue, and must run again with it.
     pub(crate) fn get_missing_input(&self) -> Option<MissingInput> {
         self.machine.get_missing_input()
+    }
+
+    /// Lets a resumed stop of `program` read its `input` from the memory of the home, if that is on this host.
+    pub(crate) fn open_shared_input(&mut self, program: ProgramKey, input: InputReference, context: &Context) {
+        if let Some(slot) = InputSlot::find(program, input, context) {
+            self.machine.set_input_source(Box::new(slot));
+        }
     }
 
     /// Lets a resumed stop read a few parts of its whole `input`, which `take_input_reads` then returns.

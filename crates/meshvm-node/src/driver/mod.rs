@@ -23,6 +23,7 @@ use crate::memory_monitor::MemoryMonitor;
 use crate::metrics::Metrics;
 use crate::peers::{KeepaliveThread, PeerChannels};
 use crate::record_maintenance::RecordMaintenance;
+use crate::shared_files::HostFiles;
 use crate::store_files::StoreFiles;
 use crate::store_thread::StoreThread;
 use crate::workers::WorkerPool;
@@ -47,6 +48,7 @@ pub(crate) struct Driver {
     clock_origin: Instant,
     metrics: Arc<Metrics>,
     memory_monitor: Option<MemoryMonitor>,
+    shared_files: Option<Rc<HostFiles>>,
     node_id: NodeId,
     data_directory: PathBuf,
     credentials: Option<meshvm_transport::Credentials>,
@@ -95,6 +97,10 @@ impl Driver {
             tracing::warn!("the data directory was copied or restored, so it may be old: {cause}");
             node.distrust_disk();
         }
+        let shared_files = options.shares_inputs().then(|| HostFiles::create(options.map.cluster_id, options.node));
+        let report_failure = |error| tracing::info!("launch inputs travel in messages, because {error}");
+        let shared_files = shared_files.and_then(|files| files.map_err(report_failure).ok()).map(Rc::new);
+        shared_files.iter().for_each(|files| node.set_shared_files(files.clone()));
         let channels = PeerChannels::new(options, inbox.clone(), metrics.clone());
         Ok(Self {
             _keepalive_thread: KeepaliveThread::start(&channels)?,
@@ -112,6 +118,7 @@ impl Driver {
             clock_origin,
             metrics,
             memory_monitor: MemoryMonitor::open(options),
+            shared_files,
             node_id: options.node,
             data_directory: options.data_directory.clone(),
             credentials: options.credentials.clone(),
@@ -130,6 +137,13 @@ impl Driver {
 
     pub(crate) fn metrics(&self) -> Arc<Metrics> {
         self.metrics.clone()
+    }
+
+    fn measure_memory(&mut self, now: Timestamp) -> Result<(), FatalError> {
+        let files = self.shared_files.as_ref().inspect(|files| files.close_unused_files(now));
+        let monitor = self.memory_monitor.as_mut();
+        let Some(bytes) = monitor.and_then(|monitor| monitor.poll(self.clock_origin + now.0)) else { return Ok(()) };
+        self.node.handle(now, Input::MemoryMeasured(bytes + files.map_or(0, |files| files.measure_bytes())))
     }
 
     fn read_clock(&self) -> Timestamp {

@@ -4,7 +4,7 @@
 use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
 
-use meshvm_core::{Effects, FatalError, Input, PeerMessage, Timestamp};
+use meshvm_core::{Effects, FatalError, PeerMessage, Timestamp};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::Driver;
@@ -107,11 +107,7 @@ impl Driver {
             // The events keep their permits until they are handled, so producers cannot prolong this round.
             events.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
             let now = self.read_clock();
-            if let Some(bytes) =
-                self.memory_monitor.as_mut().and_then(|monitor| monitor.poll(self.clock_origin + now.0))
-            {
-                self.node.handle(now, Input::MemoryMeasured(bytes))?;
-            }
+            self.measure_memory(now)?;
             for event in events.drain(..) {
                 if self.handle_event(now, event)?.is_break() {
                     return Ok(None);

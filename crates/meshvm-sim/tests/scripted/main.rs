@@ -65,6 +65,7 @@ fn build_scenario(program_count: u32, faults: impl IntoIterator<Item = Fault>) -
         has_undo_rounds: false,
         has_late_requests: false,
         uses_gateways: false,
+        shares_inputs: false,
         planned_count: 0,
         outage: None,
         operations: Vec::new(),

@@ -45,6 +45,21 @@ fn state_travels_without_its_input_and_keeps_the_parts_that_every_stop_reads() {
 }
 
 #[test]
+fn stops_within_one_host_request_a_part_only_after_a_failed_read_or_write() {
+    let scenario = Scenario { shares_inputs: true, ..build_congested_scenario([]) };
+    let [shared, requested] = [scenario, build_congested_scenario([])].map(|scenario| check_scenarios([scenario], &[]));
+    assert!(shared["input_parts_requested"] > 0, "{shared:?}");
+    assert!(3 * shared["input_parts_requested"] < requested["input_parts_requested"], "{shared:?} {requested:?}");
+}
+
+#[test]
+fn shared_parts_are_right_whichever_node_fails() {
+    let faults = (1..=4).map(|node| build_fault(30, Target::Node(NodeId(node)), FaultKind::Crash, 700));
+    let scenarios = faults.map(|fault| Scenario { shares_inputs: true, ..build_congested_scenario([fault]) });
+    assert_eq!(check_scenarios(scenarios, &["states_rebuilt"])["result Completed"], 4 * u64::from(PROGRAM_COUNT));
+}
+
+#[test]
 fn parts_are_right_whichever_node_fails() {
     let kinds = [FaultKind::Crash, FaultKind::Pause, FaultKind::CutInbound];
     let faults = (1..=4).flat_map(|node| kinds.map(|kind| build_fault(30, Target::Node(NodeId(node)), kind, 700)));

@@ -28,7 +28,7 @@ use crate::builtins::Stop;
 use crate::collector::{Collector, CopyOptions};
 use crate::fault::{Fault, Result, new_fatal};
 use crate::heap::{HEAP_WORDS_MAX, Heap, WORD_BYTES};
-use crate::input::{Input, MissingInput};
+use crate::input::{Input, InputSource, MissingInput};
 use crate::limits::INPUT_BYTES_MAX;
 use crate::module::Module;
 use crate::packing::Packer;
@@ -143,6 +143,11 @@ impl Machine {
         self.interpreter
             .load_image(module, state, Some(&state.input_parts))
             .inspect_err(|_| self.interpreter.frames.clear())
+    }
+
+    /// After [`Machine::resume_with_parts`], lets the stop read the parts that it lacks from `source`.
+    pub fn set_input_source(&mut self, source: Box<dyn InputSource>) {
+        self.interpreter.heap.input.set_source(source);
     }
 
     /// After [`Machine::resume_with_parts`], lets the stop read a few kilobytes of its whole `input`.

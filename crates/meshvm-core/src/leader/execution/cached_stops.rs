@@ -132,8 +132,9 @@ impl StopRunner<'_> {
         if !is_refreshed && !needs_trial(&arrival, cache) {
             return self.wait_for_refresh(key, arrival, progress, ReadSet::default(), shard, context);
         }
+        let ArrivalCause::Transfer { token, .. } = &arrival.cause else { unreachable!("stop 0 has no partition") };
         let CopyRun { outcome, gas, reads } =
-            cache.run_stop(job, &arrival.state, &mut self.services.runtime, context)?;
+            cache.run_stop(job, (&arrival.state, &token.transfer), &mut self.services.runtime, context)?;
         let further_gas = match outcome {
             RunOutcome::MissingInput(missing) => {
                 self.executor.request_input(arrival, missing, gas, false, self.payloads, context);

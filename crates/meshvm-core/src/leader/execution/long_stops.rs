@@ -333,7 +333,7 @@ impl StopRunner<'_> {
             self.block_stop(stop.into_arrival(context), tracker, attempt, context);
             return Ok(None);
         }
-        let running_stop = match self.begin_stop(&stop.arrival, &loaded_job, &state) {
+        let running_stop = match self.begin_stop(&stop.arrival, &loaded_job, &state, context) {
             Ok(running_stop) => running_stop,
             Err(error) => {
                 return self

@@ -38,6 +38,10 @@ pub(crate) struct Executor {
 }
 
 impl Executor {
+    pub(crate) fn new(shard: &Shard, context: &Context) -> Self {
+        Self { remote_inputs: RemoteInputs::new(shard.id, context), ..Self::default() }
+    }
+
     pub(crate) fn describe_wait(&self, id: TransferId) -> Option<StopWait> {
         let wait = self.long_stops.describe_wait(id);
         let wait = wait.or_else(|| self.module_waits.is_waiting(id).then_some(StopWait::Module));

@@ -4,14 +4,16 @@
 //! stop that meets a missing part is abandoned without effect, and runs again when the part has arrived. If that does
 //! not pay, the stop requests the whole input, and the program carries it from then on, so the choice never bounces.
 //!
-//! The input is immutable and committed, so any replica of the home can serve it, at any time.
+//! The input is immutable and committed, so any replica of the home can serve it, at any time. Within one host, a
+//! stop reads it from the memory of the home instead (`stop::shared_input`), and asks only if that fails.
 
-use std::collections::hash_map::Entry;
 use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{INPUT_BYTES_MAX, Placement, unpack};
+use meshvm_protocol::{INPUT_BYTES_MAX, Placement, ShardId, unpack};
 use meshvm_vm::{InputPart, MissingInput};
 use rustc_hash::FxHashMap;
 
@@ -19,12 +21,13 @@ use super::Executor;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flow::{Pool, Reservation};
-use crate::io::Timestamp;
+use crate::io::{SharedFile, Timestamp};
 use crate::leader::custody::{Arrival, Inbox};
 use crate::leader::payloads::PayloadRequests;
 use crate::leader::services::LeaderServices;
 use crate::placement::{choose_input_range, estimate_input_request_cost};
 use crate::state::{HomeJob, Shard};
+use crate::stop::SharedInput;
 use crate::token::{InputHash, InputReference, ProgramKey, TransferId};
 use crate::wire::{InputRange, PayloadId};
 
@@ -33,10 +36,43 @@ const COUNT_INTERVAL: Duration = Duration::from_millis(100);
 const PLAN_DURATION: Duration = Duration::from_secs(1);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 
+enum InputBytes {
+    Private(Bytes),
+    Shared(SharedInput),
+}
+
+/// An unpacked input at its home.
+struct ResidentInput {
+    bytes: InputBytes,
+    hash: InputHash,
+    _reservation: Reservation,
+    job_reservation: Option<Reservation>,
+}
+
+/// Copies a part, so that it does not keep `input` in memory.
+fn select_range(input: &Bytes, range: InputRange) -> Option<Bytes> {
+    range.map_or_else(|| Some(input.clone()), |range| input.get(convert_range(range)).map(Bytes::copy_from_slice))
+}
+
+fn convert_range((start, end): (u32, u32)) -> Range<usize> {
+    start as usize..end as usize
+}
+
+impl ResidentInput {
+    fn read_range(&self, range: InputRange) -> Option<Bytes> {
+        match &self.bytes {
+            InputBytes::Private(input) => select_range(input, range),
+            InputBytes::Shared(input) => input.read_range(range.map_or(0..input.len(), convert_range)),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct RemoteInputs {
-    /// At the home, by serial: the unpacked inputs, counted against the node and against their job.
-    resident: FxHashMap<u64, (Bytes, InputHash, Reservation, Option<Reservation>)>,
+    /// This node's file and this shard, if the nodes share their inputs.
+    shared_file: Option<(Arc<dyn SharedFile>, ShardId)>,
+    /// At the home, by serial.
+    resident: FxHashMap<u64, ResidentInput>,
     /// At a stop, by the part that is on request.
     waits: FxHashMap<PayloadId, Arrival>,
     next_sweep: Timestamp,
@@ -47,6 +83,28 @@ pub(crate) struct RemoteInputs {
 }
 
 impl RemoteInputs {
+    pub(super) fn new(shard: ShardId, context: &Context) -> Self {
+        let file = context.shared_files.as_ref().and_then(|files| files.open_file(context.node, context.now));
+        Self { shared_file: file.map(|file| (file, shard)), ..Self::default() }
+    }
+
+    /// Keeps `input`, unless `pool` is full.
+    fn insert_input(&mut self, serial: u64, input: &Bytes, pool: &Pool) -> Option<&mut ResidentInput> {
+        let (mut reservation, hash) = (pool.try_reserve(input.len())?, InputHash::compute(input));
+        // Dropping an earlier copy would free the slot of the new one.
+        self.release(serial);
+        let shared =
+            self.shared_file.clone().and_then(|(file, home)| SharedInput::write(file, home, serial, input, hash));
+        shared.iter().for_each(|shared| reservation.resize(shared.memory_bytes()));
+        let bytes = shared.map_or_else(|| InputBytes::Private(input.clone()), InputBytes::Shared);
+        Some(self.resident.entry(serial).or_insert(ResidentInput {
+            bytes,
+            hash,
+            _reservation: reservation,
+            job_reservation: None,
+        }))
+    }
+
     pub(super) fn get_deadline(&self) -> Option<Timestamp> {
         (!self.resident.is_empty()).then_some(self.next_sweep)
     }
@@ -101,14 +159,15 @@ impl RemoteInputs {
         shard: &Shard,
         context: &Context,
     ) -> InputReference {
-        if input.len() >= estimate_input_request_cost(self.count_unfinished(program, shard, context.now), context)
+        let is_shareable = self.shared_file.is_some() && SharedInput::LENGTHS.contains(&input.len());
+        if (is_shareable
+            || input.len() >= estimate_input_request_cost(self.count_unfinished(program, shard, context.now), context))
             && services.runtime.modules.get(program.job).is_some_and(|job| job.placement == Placement::Auto)
-            && let Some(reservation) = context.memory.resident_inputs.try_reserve(input.len())
+            && let Some(resident) = self.insert_input(program.serial, input, &context.memory.resident_inputs)
         {
-            let job_reservation = Some(services.quotas.get_usage(program.job).resident_inputs.reserve(input.len()));
-            let hash = InputHash::compute(input);
-            self.resident.insert(program.serial, (mem::take(input), hash, reservation, job_reservation));
-            return InputReference::AtHome(hash);
+            let job_pool = &services.quotas.get_usage(program.job).resident_inputs;
+            resident.job_reservation = Some(job_pool.reserve(mem::take(input).len()));
+            return InputReference::AtHome(resident.hash);
         }
         InputReference::Absent
     }
@@ -135,41 +194,38 @@ impl RemoteInputs {
 /// Answers a request at any replica of the home, unless its input has another hash than `expected_hash`. Only the leader
 /// has `inputs`, and so a cache.
 pub(crate) fn read_input_part(
-    inputs: Option<&mut RemoteInputs>,
+    mut inputs: Option<&mut RemoteInputs>,
     serial: u64,
     range: InputRange,
     expected_hash: Option<InputHash>,
     read_packed_input: impl FnOnce() -> Result<Option<Bytes>>,
     cache_pool: &Pool,
 ) -> Result<Option<Bytes>> {
-    let select_part = |input: &Bytes, hash: InputHash| match range {
-        _ if expected_hash.is_some_and(|expected_hash| expected_hash != hash) => {
+    let is_expected = |hash: InputHash| {
+        let is_expected = expected_hash.is_none_or(|expected_hash| expected_hash == hash);
+        if !is_expected {
             tracing::error!(serial, "the launch input does not have the hash that its program's token names");
-            None
         }
-        Some((start, end)) => input.get(start as usize..end as usize).map(Bytes::copy_from_slice),
-        None => Some(input.clone()),
+        is_expected
     };
-    let mut resident = inputs.map(|inputs| &mut inputs.resident);
-    if let Some(Entry::Occupied(entry)) = resident.as_mut().map(|resident| resident.entry(serial)) {
-        let (input, hash, ..) = entry.get();
-        let part = select_part(input, *hash);
+    if let Some(inputs) = &mut inputs
+        && let Some(resident) = inputs.resident.get(&serial)
+        && let Some(part) = resident.read_range(range)
+    {
+        let part = is_expected(resident.hash).then_some(part);
         // A program that takes its whole input needs it here no longer.
         if range.is_none() {
-            entry.remove();
+            inputs.release(serial);
         }
         return Ok(part);
     }
     let Some(input) = read_packed_input()?.and_then(|packed| unpack(&packed, INPUT_BYTES_MAX).ok()) else {
         return Ok(None);
     };
-    let hash = InputHash::compute(&input);
-    if let Some(resident) = resident.filter(|_| range.is_some())
-        && let Some(reservation) = cache_pool.try_reserve(input.len())
-    {
-        resident.insert(serial, (input.clone(), hash, reservation, None));
-    }
-    Ok(select_part(&input, hash))
+    let resident =
+        inputs.filter(|_| range.is_some()).and_then(|inputs| inputs.insert_input(serial, &input, cache_pool));
+    let hash = resident.map_or_else(|| InputHash::compute(&input), |resident| resident.hash);
+    Ok(select_range(&input, range).filter(|_| is_expected(hash)))
 }
 
 impl Executor {

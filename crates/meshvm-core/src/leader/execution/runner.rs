@@ -119,7 +119,7 @@ impl StopRunner<'_> {
         if let Some(partition) = find_foreign_partition(&arrival, &state.image, shard, context) {
             return self.run_cached_stop(arrival, partition, &job, shard, context);
         }
-        let mut stop = match self.begin_stop(&arrival, &job, state) {
+        let mut stop = match self.begin_stop(&arrival, &job, state, context) {
             Ok(stop) => stop,
             Err(error) => {
                 return self.end_program(arrival, attempt, Status::Failed, Some(error), shard, context).map(|()| 0);
@@ -164,12 +164,15 @@ impl StopRunner<'_> {
         arrival: &Arrival,
         job: &LoadedJob,
         state: &State,
+        context: &Context,
     ) -> Result<RunningStop, ProgramError> {
         let stop = match arrival.cause {
             ArrivalCause::Launch(_) => RunningStop::start(job, &state.input, &mut self.services.runtime),
             ArrivalCause::Transfer { .. } => RunningStop::resume(job, state, &mut self.services.runtime),
         };
-        stop.map_err(|message| create_error("InvalidState", message))
+        let mut stop = stop.map_err(|message| create_error("InvalidState", message))?;
+        stop.open_shared_input(arrival.get_program(), arrival.input, context);
+        Ok(stop)
     }
 
     /// Acts on a `run` whose reads are current. Returns the size of the new image, or 0 if the stop must run again.
