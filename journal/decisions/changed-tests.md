@@ -144,3 +144,10 @@ It also accepted two other changes. `late_batch_is_refused_by_another_leader_and
 right after spawning the nodes, as it did in `027f131`. It now waits until node 1 accepts connections, and for nothing else.
 
 A second reader accepted that, by reading: both clients fail at once if every address refuses connections, and the test still does not wait for a leader.
+
+## Running programs in backups
+
+Three checks required that a running plain program is `unknown` after a restore. `each_program_runs_once_after_a_backup_and_a_restore_under_faults`, which was
+`no_program_runs_twice_…`, now requires that every program completes with each ticket once, under the same faults. Its retry of `unknown` programs has nothing left to
+refuse; `restore_of_only_records_resumes_nothing` has that check. The fixture of the current format expects the same after a restore as in the original cluster. The simulator's
+`check_restore` replays all programs instead of counting stops.

@@ -19,6 +19,7 @@ pub(crate) struct History {
     /// An error describes a violation.
     pub pipeline_undos: Vec<Result<(), String>>,
     pub fenced_feeds: Vec<FencedFeed>,
+    pub backup_rounds: Vec<BackupRound>,
     pub commands: Vec<CommandRun>,
     pub reads: Vec<HeadRead>,
     pub faults: Vec<FaultRun>,
@@ -143,6 +144,25 @@ pub(crate) struct RepeatedCommand {
     pub outputs: Vec<Vec<Option<String>>>,
     /// By program id, how often its write was applied.
     pub run_counts: BTreeMap<String, u64>,
+}
+
+/// A job that was running during a backup.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct BackupRound {
+    /// The job id, the backup's directory, and the prefix of the job's partitions.
+    pub name: String,
+    /// Of all jobs.
+    pub running_count: Option<u64>,
+    pub original: JobOutput,
+    pub restored: Option<JobOutput>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub(crate) struct JobOutput {
+    /// Sorted by id.
+    pub results: Vec<ResultLine>,
+    /// By partition and key, how often the record was written.
+    pub write_counts: BTreeMap<String, Value>,
 }
 
 /// A feed that got further rows after its writer had begun a higher epoch.

@@ -12,9 +12,10 @@
 //! | `lines`, `reference` | The lines that commands print, and the uninterrupted run that predicts them |
 //! | `workload`, `history`, `checks` | The main workload, what its clients received, and its checkers |
 //! | `clients` | Runs commands, and records them in the history |
-//! | `bad_programs`, `repeats`, `transactions`, `undo`, `writers` | The other workloads, each with its checker |
+//! | `backups`, `bad_programs`, `repeats`, `transactions`, `undo`, `writers` | The other workloads, each with its checker |
 //! | `report`, `load` | The outcome of a run, and the rounds that start the workloads |
 
+mod backups;
 mod bad_programs;
 mod checks;
 mod clients;
@@ -96,6 +97,9 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     };
     let mut report = record_history(options, &clients, &transactions, cluster.as_ref(), &monitor)?;
 
+    (options.print_progress)("restoring the backups");
+    backups::restore_backups(&clients, options)?;
+
     (options.print_progress)("checking the history");
     let history = clients.lock_history();
     report.summarize_history(&workload, &history);
@@ -108,6 +112,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
         .push(bad_programs::check_bad_jobs(&history.bad_jobs, history.final_records.as_deref().unwrap_or_default()));
     report.verdicts.push(undo::check_undo_rounds(&history.undo_rounds, &history.pipeline_undos));
     report.verdicts.push(writers::check_fenced_feeds(&history.fenced_feeds));
+    report.verdicts.push(backups::check_backup_rounds(&history.backup_rounds));
     report.passed = report.problems.is_empty() && report.verdicts.iter().all(|verdict| verdict.violation_count == 0);
     report.log_directory = options.log_directory.clone();
     if !report.passed && report.log_directory.is_none() {

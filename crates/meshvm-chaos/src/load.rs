@@ -10,6 +10,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::backups::{BACKUP_PERIOD, run_backup_round};
 use crate::bad_programs::run_bad_job;
 use crate::clients::Clients;
 use crate::faults::{FaultKind, Injector};
@@ -162,6 +163,12 @@ impl<'a> Rounds<'a, '_> {
 
         let writer = format!("{}{round_index}-feed-", clients.repeat_prefix);
         threads.push(scope.spawn(move || run_fenced_feed(writer, clients)));
+
+        // The backup of an existing cluster could have any size.
+        if self.injector.is_some() && round_index % BACKUP_PERIOD == 1 {
+            let name = format!("{}{round_index}-backup", clients.repeat_prefix);
+            threads.push(scope.spawn(move || run_backup_round(name, clients)));
+        }
 
         if self.options.faults.contains(&FaultKind::BadPrograms) {
             let job_id = format!("{}{round_index}-bad", clients.repeat_prefix);

@@ -66,6 +66,8 @@ macro_rules! define_counters {
 define_counters! {
     /// Programs whose launch this node has committed as their home.
     programs_launched,
+    /// Programs that this node has continued from the state that a restore has loaded.
+    programs_resumed,
     /// Stops on a partition that this node proposed and saw committed.
     stops_committed,
     /// Final results that this node has committed as their home.

@@ -152,6 +152,11 @@ impl Transfer {
         self.program.get_attempt_id(self.attempt)
     }
 
+    /// Whether it has the state or the result of a plain program.
+    pub(crate) fn is_plain(&self) -> bool {
+        !matches!(self.kind, TransferKind::Decision { .. }) && !self.get_attempt_id().is_atomic()
+    }
+
     /// Whether the next stop may run on a copy of its partition.
     pub(crate) fn is_plain_hop(&self) -> bool {
         matches!(self.kind, TransferKind::Hop { .. }) && !self.get_attempt_id().is_atomic()

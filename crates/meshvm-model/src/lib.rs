@@ -16,7 +16,7 @@
 //! [`FoundingModel`] checks that the disks of two foundings stay apart, and [`SupersessionModel`] that one process of a node remains.
 //! [`WatermarkModel`] checks the evidence that a disk went back, and [`LogTailModel`] the verdict on an incomplete group commit.
 //! [`LateBatchModel`] checks the batches of a killed import, and [`DelayedConfirmationModel`] the messages of a lost history.
-//! [`WriterFenceModel`] checks the fencing tokens of imports.
+//! [`WriterFenceModel`] checks the fencing tokens of imports, and [`RunningCutModel`] the running programs of a backup.
 //! [`pins`] and [`stalled_witness`] check designs for restarts beside a dead node.
 
 mod atomic;
@@ -36,6 +36,7 @@ mod read_cache;
 mod recovery;
 mod rejoin;
 mod replacement;
+mod running_cut;
 mod salvage;
 pub mod stalled_witness;
 mod state;
@@ -64,6 +65,7 @@ pub use reachability::{find_stuck_state, search_stuck_state};
 pub use read_cache::{CUTS_ARE_CONSISTENT, READ_IS_COMMITTED, READ_IS_FRESH, ReadCacheDefect, ReadCacheModel};
 pub use rejoin::{COMMITS_ARE_PERMANENT, DiskLosses, RejoinAction, RejoinCluster, RejoinDefect, RejoinModel};
 pub use replacement::{ONE_PROCESS_COUNTS, ReplacementDefect, ReplacementModel};
+pub use running_cut::{BACKUP_HAS_THE_STATE_OF_ITS_CUT, RunningCutDefect, RunningCutModel, SAVED_STATE_IS_REBUILDABLE};
 pub use salvage::{SALVAGE_CONTRADICTS_NO_COMMIT, SALVAGE_KEEPS_REPORTED_ENTRIES, SalvageDefect, SalvageModel};
 pub use state::{Action, Cluster};
 pub use supersession::{

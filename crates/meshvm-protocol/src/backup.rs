@@ -28,7 +28,7 @@ pub enum JobEntry {
     Catalog(CatalogEntry),
     /// Describes a job to clients, for which its `Catalog` entries are opaque.
     Summary(JobSummary),
-    /// Precedes the job's programs in the state `Queued`. Also present if the catalog lacks the job's definition.
+    /// Precedes the job's programs that are `Queued` or `Suspended`. Also present if the catalog lacks the job's definition.
     Definition(JobNumber, JobDefinition),
     Program(LaunchedProgram, ProgramState),
     /// Any one data shard may store it.
@@ -67,12 +67,24 @@ pub struct LaunchedProgram {
 pub enum ProgramState {
     /// The cut has none of its writes: it has not started, or it is atomic and has not committed.
     Queued { packed_input: Bytes },
-    /// A plain program. The cut has any number of its stops.
+    /// A plain program, of which the cut has any number of stops. Only backups before format version 4 store this. Later
+    /// ones replace it with what `TransferRequest::RebuildStates` returns.
     Running,
     /// The cut has all of its writes.
     Finished { packed_outcome: Bytes, trace: Bytes, retained_input: Option<Bytes> },
     /// Its job is older than a recovery. It has no result, unless an earlier entry says `Finished`.
     Abandoned,
+    /// A plain program between two stops. The cut has the writes of exactly those before `state`.
+    Suspended { packed_input: Bytes, state: SuspendedState },
+}
+
+/// What a program needs besides its input to continue in any cluster. The image has its partition, its gas and its hops.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SuspendedState {
+    /// The index of the stop that produced the image.
+    pub stop_index: u32,
+    pub packed_image: Bytes,
+    pub trace: Bytes,
 }
 
 /// The first item of a page of `JobEntry`s.
@@ -113,7 +125,7 @@ pub struct RestoreRun {
 pub enum RestorePhase {
     /// Data shards refuse launches and other imports.
     Loading,
-    /// Shards refuse further loads, which could overwrite later writes. Once all do, the queued programs are launched.
+    /// Shards refuse further loads, which could overwrite later writes. Once all do, the unfinished programs are launched.
     Launching,
     Complete,
 }
@@ -149,6 +161,8 @@ pub enum RestoreRequest {
     MarkIncompleteHistory(Range<u64>),
     /// Data shard, after `EndCatalog`. Raises its `RestoreStatus::last_job` to this number, and returns `Done`.
     RecordLastJob(JobNumber),
+    /// Stores the states of the programs that the shard does not have yet, and returns `Done`. Their launches continue them.
+    LoadStates(Vec<(LaunchedProgram, SuspendedState)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ mod catalog;
 mod catalog_fence;
 mod cluster_map;
 mod cut;
+mod cut_transfers;
 mod disk_acceptance;
 pub mod format;
 mod founding;
@@ -28,7 +29,7 @@ mod trace;
 pub use access::AccessRole;
 pub use backup::{
     BackupId, CatalogEntry, JobCursor, JobEntry, JobPage, JobSummary, LaunchedProgram, ProgramState, RestorePhase,
-    RestoreRequest, RestoreRun, RestoreScope, RestoreStatus, RestoredResult,
+    RestoreRequest, RestoreRun, RestoreScope, RestoreStatus, RestoredResult, SuspendedState,
 };
 pub use catalog::{
     HistoryState, ID_BLOCK_BYTES_MAX, IdBlock, IdList, IdUpload, JobClaim, JobCounts, JobEvent, JobPhase, JobRecord,
@@ -42,6 +43,7 @@ pub use cut::{
     CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, CutSettings,
     CutStatus,
 };
+pub use cut_transfers::{CutTransfer, TRANSFER_PAGE_LENGTH, TransferName, TransferRequest};
 pub use disk_acceptance::{AcceptanceError, AuditState, DiskAcceptance, accept_disks};
 pub use founding::{FoundingConflict, FoundingId, FoundingState, select_founding};
 pub use histogram::Histogram;

@@ -14,6 +14,20 @@ BUGS = {
     "cut-lost-in-failover": plant("leader/tail/mod.rs", "Cuts::load(shard, now)?", "Cuts::default()"),
     "backup-has-later-results": plant("leader/tail/mod.rs", "self.log_program_images(program, shard, context)?;", ""),
     "backup-has-later-launches": plant("leader/tail/mod.rs", "self.log_launch_images(&proposal.writes, context);", ""),
+    "backup-loses-transfers-consumed-later": plant(
+        "leader/tail/mod.rs", "self.log_cut_transfer(inbound, context);", ""
+    ),
+    "backup-has-transfers-consumed-earlier": plant(
+        "leader/export/cut_transfers.rs", "!shard.ledger.is_consumed(", "true || shard.ledger.is_consumed("
+    ),
+    "backup-has-transfers-after-its-cut": plant(
+        "leader/tail/job_images.rs", "transfer.clock < clock &&", "transfer.clock <= clock &&"
+    ),
+    "backup-pins-no-links": plant("leader/tail/cuts.rs", "cut.end_index.unwrap_or(u64::MAX)", "0"),
+    "restored-program-starts-again": plant("leader/export/restore.rs", "tail.resumed_jobs.insert(job);", ""),
+    "restored-state-lost-in-failover": plant(
+        "leader/tail/restores.rs", "jobs.insert(JobNumber(keys::decode_first_number(key)?));", ""
+    ),
     "backup-permits-purges": plant("leader/jobs/purge.rs", "tail.get_cuts().includes_jobs()", "false"),
     "cut-never-times-out": plant("leader/tail/cuts.rs", "now - cut.renewed_at >= cut.settings.timeout", "false"),
     "backup-has-history-after-its-cut": plant("leader/history/pages.rs", "write.clock >= clock", "write.clock > clock"),

@@ -22,6 +22,8 @@ mod restore_concurrency;
 mod restore_repeats;
 #[path = "export/restored_jobs.rs"]
 mod restored_jobs;
+#[path = "export/running_programs.rs"]
+mod running_programs;
 mod support;
 
 use std::time::Duration;

@@ -36,6 +36,7 @@ pub enum Promise {
     BadProgramsAreCancelled,
     UndoIsExact,
     LowerEpochsStoreNothing,
+    RestoredProgramsContinueOnce,
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use futures_util::{TryStreamExt, stream};
 use meshvm_protocol::{
     CutId, CutOpener, CutRequest, CutScope, CutStatus, OperationRequest, OperationResponse, Response, ShardId,
-    ShardRequest,
+    ShardRequest, TransferRequest,
 };
 use rand::Rng;
 use tokio::sync::mpsc;
@@ -145,9 +145,16 @@ impl Cut {
     }
 
     pub(crate) async fn send_request(&self, shard: ShardId, request: CutRequest) -> Result<Response> {
+        self.send_tracked_request(shard, OperationRequest::Cut(self.id, request)).await
+    }
+
+    pub(crate) async fn send_transfer_request(&self, shard: ShardId, request: TransferRequest) -> Result<Response> {
+        self.send_tracked_request(shard, OperationRequest::CutTransfers(self.id, request)).await
+    }
+
+    async fn send_tracked_request(&self, shard: ShardId, request: OperationRequest) -> Result<Response> {
         self.activity.lock().unwrap().pending_count += 1;
-        let response =
-            self.client.send_request(shard, ShardRequest::Operations(OperationRequest::Cut(self.id, request))).await;
+        let response = self.client.send_request(shard, ShardRequest::Operations(request)).await;
         let mut activity = self.activity.lock().unwrap();
         *activity = Activity { pending_count: activity.pending_count - 1, last_response_time: Instant::now() };
         response

@@ -54,6 +54,7 @@ impl Leader {
                 self.executor.handle_input_part(payload, data, &mut self.custody.inbox, &mut self.payloads)
             }
             CustodyMessage::PayloadResponse { payload, data } => {
+                self.transfer_requests.handle_payload(payload, &data, &mut self.tail, context);
                 self.custody.handle_payload(payload, data, services, &mut self.payloads, context);
             }
             CustodyMessage::DropLink(link) => {

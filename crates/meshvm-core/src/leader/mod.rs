@@ -46,7 +46,7 @@ use self::custody::{Custody, LinkCollector};
 use self::delegation::{Delegation, DelegationServer};
 pub(crate) use self::execution::read_input_part;
 use self::execution::{Executor, RemoteInputs, StartableStop, StopRunner};
-use self::export::CutRequests;
+use self::export::{CutRequests, TransferRequests};
 use self::history::Undos;
 pub(crate) use self::jobs::read_last_job;
 use self::jobs::{Calls, Launcher, Purger, ResultReaders};
@@ -83,6 +83,7 @@ pub(crate) struct Leader {
     imports: Imports,
     undos: Undos,
     cut_requests: CutRequests,
+    transfer_requests: TransferRequests,
 }
 
 impl Leader {
@@ -113,6 +114,7 @@ impl Leader {
             imports: Imports::default(),
             undos: Undos::default(),
             cut_requests: CutRequests::default(),
+            transfer_requests: TransferRequests::default(),
         })
     }
 
@@ -281,6 +283,7 @@ impl Leader {
         let mut requests: Vec<_> = self.result_readers.into_requests().chain(self.reads.into_requests()).collect();
         requests.extend(self.imports.into_requests().chain(self.calls.into_requests()));
         requests.extend(self.undos.into_requests().chain(self.cut_requests.into_requests()));
+        requests.extend(self.transfer_requests.into_requests());
         for completion in self.tail.into_completions() {
             match completion {
                 Completion::Respond(request, _) | Completion::RespondWithProgress(request, _) => requests.push(request),
@@ -383,6 +386,7 @@ impl Leader {
             self.imports.get_deadline(),
             self.undos.get_deadline(),
             self.cut_requests.get_deadline(),
+            self.transfer_requests.get_deadline(),
         ])
     }
 
@@ -407,6 +411,7 @@ impl Leader {
         self.reads.handle_timeouts(&self.participant.locks, &self.tail, context);
         self.custody.handle_timeouts(services, context);
         self.borrow_delegation_server(shard).handle_timeouts(&services.node_load, context);
+        self.transfer_requests.handle_timeouts(&mut self.tail, context);
         self.collector.sweep_links(services, &mut self.tail, shard, context)?;
         self.tail.handle_timeouts(shard, context)?;
         self.calls.answer_due(shard, context)?;

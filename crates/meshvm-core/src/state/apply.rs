@@ -142,7 +142,11 @@ impl Shard {
         }
         self.ledger.last_job = self.ledger.last_job.max(program.job);
         self.stop_count += u64::from(stop.inbound.is_some());
-        self.table.apply_record_writes(stop.writes)?;
+        match stop.inbound {
+            Some(_) => self.table.apply_record_writes(stop.writes)?,
+            // Stop 0 has no partition. It may delete a restored state.
+            None => self.table.apply_writes(stop.writes)?,
+        }
 
         if let Some(footprint) = stop.footprint {
             let (attempt, stop_index) = (stop.outbound.get_attempt_id(), stop.outbound.stop_index);

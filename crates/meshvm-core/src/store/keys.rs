@@ -90,6 +90,10 @@ enum Space {
     CatalogId = 64,
     /// The name of a writer of imports: its `StoredWriter`.
     Writer = 80,
+    /// Only within a `BeforeImage`. Source, sequence number: a `CutTransfer` that was consumed after the cut.
+    CutTransfer = 118,
+    /// Job, program id: the `SuspendedState` from which a restored program continues. Its stop 0 deletes it.
+    RestoredState = 119,
 }
 
 #[inline(always)]
@@ -190,7 +194,7 @@ pub(crate) fn get_short_lived_range() -> Range<Key> {
 }
 
 /// The keys of which a shard has none once all jobs are deleted and all exports have ended.
-pub(crate) fn list_temporary_prefixes() -> [Key; 24] {
+pub(crate) fn list_temporary_prefixes() -> [Key; 25] {
     use Space::{Attempt, BeforeImage, Footprint, InputHash, JobDefinition, LaunchInput, Link, ProgramId};
     [
         Link,
@@ -217,6 +221,7 @@ pub(crate) fn list_temporary_prefixes() -> [Key; 24] {
         Space::HistorySpan,
         Space::ProgramIdBlock,
         Space::UndoPlan,
+        Space::RestoredState,
     ]
     .map(|space| join(space, &[]))
 }
@@ -450,6 +455,22 @@ pub(crate) fn encode_restore() -> Key {
 
 pub(crate) fn encode_partial_catalog() -> Key {
     join(Space::Restore, &[&[1]])
+}
+
+pub(crate) fn get_restored_state_prefix() -> Key {
+    join(Space::RestoredState, &[])
+}
+
+pub(crate) fn encode_restored_state(job: JobNumber, program_id: &str) -> Key {
+    join(Space::RestoredState, &[&job.0.to_be_bytes(), program_id.as_bytes()])
+}
+
+pub(crate) fn get_cut_transfer_prefix() -> Key {
+    join(Space::CutTransfer, &[])
+}
+
+pub(crate) fn encode_cut_transfer(source: ShardId, sequence: u64) -> Key {
+    join(Space::CutTransfer, &[&source.0.to_be_bytes(), &sequence.to_be_bytes()])
 }
 
 pub(crate) fn encode_catalog_id() -> Key {

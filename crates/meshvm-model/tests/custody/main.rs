@@ -5,6 +5,7 @@ mod founding;
 mod late_batch;
 mod log_tail;
 mod read_cache;
+mod running_cut;
 mod salvage;
 mod watermarks;
 mod writer_fence;

@@ -3,13 +3,15 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessRole, BackupId, CutId, CutRequest, CutStatus, JobPage, Record, RecordCursor, RestoreRequest, RestoreStatus,
+    AccessRole, BackupId, CutId, CutRequest, CutStatus, CutTransfer, JobPage, Record, RecordCursor, RestoreRequest,
+    RestoreStatus, TransferRequest,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OperationRequest {
     Cut(CutId, CutRequest),
     Restore(BackupId, RestoreRequest),
+    CutTransfers(CutId, TransferRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,18 +24,25 @@ pub enum OperationResponse {
         records: Vec<Record>,
         next: Option<RecordCursor>,
     },
+    /// A page with fewer than `TRANSFER_PAGE_LENGTH` is the last.
+    Transfers(Vec<CutTransfer>),
+    /// `page` has the programs with `serials`, and the definitions of their jobs.
+    RebuiltPrograms {
+        page: JobPage,
+        serials: Vec<u64>,
+    },
 }
 
 impl OperationRequest {
     pub(super) fn get_required_role(&self) -> AccessRole {
         match self {
-            Self::Cut(..) => AccessRole::Reader,
+            Self::Cut(..) | Self::CutTransfers(..) => AccessRole::Reader,
             Self::Restore(..) => AccessRole::Admin,
         }
     }
 
     pub(super) fn needs_catalog_fence(&self) -> bool {
-        !matches!(self, Self::Cut(..))
+        !matches!(self, Self::Cut(..) | Self::CutTransfers(..))
     }
 }
 

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use meshvm_protocol::{JobEntry, JobPhase, ProgramResult, ProgramState, Record};
+use meshvm_protocol::{JobEntry, JobPhase, ProgramResult, ProgramState, Record, SuspendedState, unpack};
+use meshvm_vm::{limits::STATE_BYTES_MAX, read_summary};
 
 use super::trail::decode_stop;
 use crate::history::{ExportHistory, History};
 use crate::violation::require;
 use crate::workload::TRAIL_PREFIX;
-use crate::{Scenario, Violation};
+use crate::{JobPlan, ProgramInput, Scenario, Violation};
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Writer<'a> {
@@ -29,6 +30,47 @@ fn count_stops<'a>(records: impl Iterator<Item = (&'a String, &'a Bytes)>) -> BT
         writer.into_iter().for_each(|writer| *counts.entry(writer).or_default() += 1);
     }
     counts
+}
+
+/// Returns the number of stops before `state` in which a walk has written.
+fn count_writing_stops(input: &ProgramInput, state: &SuspendedState) -> Option<usize> {
+    let hop_count = read_summary(&unpack(&state.packed_image, STATE_BYTES_MAX).ok()?).ok()?.usage.hop_count;
+    Some((1..hop_count).filter(|hop| !input.read_only_hops.contains(hop)).count())
+}
+
+/// Whether a program without a result has written in `stop_count` stops if its state is `state`.
+fn matches_unfinished_state(
+    job: &JobPlan,
+    input: &ProgramInput,
+    state: Option<&ProgramState>,
+    stop_count: usize,
+) -> bool {
+    match state {
+        Some(ProgramState::Suspended { state, .. }) => {
+            !job.is_atomic() && (input.transaction.is_some() || Some(stop_count) == count_writing_stops(input, state))
+        }
+        Some(ProgramState::Queued { .. }) | None => stop_count == 0,
+        Some(_) => false,
+    }
+}
+
+/// Checks the backups of a restored cluster, whose programs may still wait to continue.
+pub(super) fn check_backups_after_restore(scenario: &Scenario, history: &History) -> Result<(), Violation> {
+    for ExportHistory { records, job_entries, .. } in &history.exports {
+        let counts = count_stops(records.iter().map(|record| (&record.key, &record.value)));
+        for entry in job_entries.iter().flatten() {
+            let JobEntry::Program(program, state) = entry else { continue };
+            for job in &scenario.jobs {
+                let input =
+                    job.list_programs().find(|input| input.id == program.program_id && input.transaction.is_none());
+                let count = counts.get(&Writer::ProgramId(&program.program_id)).copied().unwrap_or(0);
+                let is_consistent = matches!(state, ProgramState::Finished { .. })
+                    || input.is_none_or(|input| matches_unfinished_state(job, input, Some(state), count));
+                require!(is_consistent, WritesApplyOnce, "a backup after a restore has {count} stops of {entry:?}");
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Only programs write trail records, once each. So the history has those of the cut, unless a deletion has purged them.
@@ -90,9 +132,7 @@ pub(super) fn check_backups(scenario: &Scenario, history: &History) -> Result<()
                             && result.is_none_or(|result| stored.unpack_outcome().as_ref() == Ok(&result.outcome))
                     }
                     _ if result.is_some_and(|result| result.time < *sent_time) => false,
-                    Some(ProgramState::Running) => !job.is_atomic(),
-                    Some(ProgramState::Queued { .. }) | None => count.is_none(),
-                    Some(ProgramState::Abandoned) => false,
+                    _ => matches_unfinished_state(job, input, state.copied(), count.copied().unwrap_or(0)),
                 };
                 require!(
                     is_consistent,

@@ -1,11 +1,10 @@
 //! Checks a cluster into which a backup was restored, and on which the commands of its jobs were repeated.
 
 use std::collections::BTreeMap;
-
-use meshvm_protocol::Status;
+use std::time::Duration;
 
 use super::trail::read_final_trails;
-use crate::history::History;
+use crate::history::{History, ProgramHistory, ReceivedResult};
 use crate::violation::require;
 use crate::workload::TRAIL_PREFIX;
 use crate::{Scenario, Violation};
@@ -25,11 +24,10 @@ pub(crate) fn check_restore(scenario: &Scenario, source: &History, history: &His
             );
         }
     }
-    let mut stop_counts = BTreeMap::<_, usize>::new();
-    for stop in read_final_trails(history)?.into_values().flatten() {
-        *stop_counts.entry(stop.program_id).or_default() += 1;
-    }
+    super::backups::check_backups_after_restore(scenario, history)?;
+    let mut programs = BTreeMap::new();
     for job in &scenario.jobs {
+        programs.extend(job.list_programs().map(|program| (program.id.clone(), ProgramHistory::default())));
         let Some(results) = history.repeated_results.get(&job.name) else { continue };
         let outcomes = BTreeMap::from_iter(results.iter().map(|result| (&result.program_id, &result.outcome)));
         let result_count = results.len();
@@ -45,16 +43,16 @@ pub(crate) fn check_restore(scenario: &Scenario, source: &History, history: &His
             let earlier = earlier.filter(|result| result.time < backup.sent_time).map(|result| &result.outcome);
             let is_kept = outcome.is_some() && (earlier.is_none() || earlier == outcome);
             require!(is_kept, OneCorrectResult, "{id} has {outcome:?} after a restore, and had {earlier:?}");
-            let stop_count = stop_counts.get(id.as_str()).copied().unwrap_or(0);
-            let expected = (1..=program.stop_count).filter(|hop| !program.read_only_hops.contains(hop)).count();
-            let is_complete =
-                stop_count == expected || outcome.is_some_and(|outcome| outcome.status != Status::Completed);
-            require!(
-                is_complete,
-                WritesApplyOnce,
-                "{id} has completed with {stop_count} of {expected} stops after a restore"
-            );
+            let result =
+                outcome.map(|outcome| ReceivedResult { time: Duration::MAX, index: 0, outcome: outcome.clone() });
+            programs.insert(id.clone(), ProgramHistory { results: result.into_iter().collect(), ..Default::default() });
         }
     }
-    Ok(())
+    // Each program has its result, its gas and its writes as if one cluster had run it without interruption.
+    let (final_records, cancelled_jobs) = (history.final_records.clone(), source.cancelled_jobs.clone());
+    let history = History { programs, final_records, cancelled_jobs, ..History::default() };
+    super::check_budgets(scenario, &history)?;
+    super::transactions::check_transactions(scenario, &history)?;
+    super::lost_updates::check_counters(&history)?;
+    super::replay::check_against_replay(scenario, &history, &read_final_trails(&history)?)
 }

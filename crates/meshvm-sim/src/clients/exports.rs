@@ -106,7 +106,7 @@ impl Context {
         Ok(self.prepare_command("burst of exports").attempt(exports).await.map(drop)?)
     }
 
-    async fn export_cut(&self, scope: CutScope) -> Result<(), Violation> {
+    pub(super) async fn export_cut(&self, scope: CutScope) -> Result<(), Violation> {
         let (sent_time, pauses) = (self.get_time(), self.draw_bool(PAUSE_PROBABILITY));
         let (opened_time, open_request) = (Cell::new(None), RefCell::new(None));
         let observe = |_, request: &ShardRequest, _: Option<&Response>| match request {

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Either, join_all, select};
 use meshvm_client::{BackupCounts, Client, ClientError, RestoreOptions, VerifiedBackup, enforce_retention};
-use meshvm_protocol::{BackupId, OperationRequest, RequestError, RestorePhase, RestoreRequest, ShardRequest};
+use meshvm_protocol::{BackupId, CutScope, OperationRequest, RequestError, RestorePhase, RestoreRequest, ShardRequest};
 use rand::seq::IndexedRandom;
 
 use super::command::{Command, CommandError};
@@ -128,8 +128,12 @@ impl Context {
         let counts = command.repeat(restore).await?;
         require!(counts == backup.counts, CommandsKeepPromises, "{:?} was restored as {counts:?}", backup.counts);
         self.history.borrow_mut().is_restore_complete = true;
+        if counts.running_count > 0 {
+            self.count_event("restores of running programs");
+            self.export_cut(CutScope::RecordsAndJobs).await?;
+        }
         self.count_event(if is_repeat.get() { "restores, refused repeat" } else { "restores" });
-        let repeats = list_walks(scenario).map(async |plan| match self.repeat_job(plan).await {
+        let repeats = scenario.jobs.iter().map(async |plan| match self.repeat_job(plan).await {
             Err(CommandError { cause: ClientError::Refused(RequestError::JobDeleted), .. })
                 if source.deleted_jobs.contains(&plan.name) =>
             {

@@ -14,7 +14,7 @@ use crate::data_output::create_progress_bar;
 use crate::options::GlobalOptions;
 use crate::text::format_count;
 
-/// Writes a compressed copy of all records, jobs and results as of one instant, while jobs go on
+/// Writes a compressed copy of all records, jobs, running programs and results as of one instant, while jobs go on
 #[derive(Args)]
 pub(crate) struct BackupArguments {
     /// A local directory that holds no backup
@@ -50,7 +50,8 @@ struct Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let BackupCounts { record_count, job_count, finished_count, queued_count, unknown_count } = self.counts;
+        let BackupCounts { record_count, job_count, finished_count, queued_count, running_count, unknown_count } =
+            self.counts;
         write!(formatter, "{} {}", self.action, format_count(record_count, "record"))?;
         if job_count > 0 {
             write!(
@@ -62,6 +63,9 @@ impl fmt::Display for Report {
         }
         if queued_count > 0 {
             write!(formatter, "\nunfinished programs without writes, which run after a restore: {queued_count}")?;
+        }
+        if running_count > 0 {
+            write!(formatter, "\nrunning programs, which continue after a restore: {running_count}")?;
         }
         if unknown_count > 0 {
             write!(

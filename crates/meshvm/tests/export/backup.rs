@@ -112,7 +112,7 @@ fn finished_jobs_return_their_results_after_a_restore() {
     let report = source.run_client(&["backup", backup, "--json"]).assert_success().parse_json();
     assert_eq!(
         report,
-        json!({"record_count": records.len(), "job_count": 3, "finished_count": 201, "queued_count": 0, "unknown_count": 0})
+        json!({"record_count": records.len(), "job_count": 3, "finished_count": 201, "queued_count": 0, "running_count": 0, "unknown_count": 0})
     );
     let compressed = std::fs::read(format!("{backup}/records.jsonl.zst")).unwrap();
     let text = String::from_utf8(zstd::decode_all(&compressed[..]).unwrap()).unwrap();
@@ -168,7 +168,7 @@ fn restore_keeps_the_time_of_the_latest_result() {
 }
 
 #[test]
-fn no_program_runs_twice_after_a_backup_and_a_restore_under_faults() {
+fn each_program_runs_once_after_a_backup_and_a_restore_under_faults() {
     const PROGRAM_COUNT: usize = 12_000;
     let source = &start_cluster(5, PROGRAM_COUNT);
     let runs = JOB_IDS.map(|job_id| spawn_job(source, job_id, &["--detach"]));
@@ -186,7 +186,7 @@ fn no_program_runs_twice_after_a_backup_and_a_restore_under_faults() {
     }
     runs.into_iter().for_each(|run| drop(wait_for_exit(run).assert_success()));
     let get_count = |backup: &String, name: &str| read_manifest(backup)[name].as_u64().unwrap();
-    let count_names = ["finished_count", "queued_count", "unknown_count"];
+    let count_names = ["finished_count", "queued_count", "running_count"];
     for name in count_names {
         assert!(backups.iter().any(|backup| get_count(backup, name) > 0), "no backup has a positive {name}");
     }
@@ -204,35 +204,17 @@ fn no_program_runs_twice_after_a_backup_and_a_restore_under_faults() {
         assert_eq!(launched_count, count_names.iter().map(|name| get_count(backup, name)).sum::<u64>());
 
         let runs = JOB_IDS.map(|job_id| run_job(destination, job_id));
-        let (mut tickets, mut unknown_count) = (read_tickets(destination), 0);
+        let mut tickets = read_tickets(destination);
         for (job_id, run) in JOB_IDS.into_iter().zip(runs) {
-            let results = run.parse_json_lines();
-            assert_eq!(results.len(), limit_program_count(job_id, PROGRAM_COUNT), "{}", run.stderr);
-            assert_eq!(run.code, Some(results.iter().any(|result| result["status"] == "unknown").into()));
+            let results = run.assert_success().parse_json_lines();
+            assert_eq!(results.len(), limit_program_count(job_id, PROGRAM_COUNT));
             for result in results {
                 let tickets =
                     tickets.remove(&format!("{job_id}/{}", result["id"].as_str().unwrap())).unwrap_or_default();
-                if job_id == "plain" && result["status"] == "unknown" {
-                    unknown_count += 1;
-                    let is_prefix =
-                        tickets.iter().enumerate().all(|(stop, ticket)| ticket.starts_with(&format!("{stop}/")));
-                    assert!(is_prefix, "{result}: {tickets:?}");
-                } else {
-                    assert_eq!((&result["value"], tickets.len()), (&json!(tickets), STOP_COUNT), "{result}");
-                }
+                assert_eq!((&result["value"], tickets.len()), (&json!(tickets), STOP_COUNT), "{result}");
+                assert_eq!(result["hop_count"], STOP_COUNT, "{result}");
             }
         }
-        assert_eq!(unknown_count, get_count(backup, "unknown_count"));
-        let records = export_lines(destination);
-        let retry = destination.run_client(&[
-            "run",
-            "plain.py",
-            "--inputs=plain.jsonl",
-            "--retry-failed=plain",
-            "--repeat-writes",
-        ]);
-        assert!(export_lines(destination) == records, "a retry has run a program with an unknown outcome");
-        assert_eq!(retry.code, Some((unknown_count > 0).into()), "{retry:?}");
     }
 }
 

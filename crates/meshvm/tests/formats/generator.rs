@@ -226,7 +226,8 @@ impl Generator {
             let visits = json!({"count": jobs.len() * PROGRAMS_PER_JOB});
             set_route_value(&mut self.expected.records, index, "visits", visits);
         }
-        self.expected.backup = Some(Box::new(build_backup_expectation(self.expected.clone())));
+        self.expected.backup =
+            Some(Box::new(Expectation { token_errors: Default::default(), ..self.expected.clone() }));
     }
 
     fn write_archive(self, path: &Path) {
@@ -264,24 +265,4 @@ fn build_result(name: &str, number_count: usize, waits: bool) -> Value {
 /// Returns each pair of a program id and an index of the route.
 fn list_visits(job: &ExpectedJob) -> Vec<(String, usize)> {
     job.results.keys().flat_map(|name| (0..ROUTE_LENGTH).map(|index| (name.clone(), index))).collect()
-}
-
-/// After a restore, the plain programs at the gate are `unknown`, and never delete their temporary records.
-fn build_backup_expectation(mut expected: Expectation) -> Expectation {
-    expected.token_errors.clear();
-    for (job_id, job) in expected.jobs.iter_mut().filter(|(job_id, job)| job_id.ends_with("plain") && !job.is_finished)
-    {
-        job.results.values_mut().for_each(|result| *result = json!({"status": "unknown"}));
-        for (name, index) in list_visits(job) {
-            expected.records.push(build_route_record(index, &format!("{name}/temporary"), json!(true)));
-        }
-        for (arguments, output) in &mut expected.commands {
-            if let ExpectedOutput::Values(changes) = output
-                && *arguments == format!("job changes {job_id}")
-            {
-                changes.retain(|change| change["before"] != true);
-            }
-        }
-    }
-    expected
 }

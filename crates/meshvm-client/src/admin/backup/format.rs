@@ -51,6 +51,10 @@ pub struct BackupCounts {
     pub job_count: u64,
     pub finished_count: u64,
     pub queued_count: u64,
+    /// The plain programs that continue after a restore.
+    #[serde(default)]
+    pub running_count: u64,
+    /// The running programs of a backup before format version 4, which lacks their states.
     pub unknown_count: u64,
 }
 

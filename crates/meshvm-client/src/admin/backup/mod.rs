@@ -2,6 +2,7 @@
 
 mod format;
 mod reader;
+mod running_programs;
 mod stream;
 mod writer;
 

@@ -1,15 +1,16 @@
 //! Reads the jobs and the records of one cut.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::OnceLock;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
-    Author, CutRequest, CutScope, HistoryPosition, Incarnation, JobCursor, JobEntry, JobNumber, JobPhase, JobRecord,
-    LaunchedProgram, OperationResponse, Response, RetryOrigin, ShardId, WriteEffect,
+    Author, CutRequest, CutScope, HistoryPosition, Incarnation, JobCursor, JobEntry, JobNumber, JobPage, JobPhase,
+    JobRecord, LaunchedProgram, OperationResponse, ProgramState, Response, RetryOrigin, ShardId, WriteEffect,
 };
 use tokio::sync::{Mutex, mpsc};
 
+use super::running_programs::{find_transfers, rebuild_states};
 use crate::records::EXPORT_CONCURRENCY;
 use crate::records::cut::Cut;
 use crate::{Client, ClientError, Result, TaskStream};
@@ -33,13 +34,15 @@ impl Client {
             cut.renew_during(async {
                 // Now, because the history of a shard grows while it waits for its turn.
                 let statuses = cut.collect_statuses(client.map().data_shards().collect(), CutRequest::Start).await?;
-                reader.send_shard_jobs(ShardId::METADATA, None).await?;
+                reader.send_shard_jobs(ShardId::METADATA, None, 0).await?;
                 cut.close_shard(ShardId::METADATA).await;
                 reader.send_home_definitions(&client, &earlier_jobs).await?;
+                let running_counts = reader.send_running_programs(&client).await?;
                 stream::iter(statuses)
                     .map(Ok)
                     .try_for_each_concurrent(EXPORT_CONCURRENCY, |(shard, status)| {
-                        reader.send_shard_jobs(shard, Some(status.history_end))
+                        let running_count = running_counts.get(&shard).copied().unwrap_or(0);
+                        reader.send_shard_jobs(shard, Some(status.history_end), running_count)
                     })
                     .await?;
                 cut.send_records("", &output, BackupBlock::Records).await
@@ -109,25 +112,56 @@ impl JobReader<'_> {
         Ok(())
     }
 
-    async fn send_shard_jobs(&self, shard: ShardId, history_end: Option<HistoryPosition>) -> Result<()> {
-        let mut next_cursor = Some(JobCursor { history_end, ..JobCursor::default() });
+    /// Returns their number by home. Precedes the release of any shard, because all may have their links.
+    async fn send_running_programs(&self, client: &Client) -> Result<BTreeMap<ShardId, usize>> {
+        let homes = find_transfers(self.cut, client).await?;
+        let counts = homes.iter().map(|(&home, transfers)| (home, transfers.len())).collect();
+        stream::iter(homes)
+            .map(Ok)
+            .try_for_each_concurrent(EXPORT_CONCURRENCY, |home| {
+                rebuild_states(self.cut, client, home, |page| self.send_page(page))
+            })
+            .await?;
+        Ok(counts)
+    }
+
+    /// `saved_count` is the number of the shard's programs that `send_running_programs` has sent.
+    async fn send_shard_jobs(
+        &self,
+        shard: ShardId,
+        history_end: Option<HistoryPosition>,
+        saved_count: usize,
+    ) -> Result<()> {
+        let (mut next_cursor, mut running_count) = (Some(JobCursor { history_end, ..JobCursor::default() }), 0);
         while let Some(cursor) = next_cursor {
             let Response::Operations(OperationResponse::JobPage(mut page)) =
                 self.cut.send_request(shard, CutRequest::ReadJobs(cursor)).await?
             else {
                 return Err(ClientError::unexpected_response("a page of jobs"));
             };
-            if *self.incarnation.get_or_init(|| page.incarnation) != page.incarnation {
-                let message = "a `meshvm cluster recover` overlaps the backup; repeat the backup once it has succeeded";
-                return Err(ClientError::InvalidArgument(message.to_owned()));
-            }
-            // Held until the page is sent, so that no program precedes its definition.
-            let mut filter = self.filter.lock().await;
-            page.entries.retain_mut(|entry| filter.retain_entry(entry));
-            // A closed channel means that the stream was dropped, which aborts this task.
-            let _ = self.output.send(BackupBlock::Jobs(page.incarnation, page.entries)).await;
-            next_cursor = page.next;
+            let is_running = |entry: &mut JobEntry| matches!(entry, JobEntry::Program(_, ProgramState::Running));
+            running_count += page.entries.extract_if(.., is_running).count();
+            next_cursor = page.next.take();
+            self.send_page(page).await?;
+        }
+        if running_count != saved_count {
+            return Err(ClientError::Backup(anyhow::anyhow!(
+                "shard {shard} has {running_count} running programs in the cut, but the states of {saved_count} were found"
+            )));
         }
         self.cut.send_request(shard, CutRequest::ReleaseJobs).await.map(drop)
+    }
+
+    async fn send_page(&self, mut page: JobPage) -> Result<()> {
+        if *self.incarnation.get_or_init(|| page.incarnation) != page.incarnation {
+            let message = "a `meshvm cluster recover` overlaps the backup; repeat the backup once it has succeeded";
+            return Err(ClientError::InvalidArgument(message.to_owned()));
+        }
+        // Held until the page is sent, so that no program precedes its definition.
+        let mut filter = self.filter.lock().await;
+        page.entries.retain_mut(|entry| filter.retain_entry(entry));
+        // A closed channel means that the stream was dropped, which aborts this task.
+        let _ = self.output.send(BackupBlock::Jobs(page.incarnation, page.entries)).await;
+        Ok(())
     }
 }

@@ -173,7 +173,7 @@ impl BackupWriter {
             }
             JobEntry::Program(_, ProgramState::Finished { .. }) => self.counts.finished_count += 1,
             JobEntry::Program(_, ProgramState::Queued { .. }) => self.counts.queued_count += 1,
-            JobEntry::Program(_, ProgramState::Running) => self.counts.unknown_count += 1,
+            JobEntry::Program(_, ProgramState::Suspended { .. }) => self.counts.running_count += 1,
             _ => {}
         }
     }

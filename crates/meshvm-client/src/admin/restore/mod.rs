@@ -50,7 +50,7 @@ impl Client {
         }
     }
 
-    /// Begins or continues the restore of `backup` into a cluster without jobs. Its queued programs may still be running
+    /// Begins or continues the restore of `backup` into a cluster without jobs. Its unfinished programs may still be running
     /// at the end.
     pub async fn restore_backup(&self, backup: &impl StoredBackup, run: RestoreRun) -> Result<()> {
         // The incarnation says which job numbers are abandoned.
@@ -61,7 +61,7 @@ impl Client {
             self.purge_deleted_jobs(backup.get_id(), &jobs).await?;
             self.load_records(backup.get_id(), backup.open_records()?, loaded_shards).await
         };
-        self.run_phases(backup.get_id(), run, prepare, load, self.launch_queued_programs(backup)).await
+        self.run_phases(backup.get_id(), run, prepare, load, self.launch_unfinished_programs(backup)).await
     }
 
     async fn enter_incarnation(&self, incarnation: Incarnation) -> Result<()> {
@@ -325,6 +325,9 @@ impl Client {
         let mut history_queues = ShardQueues::new(&window, |shard, queue| {
             load_shard(self.clone(), id, shard, queue, RestoreRequest::LoadHistory)
         });
+        let mut state_queues = ShardQueues::new(&window, |shard, queue| {
+            load_shard(self.clone(), id, shard, queue, RestoreRequest::LoadStates)
+        });
         let send_to_catalog = |request| {
             self.send_request(ShardId::METADATA, ShardRequest::Operations(OperationRequest::Restore(id, request)))
         };
@@ -334,7 +337,7 @@ impl Client {
             send_to_catalog(RestoreRequest::BeginCatalog).await?;
         }
         for block in backup.read_job_blocks()? {
-            let (mut catalog, mut programs, mut history) = (Vec::new(), Vec::new(), Vec::new());
+            let (mut catalog, mut programs, mut history, mut states) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
             for entry in block? {
                 match entry {
                     JobEntry::Catalog(_) | JobEntry::Definition(..) if loaded_shards.contains(&ShardId::METADATA) => {}
@@ -350,6 +353,18 @@ impl Client {
                         send_to_catalog(RestoreRequest::LoadDefinition(job, definition)).await?;
                     }
                     JobEntry::Program(_, ProgramState::Queued { .. }) => {}
+                    JobEntry::Program(program, ProgramState::Suspended { mut state, .. }) => {
+                        state.trace = self.convert_trace(backup, state.trace);
+                        let byte_count = size_of::<JobEntry>()
+                            + program.program_id.len()
+                            + state.packed_image.len()
+                            + state.trace.len();
+                        states.push((
+                            self.map().locate_program(program.job, &program.program_id),
+                            byte_count,
+                            (program, state),
+                        ));
+                    }
                     JobEntry::ProgramIds(job, block) => {
                         let shard = self.map().locate_program(job, block.ids.first().map_or("", String::as_str));
                         let byte_count = block.ids.iter().map(|id| size_of_val(id) + id.len()).sum::<usize>();
@@ -369,11 +384,17 @@ impl Client {
             if !catalog.is_empty() {
                 send_to_catalog(RestoreRequest::LoadCatalog(catalog)).await?;
             }
-            if !(programs.is_empty() && history.is_empty()) && std::mem::take(&mut is_loading_catalog) {
+            if !(programs.is_empty() && history.is_empty() && states.is_empty())
+                && std::mem::take(&mut is_loading_catalog)
+            {
                 send_to_catalog(RestoreRequest::EndCatalog).await?;
             }
             programs.retain(|(shard, ..)| !loaded_shards.contains(shard));
             history.retain(|(shard, ..)| !loaded_shards.contains(shard));
+            states.retain(|(shard, ..)| !loaded_shards.contains(shard));
+            for group in group_by_shard(states) {
+                state_queues.push_group(group).await?;
+            }
             for group in group_by_shard(programs) {
                 queues.push_group(group).await?;
             }
@@ -384,6 +405,7 @@ impl Client {
         if is_loading_catalog {
             send_to_catalog(RestoreRequest::EndCatalog).await?;
         }
+        state_queues.finish().await?;
         history_queues.finish().await?;
         queues.finish().await?;
         // The shards then store the origin only for its separate retry. Nothing would remove it from a deleted job.
@@ -409,15 +431,19 @@ impl Client {
         let mut result = create_result(&program, state)?;
         let mut byte_count = size_of::<JobEntry>() + program.program_id.len();
         if let Some(RestoredResult { packed_outcome, trace, retained_input, .. }) = &mut result {
-            if backup.get_data_shard_count() != Some(self.map().data_shards().count()) {
-                *trace = mark_unknown_shards(std::mem::take(trace));
-            }
+            *trace = self.convert_trace(backup, std::mem::take(trace));
             byte_count += packed_outcome.len() + trace.len() + retained_input.as_ref().map_or(0, Bytes::len);
         }
         Ok((self.map().locate_program(program.job, &program.program_id), byte_count, (program, result)))
     }
 
-    async fn launch_queued_programs(&self, backup: &impl StoredBackup) -> Result<()> {
+    fn convert_trace(&self, backup: &impl StoredBackup, trace: Bytes) -> Bytes {
+        let has_same_shards = backup.get_data_shard_count() == Some(self.map().data_shards().count());
+        if has_same_shards { trace } else { mark_unknown_shards(trace) }
+    }
+
+    /// A home continues the programs whose states it has loaded, and starts the others.
+    async fn launch_unfinished_programs(&self, backup: &impl StoredBackup) -> Result<()> {
         let mut definitions = HashMap::new();
         let mut split_block = |block: Vec<JobEntry>| {
             let mut batches: BTreeMap<(ShardId, JobNumber), Vec<Launch>> = BTreeMap::new();
@@ -426,7 +452,7 @@ impl Client {
                     JobEntry::Definition(job, definition) => drop(definitions.insert(job, definition)),
                     JobEntry::Program(
                         LaunchedProgram { job, program_id, input_hash },
-                        ProgramState::Queued { packed_input },
+                        ProgramState::Queued { packed_input } | ProgramState::Suspended { packed_input, .. },
                     ) => {
                         let home = self.map().locate_program(job, &program_id);
                         batches.entry((home, job)).or_default().push(Launch { program_id, input_hash, packed_input });
@@ -461,7 +487,7 @@ impl Client {
             .await?;
         if has_abandoned_jobs.into_inner() {
             tracing::warn!(
-                "`meshvm cluster recover` has abandoned the queued programs of the backup, so they are not launched; \
+                "`meshvm cluster recover` has abandoned the unfinished programs of the backup, so they are not launched; \
                  to run them, restore into a new cluster"
             );
         }
@@ -514,7 +540,8 @@ fn create_result(program: &LaunchedProgram, state: ProgramState) -> Result<Optio
                 retained_input,
             })
         }
-        ProgramState::Running => {
+        // A restore of only records resumes nothing.
+        ProgramState::Running | ProgramState::Suspended { .. } => {
             let outcome = create_unknown_outcome(
                 "the program was running when the backup was made, so the restored records have the writes of none, some \
                  or all of its stops; it is never run again"

@@ -90,7 +90,7 @@ impl Client {
         // the programs that it launched.
         if let Some(manifest) = backup.map(|backup| &backup.manifest)
             && (status.phase, status.run.scope) == (Some(RestorePhase::Complete), RestoreScope::RecordsAndJobs)
-            && manifest.counts.queued_count > 0
+            && manifest.counts.queued_count + manifest.counts.running_count > 0
             && status.incarnation <= manifest.incarnation
             && status.last_job <= manifest.last_job.as_ref().map(|job| job.number)
         {

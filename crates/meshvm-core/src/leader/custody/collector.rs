@@ -1,9 +1,12 @@
 //! Deletes the links that no rebuild can need: those of finished programs, and those behind a later checkpoint.
 //!
-//! Both facts are committed and permanent, so they are safe to act on however late they arrive.
+//! Both facts are committed and permanent, so they are safe to act on however late they arrive. Only a backup needs
+//! earlier states, so its cut pins the links that precede it.
 
 use std::ops::ControlFlow;
 use std::time::Duration;
+
+use meshvm_protocol::ShardId;
 
 use crate::context::Context;
 use crate::error::Result;
@@ -90,7 +93,8 @@ impl LinkCollector {
             return Ok(());
         }
         let (mut budget, mut examined_count) = (std::mem::take(&mut self.remaining_count), 0);
-        let first_key = std::mem::take(&mut self.next_key);
+        let first_unpinned = LinkId { index: tail.get_cuts().get_pinned_link_end(), home: ShardId(0), serial: 0 };
+        let first_key = std::mem::take(&mut self.next_key).max(keys::encode_link(first_unpinned));
         let mut links = Vec::new();
         tail.read(shard).scan(&keys::get_link_prefix(), &first_key, |key, _| {
             if budget == 0 || examined_count == TICK_LINK_COUNT_MAX {
@@ -118,6 +122,9 @@ impl LinkCollector {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
+        if link.index < tail.get_cuts().get_pinned_link_end() {
+            return Ok(());
+        }
         let Some(value) = tail.read(shard).get(&keys::encode_link(link))? else { return Ok(()) };
         if let Some(previous) = get_previous_link(&value.read(&context.disk.log)?) {
             context.send_to_leader(previous.shard, CustodyMessage::DropLink(LinkId { index: previous.index, ..link }));

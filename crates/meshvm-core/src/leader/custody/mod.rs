@@ -17,7 +17,7 @@ pub(crate) use self::arrival::{Arrival, ArrivalCause};
 pub(crate) use self::collector::LinkCollector;
 pub(crate) use self::inbox::Inbox;
 use self::outbox::Outbox;
-use self::rebuild::Rebuilder;
+pub(crate) use self::rebuild::Rebuilder;
 pub(crate) use self::stop_record::{FinishedStop, propose_result, propose_stop};
 use super::payloads::PayloadRequests;
 use super::services::LeaderServices;

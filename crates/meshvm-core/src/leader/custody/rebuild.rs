@@ -105,19 +105,38 @@ impl Rebuilder {
             if self.running.get(&program).is_some_and(|rebuild| rebuild.transfer.link_index >= transfer.link_index) {
                 continue;
             }
-            let bytes = size_of::<Rebuild>() + transfer.state_bytes as usize + transfer.chain.delta_bytes as usize;
-            let rebuild = Rebuild {
-                key,
-                transfer,
-                links: Vec::new(),
-                next_link: Some(LinkLocation { shard: self.shard, index: transfer.link_index }),
-                input: (!transfer.get_input().is_carried()).then(Bytes::new),
-                _reservation: context.memory.rebuilds.reserve(bytes),
-            };
-            self.remove_rebuild(program, payloads);
-            rebuild.request_missing(payloads, context);
-            self.running.insert(program, rebuild);
+            let input = (!transfer.get_input().is_carried()).then(Bytes::new);
+            self.start(key, self.shard, transfer, input, payloads, context);
         }
+    }
+
+    /// Rebuilds the state of a `transfer` from `source`, and returns it with `key`. Without `input`, the home supplies that.
+    pub(crate) fn start(
+        &mut self,
+        key: OutboxKey,
+        source: ShardId,
+        transfer: Transfer,
+        input: Option<Bytes>,
+        payloads: &mut PayloadRequests,
+        context: &mut Context,
+    ) {
+        let bytes = size_of::<Rebuild>() + transfer.state_bytes as usize + transfer.chain.delta_bytes as usize;
+        let rebuild = Rebuild {
+            key,
+            transfer,
+            links: Vec::new(),
+            next_link: Some(LinkLocation { shard: source, index: transfer.link_index }),
+            input,
+            _reservation: context.memory.rebuilds.reserve(bytes),
+        };
+        let program = (transfer.program.home, transfer.program.serial);
+        self.remove_rebuild(program, payloads);
+        rebuild.request_missing(payloads, context);
+        self.running.insert(program, rebuild);
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.running.is_empty() && self.queue.is_empty()
     }
 
     /// Returns the state if `data` completes it.
@@ -154,7 +173,7 @@ impl Rebuilder {
         Some((key, state))
     }
 
-    pub(super) fn handle_failed_request(&mut self, payload: PayloadId, payloads: &mut PayloadRequests) {
+    pub(crate) fn handle_failed_request(&mut self, payload: PayloadId, payloads: &mut PayloadRequests) {
         if let Some(program) = get_program(payload)
             && self.running.get(&program).is_some_and(|rebuild| rebuild.iter_missing().any(|(_, id)| id == payload))
         {

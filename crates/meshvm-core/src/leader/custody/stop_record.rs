@@ -33,7 +33,7 @@ pub(crate) fn propose_stop(
     context: &mut Context,
 ) -> Result<()> {
     let PreparedStop { destination, mut outbound, link, superseded_link } = stop;
-    outbound.clock = tail.get_cuts().clock.max(inbound.map_or(0, |inbound| inbound.clock));
+    outbound.clock = tail.get_cuts().clock.max(inbound.map_or(0, |inbound| inbound.transfer.clock));
     context.counters.link_bytes_proposed += link.len() as u64;
     let state_bytes = if let Successor::Local(state, _) = &successor { measure_state(state) } else { 0 };
     let write_bytes = 2 * writes.memory_bytes() + footprint.as_ref().map_or(0, Bytes::len);

@@ -6,6 +6,7 @@ mod long_stops;
 mod module_waits;
 mod previews;
 mod remote_input;
+mod restored_states;
 mod runner;
 
 use meshvm_protocol::StopWait;

@@ -102,6 +102,9 @@ impl StopRunner<'_> {
             }
             return Ok(0);
         }
+        if self.forward_restored_state(&arrival, shard, context)? {
+            return Ok(0);
+        }
         let (ref state, attempt) = self.open_state(&arrival, shard, context)?;
         let is_cancelled = self.tail.get_job_flags().is_cancelled(program.job);
         if is_cancelled || self.participant.must_abort(arrival.get_attempt_id()) {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use meshvm_protocol::{BATCH_BYTES, CutId, CutRequest, CutStatus, OperationResponse, RequestError, Response, ShardId};
 
 use super::job_pages::read_job_page;
-use crate::codec::decode;
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::{NEXT_TICK, RequestId, Timestamp};
@@ -13,7 +12,6 @@ use crate::leader::failure::Failure;
 use crate::leader::records::{check_cursor, measure_record};
 use crate::leader::tail::{Cuts, StoredRestore, Tail, read_cut_page, refuse_during_restore};
 use crate::state::Shard;
-use crate::store::keys;
 use crate::token::TransferKind;
 
 /// After this, a read that has found only keys inserted after the cut gets an empty page.
@@ -151,9 +149,8 @@ fn handle_cut_request(
 
 /// Whether the shard has committed a clock of at least `clock`, and all decisions before it are acknowledged.
 fn has_delivered_decisions(shard: &Shard, clock: u32) -> Result<bool> {
-    let committed = shard.table.read().get_inline(&keys::encode_cuts())?.map(decode::<Cuts>).transpose()?;
     let mut transfers = shard.ledger.outbox.unacknowledged.values();
-    Ok(committed.is_some_and(|cuts| cuts.clock >= clock)
+    Ok(Cuts::read_committed_clock(shard)? >= clock
         && !transfers
             .any(|transfer| transfer.kind == TransferKind::Decision { commits: true } && transfer.clock < clock))
 }

@@ -18,7 +18,7 @@ use crate::error::{FatalError, Result, create_busy_error};
 use crate::leader::failure::{Failure, check_length};
 use crate::leader::history::{list_incomplete_jobs, read_backup_blocks};
 use crate::leader::jobs::{decode_job, read_retained_input};
-use crate::leader::tail::{CutValue, read_launch, read_unfinished_state, scan_cut};
+use crate::leader::tail::{CutValue, UnfinishedProgram, read_launch, scan_cut};
 use crate::state::{Shard, split_trace};
 use crate::store::{Key, UnpackedCommands, ValueRef, keys};
 use crate::token::ProgramKey;
@@ -156,11 +156,20 @@ fn add_catalog(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failu
     Ok(())
 }
 
+/// Adds the definition of a `job` that has programs on this home, and returns its size.
+pub(super) fn add_definition(job: JobNumber, shard: &Shard, entries: &mut Vec<JobEntry>) -> Result<usize> {
+    let definition = shard.table.read().get_inline(&keys::encode_job_definition(job))?;
+    let definition =
+        definition.ok_or_else(|| FatalError::ViolatedInvariant(format!("job number {job} has no definition")))?;
+    entries.push(JobEntry::Definition(job, decode(definition)?));
+    Ok(definition.len())
+}
+
 fn add_unfinished_programs(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
     let (shard, reader) = (page.shard, page.shard.table.read());
     let (mut defined_jobs, mut lacks_job_number) = (FxHashSet::default(), false);
     let _ = scan_cut(&reader, page.clock, &keys::get_program_id_prefix(), first_key, |key, value| {
-        let (launch, state) = match value {
+        let program = match value {
             CutValue::Image(image) => decode(image)?,
             CutValue::Current(stored_id) => {
                 let (Some(job), program_id) = keys::decode_program_id_value(stored_id)? else {
@@ -173,19 +182,16 @@ fn add_unfinished_programs(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Resu
                     return Ok(if is_end { ControlFlow::Break(()) } else { page.finish_key(key, 0) });
                 }
                 let program = ProgramKey { job, home: shard.id, serial: keys::decode_first_number(key)? };
-                (read_launch(job, program_id, shard)?, read_unfinished_state(program, shard, page.context)?)
+                UnfinishedProgram::read(program, program_id, shard, page.context)?
             }
         };
-        let mut bytes = launch.program_id.len();
-        if let ProgramState::Queued { packed_input } = &state {
-            bytes += packed_input.len();
-            if defined_jobs.insert(launch.job) {
-                let definition = reader.get_inline(&keys::encode_job_definition(launch.job))?;
-                let definition =
-                    definition.ok_or_else(|| FatalError::ViolatedInvariant(format!("{launch:?} has no definition")))?;
-                bytes += definition.len();
-                page.entries.push(JobEntry::Definition(launch.job, decode(definition)?));
-            }
+        let mut bytes = program.launch.program_id.len() + program.packed_input.len();
+        let (launch, state) = program.into_parts();
+        if let ProgramState::Suspended { state, .. } = &state {
+            bytes += state.packed_image.len() + state.trace.len();
+        }
+        if state != ProgramState::Running && defined_jobs.insert(launch.job) {
+            bytes += add_definition(launch.job, shard, &mut page.entries)?;
         }
         page.entries.push(JobEntry::Program(launch, state));
         Ok(page.finish_key(key, bytes))

@@ -6,8 +6,9 @@ use bytes::Bytes;
 use meshvm_protocol::{
     BackupId, CatalogEntry, CatalogResponse, JobPhase, JobRecord, LaunchedProgram, NAME_BYTES_MAX, OperationResponse,
     RequestError, Response, RestorePhase, RestoreRequest, RestoreScope, RestoreStatus, RestoredResult, RunPhase,
-    ShardId, read_trace,
+    ShardId, SuspendedState, read_trace, unpack,
 };
+use meshvm_vm::read_summary;
 
 use super::job_pages::JOB_KEY_BYTES_MAX;
 use crate::codec::{decode, encode};
@@ -21,8 +22,12 @@ use crate::leader::records::open_import;
 use crate::leader::tail::{
     Completion, Proposal, REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES, StoredRestore, Tail, refuse_during_restore,
 };
+use crate::state::link::IMAGE_BYTES_MAX;
 use crate::state::{Command, RestoredProgram, RetainedInput, Shard, close_trace};
 use crate::store::{Key, Memtable, TableReader, keys};
+
+/// Twice that of a program, which leaves room for the entries of a restore within the 16 bits of its length.
+const TRACE_BYTES_MAX: usize = 8192;
 
 fn create_refusal(message: &str) -> Failure {
     Failure::Confirmed(RequestError::Invalid(message.to_owned()))
@@ -208,6 +213,7 @@ pub(crate) fn handle_restore_request(
         RestoreRequest::LoadHistory(entries) if !is_metadata => {
             writes = load_history(entries, shard.id, &tail.read(shard), context)?;
         }
+        RestoreRequest::LoadStates(states) if !is_metadata => writes = load_states(states, tail, shard, context)?,
         _ => return Err(create_refusal("the shard does not expect this part of a restore")),
     }
     if is_metadata {
@@ -216,6 +222,32 @@ pub(crate) fn handle_restore_request(
     }
     tail.write_and_respond(writes, request_id, response, shard, context)?;
     Ok(())
+}
+
+/// Returns the writes that store `states`. A program that an earlier command has launched may have continued since.
+fn load_states(
+    states: Vec<(LaunchedProgram, SuspendedState)>,
+    tail: &mut Tail,
+    shard: &Shard,
+    context: &Context,
+) -> Result<Memtable, Failure> {
+    let mut writes = Memtable::default();
+    for (LaunchedProgram { job, program_id, .. }, state) in states {
+        check_length("a program id", program_id.len(), NAME_BYTES_MAX)?;
+        check_length("a trace", state.trace.len(), TRACE_BYTES_MAX)?;
+        check_shard(&program_id, context.map.locate_program(job, &program_id), shard.id)?;
+        if !unpack(&state.packed_image, IMAGE_BYTES_MAX).is_ok_and(|image| read_summary(&image).is_ok()) {
+            return Err(create_invalid_failure(format!(
+                "the state of {program_id:?} of job number {job} is malformed"
+            )));
+        }
+        if tail.read(shard).get(&keys::encode_input_hash(job, &program_id))?.is_none() {
+            tail.resumed_jobs.insert(job);
+            writes.put(keys::encode_restored_state(job, &program_id), encode(&state)[..].into());
+        }
+    }
+    check_length("the batch of states", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
+    Ok(writes)
 }
 
 /// Only an abandoned job gets no further launch or result from its programs.

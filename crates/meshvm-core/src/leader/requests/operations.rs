@@ -12,7 +12,8 @@ use crate::state::Shard;
 
 pub(super) fn get_admission(request: &OperationRequest) -> Admission {
     match request {
-        OperationRequest::Cut(_, CutRequest::Read { .. } | CutRequest::ReadJobs(_)) => Admission::DISK,
+        OperationRequest::Cut(_, CutRequest::Read { .. } | CutRequest::ReadJobs(_))
+        | OperationRequest::CutTransfers(..) => Admission::DISK,
         OperationRequest::Cut(..) | OperationRequest::Restore(_, RestoreRequest::GetStatus) => Admission::default(),
         OperationRequest::Restore(..) => Admission::DATA_ACCESS,
     }
@@ -30,6 +31,13 @@ impl Leader {
             OperationRequest::Cut(cut, request) => {
                 self.cut_requests.handle_request(id, cut, request, &mut self.tail, shard, context)?
             }
+            OperationRequest::CutTransfers(cut, request) => self.transfer_requests.handle_request(
+                (id, cut, request),
+                &self.custody,
+                &mut self.tail,
+                shard,
+                context,
+            )?,
             OperationRequest::Restore(backup, request) => {
                 handle_restore_request(id, backup, request, &mut self.tail, shard, context)?
             }

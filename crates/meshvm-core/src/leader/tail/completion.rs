@@ -15,13 +15,12 @@ use crate::wire::{Body, CommitQuery};
 pub(crate) struct Inbound {
     pub id: TransferId,
     pub holder: NodeId,
-    /// See `Transfer::clock`.
-    pub clock: u32,
+    pub transfer: Transfer,
 }
 
 impl Inbound {
     pub(crate) fn new(token: &FencingToken, holder: NodeId) -> Self {
-        Self { id: token.id, holder, clock: token.transfer.clock }
+        Self { id: token.id, holder, transfer: token.transfer }
     }
 }
 
@@ -85,11 +84,11 @@ impl Completion {
     }
 
     /// Returns the transfer that the command consumes.
-    pub(super) fn get_inbound(&self) -> Option<Inbound> {
+    pub(super) fn get_inbound(&self) -> Option<&Inbound> {
         match self {
-            Self::Stop(stop) => stop.inbound,
+            Self::Stop(stop) => stop.inbound.as_ref(),
             Self::Result(inbound, ..) | Self::Release(inbound) | Self::Decision(DecisionCompletion { inbound, .. }) => {
-                Some(*inbound)
+                Some(inbound)
             }
             _ => None,
         }

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::before_images::{KEY_OVERHEAD_BYTES, collect_before_images, patch_before_images};
 use super::{Proposal, Tail};
-use crate::codec::{decode_next, encode};
+use crate::codec::{decode, decode_next, encode};
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
 use crate::io::Timestamp;
@@ -45,6 +45,9 @@ struct OpenCut {
     /// The last request was `CutRequest::RenewStalled`.
     #[serde(skip)]
     is_stalled: bool,
+    /// Above the index of every entry below the cut. `None` until this leader has seen all of those applied.
+    #[serde(skip)]
+    end_index: Option<u64>,
 }
 
 /// Includes the uncommitted tail.
@@ -114,6 +117,27 @@ impl Cuts {
     /// Whether an open cut includes jobs, even if the shard has not reached it.
     pub(crate) fn includes_jobs(&self) -> bool {
         self.open_cuts.iter().any(|cut| cut.scope == CutScope::RecordsAndJobs)
+    }
+
+    /// A backup may still rebuild states from the links of the entries below this index.
+    pub(crate) fn get_pinned_link_end(&self) -> u64 {
+        let job_cuts = self.open_cuts.iter().filter(|cut| cut.scope == CutScope::RecordsAndJobs);
+        job_cuts.map(|cut| cut.end_index.unwrap_or(u64::MAX)).max().unwrap_or(0)
+    }
+
+    /// Returns the clock without the uncommitted tail.
+    pub(crate) fn read_committed_clock(shard: &Shard) -> Result<u32> {
+        let stored = shard.table.read().get_inline(&keys::encode_cuts())?.map(decode::<Self>).transpose()?;
+        Ok(stored.map_or(0, |cuts| cuts.clock))
+    }
+
+    fn record_end_indexes(&mut self, shard: &Shard) -> Result<()> {
+        for cut in self.open_cuts.iter_mut().filter(|cut| cut.end_index.is_none()) {
+            if Self::read_committed_clock(shard)? >= cut.settings.clock {
+                cut.end_index = Some(shard.applied.index + 1);
+            }
+        }
+        Ok(())
     }
 
     /// Fails unless another cut has room, or can replace a stalled one.
@@ -191,6 +215,7 @@ impl Tail {
             opened_at: context.now,
             renewed_at: context.now,
             is_stalled: false,
+            end_index: None,
         });
         self.cuts.open_cuts.sort_by_key(|cut| cut.settings.clock);
         self.propose_cuts(context);
@@ -310,6 +335,7 @@ impl Tail {
     /// Enforces the timeouts, and deletes before-images of closed cuts.
     pub(crate) fn expire_cuts(&mut self, shard: &Shard, context: &Context) -> Result<()> {
         let now = context.now;
+        self.cuts.record_end_indexes(shard)?;
         self.close_cuts(|cut| now - cut.renewed_at >= cut.settings.timeout, context);
         let overdue_cuts = self.cuts.open_cuts.iter().filter(|cut| now - cut.opened_at >= cut.settings.start_timeout);
         self.advance_cut_clock(overdue_cuts.map(|cut| cut.settings.clock).max().unwrap_or(0), context);

@@ -26,10 +26,13 @@ pub(crate) use self::completion::{Completion, DecisionCompletion, Inbound, StopC
 pub(crate) use self::cuts::Cuts;
 use self::history::{HistoryItem, HistoryRecorder};
 pub(crate) use self::history::{Writer, read_span};
-pub(crate) use self::job_images::{read_launch, read_unfinished_state};
+pub(crate) use self::job_images::{
+    UnfinishedProgram, describe_transfer, is_running_transfer, list_logged_transfers, read_launch,
+    read_unfinished_program,
+};
 use self::proposals::Proposals;
 pub(crate) use self::recent_writes::BatchVersion;
-pub(crate) use self::restores::{StoredRestore, refuse_during_restore};
+pub(crate) use self::restores::{ResumedJobs, StoredRestore, read_restored_state, refuse_during_restore};
 use self::versions::Versions;
 use self::watches::Watches;
 pub(crate) use self::write_prefetch::WritePrefetch;
@@ -72,6 +75,7 @@ pub(crate) struct Tail {
     pub epoch: Epoch,
     pub watches: Watches,
     pub versions: Versions,
+    pub resumed_jobs: ResumedJobs,
     proposals: Proposals,
     cuts: Cuts,
     history: HistoryRecorder,
@@ -88,6 +92,7 @@ impl Tail {
             epoch,
             watches: Watches::default(),
             versions: Versions::new(epoch),
+            resumed_jobs: ResumedJobs::load(shard)?,
             proposals: Proposals::default(),
             cuts: Cuts::load(shard, now)?,
             history: HistoryRecorder::new(shard),
@@ -155,7 +160,8 @@ impl Tail {
         build_command: impl FnOnce(&mut EntryBuilder, Slice<'a>) -> Command<'a>,
     ) -> Result<()> {
         if let Some(inbound) = proposal.completion.get_inbound() {
-            self.advance_cut_clock(inbound.clock, context);
+            self.advance_cut_clock(inbound.transfer.clock, context);
+            self.log_cut_transfer(inbound, context);
         }
         if self.cuts.has_open_cuts() {
             let keys = proposal.writes.iter_from(&[]).map(|(key, _)| key);

@@ -1,13 +1,17 @@
 //! What a shard stores of its last restore, and what it refuses until that is complete.
 
+use std::ops::ControlFlow;
+
 use meshvm_protocol::{
-    BackupId, CatalogRequest, Incarnation, JobEvent, RequestError, RestorePhase, RestoreRun, RestoreScope, ShardId,
-    SubmissionRequest,
+    BackupId, CatalogRequest, Incarnation, JobEvent, JobNumber, RequestError, RestorePhase, RestoreRun, RestoreScope,
+    ShardId, SubmissionRequest, SuspendedState,
 };
+use rustc_hash::FxHashSet;
 
 use crate::codec::{decode, decode_next, encode};
 use crate::error::Result;
 use crate::leader::failure::Failure;
+use crate::state::Shard;
 use crate::store::{TableReader, keys};
 
 #[derive(Clone, Copy)]
@@ -92,4 +96,34 @@ pub(crate) fn refuse_during_restore(
         return Err(Failure::Confirmed(RequestError::RestoreIncomplete));
     }
     Ok(())
+}
+
+/// The jobs that may have restored states on this shard. It saves the launches of all others two reads.
+pub(crate) struct ResumedJobs(FxHashSet<JobNumber>);
+
+impl ResumedJobs {
+    pub(super) fn load(shard: &Shard) -> Result<Self> {
+        let mut jobs = FxHashSet::default();
+        shard.table.read().scan(&keys::get_restored_state_prefix(), &[], |key, _| {
+            jobs.insert(JobNumber(keys::decode_first_number(key)?));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(Self(jobs))
+    }
+
+    pub(crate) fn contains(&self, job: JobNumber) -> bool {
+        self.0.contains(&job)
+    }
+
+    pub(crate) fn insert(&mut self, job: JobNumber) {
+        self.0.insert(job);
+    }
+}
+
+pub(crate) fn read_restored_state(
+    job: JobNumber,
+    program_id: &str,
+    reader: &TableReader<'_>,
+) -> Result<Option<SuspendedState>> {
+    reader.get_inline(&keys::encode_restored_state(job, program_id))?.map(decode).transpose()
 }

@@ -1,0 +1,101 @@
+//! Plain programs that run at the cut of a backup.
+
+use meshvm_admin::wait_until;
+use serde_json::{Value, json};
+
+use crate::Bank;
+use crate::support::TIMEOUT;
+
+const PROGRAM_COUNT: usize = 12;
+/// Writes before and after a gate.
+const SOURCE: &str = "\
+from meshvm import get
+def main(request):
+    notes = []
+    for index in range(60):
+        hop('p' + str(index % 7))
+        add('counter', 'count', 1)
+        notes.append(request['padding'][index * 100 % len(request['padding'])])
+    hop('gate')
+    while get('open') is None:
+        hop('gate')
+    hop('p0')
+    put('done/' + request['name'], ''.join(notes) + request['padding'][-1])
+    return len(notes)
+";
+
+impl Bank {
+    fn read_counts(&self) -> Value {
+        let records = self.run_command("export --partitions p").assert_success().parse_json_lines();
+        let counts = records.iter().filter_map(|record| record["value"]["count"].as_u64());
+        json!([counts.sum::<u64>(), records.iter().filter(|record| record["value"].is_string()).count()])
+    }
+
+    /// Returns a cluster whose programs of the job `walk` wait at the gate.
+    fn start_with_running_programs() -> Self {
+        let bank = Self::start_with_shards(3);
+        bank.write_program("walk.py", SOURCE);
+        let create_line = |index: usize| {
+            let padding = "abcdefg".repeat(1 + index * 2000);
+            json!({"id": index, "input": {"name": index.to_string(), "padding": padding}})
+        };
+        bank.write_lines("walk.jsonl", (0..PROGRAM_COUNT).map(create_line));
+        let budget = "--max-hops=4000000000 --gas=1000000000000000";
+        bank.run_command(&format!("run walk.py --inputs walk.jsonl --job-id walk --detach {budget}")).assert_success();
+        wait_until("all are at the gate", TIMEOUT, || Ok(bank.read_counts()[0] == 60 * PROGRAM_COUNT)).unwrap();
+        bank
+    }
+
+    fn open_gate(&self) {
+        self.import_records([json!({"partition": "gate", "key": "open", "value": true})].into_iter());
+    }
+}
+
+#[test]
+fn running_programs_continue_through_two_restores_and_can_be_undone() {
+    let mut bank = Bank::start_with_running_programs();
+    for shard_count in [5, 1] {
+        let (backup, target) = (bank.create_backup("backup"), Bank::start_with_shards(shard_count));
+        let report = target.test.run_client(&["restore", &backup, "--json"]).assert_success().parse_json();
+        assert_eq!((&report["running_count"], &report["unknown_count"]), (&json!(PROGRAM_COUNT), &json!(0)));
+        target.test.run_client(&["restore", &backup]).assert_success();
+        bank = target;
+    }
+    bank.open_gate();
+    for result in bank.run_command("job results walk").assert_success().parse_json_lines() {
+        assert_eq!((&result["value"], &result["write_count"]), (&json!(60), &json!(61)), "{result}");
+        assert!(result["hop_count"].as_u64() >= Some(62), "{result}");
+    }
+    assert_eq!(bank.read_counts(), json!([60 * PROGRAM_COUNT, PROGRAM_COUNT]));
+    let notes: String = (0..60).map(|index| char::from(b'a' + (index * 100 % 7) as u8)).collect();
+    assert_eq!(bank.run_command("get p0 done/11").parse_json(), notes + "g");
+    let trace = bank.run_command("program trace walk 0 --json").assert_success().parse_json();
+    assert_eq!(trace["stops"][1]["partition"], "p0");
+    bank.run_command("job undo walk").assert_success();
+    assert_eq!(bank.read_counts(), json!([0, 0]));
+}
+
+#[test]
+fn restored_program_is_cancelled_with_its_earlier_usage() {
+    let (source, target) = (Bank::start_with_running_programs(), Bank::start_with_shards(2));
+    target.test.run_client(&["restore", &source.create_backup("backup")]).assert_success();
+    target.run_command("job cancel walk").assert_success();
+    let results = target.run_command("job results walk").parse_json_lines();
+    assert_eq!(results.len(), PROGRAM_COUNT);
+    assert!(results.iter().all(|result| result["status"] == "cancelled" && result["write_count"] == 60), "{results:?}");
+    target.run_command("job retry walk").assert_error("--repeat-writes");
+}
+
+#[test]
+fn restore_of_only_records_resumes_nothing() {
+    let bank = Bank::start_with_running_programs();
+    let backup = bank.create_backup("backup");
+    bank.abandon_jobs();
+    bank.open_gate();
+    bank.test.run_client(&["restore", &backup, "--overwrite"]).assert_success();
+    let results = bank.run_command("job results walk").parse_json_lines();
+    assert_eq!(results.iter().filter(|result| result["status"] == "unknown").count(), PROGRAM_COUNT, "{results:?}");
+    let retry = bank.run_command("run walk.py --inputs=walk.jsonl --retry-failed=walk --repeat-writes");
+    assert_eq!(retry.code, Some(1), "{retry:?}");
+    assert_eq!(bank.read_counts(), json!([60 * PROGRAM_COUNT, 0]));
+}
