@@ -75,5 +75,6 @@ pub use meshvm_formats::{
 pub use meshvm_protocol::{AccessRole, Status};
 pub use meshvm_transport::{Credentials, Session};
 pub use records::import::{ImportProgress, ImportQuota, ImportSummary, SourceCheck};
+pub use records::installation::Installation;
 pub use records::write_record_line;
 pub use task_stream::TaskStream;

@@ -182,6 +182,8 @@ define_counters! {
     lock_waits,
     /// Import batches that waited for a lock.
     imports_blocked,
+    /// Record files of imports and restores that this node has proposed as a leader.
+    files_installed,
     /// Attempts of atomic programs that were aborted for an older one.
     attempts_wounded,
     /// Attempts of atomic programs that were rolled back and started again.

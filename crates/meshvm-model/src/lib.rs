@@ -17,6 +17,7 @@
 //! [`WatermarkModel`] checks the evidence that a disk went back, and [`LogTailModel`] the verdict on an incomplete group commit.
 //! [`LateBatchModel`] checks the batches of a killed import, and [`DelayedConfirmationModel`] the messages of a lost history.
 //! [`WriterFenceModel`] checks the fencing tokens of imports, and [`RunningCutModel`] the running programs of a backup.
+//! [`InstallationModel`] checks the installation of record files.
 //! [`pins`] and [`stalled_witness`] check designs for restarts beside a dead node.
 
 mod atomic;
@@ -25,6 +26,7 @@ mod delayed_confirmation;
 pub mod delegates;
 mod fetch;
 mod founding;
+mod installation;
 mod late_batch;
 mod log_tail;
 mod moves;
@@ -51,6 +53,7 @@ pub use confirmation::{
 };
 pub use delayed_confirmation::{CONFIRMATION_FOLLOWS_MARK, DelayedConfirmationDefect, DelayedConfirmationModel};
 pub use founding::{FOUNDERS_AGREE, FOUNDINGS_STAY_SEPARATE, FoundingDefect, FoundingModel};
+pub use installation::{INSTALLATION_IS_ONE_WRITE, InstallationDefect, InstallationModel};
 pub use late_batch::{LATER_WRITE_SURVIVES, LateBatchDefect, LateBatchModel};
 pub use log_tail::{
     INTACT_DISK_HAS_SYNCED_ENTRY, INTACT_LEADER_SALVAGES_RELEASED_ENTRY, LogTailDefect, LogTailModel,

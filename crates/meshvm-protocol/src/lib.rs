@@ -15,6 +15,7 @@ mod founding;
 mod histogram;
 mod history;
 mod ids;
+mod installation;
 mod job;
 mod packing;
 mod receipt;
@@ -52,6 +53,10 @@ pub use history::{
     ProgramReference, REPLACED_BYTES_MAX, RecordWrite, UndoMode, UndoPage, UndoRequest, WriteEffect,
 };
 pub use ids::{ClusterId, Epoch, JobNumber, NodeId, ShardId};
+pub use installation::{
+    INSTALLED_FILE_BYTES, InstallationPart, InstallationStatus, PartContent, RECORD_KEY_SPACE, append_record_key,
+    decode_record_key,
+};
 pub use job::{
     INPUT_BYTES_MAX, JobDefinition, JobProgress, LOCK_WAIT_COUNT_MAX, Launch, LockWait, NAME_BYTES_MAX, Placement,
     ProgramResult,

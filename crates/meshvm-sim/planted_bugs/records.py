@@ -22,8 +22,8 @@ BUGS = {
     ),
     "import-applied-after-its-end": plant(
         "leader/records/imports.rs",
-        "let Some(next_index) = read_next_batch_index(batch.import_id, tail, shard)? else {",
-        "let Some(next_index) = read_next_batch_index(batch.import_id, tail, shard)?.or(Some(0)) else {",
+        "let Some(next_index) = batch.read_next_index(tail, shard)? else {",
+        "let Some(next_index) = batch.read_next_index(tail, shard)?.or(Some(0)) else {",
     ),
     "read-without-quorum": Bug(
         (

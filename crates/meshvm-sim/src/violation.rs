@@ -21,6 +21,8 @@ pub enum Promise {
     UndoIsExact,
     /// A late copy of a request changes no setting, job or record that a later request has confirmed.
     LateRequestsAreHarmless,
+    /// An installation writes each record once, and every later stop reads it.
+    InstallationsAreWrites,
     /// A command of the production client succeeds or fails as its manual says, and reports what the cluster has.
     CommandsKeepPromises,
     /// Once an import has succeeded, no row of its writer's lower epochs is stored.

@@ -18,6 +18,7 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
         "delegated_stops_rejected",
         "disk_waits",
         "duplicate_offers",
+        "files_installed",
         "fenced_entries",
         "fenced_offers",
         "fenced_stops",

@@ -17,7 +17,7 @@ use crate::run_cursor::ScanScope;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DeltaHeader {
-    /// The `content_id` of the set when this was its newest delta.
+    /// Changes when the delta gains a file, or the base does. Initially it is the `content_id` of the set.
     pub id: u128,
     /// An estimate of the bytes in older runs that a merge would free.
     pub obsolete_bytes: u64,

@@ -23,6 +23,7 @@ mod file_set;
 mod file_store;
 mod filter;
 mod footer;
+mod installation;
 mod keys;
 mod merge;
 #[cfg(test)]
@@ -42,6 +43,7 @@ pub use self::error::{Error, FileRange, Result};
 pub use self::file::{FileReference, ReadMode, SortedFile};
 pub use self::file_set::{FileList, FileSet};
 pub use self::file_store::FileStore;
+pub use self::installation::MemoryRunWriter;
 pub use self::keys::KEY_BYTES_MAX;
 pub use self::merge::{MergeStep, Merger};
 pub use self::options::Options;

@@ -109,7 +109,7 @@ pub(crate) fn create_reuse_error() -> Error {
 pub struct RunWriter {
     store: FileStore,
     is_delta: bool,
-    files: Vec<Arc<SortedFile>>,
+    pub(crate) files: Vec<Arc<SortedFile>>,
     file: FileBuilder,
     block: BlockBuilder,
     has_large_value: bool,

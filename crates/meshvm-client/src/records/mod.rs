@@ -2,6 +2,7 @@
 
 pub(crate) mod cut;
 pub(crate) mod import;
+pub(crate) mod installation;
 
 use futures_util::future::join_all;
 use meshvm_protocol::{

@@ -71,6 +71,11 @@ pub(crate) struct LockTable {
 }
 
 impl LockTable {
+    /// Whether no partition has locks or waiting stops.
+    pub(crate) fn is_unused(&self) -> bool {
+        self.partitions.is_empty()
+    }
+
     /// Whether `partition` has locks or waiting stops.
     pub(crate) fn is_in_use(&self, partition: QueueKey) -> bool {
         self.partitions.contains_key(&partition)

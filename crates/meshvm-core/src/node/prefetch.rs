@@ -3,8 +3,8 @@
 //! To a handler this is a delay of the network, so the predicted reads need not be exact.
 
 use meshvm_protocol::{
-    BATCH_BYTES, CutRequest, JobRequest, NodeId, OperationRequest, RecordCursor, RecordQuery, RecordRequest, Request,
-    ShardRequest,
+    BATCH_BYTES, CutRequest, InstallationPart, JobRequest, NodeId, OperationRequest, PartContent, RecordCursor,
+    RecordQuery, RecordRequest, Request, ShardRequest,
 };
 
 use super::Node;
@@ -93,7 +93,10 @@ impl Node {
                 _,
                 CutRequest::Read { partition_prefix: prefix, start_after, limit },
             )) => prefetch_partitions(table, prefix, start_after.as_ref(), estimate_bytes(*limit)),
-            ShardRequest::Records(RecordRequest::Merge { records, .. }) => records
+            ShardRequest::Records(
+                RecordRequest::Merge { records, .. }
+                | RecordRequest::Install(InstallationPart { content: PartContent::Merges(records), .. }),
+            ) => records
                 .iter()
                 .filter_map(|record| prefetch_key(&keys::encode_record(&record.partition, &record.key)))
                 .max(),

@@ -1,6 +1,7 @@
 //! The effect of each command on a shard.
 
 use meshvm_protocol::{JobNumber, ProgramIdBlock, ProgramReference, Status};
+use meshvm_sorted_files::SortedFile;
 use smallvec::SmallVec;
 
 use super::command::{BlockReader, Command, Decision, LaunchRecord, Payload, RestoredProgram, StopRecord};
@@ -106,6 +107,11 @@ impl Shard {
             }
             Command::Write(writes) => {
                 self.ledger.write_batch_count += u64::from(!writes.0.is_empty());
+                self.table.apply_writes(writes)?;
+            }
+            Command::InstallFile { file, writes } => {
+                self.ledger.write_batch_count += 1;
+                self.table.install_file(SortedFile::from_bytes(block.get_payload(file)?.to_vec())?)?;
                 self.table.apply_writes(writes)?;
             }
             Command::RestorePrograms { programs, writes } => {

@@ -97,6 +97,11 @@ pub(crate) enum Command<'a> {
         writes: Slice<'a>,
         retry_counts: Vec<(JobNumber, u32)>,
     },
+    /// Writes all records of a record file. `writes` holds the position of its installation.
+    InstallFile {
+        file: Payload<'a>,
+        writes: Slice<'a>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -280,12 +285,18 @@ impl<'a> BlockReader<'a> {
                 let offset = data.as_ptr().addr() - self.commands.as_ptr().addr();
                 LoggedValue::new(self.packed_commands, Some((offset as u32, length)))
             }
-            Payload::Attached { offset, length } => {
-                let data = self.attachments.get(offset..).and_then(|rest| rest.get(..length));
-                let data =
-                    data.ok_or_else(|| FatalError::ViolatedInvariant(format!("{payload:?} is outside its entry")))?;
-                LoggedValue::new(LogSlice::new(self.attachment_position + offset as u64, data), None)
-            }
+            Payload::Attached { offset, .. } => LoggedValue::new(
+                LogSlice::new(self.attachment_position + offset as u64, self.get_payload(payload)?),
+                None,
+            ),
         }))
+    }
+
+    pub(super) fn get_payload<'b>(&'b self, payload: Payload<'b>) -> Result<&'b [u8]> {
+        let data = match payload {
+            Payload::Inline(Slice(data)) => Some(data),
+            Payload::Attached { offset, length } => self.attachments.get(offset..).and_then(|rest| rest.get(..length)),
+        };
+        data.ok_or_else(|| FatalError::ViolatedInvariant(format!("{payload:?} is outside its entry")))
     }
 }

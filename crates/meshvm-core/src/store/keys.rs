@@ -15,7 +15,7 @@ pub(crate) type Key = SmallVec<[u8; 32]>;
 #[repr(u8)]
 enum Space {
     /// Partition length, partition, key: the record's document.
-    Record = 1,
+    Record = meshvm_protocol::RECORD_KEY_SPACE,
     /// Entry index, home, serial: a link of a custody chain.
     Link,
     /// Home, serial, attempt number, stop index: the locks and provisional writes of an atomic stop.
@@ -94,6 +94,8 @@ enum Space {
     CutTransfer = 118,
     /// Job, program id: the `SuspendedState` from which a restored program continues. Its stop 0 deletes it.
     RestoredState = 119,
+    /// The id of an installation: the number of its records that the shard has. It stays, so a late part is never applied.
+    Installation = 104,
 }
 
 #[inline(always)]
@@ -171,12 +173,8 @@ pub(crate) fn iter_record_prefixes(partition_prefix: &str, first_key: &[u8]) -> 
 
 /// Inverts [`encode_record`].
 pub(crate) fn decode_record(key: &[u8]) -> Result<(&str, &str)> {
-    let split_names = || {
-        let (length, rest) = key.get(1..)?.split_first_chunk()?;
-        let (partition, key) = rest.split_at_checked(u16::from_be_bytes(*length).into())?;
-        Some((str::from_utf8(partition).ok()?, str::from_utf8(key).ok()?))
-    };
-    split_names().ok_or_else(|| FatalError::ViolatedInvariant(format!("{key:?} is not the key of a record")))
+    meshvm_protocol::decode_record_key(key)
+        .ok_or_else(|| FatalError::ViolatedInvariant(format!("{key:?} is not the key of a record")))
 }
 
 /// Names a link within its shard. New links have the highest keys, so adding one touches little memory.
@@ -360,6 +358,10 @@ pub(crate) fn get_import_prefix() -> Key {
 
 pub(crate) fn encode_import(import_id: u128) -> Key {
     join(Space::Import, &[&import_id.to_be_bytes()])
+}
+
+pub(crate) fn encode_installation(installation_id: u64) -> Key {
+    join(Space::Installation, &[&installation_id.to_be_bytes()])
 }
 
 pub(crate) fn encode_writer(name: &str) -> Key {

@@ -6,6 +6,7 @@
 
 mod disk;
 mod gaps;
+mod installed_files;
 mod key_range;
 pub(crate) mod keys;
 mod load_queue;

@@ -1,11 +1,13 @@
 //! Reads that merge layers of memtables over the store, or over a copy of one partition.
 
 use std::ops::{ControlFlow, Deref};
+use std::sync::Arc;
 
-use meshvm_sorted_files::Record;
+use meshvm_sorted_files::{Record, SortedFile};
 use smallvec::SmallVec;
 
 use super::gaps::{GapFinder, Jump, LayerGaps};
+use super::installed_files::{find_hidden_records, iter_overlapping_keys};
 use super::pages::PageCache;
 use super::partition_copy::IndexedRecord;
 use super::stored_table::{EntryCursor, StoredTable, create_cursor};
@@ -36,6 +38,7 @@ enum Base<'a> {
     Store {
         table: &'a StoredTable,
         has_records: bool,
+        newer_file: Option<&'a Arc<SortedFile>>,
     },
     Copy(&'a PartitionCopy),
     Pages(&'a PageCache<'a>),
@@ -50,7 +53,11 @@ pub(crate) struct TableReader<'a> {
 
 impl<'a> TableReader<'a> {
     pub(super) fn from_store(table: &'a StoredTable, has_records: bool) -> Self {
-        Self { base: Base::Store { table, has_records }, layers: SmallVec::new(), gap_caches: SmallVec::new() }
+        Self {
+            base: Base::Store { table, has_records, newer_file: None },
+            layers: SmallVec::new(),
+            gap_caches: SmallVec::new(),
+        }
     }
 
     /// Sees only the records of one partition.
@@ -83,6 +90,21 @@ impl<'a> TableReader<'a> {
         self
     }
 
+    /// Adds a file above those of the store, and below all layers. A layer must have its [`Self::find_hidden_records`].
+    #[inline]
+    pub(crate) fn overlay_file(mut self, file: Option<&'a Arc<SortedFile>>) -> Self {
+        if let (Base::Store { newer_file, .. }, Some(_)) = (&mut self.base, file) {
+            *newer_file = file;
+            self.gap_caches.clear();
+        }
+        self
+    }
+
+    /// Returns the records of `file` that a layer would hide.
+    pub(crate) fn find_hidden_records(&self, file: &Arc<SortedFile>) -> Result<Memtable> {
+        find_hidden_records(file, iter_overlapping_keys(self.layers.iter().copied(), file))
+    }
+
     pub(crate) fn is_backed_by_store(&self) -> bool {
         matches!(self.base, Base::Store { .. })
     }
@@ -105,7 +127,9 @@ impl<'a> TableReader<'a> {
         self.check_records();
         let value = match (self.layers.iter().rev().find_map(|layer| layer.get(key)), self.base) {
             (Some(value), _) => value.map(ValueRef::expect_inline),
-            (None, Base::Store { table, .. }) => return Ok(table.get_record(key)?.map(RecordValue::Decoded)),
+            (None, Base::Store { table, newer_file, .. }) => {
+                return Ok(table.get_record(key, newer_file)?.map(RecordValue::Decoded));
+            }
             (None, Base::Pages(pages)) => pages.get_page(key, &self.layers).and_then(|page| page.records.get(key)),
             (None, Base::Copy(copy)) => copy.get(key),
         };
@@ -155,12 +179,12 @@ impl<'a> TableReader<'a> {
             };
             let get_first_key = |layer_index| if layer_index < base_layer_count { base_key } else { first_key };
             let next_jump = match self.base {
-                Base::Store { table, .. } if keys::is_record(prefix) => {
+                Base::Store { table, newer_file, .. } if keys::is_record(prefix) => {
                     self.check_records();
                     self.merge(
                         prefix,
                         get_first_key,
-                        table.scan_records(prefix, base_key),
+                        table.scan_records(prefix, base_key, newer_file),
                         &mut gap_finder,
                         &mut visit,
                     )?

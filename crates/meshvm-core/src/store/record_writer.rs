@@ -93,6 +93,10 @@ impl RecordWriter {
     /// Makes the received files of `table` durable, and its writes of records, as one delta above them.
     pub(crate) fn write_table(&mut self, table: &FrozenTable) -> Result<()> {
         table.received_parts.iter().try_for_each(|part| self.write_received_part(table.id, part))?;
+        for file in &table.installed_files {
+            let files = self.tables.entry(table.id).or_default();
+            files.set = files.set.add_file(self.store.copy_file(file)?);
+        }
         let mut writes = table.iter_record_writes()?.peekable();
         if writes.peek().is_some() {
             let files = self.tables.entry(table.id).or_default();

@@ -1,11 +1,13 @@
 //! The part of a table that checkpoints have stored: its records in sorted files, and its other keys in the store.
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::io;
 use std::marker::PhantomData;
 use std::rc::Rc;
+use std::sync::Arc;
 
-use meshvm_sorted_files::{Cursor, Error, FileSet, ReadMode, Record};
+use meshvm_sorted_files::{Cursor, Error, FileSet, ReadMode, Record, SortedFile};
 
 use super::{StoreState, TableId, keys};
 use crate::error::{FatalError, Result};
@@ -41,12 +43,26 @@ impl StoredTable {
         io::Error::from(io::ErrorKind::WouldBlock).into()
     }
 
-    pub(super) fn get_record(&self, key: &[u8]) -> Result<Option<Record>> {
-        self.records.get(key, self.read_mode.get()).map_err(|error| self.handle_error(error))
+    /// Returns the records with those of `newer_file` on top.
+    #[inline]
+    fn overlay_file(&self, newer_file: Option<&Arc<SortedFile>>) -> Cow<'_, FileSet> {
+        newer_file.map_or(Cow::Borrowed(&self.records), |file| Cow::Owned(self.records.add_file(file.clone())))
     }
 
-    pub(super) fn scan_records(&self, prefix: &[u8], first_key: &[u8]) -> RecordCursor<'_> {
-        RecordCursor { table: self, cursor: self.records.scan(prefix, first_key, self.read_mode.get()) }
+    pub(super) fn get_record(&self, key: &[u8], newer_file: Option<&Arc<SortedFile>>) -> Result<Option<Record>> {
+        self.overlay_file(newer_file).get(key, self.read_mode.get()).map_err(|error| self.handle_error(error))
+    }
+
+    pub(super) fn scan_records(
+        &self,
+        prefix: &[u8],
+        first_key: &[u8],
+        newer_file: Option<&Arc<SortedFile>>,
+    ) -> RecordCursor<'_> {
+        RecordCursor {
+            table: self,
+            cursor: self.overlay_file(newer_file).scan(prefix, first_key, self.read_mode.get()),
+        }
     }
 
     /// Reads `bytes_max`, or up to their end, from `offset` in the concatenation of all files.

@@ -4,14 +4,15 @@ use std::mem;
 use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
-use meshvm_sorted_files::FileSet;
+use meshvm_sorted_files::{FileSet, SortedFile};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::installed_files::{find_hidden_records, iter_overlapping_keys};
 use super::memtable::SLOT_OVERHEAD_BYTES;
 use super::stored_table::StoredTable;
-use super::writes::{DeferredWrites, encode_write, visit_writes};
+use super::writes::{DeferredWrites, encode_write, encode_writes, visit_writes};
 use super::{GapCache, LinkId, Memtable, ReceivedPart, Slice, StoreState, TableReader, Value, ValueRef, keys};
 use crate::error::Result;
 use crate::io::{LoadSequence, LogPosition, LogReader};
@@ -43,6 +44,8 @@ pub(crate) struct FrozenTable {
     pub id: TableId,
     /// Older than `memtable`.
     pub(super) received_parts: Vec<ReceivedPart>,
+    /// Newer than `received_parts`, and below `memtable`.
+    pub(super) installed_files: Vec<Arc<SortedFile>>,
     memtable: Memtable,
     /// Newer than `memtable`.
     deferred_writes: DeferredWrites,
@@ -89,10 +92,13 @@ pub(crate) struct Table {
     /// The deferred writes of `frozen` are in `active` too.
     is_frozen_indexed: bool,
     stored: StoredTable,
-    /// The files of a snapshot that the next checkpoint writes, and their size.
+    /// The files of a snapshot that the next checkpoint writes.
     received_parts: Vec<ReceivedPart>,
+    /// The same for the files of log entries. `stored` has them too, and those of `frozen`.
+    installed_files: Vec<Arc<SortedFile>>,
+    /// The size of both.
     received_bytes: usize,
-    /// Records are written only by `apply_writes`, which keeps this valid. It is empty while they are deferred.
+    /// Records are written only by `apply_writes` and `install_file`, which keep this valid. It is empty while they are deferred.
     gaps: GapCache,
 }
 
@@ -110,6 +116,7 @@ impl Table {
             is_frozen_indexed: false,
             stored: StoredTable::new(id, store),
             received_parts: Vec::new(),
+            installed_files: Vec::new(),
             received_bytes: 0,
             gaps: GapCache::default(),
         }
@@ -135,6 +142,21 @@ impl Table {
         let Some(deferred_writes) = &mut self.deferred_writes else { return self.apply_writes(writes) };
         deferred_writes.append_writes(|buffer| buffer.extend_from_slice(writes.0));
         visit_writes(writes.0, |_, _| self.deferred_write_count += 1)
+    }
+
+    /// Writes all records of `file`, which is in memory.
+    pub(crate) fn install_file(&mut self, file: Arc<SortedFile>) -> Result<()> {
+        let mut written_keys = Vec::from_iter(iter_overlapping_keys(self.iter_memtables(), &file));
+        for writes in self.frozen.iter().map(|frozen| &frozen.deferred_writes).chain(&self.deferred_writes) {
+            writes.visit_writes(|key, _| written_keys.push(key))?;
+        }
+        let hidden_records = find_hidden_records(&file, written_keys.into_iter())?;
+        self.apply_writes(encode_writes(&hidden_records, &mut Vec::new()))?;
+        self.stored.records = self.stored.records.add_file(file.clone());
+        self.received_bytes += file.get_reference().byte_count as usize;
+        self.installed_files.push(file);
+        self.gaps = GapCache::default();
+        Ok(())
     }
 
     pub(crate) fn insert_link(&mut self, link: LinkId, value: Value) {
@@ -214,7 +236,8 @@ impl Table {
         assert!(self.frozen.is_none(), "a checkpoint of {:?} is already in progress", self.id);
         let deferred_writes = self.deferred_writes.as_mut().map(mem::take).unwrap_or_default();
         let (received_parts, memtable) = (mem::take(&mut self.received_parts), mem::replace(&mut self.active, kept));
-        let frozen = FrozenTable { id: self.id, received_parts, memtable, deferred_writes };
+        let installed_files = mem::take(&mut self.installed_files);
+        let frozen = FrozenTable { id: self.id, received_parts, installed_files, memtable, deferred_writes };
         (self.is_frozen_indexed, self.deferred_write_count, self.received_bytes) = (false, 0, 0);
         self.frozen.insert(Arc::new(frozen)).clone()
     }
@@ -227,6 +250,9 @@ impl Table {
 
     pub(crate) fn replace_store(&mut self, store: &StoreState) {
         self.stored = StoredTable::new(self.id, store);
+        for file in self.frozen.iter().flat_map(|frozen| &frozen.installed_files).chain(&self.installed_files) {
+            self.stored.records = self.stored.records.add_file(file.clone());
+        }
     }
 
     /// All parts of a snapshot must precede its writes of records.
@@ -240,7 +266,7 @@ impl Table {
         !self.received_parts.is_empty() || self.frozen.as_ref().is_some_and(|frozen| !frozen.received_parts.is_empty())
     }
 
-    /// The records as of the last checkpoint. [`Self::iter_record_writes`] has the changes since.
+    /// The records as of the last checkpoint, and the installed files. [`Self::iter_record_writes`] has the changes since.
     pub(crate) fn get_record_files(&self) -> &FileSet {
         &self.stored.records
     }

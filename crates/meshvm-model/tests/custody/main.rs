@@ -2,6 +2,7 @@
 
 mod delegates;
 mod founding;
+mod installation;
 mod late_batch;
 mod log_tail;
 mod read_cache;

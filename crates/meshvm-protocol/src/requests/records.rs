@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessRole, Receipt};
+use crate::{AccessRole, InstallationPart, InstallationStatus, Receipt};
 
 /// Beyond this, a shard closes its oldest import. So interrupted imports take bounded space.
 pub const OPEN_IMPORT_COUNT_MAX: usize = 1024;
@@ -45,6 +45,8 @@ pub enum RecordRequest {
     FenceWriter(WriterEpoch),
     /// `FenceWriter` and `OpenImport` in one step. A higher epoch of the writer closes the import.
     OpenFencedImport { nonce: u64, token: WriterEpoch },
+    /// Returns `Installed`. It needs the admin role, because the shard does not check each record of a file.
+    Install(InstallationPart),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,6 +75,7 @@ pub enum RecordResponse {
     },
     /// The leader does not have the records for `ConfirmBatch`, so the client sends them again.
     BatchMissing,
+    Installed(InstallationStatus),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,7 +87,7 @@ pub struct Record {
 }
 
 impl Record {
-    pub(super) fn estimate_bytes(&self) -> usize {
+    pub(crate) fn estimate_bytes(&self) -> usize {
         size_of::<Self>() + self.partition.len() + self.key.len() + self.value.len()
     }
 }
@@ -127,6 +130,7 @@ impl RecordRequest {
     pub(super) fn get_required_role(&self) -> AccessRole {
         match self {
             Self::ReadRecords(_) => AccessRole::Reader,
+            Self::Install(_) => AccessRole::Admin,
             Self::OpenImport { .. }
             | Self::FenceWriter(_)
             | Self::OpenFencedImport { .. }
@@ -142,6 +146,7 @@ impl RecordRequest {
             Self::Import { records, .. } | Self::Merge { records, .. } => {
                 records.iter().map(Record::estimate_bytes).sum()
             }
+            Self::Install(part) => part.content.estimate_bytes(),
             _ => 0,
         }
     }

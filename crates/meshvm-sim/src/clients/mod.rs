@@ -7,6 +7,7 @@ mod command;
 mod exports;
 mod id_lists;
 mod import_rounds;
+mod installations;
 mod job_commands;
 mod job_inspection;
 mod job_rounds;
@@ -102,6 +103,7 @@ impl Context {
         let mut workloads: Vec<LocalBoxFuture<'_, _>> = vec![
             Box::pin(self.run_job_rounds(scenario)),
             Box::pin(self.run_import_rounds(scenario)),
+            Box::pin(self.run_installation_rounds(scenario)),
             Box::pin(self.run_undo_rounds(scenario)),
             Box::pin(self.send_late_requests(scenario)),
             Box::pin(self.change_settings(scenario)),

@@ -6,6 +6,7 @@ mod catch_up;
 mod checkpoints;
 mod elections;
 mod foundings;
+mod installations;
 mod late_batches;
 mod locks;
 mod log_tails;

@@ -4,6 +4,7 @@ mod crashes;
 mod damage;
 mod edits;
 mod format;
+mod installations;
 mod model;
 mod reads;
 mod shapes;

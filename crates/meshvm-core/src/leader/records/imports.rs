@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    KEY_BYTES_MAX, OPEN_IMPORT_COUNT_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, RecordResponse, RequestError,
-    Response, ShardId, WriterEpoch,
+    InstallationPart, KEY_BYTES_MAX, OPEN_IMPORT_COUNT_MAX, PARTITION_BYTES_MAX, PartContent, RECORD_BYTES_MAX, Record,
+    RecordResponse, RequestError, Response, ShardId, WriterEpoch,
 };
 
+use super::installations::{self, create_status_response, install_file_or_report};
 use super::reads::measure_record;
 use super::writers::admit_writer;
 use crate::codec::{decode, decode_next, encode};
@@ -53,6 +54,8 @@ pub(crate) struct ImportBatch {
     pub batch_index: u64,
     pub records: Vec<Record>,
     pub is_merge: bool,
+    /// `import_id` is that of an installation, and `batch_index` the index of the first record.
+    pub is_installation: bool,
     /// See `RecordRequest::Import`.
     pub known_index: u64,
     /// How often this leader has refused the batch as outdated.
@@ -77,10 +80,19 @@ impl ImportBatch {
         self.records.iter().map(get_key)
     }
 
+    /// Returns `None` unless the import is open.
+    fn read_next_index(&self, tail: &Tail, shard: &Shard) -> Result<Option<u64>> {
+        if self.is_installation {
+            return installations::read_next_index(self.import_id as u64, tail, shard).map(Some);
+        }
+        tail.read(shard).get_inline(&keys::encode_import(self.import_id))?.map(decode).transpose()
+    }
+
     /// Whether the batch is due, and may overwrite a write that its client has not outlived.
     fn is_outdated(&self, tail: &Tail, shard: &Shard) -> Result<bool> {
         let version = self.get_version(self.known_index.max((self.import_id >> 64) as u64));
-        Ok(read_next_batch_index(self.import_id, tail, shard)? == Some(self.batch_index)
+        Ok(!self.is_installation
+            && self.read_next_index(tail, shard)? == Some(self.batch_index)
             && !tail.watches.imports.is_current(version, self.iter_keys()))
     }
 }
@@ -333,6 +345,37 @@ impl Imports {
         Ok(tail.write_and_respond(writes, request, response, shard, context)?)
     }
 
+    pub(crate) fn install_part(
+        &mut self,
+        request: RequestId,
+        part: InstallationPart,
+        locks: &mut LockTable,
+        tail: &mut Tail,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        let is_merge = matches!(part.content, PartContent::Merges(_));
+        let Some(InstallationPart {
+            installation_id,
+            first_index: batch_index,
+            content: PartContent::Records(records) | PartContent::Merges(records),
+        }) = install_file_or_report(request, part, locks, tail, shard, context)?
+        else {
+            return Ok(());
+        };
+        let batch = ImportBatch {
+            request,
+            import_id: installation_id.into(),
+            batch_index,
+            records,
+            is_merge,
+            is_installation: true,
+            known_index: 0,
+            refusal_count: 0,
+        };
+        self.handle_import(batch, locks, tail, shard, context)
+    }
+
     pub(crate) fn handle_import(
         &mut self,
         batch: ImportBatch,
@@ -341,7 +384,7 @@ impl Imports {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<(), Failure> {
-        let next_index = read_next_batch_index(batch.import_id, tail, shard)?;
+        let next_index = batch.read_next_index(tail, shard)?;
         if let Some(next_index) = next_index.filter(|&next_index| batch.batch_index > next_index) {
             let row_index = read_merged_count(batch.import_id, tail, shard)?;
             let reason =
@@ -367,7 +410,7 @@ impl Imports {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
-        let next_index = read_next_batch_index(batch.import_id, tail, shard)?;
+        let next_index = batch.read_next_index(tail, shard)?;
         if Some(batch.batch_index) == next_index {
             self.end_protection(batch.import_id, tail, context.now);
         }
@@ -473,7 +516,7 @@ impl Imports {
             if let Some((_, index)) = blocker {
                 let error = create_progress_error(describe_lock(&batch.records[index]), index);
                 context.refuse(batch.request, if may_wait { error } else { batch.pace_error(error) });
-                if read_next_batch_index(batch.import_id, tail, shard)? == Some(batch.batch_index) {
+                if batch.read_next_index(tail, shard)? == Some(batch.batch_index) {
                     let is_locked = |record: &Record| locks.find_youngest_holder(&get_access(record)).is_some();
                     let was_contended = |record: &Record| contended_keys.contains(&get_key(record));
                     let is_overtaken = !contended_keys.is_empty()
@@ -576,11 +619,6 @@ fn create_import(nonce: u64, writes: &mut Memtable, tail: &mut Tail, shard: &Sha
     Ok(import_id)
 }
 
-/// Returns `None` unless the import is open.
-fn read_next_batch_index(import_id: u128, tail: &Tail, shard: &Shard) -> Result<Option<u64>> {
-    tail.read(shard).get_inline(&keys::encode_import(import_id))?.map(decode).transpose()
-}
-
 /// Returns the youngest holder of a lock on any of `records`, and the index of that record.
 fn find_youngest_holder(records: &[Record], locks: &mut LockTable) -> Result<Option<(Owner, usize)>> {
     let mut youngest = None;
@@ -595,7 +633,7 @@ fn find_youngest_holder(records: &[Record], locks: &mut LockTable) -> Result<Opt
 /// Writes nothing for a batch that was applied before, so a delayed copy cannot undo a later correction.
 fn propose_import(batch: ImportBatch, tail: &mut Tail, shard: &Shard, context: &mut Context) -> Result<()> {
     let mut writes = Memtable::default();
-    let Some(next_index) = read_next_batch_index(batch.import_id, tail, shard)? else {
+    let Some(next_index) = batch.read_next_index(tail, shard)? else {
         tail.write_and_respond(
             writes,
             batch.request,
@@ -610,6 +648,9 @@ fn propose_import(batch: ImportBatch, tail: &mut Tail, shard: &Shard, context: &
         applied_index: shard.applied.index,
         receipt: Default::default(),
     });
+    if batch.is_installation {
+        response = create_status_response(next_index, shard);
+    }
     if batch.batch_index == next_index {
         let mut applied_count = batch.records.len();
         if batch.is_merge {
@@ -631,6 +672,12 @@ fn propose_import(batch: ImportBatch, tail: &mut Tail, shard: &Shard, context: &
             let reason = format!("node {} has copied {image_count} records for exports so far", context.node);
             context.refuse(batch.request, create_progress_error(reason, image_count));
             return Ok(());
+        }
+        if batch.is_installation {
+            let next_index = next_index + applied_count as u64;
+            installations::write_next_index(batch.import_id as u64, next_index, &mut writes);
+            let response = create_status_response(next_index, shard);
+            return tail.write_and_respond(writes, batch.request, response, shard, context);
         }
         let mut position = encode(&(batch.batch_index + 1));
         if applied_count < batch.records.len() {

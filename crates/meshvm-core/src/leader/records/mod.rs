@@ -1,6 +1,7 @@
 //! Clients' reads and imports of records.
 
 mod imports;
+mod installations;
 mod partition_list;
 mod reads;
 mod writers;

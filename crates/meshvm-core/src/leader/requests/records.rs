@@ -20,6 +20,7 @@ pub(super) fn get_admission(request: &RecordRequest) -> Admission {
         RecordRequest::Import { .. }
         | RecordRequest::Merge { .. }
         | RecordRequest::ConfirmBatch { .. }
+        | RecordRequest::Install(_)
         | RecordRequest::ReadRecords(_) => Admission::DATA_ACCESS,
     }
 }
@@ -74,6 +75,7 @@ impl Leader {
                     known_index,
                     records,
                     is_merge,
+                    is_installation: false,
                     refusal_count: 0,
                 };
                 self.imports.handle_import(batch, &mut self.participant.locks, &mut self.tail, shard, context)?
@@ -92,6 +94,10 @@ impl Leader {
                     }
                     None => context.respond(id, Response::Records(RecordResponse::BatchMissing)),
                 }
+            }
+            RecordRequest::Install(part) => {
+                refuse_during_restore(&self.tail.read(shard), StoredRestore::is_loading)?;
+                self.imports.install_part(id, part, &mut self.participant.locks, &mut self.tail, shard, context)?
             }
             RecordRequest::ReadRecords(query) => {
                 self.reads.handle_read(id, query, &mut self.participant.locks, &mut self.tail, shard, context)?

@@ -116,6 +116,15 @@ impl Tail {
         self.history.next_position
     }
 
+    /// Returns the author of an import's writes, if the history needs their keys.
+    pub(super) fn find_untracked_author(&self, shard: &Shard) -> Result<Option<Author>> {
+        if !has_earlier_changes(self.proposals.has_open_history(), &self.read(shard))? {
+            return Ok(None);
+        }
+        let is_restore = StoredRestore::read(&self.read(shard))?.is_some_and(StoredRestore::is_loading);
+        Ok(Some(if is_restore { Author::Restore } else { Author::Other }))
+    }
+
     /// Must precede the command of `proposal`. Returns no item if the history does not need it.
     pub(super) fn build_history_items(
         &mut self,
@@ -133,10 +142,7 @@ impl Tail {
                 (Author::Program(ProgramReference { restore_count: 0, home, serial }), Some(job))
             }
             Writer::Undo(authors) => (authors[0], None),
-            Writer::Other if has_earlier_changes(self.proposals.has_open_history(), &self.read(shard))? => {
-                let is_restore = StoredRestore::read(&self.read(shard))?.is_some_and(StoredRestore::is_loading);
-                (if is_restore { Author::Restore } else { Author::Other }, None)
-            }
+            Writer::Other if let Some(author) = self.find_untracked_author(shard)? => (author, None),
             Writer::Other => return Ok(items),
         };
         let mut position = self.allocate_position(job, shard, context)?;
@@ -187,7 +193,7 @@ impl Tail {
     }
 
     /// Returns the position of the next command, after extending the span of `job` to it.
-    fn allocate_position(
+    pub(super) fn allocate_position(
         &mut self,
         job: Option<JobNumber>,
         shard: &Shard,

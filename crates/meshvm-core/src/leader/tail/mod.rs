@@ -8,6 +8,7 @@ mod before_images;
 mod completion;
 mod cuts;
 mod history;
+mod installed_files;
 mod job_images;
 mod partition_cache;
 mod proposals;

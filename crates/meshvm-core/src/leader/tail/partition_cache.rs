@@ -81,6 +81,14 @@ impl PartitionCache {
         }
     }
 
+    /// Drops the copies of the partitions whose prefixes are selected.
+    pub(crate) fn drop_copies(&mut self, is_selected: impl Fn(&Key) -> bool) {
+        for (_, cached) in self.partitions.iter_mut().filter(|(prefix, _)| is_selected(prefix)) {
+            cached.copy = Err(0);
+            cached.update_reservation();
+        }
+    }
+
     /// Must be called with all writes that the leader proposes.
     pub(crate) fn apply_writes(&mut self, writes: &Memtable, pool: &Pool) {
         if self.partitions.is_empty() {

@@ -2,8 +2,10 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::sync::Arc;
 
 use meshvm_protocol::{Epoch, HistoryPosition};
+use meshvm_sorted_files::SortedFile;
 
 use super::completion::Completion;
 use super::history::{HistoryItem, OpenBlock};
@@ -22,6 +24,8 @@ const BATCH_BYTES: usize = 256 << 10;
 pub(super) struct Batch {
     pub entry: EntryBuilder,
     overlay: Memtable,
+    /// The file that a command installs. It lies below all overlays, and at most one batch has one.
+    file: Option<Arc<SortedFile>>,
     /// The history of the last commands, which is not in `entry` yet.
     history: OpenBlock,
     pub completions: Vec<Completion>,
@@ -61,7 +65,11 @@ impl Batch {
 }
 
 fn read_tail<'a>(batches: &'a VecDeque<Batch>, shard: &'a Shard) -> TableReader<'a> {
-    shard.table.read().overlay(batches.iter().map(|batch| &batch.overlay))
+    shard.table.read().overlay(batches.iter().map(|batch| &batch.overlay)).overlay_file(find_file(batches))
+}
+
+fn find_file(batches: &VecDeque<Batch>) -> Option<&Arc<SortedFile>> {
+    batches.iter().find_map(|batch| batch.file.as_ref())
 }
 
 #[derive(Default)]
@@ -101,6 +109,23 @@ impl Proposals {
     pub(super) fn expose_writes(&mut self, writes: Memtable, context: &Context) {
         self.cache.apply_writes(&writes, &context.memory.partition_copies);
         self.batches.back_mut().expect("a command was added").overlay.absorb(writes);
+    }
+
+    /// The same for a file. `may_change` selects the prefixes of the partitions that it may have.
+    pub(super) fn expose_file(
+        &mut self,
+        file: Arc<SortedFile>,
+        hidden_records: Memtable,
+        may_change: impl Fn(&Key) -> bool,
+    ) {
+        self.cache.drop_copies(may_change);
+        let batch = self.batches.back_mut().expect("a command was added");
+        batch.overlay.absorb(hidden_records);
+        batch.file = Some(file);
+    }
+
+    pub(super) fn get_file(&self) -> Option<&Arc<SortedFile>> {
+        find_file(&self.batches)
     }
 
     pub(super) fn seal_history(&mut self) {

@@ -140,6 +140,13 @@ impl RecentWrites {
         is_blocked
     }
 
+    /// Any key may have been written at `applied_index`.
+    pub(super) fn record_unknown_writes(&mut self, applied_index: u64) {
+        self.covered_index = self.covered_index.map(|_| applied_index);
+        self.writes.clear();
+        self.watches.retain(|_, watch| applied_index <= watch.applied_index);
+    }
+
     #[inline]
     pub(super) fn record_writes(&mut self, writes: &Memtable, applied_index: u64) {
         let Some(covered_index) = &mut self.covered_index else { return };

@@ -97,6 +97,10 @@ impl Versions {
         self.partitions.remove(prefix);
     }
 
+    pub(super) fn untrack_partitions(&mut self, is_selected: impl Fn(&Key) -> bool) {
+        self.partitions.retain(|prefix, _| !is_selected(prefix));
+    }
+
     pub(super) fn record_writes(&mut self, writes: &Memtable, context: &mut Context) {
         if self.partitions.is_empty() {
             return;

@@ -78,6 +78,11 @@ impl Watches {
         self.has_protected_keys() && writes.iter_from(&[]).any(|(key, _)| self.is_protected(&key.into()))
     }
 
+    /// Any key in `range` may have been written.
+    pub(super) fn record_range(&mut self, range: &Range<Key>) {
+        self.tasks.iter_mut().for_each(|watch| watch.written_keys.insert(range.clone()));
+    }
+
     #[inline]
     pub(super) fn record_writes(&mut self, writes: &Memtable) {
         for Watch { partition_prefix, written_keys, .. } in &mut self.tasks {
