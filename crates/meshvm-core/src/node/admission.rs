@@ -135,6 +135,8 @@ impl Node {
             AdmissionMessage::Refusal { refused, admitted, state } if refused == self.context.process => {
                 self.handle_refusal(peer, admitted, state)?
             }
+            // The peer has the claim already, and may answer another one with this refusal again.
+            AdmissionMessage::Refusal { state: AdmittedState::Running, .. } => {}
             AdmissionMessage::Refusal { refused, admitted, .. } => {
                 // Of two starting processes that different peers have admitted, only the later one claims the node.
                 let may_claim =

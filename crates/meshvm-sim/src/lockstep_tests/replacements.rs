@@ -113,6 +113,7 @@ struct Rivals {
     cluster: Cluster,
     /// The old machine, and then the new one.
     machines: [Member; 2],
+    refusal_count: usize,
 }
 
 impl Rivals {
@@ -123,7 +124,8 @@ impl Rivals {
         cluster.config.clock_origin = Duration::from_secs(1000);
         cluster.start_node(VOTER);
         cluster.cut_link = Some([FIRST_LEADER, CANDIDATE]);
-        let mut rivals = Self { machines: [old_machine, std::mem::take(cluster.get_member(VOTER))], cluster };
+        let machines = [old_machine, std::mem::take(cluster.get_member(VOTER))];
+        let mut rivals = Self { machines, cluster, refusal_count: 0 };
         rivals.run_for(SETTLING_DURATION, [&[FIRST_LEADER], &[CANDIDATE]]);
         rivals
     }
@@ -134,6 +136,7 @@ impl Rivals {
         while self.cluster.now < end_time {
             self.cluster.step_nodes(|_, recipient, _| recipient != VOTER);
             let messages = std::mem::take(&mut self.cluster.undelivered);
+            self.refusal_count += messages.iter().filter(|(.., message)| message.is_for_every_process()).count();
             for (machine, peers) in self.machines.iter_mut().zip(peers) {
                 let messages = messages.iter().filter(|(sender, ..)| peers.contains(sender));
                 let is_passed = |recipient, _: &PeerMessage| peers.contains(&recipient);
@@ -180,6 +183,18 @@ fn exactly_one_machine_stops_whenever_the_partition_returns() {
 }
 
 /// Both peers then refuse the old machine for a process that has stopped because of it.
+/// A peer that has admitted the other machine passes a claim on as a refusal, which also reaches the claimant.
+#[test]
+fn refusal_that_passes_a_claim_on_causes_no_further_claim() {
+    let both: &[_] = &[FIRST_LEADER, CANDIDATE];
+    let mut rivals = Rivals::replace_during_partition();
+    rivals.refusal_count = 0;
+    rivals.run_for(SETTLING_DURATION, [both, both]);
+    assert_eq!(rivals.list_running_machines(), [false, true]);
+    // Heartbeats cause about 10. If claims and refusals answer each other, there are over 100.
+    assert!(rivals.refusal_count < 30, "the peers have sent {} refusals", rivals.refusal_count);
+}
+
 #[test]
 fn machine_that_has_stopped_the_other_one_does_not_stop_for_its_silence() {
     let (first, second, both): (&[_], &[_], &[_]) = (&[FIRST_LEADER], &[CANDIDATE], &[FIRST_LEADER, CANDIDATE]);
