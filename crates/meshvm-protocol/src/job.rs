@@ -95,7 +95,11 @@ pub struct Launch {
 impl Launch {
     /// Hashes and compresses the document `input`.
     pub fn new(program_id: String, input: &[u8]) -> Self {
-        Self { program_id, input_hash: XxHash3_128::oneshot(input).to_le_bytes(), packed_input: pack(input) }
+        Self { program_id, input_hash: Self::hash_input(input), packed_input: pack(input) }
+    }
+
+    pub fn hash_input(input: &[u8]) -> [u8; 16] {
+        XxHash3_128::oneshot(input).to_le_bytes()
     }
 
     /// The memory that the launch takes until it is acknowledged.

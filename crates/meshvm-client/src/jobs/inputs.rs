@@ -8,31 +8,22 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use indexmap::IndexSet;
+use bytes::Bytes;
 use meshvm_formats::{FileOptions, JsonLinesFile, RowShape, SourceList, THREAD_COUNT_MAX, check_length};
-use meshvm_protocol::{INPUT_BYTES_MAX, JobNumber, JobRecord, Launch, NAME_BYTES_MAX, RequestError, SubmissionKey};
+use meshvm_protocol::{JobNumber, JobRecord, Launch, RequestError, SubmissionKey};
 use rustc_hash::FxBuildHasher;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use twox_hash::XxHash3_128;
 
+use crate::jobs::input_file::{INPUT_SHAPE, IdSet, InputFile};
+use crate::jobs::launch_order::send_longest_first;
 use crate::jobs::partitions::PartitionLister;
 use crate::task_stream::run_blocking;
 use crate::{Client, ClientError, Result, TaskStream};
 
-const INPUT_SHAPE: RowShape<1> = RowShape {
-    names: [("id", NAME_BYTES_MAX)],
-    payload: ("input", INPUT_BYTES_MAX),
-    payload_repeats_names: true,
-    requires_object: false,
-    needs_payload: true,
-};
-
 const TYPE_CAUSE_COUNT_MAX: usize = 20;
 const SPOOLED_CHUNK_BYTES: usize = 16 << 10;
-
-/// In the order of the inputs.
-type IdSet = IndexSet<String, FxBuildHasher>;
 
 /// Inputs that are known to be well-formed and to have distinct ids.
 #[derive(Clone)]
@@ -60,8 +51,7 @@ enum Storage {
     /// At the homes of this job.
     /// With the name of that job.
     Retained(JobNumber, String),
-    /// Read a second time for launching. The hashes of a file's chunks expose a change in between.
-    Files(Vec<(JsonLinesFile, Vec<u128>)>),
+    Files(Vec<InputFile>),
 }
 
 /// Returns for each of `names` a launch whose id is NAME and whose input is `{"partition": NAME}`.
@@ -97,7 +87,7 @@ impl Inputs {
             .map(Arc::new);
         let (mut ids, mut line_numbers) = (IdSet::default(), Vec::new());
         // For each file, the index of its first id.
-        let (mut files, mut first_indexes) = (Vec::<(JsonLinesFile, _)>::new(), Vec::new());
+        let (mut files, mut first_indexes) = (Vec::<InputFile>::new(), Vec::new());
         let mut sources = sources.read_ahead(|source| source.start_conversion(options, INPUT_SHAPE, |lines| lines));
         while let Some((_, lines)) = sources.next().await? {
             let file = lines.into_file(spool.clone()).await?;
@@ -111,7 +101,7 @@ impl Inputs {
                     let line_number = chunk.first_line_number + line_index;
                     if let (index, false) = ids.insert_full(id) {
                         let earlier_file = files.get(first_indexes.partition_point(|&first| first <= index) - 1);
-                        let suffix = earlier_file.map(|(file, _)| format!(" of {}", file.name)).unwrap_or_default();
+                        let suffix = earlier_file.map(|file| format!(" of {}", file.lines.name)).unwrap_or_default();
                         let message =
                             format!("the id {:?} is already used on line {}{suffix}", ids[index], line_numbers[index]);
                         return Err(ClientError::InvalidLine { file_name: file.name, line_number, message });
@@ -119,7 +109,7 @@ impl Inputs {
                     line_numbers.push(line_number);
                 }
             }
-            files.push((file, chunk_hashes));
+            files.push(InputFile { lines: file, chunk_hashes });
         }
         Ok(Self { read_duration: started_at.elapsed(), ..Self::new(ids, Storage::Files(files)) })
     }
@@ -227,7 +217,7 @@ impl Inputs {
 
     fn iter_files(&self) -> impl Iterator<Item = &JsonLinesFile> {
         let files = if let Storage::Files(files) = &self.storage { &files[..] } else { &[] };
-        files.iter().map(|(file, _)| file)
+        files.iter().map(|file| &file.lines)
     }
 
     pub(crate) fn is_table(&self) -> bool {
@@ -282,11 +272,30 @@ impl Inputs {
                     Ok(())
                 });
             }
-            Storage::Files(files) => {
-                stream.spawn(send_file_launches(files, self.is_selection.then_some(self.ids), sender))
-            }
+            Storage::Files(files) => stream.spawn(async move {
+                let selected_ids = self.is_selection.then_some(self.ids);
+                for file in files.iter().take_while(|_| !sender.is_closed()) {
+                    file.send_launches(0..file.chunk_hashes.len(), selected_ids.clone(), &sender).await?;
+                }
+                Ok(())
+            }),
         }
         stream
+    }
+
+    /// Like `into_launches`, but each large file starts with the programs for which `module` takes the most hops.
+    /// Returns `None` unless the inputs are whole files.
+    pub(crate) fn stream_longest_first(&self, module: &Bytes) -> Option<TaskStream<Vec<Launch>>> {
+        let (Storage::Files(files), false) = (&self.storage, self.is_selection) else { return None };
+        let (files, program_count, module) = (files.clone(), self.ids.len(), module.clone());
+        let (sender, mut stream) = TaskStream::new();
+        stream.spawn(async move {
+            for file in files.iter().take_while(|_| !sender.is_closed()) {
+                send_longest_first(file, program_count, &module, &sender).await?;
+            }
+            Ok(())
+        });
+        Some(stream)
     }
 }
 
@@ -300,34 +309,6 @@ fn insert_id(ids: &mut IdSet, id: String) -> Result<()> {
 
 fn convert_spool_error(cause: io::Error) -> ClientError {
     ClientError::Read { file_name: "the inputs through a temporary file".to_owned(), cause }
-}
-
-async fn send_file_launches(
-    files: Vec<(JsonLinesFile, Vec<u128>)>,
-    selected_ids: Option<Arc<IdSet>>,
-    output: mpsc::Sender<Vec<Launch>>,
-) -> Result<()> {
-    for (file, chunk_hashes) in files {
-        let selected_ids = selected_ids.clone();
-        let mut chunks = file.to_lines().parse_rows(
-            INPUT_SHAPE,
-            THREAD_COUNT_MAX,
-            move |[id], input| {
-                selected_ids.as_ref().is_none_or(|ids| ids.contains(&id)).then(|| Launch::new(id, input))
-            },
-            |rows| rows.into_iter().filter_map(|(_, launch)| launch).collect(),
-        );
-        for expected_hash in chunk_hashes {
-            let Some(chunk) = chunks.next().await?.filter(|chunk| chunk.hash == expected_hash) else {
-                let message = "the file changed while its programs were being launched".to_owned();
-                return Err(ClientError::InvalidFile { file_name: file.name, message });
-            };
-            if output.send(chunk.output).await.is_err() {
-                return Ok(());
-            }
-        }
-    }
-    Ok(())
 }
 
 async fn send_spooled_launches(

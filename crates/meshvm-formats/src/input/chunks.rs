@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -66,6 +67,11 @@ impl JsonLinesFile {
     }
 
     pub fn to_lines(&self) -> JsonLines {
+        self.to_lines_from(0)
+    }
+
+    /// Skips the chunks before `chunk_index`. Line numbers count from that chunk.
+    pub fn to_lines_from(&self, chunk_index: usize) -> JsonLines {
         JsonLines {
             name: self.name.clone(),
             flat_layout: self.flat_layout.clone(),
@@ -73,12 +79,36 @@ impl JsonLinesFile {
             is_table: false,
             has_scaled_names: false,
             quota_share: None,
-            cursor: Cursor::File { file: self.clone(), offset: 0 },
+            cursor: Cursor::File { file: self.clone(), offset: (chunk_index * CHUNK_BYTES) as u64 },
         }
     }
 
-    /// Returns the lines that start within `CHUNK_BYTES` from `offset`. `buffer` only grows, so it is zeroed once.
-    fn read_chunk<'a>(&self, offset: u64, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+    /// Returns the lines that `row_ranges` names, in that order. The ranges are those of [`Chunk::row_ranges`].
+    pub fn select_lines(&self, row_ranges: Vec<Range<u64>>) -> JsonLines {
+        let (file, mut row_ranges) = (self.clone(), row_ranges.into_iter());
+        let blocks = std::iter::from_fn(move || -> Option<Block> {
+            let (mut ranges, mut byte_count, file) = (Vec::new(), 0, file.clone());
+            while byte_count < CHUNK_BYTES as u64
+                && let Some(range) = row_ranges.next()
+            {
+                byte_count += range.end - range.start;
+                ranges.push(range);
+            }
+            (!ranges.is_empty()).then_some(Box::new(move |output| {
+                ranges.into_iter().try_for_each(|range| {
+                    let start = output.len();
+                    output.resize(start + (range.end - range.start) as usize, 0);
+                    let outcome = file.file.read_exact_at(&mut output[start..], file.start + range.start);
+                    outcome.map(|()| output.push(b'\n')).map_err(|error| convert_read_error(&file.name, error))
+                })
+            }))
+        });
+        JsonLines { cursor: Cursor::Blocks(Box::new(blocks)), ..self.to_lines() }
+    }
+
+    /// Returns the lines that start within `CHUNK_BYTES` from `offset`, and the offset of the first one. `buffer` only
+    /// grows, so it is zeroed once.
+    fn read_chunk<'a>(&self, offset: u64, buffer: &'a mut Vec<u8>) -> io::Result<(&'a [u8], u64)> {
         // The preceding byte shows whether a line starts at `offset`.
         let base = offset.saturating_sub(1);
         let mut extend_buffer = |start: usize, byte_count: usize| {
@@ -89,7 +119,7 @@ impl JsonLinesFile {
         };
         // The last byte of the range is left to the extension, whose first newline then ends the chunk.
         let (mut end, first_line_end) = extend_buffer(0, (offset - base) as usize + CHUNK_BYTES - 1)?;
-        let Some(start) = (if offset == 0 { Some(0) } else { first_line_end }) else { return Ok(&[]) };
+        let Some(start) = (if offset == 0 { Some(0) } else { first_line_end }) else { return Ok((&[], offset)) };
         while base + (end as u64) < self.length && end <= CHUNK_BYTES + LINE_BYTES_MAX {
             let (filled_length, line_end) = extend_buffer(end, EXTENSION_BYTES)?;
             end = line_end.unwrap_or(filled_length);
@@ -97,7 +127,7 @@ impl JsonLinesFile {
                 break;
             }
         }
-        Ok(&buffer[start..end])
+        Ok((&buffer[start..end], base + start as u64))
     }
 }
 
@@ -227,10 +257,10 @@ impl JsonLines {
             let parse_chunks = move || {
                 let (mut buffer, mut document) = (Vec::new(), Vec::new());
                 let mut parse_chunk = |claim| {
-                    let (text, read_outcome) = match claim {
+                    let (text, text_offset, read_outcome) = match claim {
                         Claim::Range(file, offset) => match file.read_chunk(offset, &mut buffer) {
-                            Ok(text) => (text, Ok(())),
-                            Err(error) => (&[][..], Err(convert_read_error(&file.name, error))),
+                            Ok((text, text_offset)) => (text, Some(text_offset), Ok(())),
+                            Err(error) => (&[][..], None, Err(convert_read_error(&file.name, error))),
                         },
                         Claim::Block(write_block) => {
                             buffer.clear();
@@ -238,13 +268,16 @@ impl JsonLines {
                             if outcome.is_err() {
                                 buffer.truncate(memrchr(b'\n', &buffer).map_or(0, |index| index + 1));
                             }
-                            (&buffer[..], outcome)
+                            (&buffer[..], None, outcome)
                         }
                     };
-                    let mut rows = Vec::new();
+                    let (mut rows, mut row_ranges) = (Vec::new(), Vec::new());
                     let (line_count, line_outcome) = visit_lines(text, |line_index, line| {
                         let (names, payload) = shape.parse_row(line, flat_layout.as_deref(), &mut document)?;
                         rows.push((line_index, convert_row(names, &payload)));
+                        let start =
+                            text_offset.map(|offset| offset + (line.as_ptr().addr() - text.as_ptr().addr()) as u64);
+                        row_ranges.extend(start.map(|start| start..start + line.len() as u64));
                         Ok(())
                     });
                     let (hash, output) = (XxHash3_128::oneshot(text), convert_chunk(rows));
@@ -252,7 +285,7 @@ impl JsonLines {
                     if permit.is_some() {
                         (buffer, document) = Default::default();
                     }
-                    Ok(ParsedChunk { output, permit, hash, line_count, line_outcome, read_outcome })
+                    Ok(ParsedChunk { output, row_ranges, permit, hash, line_count, line_outcome, read_outcome })
                 };
                 let mut parse_next_chunk = || {
                     let (claim, sender) = claim_in_order(&cursor, &order_sender)?;
@@ -306,6 +339,7 @@ fn visit_lines(mut text: &[u8], mut visit: impl FnMut(u64, &[u8]) -> Result<(), 
 
 struct ParsedChunk<Output> {
     output: Output,
+    row_ranges: Vec<Range<u64>>,
     permit: Option<BlockPermit>,
     hash: u128,
     line_count: u64,
@@ -315,6 +349,8 @@ struct ParsedChunk<Output> {
 
 pub struct Chunk<Output> {
     pub output: Output,
+    /// The position of each row in its [`JsonLinesFile`]; empty for other sources.
+    pub row_ranges: Vec<Range<u64>>,
     /// Covers the memory of `output`.
     pub permit: Option<BlockPermit>,
     /// A hash of the chunk's text.
@@ -350,6 +386,7 @@ impl<Output> ChunkStream<Output> {
                 message,
             }),
         };
-        Ok(Some(Chunk { output: parsed.output, permit: parsed.permit, hash: parsed.hash, first_line_number }))
+        let ParsedChunk { output, row_ranges, permit, hash, .. } = parsed;
+        Ok(Some(Chunk { output, row_ranges, permit, hash, first_line_number }))
     }
 }

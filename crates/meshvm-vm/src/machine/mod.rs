@@ -6,6 +6,7 @@ mod delegation;
 mod fast_path;
 mod frames;
 mod generator;
+mod hop_estimate;
 mod image;
 mod instruction;
 mod legacy_etags;

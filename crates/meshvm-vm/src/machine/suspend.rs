@@ -176,7 +176,7 @@ impl Interpreter {
         Ok(())
     }
 
-    fn clear_dead_registers(&mut self, module: &Module) {
+    pub(super) fn clear_dead_registers(&mut self, module: &Module) {
         for (depth, frame) in self.frames.iter().enumerate() {
             let function = &module.functions[frame.function];
             // An instruction that waits for a generator or for replies may run again, so it still needs its operands.

@@ -5,6 +5,7 @@ mod buffered_generators;
 mod classes;
 mod conflicts;
 mod copies;
+mod hop_estimates;
 mod images;
 mod interleaving;
 mod limits;

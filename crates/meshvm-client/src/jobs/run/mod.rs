@@ -205,7 +205,8 @@ impl Client {
         let type_causes = inputs.get_type_causes();
         let launches = match inputs.partition_prefix() {
             Some(_) => self.stream_recorded_partitions(&job.name, ids),
-            None => inputs.into_launches(self),
+            None if options.rate.is_some() => inputs.into_launches(self),
+            None => inputs.stream_longest_first(&state.definition.module).unwrap_or_else(|| inputs.into_launches(self)),
         };
         let (mut sender, mut batches) = TaskStream::new();
         state.rollback_checks.attach_to(&mut heartbeats);

@@ -98,6 +98,24 @@ impl Heap {
         })
     }
 
+    /// An estimate for texts and tables, and 0 beyond one level of `enumerate` and `zip`.
+    pub(crate) fn count_remaining_items(&self, iterator: Value) -> Result<u64> {
+        let iterator = self.list_inner_iterators(iterator)?.first().copied().unwrap_or(iterator);
+        if !iterator.has_tag(Kind::Iterator) {
+            return Ok(0);
+        }
+        let [mode, source, position] = self.read_fields(iterator)?;
+        Ok(match *MODES.get(mode.to_usize()).ok_or_else(new_corruption_error)? {
+            IteratorMode::Range | IteratorMode::ReversedSequence | IteratorMode::ReversedTable => {
+                position.to_usize() as u64
+            }
+            IteratorMode::Sequence | IteratorMode::Text | IteratorMode::Table => {
+                (self.get_length(source)? as u64).saturating_sub(position.to_usize() as u64)
+            }
+            IteratorMode::Enumerate | IteratorMode::Zip | IteratorMode::Exhausted => 0,
+        })
+    }
+
     #[inline]
     pub(crate) fn is_pending_generator(&self, value: Value) -> Result<bool> {
         Ok(value.has_tag(Kind::Generator) && self.read_fields::<2>(value)?[1] != GENERATOR_FINISHED)
