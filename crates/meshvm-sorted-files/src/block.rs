@@ -171,6 +171,11 @@ impl Block {
         find_partition_point(start..self.entries.len(), |index| self.is_before(index, key))
     }
 
+    /// Returns the index of the entry of `key`, or of a range tombstone that includes it.
+    pub(crate) fn find_covering_entry(&self, key: &[u8]) -> Option<usize> {
+        Some(self.find_entry(0, key)).filter(|&index| index < self.entries.len() && self.get_key(index) <= key)
+    }
+
     pub(crate) fn get_heap_bytes(&self) -> usize {
         size_of::<Self>() + self.bytes.capacity() + self.keys.capacity() + size_of_val(&self.entries[..])
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::block::{Kind, Record};
 use crate::cursor::Cursor;
 use crate::error::{FileRange, Result};
-use crate::file::{FileReference, ReadMode, SortedFile};
+use crate::file::{FileReference, ReadBuffer, ReadMode, SortedFile};
 use crate::file_store::FileStore;
 use crate::filter::hash_key;
 
@@ -93,26 +93,46 @@ impl FileSet {
         self.iter_files().map(|file| file.put_count).sum()
     }
 
-    pub fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Record>> {
+    /// Yields the blocks that may have an entry for `key`, the newest first.
+    #[inline]
+    fn iter_candidate_blocks(&self, key: &[u8]) -> impl Iterator<Item = (&SortedFile, usize)> {
         let hash = hash_key(key);
-        for file in self.iter_runs().rev().filter_map(|run| run.get_covering_file(key)) {
+        self.iter_runs().rev().filter_map(move |run| {
+            let file = run.get_covering_file(key)?;
             let is_filtered = !file.may_contain(hash);
             if is_filtered && !file.has_range_tombstone(0..file.index.get_block_count()) {
-                continue;
+                return None;
             }
             let block_index = file.index.find_block(key);
-            if is_filtered && !file.has_range_tombstone(block_index..block_index + 1)
-                || file.get_large_key(block_index).is_some_and(|large_key| large_key != key)
-            {
-                continue;
-            }
+            let is_excluded = is_filtered && !file.has_range_tombstone(block_index..block_index + 1)
+                || file.get_large_key(block_index).is_some_and(|large_key| large_key != key);
+            (!is_excluded).then_some((file, block_index))
+        })
+    }
+
+    pub fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Record>> {
+        for (file, block_index) in self.iter_candidate_blocks(key) {
             let block = file.load_block(block_index, mode)?;
-            let index = block.find_entry(0, key);
-            if index < block.get_entry_count() && block.get_key(index) <= key {
+            if let Some(index) = block.find_covering_entry(key) {
                 return Ok((block.get_kind(index) == Kind::Put).then_some(Record { block, index }));
             }
         }
         Ok(None)
+    }
+
+    /// Fails with [`crate::Error::NotResident`] if a non-blocking [`Self::get`] would. It does not decode the oldest
+    /// block that may have `key`, which is most of the cost of that read.
+    pub fn check_residency(&self, key: &[u8]) -> Result<()> {
+        let mut blocks = self.iter_candidate_blocks(key).peekable();
+        while let Some((file, index)) = blocks.next() {
+            if blocks.peek().is_none() && file.get_cached_block(index, ReadMode::NonBlocking).is_none() {
+                return file.read_blocks(index..index + 1, ReadMode::NonBlocking, &mut ReadBuffer::default());
+            }
+            if file.load_block(index, ReadMode::NonBlocking)?.find_covering_entry(key).is_some() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Yields the records whose keys start with `prefix` and are not less than `first_key`. If `prefix` includes a

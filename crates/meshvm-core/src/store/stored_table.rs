@@ -106,7 +106,7 @@ impl StoredTable {
         }
         // The read that follows reports any other error.
         let ranges = if bytes_max == 0 && prefix == first_key {
-            let Err(Error::NotResident(ranges)) = self.records.get(first_key, ReadMode::NonBlocking) else {
+            let Err(Error::NotResident(ranges)) = self.records.check_residency(first_key) else {
                 return None;
             };
             ranges

@@ -85,6 +85,24 @@ fn scan_needs_no_load_after_its_missing_ranges_are_loaded() {
 }
 
 #[test]
+fn residency_check_requests_the_blocks_of_a_get_and_does_not_decode_the_base() {
+    let mut shard = create_shard(1 << 20);
+    let base_key = shard.model.keys().next().unwrap().clone();
+    let writes = create_partitions(5..6, 2);
+    shard.flush(&writes).unwrap();
+    for (key, is_decoded) in [(&base_key, false), (writes.keys().next().unwrap(), true)] {
+        shard.directory.evict_pages();
+        let (heap_bytes, read_count) = (shard.store.get_heap_bytes(), shard.directory.get_read_count());
+        let Err(Error::NotResident(loads)) = shard.set.check_residency(key) else { panic!("the key is resident") };
+        assert_eq!((loads.len(), shard.directory.get_read_count()), (1, read_count));
+        loads.into_iter().for_each(|load| _ = load_range(load).unwrap());
+        shard.set.check_residency(key).unwrap();
+        assert_eq!(shard.store.get_heap_bytes() > heap_bytes, is_decoded);
+        assert!(shard.set.get(key, ReadMode::NonBlocking).unwrap().is_some());
+    }
+}
+
+#[test]
 fn read_error_is_reported_with_the_name_of_the_file() {
     let shard = create_shard(0);
     shard.directory.fail_reads_after(Some(1));
