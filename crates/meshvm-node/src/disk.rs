@@ -1,9 +1,9 @@
 //! Connects the core's `Log` and `StoreView` to `meshvm-storage`.
 
-use std::any::Any;
 use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -89,8 +89,8 @@ impl StoreView for SnapshotView {
 
     fn load_file_ranges(&self, ranges: Vec<FileRange>) -> LoadSequence {
         let submit_load = |FileRange { file, range }| {
-            let OsFile(file) = (&*file as &dyn Any).downcast_ref().expect("the record files are in an OsDirectory");
-            self.1.submit(file.clone(), vec![range])
+            let file: Arc<OsFile> = Arc::downcast(file).expect("the record files are in an OsDirectory");
+            self.1.submit_lazily(move || file.open_descriptor(), vec![range])
         };
         ranges.into_iter().map(submit_load).last().expect("a load has a range")
     }

@@ -9,9 +9,12 @@ use meshvm_core::{
 };
 use meshvm_sorted_files::{FileRange, Options, OsDirectory};
 use meshvm_storage::{DataDirectory, Store, StoreSnapshot, StoreWriter};
+use rustix::process::{Resource, getrlimit};
 
 /// The cache of decoded blocks has this fraction of the memory budget.
 const BLOCK_CACHE_DIVISOR: usize = 32;
+/// Record files keep at most this fraction of the permitted descriptors: half of what the listener reserves for files.
+const DESCRIPTOR_DIVISOR: u64 = 8;
 
 pub(crate) struct StoreFiles {
     pub(crate) keys: StoreWriter,
@@ -44,7 +47,9 @@ impl StoreFiles {
         let keys = StoreWriter::new(Store::open(&directory.store_path())?);
         let options = Options { cache_bytes: memory_budget_bytes / BLOCK_CACHE_DIVISOR, ..Options::default() };
         let view = SequentialView(keys.store().take_snapshot()?);
-        let records = RecordWriter::open(Arc::new(OsDirectory::open(&directory.records_path())?), options, &view)?;
+        let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTOR_DIVISOR;
+        let directory = OsDirectory::open(&directory.records_path())?.with_descriptor_limit(descriptor_count as usize);
+        let records = RecordWriter::open(Arc::new(directory), options, &view)?;
         let mut files = Self { keys, records };
         if let Some(legacy_records) = LegacyRecords::find(&view)? {
             files.convert_records(&legacy_records, view)?;

@@ -30,8 +30,8 @@ BUGS = {
     ),
     "missing-record-file-is-no-damage": plant_in_files(
         "missing_file_is_damage",
-        "file_store.rs",
-        'reference.create_damage_error("it is missing")',
+        "file.rs",
+        'self.create_damage_error("it is missing")',
         "crate::Error::Io(error)",
     ),
     "record-file-is-sent-unverified": plant_in_files(

@@ -38,11 +38,13 @@ impl FileReference {
         Error::Damaged { file_name: self.get_name(), reason: reason.into() }
     }
 
-    fn convert_read_error(&self, error: io::Error) -> Error {
-        if error.kind() == io::ErrorKind::UnexpectedEof {
-            self.create_damage_error(format!("it has fewer than {} bytes", self.byte_count))
-        } else {
-            io::Error::new(error.kind(), format!("failed to read the record file {}: {error}", self.get_name())).into()
+    pub(crate) fn convert_read_error(&self, error: io::Error) -> Error {
+        match error.kind() {
+            io::ErrorKind::NotFound => self.create_damage_error("it is missing"),
+            io::ErrorKind::UnexpectedEof => {
+                self.create_damage_error(format!("it has fewer than {} bytes", self.byte_count))
+            }
+            kind => io::Error::new(kind, format!("failed to read the record file {}: {error}", self.get_name())).into(),
         }
     }
 

@@ -90,10 +90,7 @@ impl FileStore {
     pub fn open_file(&self, reference: FileReference) -> Result<Arc<SortedFile>> {
         let name = reference.get_name();
         let pin = self.pin_name(&name);
-        let handle = self.shared.directory.open_file(&name).map_err(|error| match error.kind() {
-            io::ErrorKind::NotFound => reference.create_damage_error("it is missing"),
-            _ => error.into(),
-        })?;
+        let handle = self.shared.directory.open_file(&name).map_err(|error| reference.convert_read_error(error))?;
         SortedFile::open(self, reference, handle, pin).map(Arc::new)
     }
 

@@ -14,7 +14,7 @@ const BUFFER_BYTES: usize = 128 << 10;
 
 struct Load {
     sequence: u64,
-    file: Arc<File>,
+    open_file: Box<dyn Fn() -> io::Result<Arc<File>> + Send>,
     ranges: Vec<Range<u64>>,
 }
 
@@ -31,11 +31,20 @@ impl PageLoader {
     }
 
     /// Returns the sequence number of the load.
-    pub fn submit(&self, file: Arc<File>, ranges: Vec<Range<u64>>) -> u64 {
+    pub(crate) fn submit(&self, file: Arc<File>, ranges: Vec<Range<u64>>) -> u64 {
+        self.submit_lazily(move || Ok(file.clone()), ranges)
+    }
+
+    /// Like `submit`, for a file that takes no descriptor while its load is queued.
+    pub fn submit_lazily(
+        &self,
+        open_file: impl Fn() -> io::Result<Arc<File>> + Send + 'static,
+        ranges: Vec<Range<u64>>,
+    ) -> u64 {
         let (sequence, sender) = &mut *self.0.lock().unwrap_or_else(PoisonError::into_inner);
         *sequence += 1;
         // The thread ends only when `sender` is dropped.
-        let _ = sender.send(Load { sequence: *sequence, file, ranges });
+        let _ = sender.send(Load { sequence: *sequence, open_file: Box::new(open_file), ranges });
         *sequence
     }
 }
@@ -46,7 +55,9 @@ fn run_loads(receiver: &mpsc::Receiver<Load>, mut report_load: impl FnMut(u64)) 
         buffer.resize(BUFFER_BYTES, 0);
         let (mut loads, mut range_count) = (Vec::new(), 0);
         for load in std::iter::once(first_load).chain(receiver.try_iter()) {
-            load.ranges.iter().for_each(|range| request_read_ahead(&load.file, range.start, range.end - range.start));
+            if let Ok(file) = (load.open_file)() {
+                load.ranges.iter().for_each(|range| request_read_ahead(&file, range.start, range.end - range.start));
+            }
             range_count += load.ranges.len();
             loads.push(load);
             if range_count >= QUEUE_DEPTH {
@@ -54,14 +65,15 @@ fn run_loads(receiver: &mpsc::Receiver<Load>, mut report_load: impl FnMut(u64)) 
             }
         }
         let mut last_sequence = 0;
-        for Load { sequence, file, ranges } in loads {
+        for Load { sequence, open_file, ranges } in loads {
+            last_sequence = sequence;
+            // The read that waits for this load reports any error.
+            let Ok(file) = open_file() else { continue };
             for range in ranges {
                 for offset in range.clone().step_by(BUFFER_BYTES) {
-                    // The read that waits for this load reports any error.
                     let _ = file.read_exact_at(&mut buffer[..BUFFER_BYTES.min((range.end - offset) as usize)], offset);
                 }
             }
-            last_sequence = sequence;
         }
         report_load(last_sequence);
     }

@@ -15,6 +15,7 @@ use self::support::{Sandbox, TIMEOUT, build_command, get_executable, wait_for_ex
 
 const DESCRIPTOR_LIMIT: usize = 100;
 const CLIENT_COUNT: usize = 130;
+const SHARD_COUNT: usize = 12;
 
 /// Kills its node when it is dropped.
 struct NodeProcess(Child);
@@ -25,12 +26,14 @@ impl Drop for NodeProcess {
     }
 }
 
-fn start_node(sandbox: &Sandbox, addresses: &[String], id: usize) -> NodeProcess {
+fn start_node(sandbox: &Sandbox, addresses: &[String], id: usize, shard_count: usize) -> NodeProcess {
     let script = format!("ulimit -n {DESCRIPTOR_LIMIT} && exec \"$0\" \"$@\"");
     let mut command = Command::new("sh");
     command.args(["-c", &script]).arg(get_executable()).env_remove("MESHVM_CREDENTIALS");
-    let arguments =
-        format!("--log=error node start --data-dir=node-{id} --node-id={id} --peers={}", addresses.join(","));
+    let arguments = format!(
+        "--log=error node start --data-dir=node-{id} --node-id={id} --shards={shard_count} --peers={}",
+        addresses.join(",")
+    );
     let node = NodeProcess(sandbox.spawn_command(command.args(arguments.split(' '))));
     let monitor = Monitor::new(addresses.to_vec(), None).unwrap();
     wait_until("the node serves", TIMEOUT, || Ok(monitor.get_node_status(&addresses[id - 1], TIMEOUT).is_ok()))
@@ -38,16 +41,34 @@ fn start_node(sandbox: &Sandbox, addresses: &[String], id: usize) -> NodeProcess
     node
 }
 
-fn start_cluster() -> (Sandbox, Vec<String>, Vec<NodeProcess>) {
+fn start_cluster(shard_count: usize) -> (Sandbox, Vec<String>, Vec<NodeProcess>) {
     let (sandbox, addresses) = (Sandbox::new(), find_private_addresses(3).unwrap());
-    let nodes = (1..=3).map(|id| start_node(&sandbox, &addresses, id)).collect();
+    let nodes = (1..=3).map(|id| start_node(&sandbox, &addresses, id, shard_count)).collect();
     sandbox.run_meshvm(&format!("cluster init --address={}", addresses[0])).assert_success();
     (sandbox, addresses, nodes)
 }
 
 #[test]
+fn node_with_more_record_files_than_descriptors_serves_and_restarts() {
+    const RECORD_COUNT: usize = 2000;
+    let (sandbox, addresses, nodes) = start_cluster(DESCRIPTOR_LIMIT + 20);
+    let run_client = |command| sandbox.run_meshvm(&format!("{command} --address={}", addresses[0])).assert_success();
+    let lines = (0..RECORD_COUNT).map(|index| format!(r#"{{"partition": "{index}", "key": "k", "value": {index}}}"#));
+    sandbox.write_file("records.jsonl", Vec::from_iter(lines).join("\n"));
+    run_client("import records.jsonl");
+    run_client("cluster compact");
+    assert!(sandbox.get_path("node-1/store/records").read_dir().unwrap().count() > DESCRIPTOR_LIMIT);
+    drop(nodes);
+    let _nodes = Vec::from_iter((1..=3).map(|id| start_node(&sandbox, &addresses, id, DESCRIPTOR_LIMIT + 20)));
+    let records = run_client("export").parse_json_lines();
+    let mut values = Vec::from_iter(records.iter().map(|record| record["value"].as_u64().unwrap() as usize));
+    values.sort_unstable();
+    assert_eq!(values, Vec::from_iter(0..RECORD_COUNT));
+}
+
+#[test]
 fn idle_connections_leave_descriptors_for_files_and_peers() {
-    let (sandbox, addresses, mut nodes) = start_cluster();
+    let (sandbox, addresses, mut nodes) = start_cluster(SHARD_COUNT);
     nodes.pop();
     let (runtime, mut connections, mut http_sockets) =
         (tokio::runtime::Runtime::new().unwrap(), Vec::new(), Vec::new());
@@ -65,13 +86,13 @@ fn idle_connections_leave_descriptors_for_files_and_peers() {
     assert!(
         matches!(response, Response::Cluster(ClusterResponse::NodeStatus(status)) if status.gauges.contains_key("rss_bytes"))
     );
-    nodes.push(start_node(&sandbox, &addresses, 3));
+    nodes.push(start_node(&sandbox, &addresses, 3, SHARD_COUNT));
     sandbox.run_meshvm(&format!("cluster wait --timeout=180 --address={}", addresses[0])).assert_success();
 }
 
 #[test]
 fn more_runs_than_descriptors_all_finish() {
-    let (sandbox, addresses, _nodes) = start_cluster();
+    let (sandbox, addresses, _nodes) = start_cluster(SHARD_COUNT);
     sandbox
         .write_file("count.py", "from meshvm import add, hop\ndef main(_):\n    hop('p')\n    add('k', 'count', 1)\n");
     sandbox.write_file(

@@ -33,7 +33,7 @@ pub trait WritableFile: Send {
     fn sync(&mut self) -> io::Result<()>;
 }
 
-/// Stays readable after its name is removed or replaced.
+/// It may be opened again for any read, so its name must stay, and may be replaced only by the same content.
 pub trait ReadableFile: Any + Send + Sync {
     /// Fills `buffer`, or fails with `UnexpectedEof`.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;

@@ -4,7 +4,7 @@ use std::fs::DirBuilder;
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use fs_err::os::unix::fs::OpenOptionsExt;
 use fs_err::{self as fs, File};
@@ -13,6 +13,14 @@ use super::{Directory, ReadableFile, WritableFile};
 
 pub struct OsDirectory {
     path: PathBuf,
+    descriptors: DescriptorBudget,
+}
+
+#[derive(Clone)]
+struct DescriptorBudget {
+    count_max: usize,
+    /// Each kept descriptor holds one weak reference.
+    counter: Arc<()>,
 }
 
 impl OsDirectory {
@@ -24,7 +32,13 @@ impl OsDirectory {
             }
             _ => File::open(path.join(".."))?.sync_all()?,
         }
-        Ok(Self { path: path.into() })
+        Ok(Self { path: path.into(), descriptors: DescriptorBudget { count_max: usize::MAX, counter: Arc::default() } })
+    }
+
+    /// Only about `count_max` readable files keep a descriptor. Each read of any other file opens it.
+    pub fn with_descriptor_limit(mut self, count_max: usize) -> Self {
+        self.descriptors.count_max = count_max;
+        self
     }
 }
 
@@ -38,11 +52,9 @@ impl Directory for OsDirectory {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn ReadableFile>> {
-        let file = File::open(self.path.join(name))?.into_file();
-        // Scans read ahead by themselves, and a read of one partition should load only its pages.
-        #[cfg(target_os = "linux")]
-        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
-        Ok(Arc::new(OsFile(Arc::new(file))))
+        let file = OsFile { path: self.path.join(name), budget: self.descriptors.clone(), kept: OnceLock::new() };
+        file.open_descriptor()?;
+        Ok(Arc::new(file))
     }
 
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
@@ -73,20 +85,42 @@ impl WritableFile for File {
 }
 
 /// The type of the files that an [`OsDirectory`] opens.
-pub struct OsFile(pub Arc<std::fs::File>);
+pub struct OsFile {
+    path: PathBuf,
+    budget: DescriptorBudget,
+    kept: OnceLock<(Arc<std::fs::File>, Weak<()>)>,
+}
+
+impl OsFile {
+    /// The result may be outside the directory's descriptor limit, so drop it after one use.
+    pub fn open_descriptor(&self) -> io::Result<Arc<std::fs::File>> {
+        if let Some((file, _)) = self.kept.get() {
+            return Ok(file.clone());
+        }
+        let file = Arc::new(File::open(&self.path)?.into_file());
+        // Scans read ahead by themselves, and a read of one partition should load only its pages.
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
+        if Arc::weak_count(&self.budget.counter) < self.budget.count_max {
+            self.kept.get_or_init(|| (file.clone(), Arc::downgrade(&self.budget.counter)));
+        }
+        Ok(file)
+    }
+}
 
 impl ReadableFile for OsFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.open_descriptor()?.read_exact_at(buffer, offset)
     }
 
     fn read_resident_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
         #[cfg(target_os = "linux")]
         {
             use rustix::io::{Errno, ReadWriteFlags, preadv2};
-            match preadv2(&*self.0, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+            let file = self.open_descriptor()?;
+            match preadv2(&file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
                 Ok(length) if length == buffer.len() => return Ok(true),
-                Ok(_) if self.0.metadata()?.len() < offset + buffer.len() as u64 => {
+                Ok(_) if file.metadata()?.len() < offset + buffer.len() as u64 => {
                     return Err(io::ErrorKind::UnexpectedEof.into());
                 }
                 Ok(_) | Err(Errno::AGAIN | Errno::INTR) => return Ok(false),

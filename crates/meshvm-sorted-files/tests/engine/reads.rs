@@ -130,9 +130,14 @@ fn cache_keeps_repeatedly_read_blocks_within_its_limit() {
 
 #[test]
 fn files_of_the_operating_system_are_written_read_and_removed() {
+    [0, usize::MAX].into_iter().for_each(check_os_directory);
+}
+
+fn check_os_directory(descriptor_count_max: usize) {
     let (source, parent) = (create_shard(0), tempfile::tempdir().unwrap());
     let path = parent.path().join("records");
-    let open_store = || FileStore::new(Arc::new(OsDirectory::open(&path).unwrap()), Options::default());
+    let open_directory = || OsDirectory::open(&path).unwrap().with_descriptor_limit(descriptor_count_max);
+    let open_store = || FileStore::new(Arc::new(open_directory()), Options::default());
     drop(open_store().receive_file(source.set.to_list().iter_files().next().unwrap()).unwrap());
     let list = copy_set(&source.set, &open_store(), 100_000).unwrap().to_list();
     let store = open_store();
@@ -145,7 +150,9 @@ fn files_of_the_operating_system_are_written_read_and_removed() {
     let file = std::fs::File::options().write(true).open(path.join(reference.get_name())).unwrap();
     file.set_len(reference.byte_count / 2).unwrap();
     assert!(matches!(read_all(), Err(Error::Damaged { .. })));
+    std::fs::remove_file(path.join(reference.get_name())).unwrap();
+    assert!(matches!(read_all(), Err(Error::Damaged { .. })));
     drop(set);
-    assert_eq!(store.remove_unreferenced_files().unwrap(), list.iter_files().count());
+    assert_eq!(store.remove_unreferenced_files().unwrap(), list.iter_files().count() - 1);
     assert_eq!(std::fs::read_dir(&path).unwrap().count(), 0);
 }
