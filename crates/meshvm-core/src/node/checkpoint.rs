@@ -50,6 +50,8 @@ const MEMTABLE_BYTES_PER_KEPT_VALUE: usize = 240;
 const REQUEST_THRESHOLD_DIVISOR: usize = 16;
 /// The key order of links alternates between the blocks of their entry.
 const CACHED_BLOCK_COUNT: usize = 16;
+/// In units of `Config::snapshot_chunk_bytes`. A smaller log is replayed sooner than a snapshot's checkpoint is written.
+const REPLAYED_CHUNK_COUNT_MAX: usize = 8;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -326,6 +328,11 @@ impl Checkpointer {
             let match_index = replica.group.find_slowest_match(raft_services, context.now).unwrap_or(u64::MAX);
             replica.group.compact(pinned_index.min(match_index), retained_position);
             replica.group.compact(pinned_index, follower_position);
+            // Without the first entry, an empty replica gets a snapshot, whose records are compressed and sorted.
+            let replayed_bytes_max = REPLAYED_CHUNK_COUNT_MAX * context.config.snapshot_chunk_bytes;
+            if replica.group.entries().measure_complete_log().is_some_and(|bytes| bytes > replayed_bytes_max) {
+                replica.group.compact(pinned_index.min(match_index).min(1), self.log_position);
+            }
             let positions = [
                 replica.group.entries().first_position(),
                 replica.shard.table.first_log_position(),

@@ -110,6 +110,11 @@ impl RaftLog {
         }
     }
 
+    /// The size of all entries, if the log has them from the shard's first one on.
+    pub(crate) fn measure_complete_log(&self) -> Option<usize> {
+        (self.compacted.index == 0).then(|| self.entries.iter().map(|entry| entry.slice.len()).sum())
+    }
+
     /// Forgets applied entries up to `last_index` that are before `position` or exceed the retained count.
     pub(super) fn compact(&mut self, last_index: u64, position: LogPosition) {
         while self.compacted.index < last_index.min(self.applied_index())

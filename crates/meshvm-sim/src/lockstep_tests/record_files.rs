@@ -112,6 +112,21 @@ fn snapshot_has_the_files_and_the_writes_above_them() {
     assert!(source_names.len() > 5 && source_names.iter().all(|name| receiver_names.contains(name)));
 }
 
+#[test]
+fn empty_replica_replays_a_small_complete_log_and_copies_the_files_instead_of_a_large_one() {
+    for (snapshot_chunk_bytes, expected_count) in [(100 * CHUNK_BYTES, 0), (CHUNK_BYTES, 1)] {
+        let mut cluster = Cluster::initialize(2, Config { snapshot_chunk_bytes, ..Config::default() });
+        cluster.run_stop(PUT_ALL);
+        cluster.force_checkpoints();
+        let receiver = cluster.find_leader(DATA_SHARD).unwrap();
+        wipe_node(&mut cluster, receiver);
+        cluster.start_node(receiver);
+        cluster.wait_for_leadership(receiver);
+        assert_eq!(cluster.sum_counter("snapshots_installed"), expected_count);
+        assert_eq!(cluster.read_keys(), list_keys(0..RECORD_COUNT));
+    }
+}
+
 /// Returns the cluster, the receiver and the source after a part of the files.
 fn interrupt_snapshot() -> (Cluster, NodeId, NodeId) {
     let (mut cluster, receiver) = store_records();
