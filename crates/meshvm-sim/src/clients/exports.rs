@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use futures::future::{Either, join_all, select, try_join_all};
 use meshvm_client::{BackupBlock, Client, ClientError};
-use meshvm_protocol::{CutRequest, CutScope, JobEntry, OperationRequest, Record, Response, ShardRequest};
+use meshvm_protocol::{
+    CutId, CutRequest, CutScope, CutSettings, JobEntry, OperationRequest, OperationResponse, Record, Response,
+    ShardRequest,
+};
 use rand::Rng;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -94,8 +97,27 @@ impl Context {
         try_join_all(exporters).await.map(drop)
     }
 
+    /// Fills only the last shard with cuts, as the late requests of killed clients do.
+    async fn fill_last_shard(&self) {
+        let shard = self.map.data_shards().last().expect("a cluster has a data shard");
+        let send_request =
+            |id, request| self.call_shard(shard, ShardRequest::Operations(OperationRequest::Cut(id, request)));
+        let draw_id = || CutId(self.get_scheduler().random.random());
+        if let Response::Operations(OperationResponse::CutStatus(status)) =
+            send_request(draw_id(), CutRequest::Renew).await
+        {
+            let settings =
+                CutSettings { clock: status.clock + 1, start_timeout: LAUNCH_OFFSET_MAX, timeout: BURST_DURATION / 2 };
+            let open_cut = |_| send_request(draw_id(), CutRequest::Open(settings, CutScope::Records));
+            join_all((0..BURST_EXPORT_COUNT).map(open_cut)).await;
+        }
+    }
+
     /// Opens more cuts than the shards keep, and reads them only after a delay.
     async fn export_in_burst(&self) -> Result<(), Violation> {
+        if self.draw_bool(0.5) {
+            self.fill_last_shard().await;
+        }
         let exports = async |client: Client| {
             let start_export = |_| client.read_on_demand(Arc::new(Semaphore::new(1))).export_records("p0");
             let streams = Vec::from_iter((0..BURST_EXPORT_COUNT).map(start_export));
