@@ -122,6 +122,7 @@ impl Disk {
         state.synced_end = state.image.log_end;
         state.image.uncertainty_end = None;
         state.reads.lock().has_injected_error = false;
+        state.reads.lock().has_injected_damage = false;
         drop(state);
         self.open_record_files()?;
         Ok(self.view_store())

@@ -71,6 +71,9 @@ pub enum FaultKind {
     StallDisk,
     /// One of the next reads of the log or the store fails.
     FailRead,
+    /// One of the next reads of a record file has a flipped bit. The node may stop, and then starts from its intact files,
+    /// since `WipeDisk` stands for the rebuild of a real node. Seeds select it in place of some failed reads.
+    DamageRecordRead,
     JumpClock,
     WipeDisk,
     /// Replaces the disk with a copy from an earlier fault.
@@ -192,6 +195,10 @@ impl Simulation<'_> {
             FaultKind::Pause => machine.paused_until = until,
             FaultKind::StallDisk => machine.disk_stalled_until = until,
             FaultKind::FailRead => disk.reads.lock().reads_until_error = Some(scheduler.random.random_range(0..8)),
+            FaultKind::DamageRecordRead => {
+                let bit_index = scheduler.random.random::<u32>() as usize;
+                disk.reads.lock().pending_damage = Some((scheduler.random.random_range(0..8), bit_index));
+            }
             FaultKind::JumpClock => {
                 machine.clock_offset += duration * *[1, 10, 5000].choose(&mut scheduler.random).unwrap()
             }
@@ -310,6 +317,7 @@ impl Simulation<'_> {
         scheduler.schedule_event(OPERATOR_POLL_INTERVAL, Event::AcceptDisks);
         for (&node, machine) in &mut self.machines {
             machine.disk.0.borrow().reads.lock().reads_until_error = None;
+            machine.disk.0.borrow().reads.lock().pending_damage = None;
             scheduler.schedule_event(Duration::ZERO, Event::Start(node));
         }
     }

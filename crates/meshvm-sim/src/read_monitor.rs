@@ -1,4 +1,4 @@
-//! Counts the reads of a simulated disk, and makes one of them fail.
+//! Counts the reads of a simulated disk, and makes one of them fail or return wrong bytes.
 
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -10,6 +10,9 @@ pub(crate) struct ReadState {
     /// The number of reads that succeed before an injected error.
     pub(crate) reads_until_error: Option<u32>,
     pub(crate) has_injected_error: bool,
+    /// The number of reads of record files that precede one with a flipped bit, and a number that selects the bit.
+    pub(crate) pending_damage: Option<(u32, usize)>,
+    pub(crate) has_injected_damage: bool,
     /// The reads of record files that may wait for the disk, and those that may not.
     pub(crate) blocking_read_count: u64,
     pub(crate) non_blocking_read_count: u64,
@@ -30,6 +33,16 @@ impl ReadMonitor {
         state.reads_until_error = count.checked_sub(1);
         state.has_injected_error |= count == 0;
         if count == 0 { Err(io::Error::other("injected read error")) } else { Ok(()) }
+    }
+
+    fn inject_damage(&self, buffer: &mut [u8]) {
+        let mut state = self.lock();
+        let Some((count, bit_index)) = state.pending_damage else { return };
+        state.pending_damage = count.checked_sub(1).map(|count| (count, bit_index));
+        if count == 0 {
+            buffer[bit_index / 8 % buffer.len()] ^= 1 << (bit_index % 8);
+            state.has_injected_damage = true;
+        }
     }
 }
 
@@ -66,11 +79,17 @@ struct MonitoredFile(Arc<dyn ReadableFile>, ReadMonitor);
 impl ReadableFile for MonitoredFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.1.lock().blocking_read_count += 1;
-        self.1.begin_read().and_then(|()| self.0.read_at(offset, buffer))
+        self.1.begin_read().and_then(|()| self.0.read_at(offset, buffer))?;
+        self.1.inject_damage(buffer);
+        Ok(())
     }
 
     fn read_resident_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
         self.1.lock().non_blocking_read_count += 1;
-        self.1.begin_read().and_then(|()| self.0.read_resident_at(offset, buffer))
+        let is_resident = self.1.begin_read().and_then(|()| self.0.read_resident_at(offset, buffer))?;
+        if is_resident {
+            self.1.inject_damage(buffer);
+        }
+        Ok(is_resident)
     }
 }

@@ -398,8 +398,11 @@ impl Generator {
                 _ => self.draw_time(heal_time),
             };
             let duration = self.draw_optional(0.3, 1_000..=200_000).unwrap_or(self.draw_number(200_000..=5_000_000));
-            let damages_log = kind == FaultKind::Crash && duration.is_multiple_of(8);
-            let kind = if damages_log { FaultKind::DamageLastGroup } else { kind };
+            let kind = match kind {
+                FaultKind::Crash if duration.is_multiple_of(8) => FaultKind::DamageLastGroup,
+                FaultKind::FailRead if duration.is_multiple_of(2) => FaultKind::DamageRecordRead,
+                _ => kind,
+            };
             faults.push(Fault { time, target, kind, duration: Duration::from_micros(duration.into()) });
         }
         faults

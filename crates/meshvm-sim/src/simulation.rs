@@ -436,17 +436,21 @@ impl<'a> Simulation<'a> {
         Ok(())
     }
 
-    /// Returns whether the node goes on. It may stop only for an injected disk error or a second process, and restarts.
+    /// Returns whether the node goes on. It may stop only for an injected disk fault or a second process, and restarts.
     fn check_node(&mut self, node: NodeId, result: Result<(), FatalError>) -> Result<bool, Violation> {
         let disk = self.machines[&node].disk.0.borrow();
         require!(disk.misuse.is_none(), NodesStayHealthy, "node {node} misused its disk: {:?}", disk.misuse);
         let Err(error) = result else { return Ok(true) };
         let is_superseded = self.replaced_nodes.contains(&node) && matches!(error, FatalError::Superseded(_));
-        let is_expected = is_superseded || (disk.reads.lock().has_injected_error && matches!(error, FatalError::Io(_)));
+        let (is_expected, event_name) = match error {
+            FatalError::Io(_) => (disk.reads.lock().has_injected_error, "stops after a disk error"),
+            FatalError::Damaged(_) => (disk.reads.lock().has_injected_damage, "stops after a damaged read"),
+            _ => (is_superseded, "new machines superseded"),
+        };
         require!(is_expected, NodesStayHealthy, "node {node} stopped: {error:?}");
         drop(disk);
         self.context.get_scheduler().trace_event(format_args!("STOP node {node}: {error:?}"));
-        self.count_event(if is_superseded { "new machines superseded" } else { "stops after a disk error" });
+        self.count_event(event_name);
         self.crash_node(node, RESTART_DELAY);
         Ok(false)
     }

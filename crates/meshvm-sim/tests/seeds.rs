@@ -42,6 +42,7 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
         "snapshots_installed",
         "states_deferred",
         "states_rebuilt",
+        "stops after a damaged read",
         "stops after a disk error",
         "tasks_outdated",
         "transfers_revived",
