@@ -69,8 +69,8 @@ impl RecordMaintenance {
         self.last_checkpoint = (Instant::now(), duration);
     }
 
-    pub(crate) fn is_merge_urgent(&self, writer: &RecordWriter) -> bool {
-        self.last_checkpoint.0.elapsed() < compute_urgent_duration(self.last_checkpoint.1)
+    pub(crate) fn is_merge_urgent(&self, writer: &RecordWriter, now: Instant) -> bool {
+        now - self.last_checkpoint.0 < compute_urgent_duration(self.last_checkpoint.1)
             && is_urgent(writer.measure_merge_backlog())
             && self.is_merge_due(writer)
     }
@@ -136,5 +136,59 @@ impl RecordMaintenance {
         self.unverified_files.pop();
         self.verified_offset = 0;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshvm_core::{LoadSequence, StoreCursor, StoreView};
+    use meshvm_sorted_files::{FileRange, FileReference, FileSet, FileStore, MemoryDirectory, Options, RunWriter};
+
+    use super::*;
+
+    /// Has only the list of the files of table 0.
+    struct ListView(Vec<u8>);
+
+    impl StoreView for ListView {
+        fn get(&self, _: &[u8]) -> io::Result<Option<&[u8]>> {
+            unreachable!("the lists are scanned")
+        }
+
+        fn scan(&self, _: &[u8]) -> io::Result<StoreCursor<'_>> {
+            Ok(Box::new(std::iter::once(Ok((&b"files\0\0\0\0"[..], &self.0[..])))))
+        }
+
+        fn load_file_ranges(&self, _: Vec<FileRange>) -> LoadSequence {
+            unreachable!("merges wait for the disk")
+        }
+    }
+
+    fn create_writer(delta_count: u8) -> RecordWriter {
+        let directory = Arc::new(MemoryDirectory::default());
+        let store = FileStore::new(directory.clone(), Options::default());
+        let set = (0..=delta_count).fold(FileSet::default(), |set, index| {
+            let mut run = RunWriter::new(&store, true);
+            run.push(&[index], Some(b"value")).unwrap();
+            set.add_run(run.finish().unwrap())
+        });
+        let list = postcard::to_stdvec(&(set.to_list(), Vec::<FileReference>::new())).unwrap();
+        RecordWriter::open(directory, Options::default(), &ListView(list)).unwrap()
+    }
+
+    #[test]
+    fn merges_precede_the_next_checkpoint_only_above_16_deltas_and_for_a_limited_time() {
+        for (delta_count, checkpoint_ms, age_ms, expected_count) in
+            [(17, 500, 999, 0), (17, 500, 1000, 17), (17, 9000, 1999, 0), (17, 9000, 2000, 17), (16, 500, 0, 16)]
+        {
+            let mut writer = create_writer(delta_count);
+            let mut maintenance = RecordMaintenance::new(".".into(), &writer.get_committed_files()).unwrap();
+            maintenance.record_checkpoint(Duration::from_millis(checkpoint_ms));
+            let now = maintenance.last_checkpoint.0 + Duration::from_millis(age_ms);
+            while maintenance.is_merge_urgent(&writer, now) {
+                maintenance.run_merge_step(&mut writer).unwrap();
+            }
+            let actual_count = writer.get_current_files().get_delta_count_max();
+            assert_eq!(actual_count, expected_count, "{delta_count} deltas, {age_ms} ms after {checkpoint_ms} ms");
+        }
     }
 }

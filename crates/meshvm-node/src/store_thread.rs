@@ -141,7 +141,7 @@ impl Worker {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
             self.advance_merge()?;
-            while self.maintenance.is_merge_urgent(&self.files.records) {
+            while self.maintenance.is_merge_urgent(&self.files.records, Instant::now()) {
                 self.advance_merge()?;
             }
             self.maintenance.remove_files_if_due(&self.files.records)?;

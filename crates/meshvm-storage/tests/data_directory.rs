@@ -115,3 +115,25 @@ fn second_migration_drops_the_files_of_the_first() {
     assert_eq!(LogReplay::open(&opened.log_path(), 0).unwrap().read_record().unwrap(), None);
     append_record(&opened);
 }
+
+#[test]
+fn conversion_without_space_is_refused_and_leaves_the_earlier_version() {
+    // The offsets of the number of leaves and of the last page in each of LMDB's two meta pages.
+    const COUNT_OFFSETS: [u64; 2] = [104, 136];
+    const PAGE_BYTES: u64 = 4096;
+    let directory = TempDir::new().unwrap();
+    let build_version = |format_version| NodeMetadata { format_version, ..build_metadata(5, "a", 4) };
+    let store_path = DataDirectory::open(directory.path(), build_version(3)).unwrap().store_path();
+    drop(Store::open(&store_path).unwrap());
+    // A sparse file stands for a store that is larger than the free space.
+    let statistics = rustix::fs::statvfs(&store_path).unwrap();
+    let page_count = statistics.f_blocks * statistics.f_frsize / PAGE_BYTES;
+    let file = fs::File::options().write(true).open(store_path.join("data.mdb")).unwrap();
+    file.set_len(page_count * PAGE_BYTES).unwrap();
+    for offset in COUNT_OFFSETS.into_iter().flat_map(|offset| [offset, PAGE_BYTES + offset]) {
+        std::os::unix::fs::FileExt::write_all_at(&file, &page_count.to_ne_bytes(), offset).unwrap();
+    }
+    let message = DataDirectory::open(directory.path(), build_version(4)).err().unwrap().to_string();
+    assert!(message.contains("bytes of free disk space") && message.contains("start the earlier release"), "{message}");
+    assert_eq!(read_metadata(directory.path()).unwrap(), Some(build_version(3)));
+}

@@ -198,3 +198,34 @@ fn node_whose_checkpoint_fails_exits_and_loses_nothing() {
     expected.sort();
     assert!(actual == expected, "{} of {} records", actual.len(), expected.len());
 }
+
+#[test]
+fn node_whose_merge_finds_the_disk_full_keeps_serving_and_merges_later() {
+    let test = &start_cluster();
+    let import_records = |version: usize| {
+        let records =
+            (0..100).map(|index| serde_json::json!({"partition": "p", "key": format!("{index:03}"), "value": version}));
+        let records = Vec::from_iter(records);
+        test.sandbox
+            .write_file("records.jsonl", records.iter().map(|record| format!("{record}\n")).collect::<String>());
+        test.run_client(&["import", "records.jsonl"]).assert_success();
+        records
+    };
+    import_records(0);
+    test.run_client(&["cluster", "compact"]).assert_success();
+    let mut node = restart_with_fault(test, 1, "write", "store/records/1.partial");
+    let expected = import_records(1);
+    // After a start, the first file is the checkpoint's delta, and the second is the output of its merge.
+    test.sandbox.write_file("trigger", "");
+    let refusal = test.run_client(&["cluster", "compact", "1"]);
+    assert!(refusal.code == Some(1) && refusal.stdout.contains("No space left on device"), "{refusal:?}");
+    let count_files =
+        || test.cluster.get_node(NodeId(1)).data_directory.join("store/records").read_dir().map(Iterator::count);
+    wait_until("only the base and the delta are left", TIMEOUT, || Ok(count_files()? == 2)).unwrap();
+    assert_eq!(test.run_client(&["export"]).assert_success().parse_json_lines(), expected);
+
+    test.run_client(&["cluster", "compact", "1"]).assert_success();
+    wait_until("only the new base is left", TIMEOUT, || Ok(count_files()? == 1)).unwrap();
+    assert!(node.try_wait().unwrap().is_none(), "node 1 has exited");
+    assert_eq!(test.run_client(&["export"]).assert_success().parse_json_lines(), expected);
+}
