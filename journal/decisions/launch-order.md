@@ -19,9 +19,9 @@ With fewer machines the launch is shorter in proportion, while the hops take as 
 | Learn from the first results which field predicts the hops | The first results are those of the shortest programs, and arrive after a third of the launch. |
 | Find the loop in the compiler | It must follow aliases, helpers and comprehensions, which the VM does anyway. |
 | **Run stop 0 in the client, and read the iterators around the first hop** | Chosen. Stop 0 has no records. A `while` loop gives all programs the same estimate, and the order of the file stays. |
-| Estimate during the validation | It would delay the first launch. |
 | Hold all launches in memory and sort them | 1.1 GB for the main job. |
-| **Launch the first eighth in file order, estimate the rest meanwhile, and read its lines again by offset** | Chosen. It costs one more parse of seven eighths of the file. |
+| Launch the first eighth in file order, and estimate the rest meanwhile | Built first, and measured below. The third pass over the file left the link idle: 98% of the programs had started after 2.0 to 2.2 s instead of 1.8 to 1.9, and the longest ones only after 0.7 to 0.85 s. |
+| **Estimate during the validation, and read the lines again by offset** | Chosen. |
 
 ## Measurements
 

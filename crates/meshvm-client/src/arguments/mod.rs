@@ -75,7 +75,7 @@ impl RunCommandArguments {
             self.run.definition.compile_job(read_program(program)?, Some(program.clone())).await?;
         let (options, connection) = (self.run.create_options(source), SetOnce::new());
         let read_inputs = async {
-            let inputs = Box::pin(self.read_inputs(rows, input_paths, &connection)).await;
+            let inputs = Box::pin(self.read_inputs(rows, input_paths, &definition.module, &connection)).await;
             inputs.map_err(|error| ClientError::InvalidArgument(format!("{error}\nNo program was launched.")).into())
         };
         let connect = async { connect.await.inspect(|client| drop(connection.set(client.clone()))) };
@@ -92,7 +92,13 @@ impl RunCommandArguments {
         Ok((client, RunPlan { definition, inputs, options }))
     }
 
-    async fn read_inputs(&self, rows: Option<Source>, paths: &[PathBuf], client: &SetOnce<Client>) -> Result<Inputs> {
+    async fn read_inputs(
+        &self,
+        rows: Option<Source>,
+        paths: &[PathBuf],
+        module: &[u8],
+        client: &SetOnce<Client>,
+    ) -> Result<Inputs> {
         let sources = rows
             .map(|rows| Ok(rows.into()))
             .or_else(|| (!paths.is_empty()).then(|| SourceList::open(paths)))
@@ -102,7 +108,7 @@ impl RunCommandArguments {
             id_template: self.id_template.clone(),
             ..Default::default()
         };
-        self.run.read_inputs(sources, &self.file_arguments.clone().into_options(columns), client).await
+        self.run.read_inputs(sources, &self.file_arguments.clone().into_options(columns), module, client).await
     }
 }
 

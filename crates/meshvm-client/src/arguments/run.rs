@@ -76,10 +76,14 @@ impl RunArguments {
         &self,
         sources: Option<SourceList>,
         file_options: &FileOptions,
+        module: &[u8],
         client: &SetOnce<Client>,
     ) -> Result<Inputs> {
         match (sources, &self.input, &self.partitions, &self.inputs_from) {
-            (Some(sources), None, None, None) => Inputs::read(sources, file_options).await,
+            (Some(sources), None, None, None) => {
+                let keeps_order = self.dry_run || self.rate.is_some();
+                Inputs::read_for_launch(sources, file_options, Some(module).filter(|_| !keeps_order)).await
+            }
             (None, Some(json), None, None) => Inputs::from_single(self.id.clone(), json),
             (None, None, Some(prefix), None) => Ok(Inputs::from_partitions(prefix)),
             (None, None, None, Some(job_id)) => client.wait().await.read_result_inputs(job_id, self.allow_empty).await,

@@ -8,7 +8,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use meshvm_formats::{FileOptions, JsonLinesFile, RowShape, SourceList, THREAD_COUNT_MAX, check_length};
 use meshvm_protocol::{JobNumber, JobRecord, Launch, RequestError, SubmissionKey};
 use rustc_hash::FxBuildHasher;
@@ -16,8 +15,8 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use twox_hash::XxHash3_128;
 
-use crate::jobs::input_file::{INPUT_SHAPE, IdSet, InputFile};
-use crate::jobs::launch_order::send_longest_first;
+use crate::jobs::hop_estimator::HopEstimator;
+use crate::jobs::input_file::{EstimatedProgram, INPUT_SHAPE, IdSet, InputFile};
 use crate::jobs::partitions::PartitionLister;
 use crate::task_stream::run_blocking;
 use crate::{Client, ClientError, Result, TaskStream};
@@ -78,7 +77,16 @@ impl Inputs {
     /// Checks every row of `sources` in one parallel pass, keeping only the ids in memory. All but a single file of UTF-8
     /// JSON Lines are first converted into a temporary file.
     pub async fn read(sources: impl Into<SourceList>, options: &FileOptions) -> Result<Self> {
-        let (sources, started_at) = (sources.into(), Instant::now());
+        Self::read_for_launch(sources.into(), options, None).await
+    }
+
+    /// Like [`Inputs::read`]. With `module`, a large file is launched in descending order of its programs' hops.
+    pub(crate) async fn read_for_launch(
+        sources: SourceList,
+        options: &FileOptions,
+        module: Option<&[u8]>,
+    ) -> Result<Self> {
+        let started_at = Instant::now();
         let spool = sources
             .has_several_sources()
             .then(tempfile::tempfile)
@@ -91,13 +99,25 @@ impl Inputs {
         let mut sources = sources.read_ahead(|source| source.start_conversion(options, INPUT_SHAPE, |lines| lines));
         while let Some((_, lines)) = sources.next().await? {
             let file = lines.into_file(spool.clone()).await?;
-            let shape = RowShape { needs_payload: false, ..INPUT_SHAPE };
-            let mut chunks = file.to_lines().parse_rows(shape, THREAD_COUNT_MAX, |[id], _| id, |rows| rows);
-            let mut chunk_hashes = Vec::new();
+            let estimator = match module {
+                Some(module) => HopEstimator::create_for_file(module, &file, INPUT_SHAPE).await,
+                None => None,
+            };
+            let shape = RowShape { needs_payload: estimator.is_some(), ..INPUT_SHAPE };
+            let convert_row = move |[id]: [String; 1], input: &[u8]| {
+                (id, estimator.as_ref().map(|estimator| estimator.estimate_program(input)))
+            };
+            let mut chunks = file.to_lines().parse_rows(shape, THREAD_COUNT_MAX, convert_row, |rows| rows);
+            let (mut chunk_hashes, mut programs) = (Vec::new(), Vec::new());
             first_indexes.push(ids.len());
             while let Some(chunk) = chunks.next().await? {
                 chunk_hashes.push(chunk.hash);
-                for (line_index, id) in chunk.output {
+                for ((line_index, (id, estimate)), row_range) in chunk.output.into_iter().zip(chunk.row_ranges) {
+                    programs.extend(estimate.map(|estimate| EstimatedProgram {
+                        estimate,
+                        id_index: ids.len(),
+                        row_range,
+                    }));
                     let line_number = chunk.first_line_number + line_index;
                     if let (index, false) = ids.insert_full(id) {
                         let earlier_file = files.get(first_indexes.partition_point(|&first| first <= index) - 1);
@@ -109,7 +129,7 @@ impl Inputs {
                     line_numbers.push(line_number);
                 }
             }
-            files.push(InputFile { lines: file, chunk_hashes });
+            files.push(InputFile { lines: file, chunk_hashes, estimated_programs: programs.into() });
         }
         Ok(Self { read_duration: started_at.elapsed(), ..Self::new(ids, Storage::Files(files)) })
     }
@@ -215,9 +235,12 @@ impl Inputs {
         )
     }
 
+    fn list_files(&self) -> &[InputFile] {
+        if let Storage::Files(files) = &self.storage { files } else { &[] }
+    }
+
     fn iter_files(&self) -> impl Iterator<Item = &JsonLinesFile> {
-        let files = if let Storage::Files(files) = &self.storage { &files[..] } else { &[] };
-        files.iter().map(|file| &file.lines)
+        self.list_files().iter().map(|file| &file.lines)
     }
 
     pub(crate) fn is_table(&self) -> bool {
@@ -272,30 +295,20 @@ impl Inputs {
                     Ok(())
                 });
             }
-            Storage::Files(files) => stream.spawn(async move {
-                let selected_ids = self.is_selection.then_some(self.ids);
-                for file in files.iter().take_while(|_| !sender.is_closed()) {
-                    file.send_launches(0..file.chunk_hashes.len(), selected_ids.clone(), &sender).await?;
-                }
-                Ok(())
-            }),
+            Storage::Files(_) => return self.stream_file_launches(),
         }
         stream
     }
 
-    /// Like `into_launches`, but each large file starts with the programs for which `module` takes the most hops.
-    /// Returns `None` unless the inputs are whole files.
-    pub(crate) fn stream_longest_first(&self, module: &Bytes) -> Option<TaskStream<Vec<Launch>>> {
-        let (Storage::Files(files), false) = (&self.storage, self.is_selection) else { return None };
-        let (files, program_count, module) = (files.clone(), self.ids.len(), module.clone());
+    pub(crate) fn stream_file_launches(self) -> TaskStream<Vec<Launch>> {
         let (sender, mut stream) = TaskStream::new();
         stream.spawn(async move {
-            for file in files.iter().take_while(|_| !sender.is_closed()) {
-                send_longest_first(file, program_count, &module, &sender).await?;
+            for file in self.list_files().iter().take_while(|_| !sender.is_closed()) {
+                file.send_launches(self.ids.clone(), self.is_selection, &sender).await?;
             }
             Ok(())
         });
-        Some(stream)
+        stream
     }
 }
 

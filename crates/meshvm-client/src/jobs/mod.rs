@@ -2,8 +2,8 @@
 //!
 //! | Topic | Modules |
 //! |---|---|
-//! | What a job runs | `program_file`, `definition`, `inputs`, `input_file`, `job_inputs`, `partitions` |
-//! | Running it | `run_options`, `launch_order`, `run`, `call`, `dry_run`, `latency` |
+//! | What a job runs | `program_file`, `definition`, `inputs`, `input_file`, `hop_estimator`, `job_inputs`, `partitions` |
+//! | Running it | `run_options`, `run`, `call`, `dry_run`, `latency` |
 //! | Repeated and concurrent runs | `submission`, `code_hash`, `retry`, `retry_counts`, `lost_retries` |
 //! | Results | `results`, `result_cursor`, `rollback_check`, `job_results`, `result_groups` |
 //! | Existing jobs | `catalog`, `job_list`, `job_control`, `duration`, `retention`, `trace`, `profile`, `changes`, `undo` |
@@ -15,6 +15,7 @@ pub(crate) mod code_hash;
 pub(crate) mod definition;
 pub(crate) mod dry_run;
 pub(crate) mod duration;
+pub(crate) mod hop_estimator;
 pub(crate) mod input_file;
 pub(crate) mod inputs;
 pub(crate) mod job_control;
@@ -22,7 +23,6 @@ pub(crate) mod job_inputs;
 pub(crate) mod job_list;
 pub(crate) mod job_results;
 pub(crate) mod latency;
-pub(crate) mod launch_order;
 pub(crate) mod lost_retries;
 pub(crate) mod partitions;
 pub(crate) mod profile;

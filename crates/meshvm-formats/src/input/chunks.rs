@@ -66,12 +66,11 @@ impl JsonLinesFile {
         }
     }
 
-    pub fn to_lines(&self) -> JsonLines {
-        self.to_lines_from(0)
+    pub fn count_chunks(&self) -> usize {
+        self.length.div_ceil(CHUNK_BYTES as u64) as usize
     }
 
-    /// Skips the chunks before `chunk_index`. Line numbers count from that chunk.
-    pub fn to_lines_from(&self, chunk_index: usize) -> JsonLines {
+    pub fn to_lines(&self) -> JsonLines {
         JsonLines {
             name: self.name.clone(),
             flat_layout: self.flat_layout.clone(),
@@ -79,7 +78,7 @@ impl JsonLinesFile {
             is_table: false,
             has_scaled_names: false,
             quota_share: None,
-            cursor: Cursor::File { file: self.clone(), offset: (chunk_index * CHUNK_BYTES) as u64 },
+            cursor: Cursor::File { file: self.clone(), offset: 0 },
         }
     }
 
@@ -247,7 +246,7 @@ impl JsonLines {
     {
         let mut thread_count = thread::available_parallelism().map_or(1, usize::from).min(thread_count_max.max(1));
         if let Cursor::File { file, .. } = &self.cursor {
-            thread_count = file.length.div_ceil(CHUNK_BYTES as u64).clamp(1, thread_count as u64) as usize;
+            thread_count = file.count_chunks().clamp(1, thread_count);
         }
         let (order_sender, order_receiver) = mpsc::channel(thread_count * READ_AHEAD_PER_THREAD);
         let cursor = Arc::new(Mutex::new(self.cursor));

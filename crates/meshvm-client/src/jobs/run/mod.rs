@@ -205,8 +205,7 @@ impl Client {
         let type_causes = inputs.get_type_causes();
         let launches = match inputs.partition_prefix() {
             Some(_) => self.stream_recorded_partitions(&job.name, ids),
-            None if options.rate.is_some() => inputs.into_launches(self),
-            None => inputs.stream_longest_first(&state.definition.module).unwrap_or_else(|| inputs.into_launches(self)),
+            None => inputs.into_launches(self),
         };
         let (mut sender, mut batches) = TaskStream::new();
         state.rollback_checks.attach_to(&mut heartbeats);
