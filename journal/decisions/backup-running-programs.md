@@ -15,7 +15,7 @@ A review of the plan found that the cut of that time could not simply be extende
 | No state | The program ends after the cut, so its input and its links are deleted. | The home's before-image has the input, and an open cut pins the links that precede it. |
 | Another shard count | A token names a home, a serial and the locations of links. | The backup has whole states, under the job and the program id. |
 
-`RunningCutModel` searches all orders for one program with four transfers on two shards. It refutes the removal of each rule, and two variants that looked
+`RunningCutModel` searches all 12,825 states of one program with four transfers on two shards. It refutes the removal of each rule, and two variants that looked
 harmless: reading the logged transfers before asking for the unconsumed ones, and pinning links only once a shard has reached the cut.
 
 The other options were compared by reasoning.

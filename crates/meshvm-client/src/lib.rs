@@ -39,9 +39,13 @@ mod page_gate;
 mod records;
 mod task_stream;
 
-pub use admin::backup::{BackupBlock, BackupCounts, StoredBackup, VerifiedBackup};
+pub use admin::backup::{
+    BackupBlock, BackupCounts, BackupHeader, JobPart, JobTally, StoredBackup, VerifiedBackup, compress_job_block,
+    decode_job_blocks, decode_manifest, encode_manifest,
+};
 pub use admin::recovery::RecoveryClient;
 pub use admin::restore::plan::RestoreOptions;
+pub use admin::restore::{LoadedJobs, RestoreSource};
 pub use admin::tokens::{TokenChange, TokenList, TokenListing};
 pub use arguments::{
     CallArguments, ExportArguments, ResultsArguments, RetryArguments, RunArguments, RunCommandArguments, ScanArguments,

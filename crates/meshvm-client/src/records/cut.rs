@@ -53,11 +53,15 @@ impl Client {
 }
 
 impl Cut {
-    pub(crate) async fn open(client: &Client, scope: CutScope) -> Result<Self> {
-        let open_shards = Mutex::new(scope.iter_shards(client.map()).collect());
+    /// For a cut that the caller renews and closes by other means.
+    pub(crate) fn attach(client: &Client, id: CutId) -> Self {
         let activity = Mutex::new(Activity { pending_count: 0, last_response_time: Instant::now() });
-        let (mut cut, mut delay) =
-            (Self { client: client.clone(), id: CutId(Random.random()), open_shards, activity }, Duration::ZERO);
+        Self { client: client.clone(), id, open_shards: Mutex::default(), activity }
+    }
+
+    pub(crate) async fn open(client: &Client, scope: CutScope) -> Result<Self> {
+        let (mut cut, mut delay) = (Self::attach(client, CutId(Random.random())), Duration::ZERO);
+        cut.open_shards = Mutex::new(scope.iter_shards(client.map()).collect());
         let mut opener = CutOpener::new(cut.id, scope, client.options().cut_timeout);
         let deadline = Instant::now() + client.options().request_timeout;
         loop {

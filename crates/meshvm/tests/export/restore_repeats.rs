@@ -1,7 +1,10 @@
 //! What an interrupted restore refuses, and how it ends after a recovery or without its backup.
 
+use std::collections::BTreeSet;
+
+use futures_util::{Stream, stream};
 use meshvm_admin::{ClusterOptions, wait_until};
-use meshvm_client::{BackupBlock, ClientError, Source, StoredBackup};
+use meshvm_client::{BackupBlock, Client, ClientError, RestoreSource, Source, StoredBackup};
 use meshvm_protocol::{
     BackupId, CUT_TIMEOUT_MAX, ClusterRequest, CutId, CutOpener, CutRequest, CutScope, Incarnation, JobEntry,
     JobNumber, JobRequest, JobResponse, LaunchedProgram, OperationRequest, OperationResponse, ProgramState, Response,
@@ -427,13 +430,16 @@ impl StoredBackup for MemoryBackup {
         self.incarnation
     }
 
-    fn open_records(&self) -> meshvm_client::Result<Source> {
-        Ok(Source::from_reader("the records", std::io::Cursor::new(self.records.clone())))
-    }
-
-    fn read_job_blocks(&self) -> meshvm_client::Result<impl Iterator<Item = meshvm_client::Result<Vec<JobEntry>>>> {
+    fn read_job_blocks(&self) -> impl Stream<Item = meshvm_client::Result<Vec<JobEntry>>> {
         let error = self.is_truncated.then(|| Err(ClientError::InvalidArgument("truncated".to_owned())));
-        Ok(self.entries.iter().map(|entry| Ok(vec![entry.clone()])).chain(error))
+        stream::iter(self.entries.iter().map(|entry| Ok(vec![entry.clone()])).chain(error))
+    }
+}
+
+impl RestoreSource for MemoryBackup {
+    async fn load_records(&self, client: &Client, loaded_shards: &BTreeSet<ShardId>) -> meshvm_client::Result<()> {
+        let records = Source::from_reader("the records", std::io::Cursor::new(self.records.clone()));
+        client.load_records(self.id, records, loaded_shards).await
     }
 }
 

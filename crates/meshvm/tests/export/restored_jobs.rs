@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, HashSet};
 
 use futures_util::FutureExt;
+use futures_util::{Stream, stream};
 use meshvm_admin::{ClusterOptions, wait_until};
-use meshvm_client::{JobRetry, Result, Source, StoredBackup};
+use meshvm_client::{JobRetry, Result, StoredBackup};
 use meshvm_protocol::{
     BackupId, CatalogRequest, ClusterRequest, HistoryRequest, HistoryResponse, Incarnation, JobEntry, JobEvent,
     JobNumber, JobPhase, JobRequest, JobResponse, LaunchedProgram, ProgramState, RecoveryStep, Response, ShardId,
@@ -89,14 +90,10 @@ impl StoredBackup for DeletingBackup {
         Incarnation(0)
     }
 
-    fn open_records(&self) -> Result<Source> {
-        unreachable!("a comparison reads no records")
-    }
-
-    fn read_job_blocks(&self) -> Result<impl Iterator<Item = Result<Vec<JobEntry>>>> {
+    fn read_job_blocks(&self) -> impl Stream<Item = Result<Vec<JobEntry>>> {
         self.0.run_command("job delete credits").assert_success();
         let launch = LaunchedProgram { job: self.1, program_id: "0".to_owned(), input_hash: Default::default() };
-        Ok([Ok(vec![JobEntry::Program(launch, ProgramState::Running)])].into_iter())
+        stream::iter([Ok(vec![JobEntry::Program(launch, ProgramState::Running)])])
     }
 }
 

@@ -6,8 +6,10 @@ mod running_programs;
 mod stream;
 mod writer;
 
-pub use self::format::BackupCounts;
 pub(crate) use self::format::RECORDS_FILE;
+pub use self::format::{
+    BackupCounts, BackupHeader, JobTally, compress_job_block, decode_job_blocks, decode_manifest, encode_manifest,
+};
 pub(crate) use self::reader::{Backup, BackupContent};
 pub use self::reader::{StoredBackup, VerifiedBackup};
-pub use self::stream::BackupBlock;
+pub use self::stream::{BackupBlock, JobPart};

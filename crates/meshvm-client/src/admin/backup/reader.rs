@@ -1,20 +1,21 @@
 //! Verifies and reads the files of a backup.
 
 use std::hash::Hasher;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use futures_util::{Stream, TryStreamExt, stream};
 use meshvm_protocol::{BackupId, Incarnation, JobEntry};
 use twox_hash::XxHash3_64;
 
 use super::format::{
-    BlockLength, FORMAT_VERSION, JOBS_FILE, MANIFEST_CHECKSUM_MEMBER, MANIFEST_FILE, Manifest, RECORDS_FILE,
-    VERSION_1_RECORDS_FILE, compute_manifest_checksum, format_checksum,
+    JOBS_FILE, MANIFEST_FILE, Manifest, RECORDS_FILE, VERSION_1_RECORDS_FILE, decode_job_blocks, decode_manifest,
+    format_checksum,
 };
 use crate::{ClientError, Source};
 
-/// What `Client::read_backup` returned, in the same order.
+/// The jobs of a backup, or those of some of its shards.
 pub trait StoredBackup {
     fn get_id(&self) -> BackupId;
     fn get_incarnation(&self) -> Incarnation;
@@ -22,8 +23,8 @@ pub trait StoredBackup {
     fn get_data_shard_count(&self) -> Option<usize> {
         None
     }
-    fn open_records(&self) -> Result<Source, ClientError>;
-    fn read_job_blocks(&self) -> Result<impl Iterator<Item = Result<Vec<JobEntry>, ClientError>>, ClientError>;
+    /// Yields what `Client::read_backup` returned, in the same order.
+    fn read_job_blocks(&self) -> impl Stream<Item = Result<Vec<JobEntry>, ClientError>>;
 }
 
 /// A backup directory whose files match their checksums.
@@ -48,14 +49,11 @@ pub(crate) struct Backup {
 
 fn verify_backup(directory: PathBuf) -> Result<BackupContent> {
     let describe = || format!("{} holds no complete backup", directory.display());
-    let content = fs_err::read(directory.join(MANIFEST_FILE)).with_context(describe)?;
-    let mut manifest: serde_json::Value = serde_json::from_slice(&content).with_context(describe)?;
-    if let Some(checksum) = manifest.as_object_mut().and_then(|members| members.remove(MANIFEST_CHECKSUM_MEMBER)) {
-        let is_intact = checksum == compute_manifest_checksum(manifest.clone());
-        ensure!(is_intact, "{} is damaged: it does not match its checksum", directory.join(MANIFEST_FILE).display());
-    }
-    let version = &manifest["format_version"];
-    if version == 1 {
+    let manifest_path = directory.join(MANIFEST_FILE);
+    let (content, manifest_name) =
+        (fs_err::read(&manifest_path).with_context(describe)?, manifest_path.display().to_string());
+    let manifest: serde_json::Value = decode_manifest(&content, &manifest_name)?;
+    if manifest["format_version"] == 1 {
         let path = directory.join(VERSION_1_RECORDS_FILE);
         let checksum = manifest["checksum"].as_str().with_context(describe)?;
         verify_file(&path, checksum)?;
@@ -65,10 +63,7 @@ fn verify_backup(directory: PathBuf) -> Result<BackupContent> {
             records: Source::open(&path)?,
         });
     }
-    if !(2..=FORMAT_VERSION).any(|known_version| version == known_version) {
-        bail!("the backup has format version {version}, but this release reads versions 1 to {FORMAT_VERSION}");
-    }
-    let manifest: Manifest = serde_json::from_slice(&content).with_context(describe)?;
+    let manifest: Manifest = decode_manifest(&content, &manifest_name)?;
     verify_file(&directory.join(RECORDS_FILE), &manifest.records_checksum)?;
     verify_file(&directory.join(JOBS_FILE), &manifest.jobs_checksum)?;
     Ok(BackupContent::Current(Backup { directory, manifest }))
@@ -89,48 +84,33 @@ fn verify_file(path: &Path, expected_checksum: &str) -> Result<()> {
     Ok(())
 }
 
-fn read_job_block(reader: &mut impl BufRead) -> io::Result<Option<Vec<JobEntry>>> {
-    if reader.fill_buf()?.is_empty() {
-        return Ok(None);
-    }
-    let (mut length, mut block) = ([0; size_of::<BlockLength>()], Vec::new());
-    reader.read_exact(&mut length)?;
-    reader.take(BlockLength::from_le_bytes(length).into()).read_to_end(&mut block)?;
-    postcard::from_bytes(&block).map(Some).map_err(io::Error::other)
-}
-
 impl Backup {
-    fn open_file(&self, name: &str) -> Result<impl Read + Send + use<>, ClientError> {
-        let decoder = std::fs::File::open(self.directory.join(name)).and_then(zstd::Decoder::new);
-        decoder.map_err(|cause| self.convert_error(name, cause))
-    }
-
-    fn convert_error(&self, name: &str, cause: io::Error) -> ClientError {
-        ClientError::Read { file_name: self.directory.join(name).display().to_string(), cause }
+    pub(crate) fn open_records(&self) -> Result<Source, ClientError> {
+        let decoder = fs_err::File::open(self.directory.join(RECORDS_FILE)).and_then(zstd::Decoder::new);
+        Ok(Source::from_reader(
+            "the records of the backup",
+            decoder.map_err(|error| ClientError::Backup(error.into()))?,
+        ))
     }
 }
 
 impl StoredBackup for Backup {
     fn get_id(&self) -> BackupId {
-        self.manifest.id
+        self.manifest.header.id
     }
 
     fn get_incarnation(&self) -> Incarnation {
-        self.manifest.incarnation
+        self.manifest.header.incarnation
     }
 
     fn get_data_shard_count(&self) -> Option<usize> {
-        self.manifest.data_shard_count
+        self.manifest.header.data_shard_count
     }
 
-    fn open_records(&self) -> Result<Source, ClientError> {
-        Ok(Source::from_reader("the records of the backup", self.open_file(RECORDS_FILE)?))
-    }
-
-    fn read_job_blocks(&self) -> Result<impl Iterator<Item = Result<Vec<JobEntry>, ClientError>>, ClientError> {
-        let mut reader = BufReader::new(self.open_file(JOBS_FILE)?);
-        Ok(std::iter::from_fn(move || {
-            read_job_block(&mut reader).map_err(|cause| self.convert_error(JOBS_FILE, cause)).transpose()
-        }))
+    fn read_job_blocks(&self) -> impl Stream<Item = Result<Vec<JobEntry>, ClientError>> {
+        let path = self.directory.join(JOBS_FILE);
+        let file = fs_err::File::open(&path).map_err(|error| ClientError::Backup(error.into()));
+        let blocks = file.and_then(|file| decode_job_blocks(file, path.display().to_string()));
+        stream::iter([blocks.map(stream::iter)]).try_flatten()
     }
 }

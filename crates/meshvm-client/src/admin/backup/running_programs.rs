@@ -17,7 +17,7 @@ use crate::{Client, ClientError, Result};
 const REBUILD_COUNT_MAX: usize = 1024;
 
 /// By serial, the transfers of the running programs of one home.
-pub(super) type HomeTransfers = BTreeMap<u64, CutTransfer>;
+pub(crate) type HomeTransfers = BTreeMap<u64, CutTransfer>;
 
 /// Returns the transfers of the cut by home.
 pub(super) async fn find_transfers(cut: &Cut, client: &Client) -> Result<BTreeMap<ShardId, HomeTransfers>> {

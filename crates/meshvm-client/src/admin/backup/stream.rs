@@ -1,16 +1,18 @@
 //! Reads the jobs and the records of one cut.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
-    Author, CutRequest, CutScope, HistoryPosition, Incarnation, JobCursor, JobEntry, JobNumber, JobPage, JobPhase,
-    JobRecord, LaunchedProgram, OperationResponse, ProgramState, Response, RetryOrigin, ShardId, WriteEffect,
+    Author, CutId, CutRequest, CutScope, HistoryPosition, Incarnation, JobCursor, JobEntry, JobNumber, JobPage,
+    JobPhase, LaunchedProgram, OperationResponse, ProgramState, Response, RetryOrigin, ShardId, WriteEffect,
 };
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, mpsc};
 
-use super::running_programs::{find_transfers, rebuild_states};
+use super::format::JobTally;
+use super::running_programs::{HomeTransfers, find_transfers, rebuild_states};
 use crate::records::EXPORT_CONCURRENCY;
 use crate::records::cut::Cut;
 use crate::{Client, ClientError, Result, TaskStream};
@@ -21,28 +23,88 @@ pub enum BackupBlock {
     Records(Vec<u8>),
 }
 
+/// The jobs of a cut on one shard, for a backup whose parts are read by several nodes. The parts are read in this order, and
+/// `catalog` is the tally of the first.
+#[derive(Serialize, Deserialize)]
+pub enum JobPart {
+    Catalog { version_1_jobs: Vec<JobNumber> },
+    RunningPrograms { home: ShardId, transfers: HomeTransfers, catalog: Arc<JobTally> },
+    Home { shard: ShardId, running_count: usize, catalog: Arc<JobTally> },
+}
+
+impl JobPart {
+    pub fn get_shard(&self) -> ShardId {
+        match *self {
+            Self::Catalog { .. } => ShardId::METADATA,
+            Self::RunningPrograms { home: shard, .. } | Self::Home { shard, .. } => shard,
+        }
+    }
+
+    pub fn count_transfers(&self) -> usize {
+        if let Self::RunningPrograms { transfers, .. } = self { transfers.len() } else { 0 }
+    }
+}
+
 impl Client {
+    /// Precedes the opening of a backup's cut. Only their homes have the definitions of these jobs.
+    pub async fn list_version_1_jobs(&self) -> Result<Vec<JobNumber>> {
+        Ok(self.list_job_records().await?.iter().filter(|job| job.program.is_none()).map(|job| job.number).collect())
+    }
+
+    /// Returns, by home, the transfers of `JobPart::RunningPrograms`.
+    pub async fn find_running_programs(&self, cut: CutId) -> Result<BTreeMap<ShardId, HomeTransfers>> {
+        find_transfers(&Cut::attach(self, cut), self).await
+    }
+
+    /// Streams `BackupBlock::Jobs` from a cut that the caller keeps open.
+    pub fn read_job_part(&self, cut: CutId, part: JobPart) -> TaskStream<BackupBlock> {
+        let ((output, mut blocks), client) = (TaskStream::with_capacity(Some(1)), self.clone());
+        blocks.spawn(async move {
+            let cut = &Cut::attach(&client, cut);
+            match part {
+                JobPart::Catalog { version_1_jobs } => {
+                    JobReader::new(cut, &output, None).send_catalog(&client, &version_1_jobs).await
+                }
+                JobPart::RunningPrograms { home, transfers, catalog } => {
+                    let reader = JobReader::new(cut, &output, Some(&catalog));
+                    rebuild_states(cut, &client, (home, transfers), |page| reader.send_page(page)).await
+                }
+                JobPart::Home { shard, running_count, catalog } => {
+                    JobReader::new(cut, &output, Some(&catalog)).send_shard_jobs(shard, None, running_count).await
+                }
+            }
+        });
+        blocks
+    }
+
+    /// Follows the last `JobPart`.
+    pub async fn release_cut_jobs(&self, cut: CutId) -> Result<()> {
+        Cut::attach(self, cut)
+            .collect_statuses(self.map().all_shards().collect(), CutRequest::ReleaseJobs)
+            .await
+            .map(drop)
+    }
+
     /// Streams the catalog, then the programs, then the records, all as of one instant, while jobs and imports go on.
     pub fn read_backup(&self) -> TaskStream<BackupBlock> {
         let (output, mut blocks) = self.create_page_stream();
         let client = self.clone();
         blocks.spawn(async move {
-            let earlier_jobs = client.list_job_records().await?;
+            let version_1_jobs = client.list_version_1_jobs().await?;
             let cut = Cut::open(&client, CutScope::RecordsAndJobs).await?;
-            let reader =
-                JobReader { cut: &cut, output: &output, incarnation: OnceLock::new(), filter: Mutex::default() };
+            let reader = JobReader::new(&cut, &output, None);
             cut.renew_during(async {
                 // Now, because the history of a shard grows while it waits for its turn.
                 let statuses = cut.collect_statuses(client.map().data_shards().collect(), CutRequest::Start).await?;
-                reader.send_shard_jobs(ShardId::METADATA, None, 0).await?;
+                reader.send_catalog(&client, &version_1_jobs).await?;
                 cut.close_shard(ShardId::METADATA).await;
-                reader.send_home_definitions(&client, &earlier_jobs).await?;
                 let running_counts = reader.send_running_programs(&client).await?;
                 stream::iter(statuses)
                     .map(Ok)
-                    .try_for_each_concurrent(EXPORT_CONCURRENCY, |(shard, status)| {
+                    .try_for_each_concurrent(EXPORT_CONCURRENCY, async |(shard, status)| {
                         let running_count = running_counts.get(&shard).copied().unwrap_or(0);
-                        reader.send_shard_jobs(shard, Some(status.history_end), running_count)
+                        reader.send_shard_jobs(shard, Some(status.history_end), running_count).await?;
+                        cut.send_request(shard, CutRequest::ReleaseJobs).await.map(drop)
                     })
                     .await?;
                 cut.send_records("", &output, BackupBlock::Records).await
@@ -95,18 +157,22 @@ impl EntryFilter {
     }
 }
 
-impl JobReader<'_> {
+impl<'a> JobReader<'a> {
+    /// Without `catalog`, the reader begins with `send_catalog`.
+    fn new(cut: &'a Cut, output: &'a mpsc::Sender<BackupBlock>, catalog: Option<&JobTally>) -> Self {
+        let deleted_jobs = catalog.iter().flat_map(|catalog| &catalog.deleted_jobs).copied().collect();
+        let incarnation = catalog.map_or_else(OnceLock::new, |catalog| catalog.incarnation.into());
+        Self { cut, output, incarnation, filter: Mutex::new(EntryFilter { deleted_jobs, ..EntryFilter::default() }) }
+    }
+
     /// Only its homes have the definition of a job of format version 1. The cut keeps them from purging it.
-    async fn send_home_definitions(&self, client: &Client, jobs: &[JobRecord]) -> Result<()> {
-        for job in jobs {
-            if job.program.is_none()
-                && let Some(definition) = client.find_definition(job.number).await?
-            {
-                let incarnation = *self.incarnation.get().expect("the catalog is read first");
-                let _ = self
-                    .output
-                    .send(BackupBlock::Jobs(incarnation, vec![JobEntry::Definition(job.number, definition)]))
-                    .await;
+    async fn send_catalog(&self, client: &Client, version_1_jobs: &[JobNumber]) -> Result<()> {
+        self.send_shard_jobs(ShardId::METADATA, None, 0).await?;
+        let incarnation = *self.incarnation.get().expect("the catalog has a page");
+        for &job in version_1_jobs {
+            if let Some(definition) = client.find_definition(job).await? {
+                let _ =
+                    self.output.send(BackupBlock::Jobs(incarnation, vec![JobEntry::Definition(job, definition)])).await;
             }
         }
         Ok(())
@@ -149,7 +215,7 @@ impl JobReader<'_> {
                 "shard {shard} has {running_count} running programs in the cut, but the states of {saved_count} were found"
             )));
         }
-        self.cut.send_request(shard, CutRequest::ReleaseJobs).await.map(drop)
+        Ok(())
     }
 
     async fn send_page(&self, mut page: JobPage) -> Result<()> {

@@ -10,13 +10,13 @@ use std::pin::pin;
 use anyhow::{Context, Result, ensure};
 use fs_err::os::unix::fs::OpenOptionsExt;
 use futures_util::TryStreamExt;
-use meshvm_protocol::{BackupId, Incarnation, JobEntry, JobPhase, JobSummary, ProgramState};
+use meshvm_protocol::BackupId;
 use rand::Rng;
 use twox_hash::XxHash3_64;
 
 use super::format::{
-    BackupCounts, BlockLength, FORMAT_VERSION, JOBS_FILE, MANIFEST_CHECKSUM_MEMBER, MANIFEST_FILE, Manifest,
-    RECORDS_FILE, compute_manifest_checksum, format_checksum,
+    BackupCounts, BackupHeader, JOBS_FILE, JobTally, MANIFEST_FILE, Manifest, RECORDS_FILE, compress_frame,
+    compress_job_block, encode_manifest, format_checksum,
 };
 use super::stream::BackupBlock;
 use crate::environment::Random;
@@ -70,8 +70,6 @@ struct BackupWriter {
     data_shard_count: usize,
     records: DataFile,
     jobs: DataFile,
-    counts: BackupCounts,
-    last_job: Option<JobSummary>,
 }
 
 impl BackupWriter {
@@ -106,7 +104,7 @@ impl BackupWriter {
         let records = DataFile::open(&records_path)?;
         records.file.set_len(0)?;
         jobs.file.set_len(0)?;
-        Ok(Self { directory, data_shard_count, records, jobs, counts: BackupCounts::default(), last_job: None })
+        Ok(Self { directory, data_shard_count, records, jobs })
     }
 
     async fn write_blocks(
@@ -117,16 +115,14 @@ impl BackupWriter {
         let manifest = self.write_data_files(blocks, on_progress).await.inspect_err(|_| {
             [RECORDS_FILE, JOBS_FILE].iter().for_each(|name| drop(fs_err::remove_file(self.directory.join(name))));
         })?;
-        let mut members = serde_json::to_value(&manifest)?;
-        members[MANIFEST_CHECKSUM_MEMBER] = compute_manifest_checksum(members.clone()).into();
         let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
-        writeln!(file, "{members:#}")?;
+        file.write_all(encode_manifest(&manifest)?.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist(self.directory.join(MANIFEST_FILE))?;
         fs_err::File::open(&self.directory)?.sync_all()?;
         sync_directory_entry(&self.directory)
             .with_context(|| format!("cannot sync the parent of {}", self.directory.display()))?;
-        Ok(manifest.counts)
+        Ok(manifest.header.counts)
     }
 
     async fn write_data_files(
@@ -138,57 +134,31 @@ impl BackupWriter {
             meshvm_formats::run_on_blocking_thread(|| Ok((compress_block(&block)?, block))).await?
         });
         let mut frames = pin!(frames.try_buffered(COMPRESSION_CONCURRENCY));
-        let mut incarnation = Incarnation::default();
+        let mut tally = JobTally::default();
         while let Some((frame, block)) = frames.try_next().await? {
             match block {
                 BackupBlock::Records(lines) => {
                     self.records.append_frame(&frame)?;
-                    self.counts.record_count += lines.iter().filter(|&&byte| byte == b'\n').count() as u64;
-                    on_progress(self.counts.record_count);
+                    tally.counts.record_count += lines.iter().filter(|&&byte| byte == b'\n').count() as u64;
+                    on_progress(tally.counts.record_count);
                 }
-                BackupBlock::Jobs(block_incarnation, entries) => {
+                BackupBlock::Jobs(incarnation, entries) => {
                     self.jobs.append_frame(&frame)?;
-                    entries.into_iter().for_each(|entry| self.count_entry(entry));
-                    incarnation = block_incarnation;
+                    tally.add_block(incarnation, &entries);
                 }
             }
         }
         Ok(Manifest {
-            format_version: FORMAT_VERSION,
-            id: BackupId(Random.random()),
-            incarnation,
-            data_shard_count: Some(self.data_shard_count),
-            counts: self.counts,
-            last_job: self.last_job.take(),
+            header: BackupHeader::new(BackupId(Random.random()), self.data_shard_count, tally),
             records_checksum: self.records.finish()?,
             jobs_checksum: self.jobs.finish()?,
         })
-    }
-
-    fn count_entry(&mut self, entry: JobEntry) {
-        match entry {
-            JobEntry::Summary(job) => {
-                self.counts.job_count += u64::from(job.phase != JobPhase::Deleted);
-                self.last_job = self.last_job.take().into_iter().chain([job]).max_by_key(|job| job.number);
-            }
-            JobEntry::Program(_, ProgramState::Finished { .. }) => self.counts.finished_count += 1,
-            JobEntry::Program(_, ProgramState::Queued { .. }) => self.counts.queued_count += 1,
-            JobEntry::Program(_, ProgramState::Suspended { .. }) => self.counts.running_count += 1,
-            _ => {}
-        }
     }
 }
 
 fn compress_block(block: &BackupBlock) -> Result<Vec<u8>> {
     match block {
         BackupBlock::Records(lines) => compress_frame(lines),
-        BackupBlock::Jobs(_, entries) => {
-            let encoded = postcard::to_stdvec(entries)?;
-            compress_frame(&[&BlockLength::try_from(encoded.len())?.to_le_bytes(), &encoded[..]].concat())
-        }
+        BackupBlock::Jobs(_, entries) => Ok(compress_job_block(entries)?),
     }
-}
-
-fn compress_frame(data: &[u8]) -> Result<Vec<u8>> {
-    Ok(zstd::bulk::compress(data, zstd::DEFAULT_COMPRESSION_LEVEL)?)
 }

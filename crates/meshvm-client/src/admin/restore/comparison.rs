@@ -2,6 +2,7 @@
 //! programs that the cluster can still run.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::pin::pin;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -35,9 +36,10 @@ impl Client {
         let jobs = self.list_job_records().await?.into_iter().filter(|job| job.phase < JobPhase::Deleting);
         let job_ids: HashMap<_, _> = jobs.map(|job| (job.number, job.name)).collect();
         let mut expected_hashes = BTreeMap::<_, ProgramHashes>::new();
-        for block in backup.read_job_blocks()? {
+        let mut blocks = pin!(backup.read_job_blocks());
+        while let Some(block) = blocks.try_next().await? {
             let mut catalog = Vec::new();
-            for entry in block? {
+            for entry in block {
                 match entry {
                     JobEntry::Catalog(entry) => catalog.push(entry),
                     JobEntry::Program(program, state) if job_ids.contains_key(&program.job) => {
@@ -88,8 +90,9 @@ impl Client {
         let incarnation = self.get_restore_status(backup.get_id()).await?.incarnation;
         let (mut expected_counts, mut marked_jobs) = (BTreeMap::<_, usize>::new(), HashSet::new());
         let mut job_numbers = std::collections::BTreeSet::new();
-        for block in backup.read_job_blocks()? {
-            for entry in block? {
+        let mut blocks = pin!(backup.read_job_blocks());
+        while let Some(block) = blocks.try_next().await? {
+            for entry in block {
                 match entry {
                     JobEntry::Summary(job) => _ = job_numbers.insert(job.number.0),
                     JobEntry::IncompleteHistory(numbers) => _ = marked_jobs.insert(numbers),

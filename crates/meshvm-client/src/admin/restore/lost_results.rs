@@ -3,7 +3,9 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::pin::pin;
 
+use futures_util::TryStreamExt;
 use meshvm_protocol::{
     JobEntry, JobEvent, JobNumber, JobPhase, JobRecord, ProgramState, RequestError, RestoreRequest, ShardId,
 };
@@ -34,9 +36,10 @@ impl Client {
         });
         // Read before the first load of each job, so that it has no launch that this command has added.
         let (mut unfinished_ids, mut retry_origins) = (BTreeMap::new(), Vec::new());
-        for block in backup.read_job_blocks()? {
+        let mut blocks = pin!(backup.read_job_blocks());
+        while let Some(block) = blocks.try_next().await? {
             let (mut programs, mut results) = (Vec::new(), Vec::new());
-            for entry in block? {
+            for entry in block {
                 match entry {
                     JobEntry::RetryOrigin(origin) => retry_origins.push(origin),
                     JobEntry::Program(_, ProgramState::Queued { .. }) => {}

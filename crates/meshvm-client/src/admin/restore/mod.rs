@@ -8,6 +8,8 @@ mod lost_results;
 pub(crate) mod plan;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -18,11 +20,11 @@ use meshvm_protocol::{
     BackupId, ClusterMap, ClusterRequest, HistoryBlock, Incarnation, JobEntry, JobNumber, JobPhase, JobRecord,
     JobRequest, Launch, LaunchedProgram, OperationRequest, OperationResponse, ProgramResult, ProgramState,
     RecoveryStep, RequestError, Response, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, RestoreStatus,
-    RestoredResult, ShardId, ShardRequest, mark_unknown_shards,
+    RestoredResult, RetryOrigin, ShardId, ShardRequest, mark_unknown_shards,
 };
 use tokio::time::sleep;
 
-use crate::admin::backup::StoredBackup;
+use crate::admin::backup::{Backup, RECORDS_FILE, StoredBackup};
 use crate::connection::batching::{BatchReceiver, ShardQueues, group_by_shard};
 use crate::connection::window::Window;
 use crate::jobs::catalog::JOB_POLL_INTERVAL;
@@ -35,6 +37,45 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The jobs and retries of a backup, also deleted ones.
 type JobPhases = BTreeMap<JobNumber, JobPhase>;
+
+/// What remains to be done once all entries of a backup's jobs are loaded.
+#[derive(Default)]
+pub struct LoadedJobs {
+    phases: JobPhases,
+    pub retry_origins: BTreeSet<RetryOrigin>,
+}
+
+/// A whole backup, and who sends it to the shards. Each load may be repeated, and skips `loaded_shards`.
+pub trait RestoreSource: StoredBackup + Sized {
+    fn load_jobs(
+        &self,
+        client: &Client,
+        loaded_shards: &BTreeSet<ShardId>,
+    ) -> impl Future<Output = Result<LoadedJobs>> {
+        client.load_job_entries(self, loaded_shards)
+    }
+
+    fn load_records(&self, client: &Client, loaded_shards: &BTreeSet<ShardId>) -> impl Future<Output = Result<()>>;
+
+    fn launch_programs(&self, client: &Client) -> impl Future<Output = Result<()>> {
+        client.launch_unfinished_programs(self)
+    }
+
+    /// Returns the argument with which `meshvm import` loads only the records.
+    fn get_import_path(&self) -> Option<PathBuf> {
+        None
+    }
+}
+
+impl RestoreSource for Backup {
+    async fn load_records(&self, client: &Client, loaded_shards: &BTreeSet<ShardId>) -> Result<()> {
+        client.load_records(self.get_id(), self.open_records()?, loaded_shards).await
+    }
+
+    fn get_import_path(&self) -> Option<PathBuf> {
+        Some(self.directory.join(RECORDS_FILE))
+    }
+}
 
 impl Client {
     pub async fn get_restore_status(&self, backup: BackupId) -> Result<RestoreStatus> {
@@ -52,16 +93,21 @@ impl Client {
 
     /// Begins or continues the restore of `backup` into a cluster without jobs. Its unfinished programs may still be running
     /// at the end.
-    pub async fn restore_backup(&self, backup: &impl StoredBackup, run: RestoreRun) -> Result<()> {
+    pub async fn restore_backup(&self, backup: &impl RestoreSource, run: RestoreRun) -> Result<()> {
         // The incarnation says which job numbers are abandoned.
         let prepare = self.enter_incarnation(backup.get_incarnation());
         let load = async |loaded_shards: &BTreeSet<ShardId>| {
-            let jobs = self.load_jobs(backup, loaded_shards).await?;
+            let LoadedJobs { phases: jobs, retry_origins } = backup.load_jobs(self, loaded_shards).await?;
+            // The shards then store the origin only for its separate retry. Nothing would remove it from a deleted job.
+            for origin in retry_origins.iter().filter(|origin| jobs.get(&origin.retry_of) == Some(&JobPhase::Deleted)) {
+                self.purge_on_shards(origin.retry_of).await?;
+            }
+            self.record_retry_origins(retry_origins.into_iter().collect()).await?;
             self.record_last_job(backup.get_id(), &jobs, loaded_shards).await?;
             self.purge_deleted_jobs(backup.get_id(), &jobs).await?;
-            self.load_records(backup.get_id(), backup.open_records()?, loaded_shards).await
+            backup.load_records(self, loaded_shards).await
         };
-        self.run_phases(backup.get_id(), run, prepare, load, self.launch_unfinished_programs(backup)).await
+        self.run_phases(backup.get_id(), run, prepare, load, backup.launch_programs(self)).await
     }
 
     async fn enter_incarnation(&self, incarnation: Incarnation) -> Result<()> {
@@ -71,7 +117,7 @@ impl Client {
         self.broadcast_request(self.map().data_shards().collect(), request).await.map(drop)
     }
 
-    async fn list_restore_statuses(&self, id: BackupId) -> Result<Vec<(ShardId, RestoreStatus)>> {
+    pub async fn list_restore_statuses(&self, id: BackupId) -> Result<Vec<(ShardId, RestoreStatus)>> {
         let request = ShardRequest::Operations(OperationRequest::Restore(id, RestoreRequest::GetStatus));
         let extract_status = |(shard, response)| match response {
             Response::Operations(OperationResponse::RestoreStatus(status)) => Ok((shard, status)),
@@ -109,21 +155,23 @@ impl Client {
 
     /// Begins or continues the restore of only the `records` of the backup `id`.
     pub async fn restore_records(&self, id: BackupId, run: RestoreRun, records: Source) -> Result<()> {
-        self.restore_records_after(id, run, records, async |_| Ok(())).await
+        self.run_record_phases(id, run, async |loaded_shards| self.load_records(id, records, loaded_shards).await).await
     }
 
     /// Begins or continues the restore of `backup` into a cluster that has its jobs.
-    pub async fn restore_onto_jobs(&self, backup: &impl StoredBackup, run: RestoreRun) -> Result<()> {
-        let load_jobs = async |loaded_shards: &BTreeSet<ShardId>| self.load_lost_results(backup, loaded_shards).await;
-        self.restore_records_after(backup.get_id(), run, backup.open_records()?, load_jobs).await
+    pub async fn restore_onto_jobs(&self, backup: &impl RestoreSource, run: RestoreRun) -> Result<()> {
+        let load = async |loaded_shards: &BTreeSet<ShardId>| {
+            self.load_lost_results(backup, loaded_shards).await?;
+            backup.load_records(self, loaded_shards).await
+        };
+        self.run_record_phases(backup.get_id(), run, load).await
     }
 
-    async fn restore_records_after(
+    async fn run_record_phases(
         &self,
         id: BackupId,
         run: RestoreRun,
-        records: Source,
-        load_jobs: impl AsyncFnOnce(&BTreeSet<ShardId>) -> Result<()>,
+        load: impl AsyncFnOnce(&BTreeSet<ShardId>) -> Result<()>,
     ) -> Result<()> {
         let load = async |loaded_shards: &BTreeSet<ShardId>| {
             // They would read a mix of two states.
@@ -134,8 +182,7 @@ impl Client {
                 Ok(())
             };
             self.warn_during_wait(id, wait).await?;
-            load_jobs(loaded_shards).await?;
-            self.load_records(id, records, loaded_shards).await
+            load(loaded_shards).await
         };
         self.run_phases(id, run, async { Ok(()) }, load, async { Ok(()) }).await
     }
@@ -276,7 +323,8 @@ impl Client {
         error
     }
 
-    async fn load_records(&self, id: BackupId, records: Source, loaded_shards: &BTreeSet<ShardId>) -> Result<()> {
+    /// Sends JSON lines to the shards of the restore of the backup `id`.
+    pub async fn load_records(&self, id: BackupId, records: Source, loaded_shards: &BTreeSet<ShardId>) -> Result<()> {
         let (options, progress) = (FileOptions::default(), ImportProgress::default());
         match self.import_source(records.into(), &options, &progress, Some(id), loaded_shards).await {
             // Their advice is an import, which would not complete the restore, and could overwrite later writes.
@@ -316,9 +364,13 @@ impl Client {
     }
 
     /// The catalog precedes the programs. Otherwise their job numbers would prove that it has lost entries.
-    async fn load_jobs(&self, backup: &impl StoredBackup, loaded_shards: &BTreeSet<ShardId>) -> Result<JobPhases> {
+    pub async fn load_job_entries(
+        &self,
+        backup: &impl StoredBackup,
+        loaded_shards: &BTreeSet<ShardId>,
+    ) -> Result<LoadedJobs> {
         let (id, mut jobs) = (backup.get_id(), JobPhases::new());
-        let (window, mut retry_origins) = (self.create_load_window(), Vec::new());
+        let (window, mut retry_origins) = (self.create_load_window(), BTreeSet::new());
         let mut queues = ShardQueues::new(&window, |shard, queue| {
             load_shard(self.clone(), id, shard, queue, RestoreRequest::LoadPrograms)
         });
@@ -336,9 +388,10 @@ impl Client {
         if is_loading_catalog {
             send_to_catalog(RestoreRequest::BeginCatalog).await?;
         }
-        for block in backup.read_job_blocks()? {
+        let mut blocks = pin!(backup.read_job_blocks());
+        while let Some(block) = blocks.try_next().await? {
             let (mut catalog, mut programs, mut history, mut states) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-            for entry in block? {
+            for entry in block {
                 match entry {
                     JobEntry::Catalog(_) | JobEntry::Definition(..) if loaded_shards.contains(&ShardId::METADATA) => {}
                     JobEntry::Catalog(entry) => catalog.push(entry),
@@ -377,7 +430,7 @@ impl Client {
                             history.extend(shards.map(|shard| (shard, size_of::<JobEntry>(), entry.clone())));
                         }
                     }
-                    JobEntry::RetryOrigin(origin) => retry_origins.push(origin),
+                    JobEntry::RetryOrigin(origin) => _ = retry_origins.insert(origin),
                     JobEntry::Program(program, state) => programs.push(self.route_program(backup, program, state)?),
                 }
             }
@@ -408,12 +461,7 @@ impl Client {
         state_queues.finish().await?;
         history_queues.finish().await?;
         queues.finish().await?;
-        // The shards then store the origin only for its separate retry. Nothing would remove it from a deleted job.
-        for origin in retry_origins.iter().filter(|origin| jobs.get(&origin.retry_of) == Some(&JobPhase::Deleted)) {
-            self.purge_on_shards(origin.retry_of).await?;
-        }
-        self.record_retry_origins(retry_origins).await?;
-        Ok(jobs)
+        Ok(LoadedJobs { phases: jobs, retry_origins })
     }
 
     fn create_load_window(&self) -> Arc<Window> {
@@ -443,7 +491,7 @@ impl Client {
     }
 
     /// A home continues the programs whose states it has loaded, and starts the others.
-    async fn launch_unfinished_programs(&self, backup: &impl StoredBackup) -> Result<()> {
+    pub async fn launch_unfinished_programs(&self, backup: &impl StoredBackup) -> Result<()> {
         let mut definitions = HashMap::new();
         let mut split_block = |block: Vec<JobEntry>| {
             let mut batches: BTreeMap<(ShardId, JobNumber), Vec<Launch>> = BTreeMap::new();
@@ -469,7 +517,8 @@ impl Client {
             stream::iter(batches.collect::<Vec<_>>())
         };
         let has_abandoned_jobs = AtomicBool::new(false);
-        stream::iter(backup.read_job_blocks()?)
+        backup
+            .read_job_blocks()
             .map_ok(&mut split_block)
             .try_flatten()
             .try_for_each_concurrent(EXPORT_CONCURRENCY, async |(home, job, definition, launches)| {

@@ -1,8 +1,9 @@
 //! Decides whether a restore continues an earlier one, loads jobs and records, loads only records, or is refused.
 
-use meshvm_protocol::{RequestError, RestorePhase, RestoreRun, RestoreScope, RestoreStatus};
+use meshvm_protocol::{BackupId, RequestError, RestorePhase, RestoreRun, RestoreScope, RestoreStatus};
 
-use crate::admin::backup::{Backup, BackupContent, BackupCounts, RECORDS_FILE, StoredBackup, VerifiedBackup};
+use super::RestoreSource;
+use crate::admin::backup::{Backup, BackupContent, BackupCounts, BackupHeader, VerifiedBackup};
 use crate::{Client, ClientError, Result};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,40 +29,58 @@ impl Client {
                     .to_owned(),
             ));
         }
-        let run = self.choose_run(&backup, options.may_overwrite, on_notice).await?;
-        let record_count = match backup {
+        match backup {
             BackupContent::Version1 { id, record_count, records } => {
+                let run = self.choose_run::<Backup>(id, None, options.may_overwrite, on_notice).await?;
                 self.restore_records(id, run, records).await?;
-                record_count
-            }
-            BackupContent::Current(backup) if run.scope == RestoreScope::Records => {
-                // Only that restore loads the history that a recovery has lost.
-                if let Some(job_run) = self.find_lost_job_restore(backup.get_id()).await? {
-                    self.restore_backup(&backup, job_run).await?;
-                }
-                self.mark_lost_histories(&backup).await?;
-                self.restore_onto_jobs(&backup, run).await?;
-                backup.manifest.counts.record_count
+                Ok(BackupCounts { record_count, ..BackupCounts::default() })
             }
             BackupContent::Current(backup) => {
-                self.restore_backup(&backup, run).await?;
-                return Ok(backup.manifest.counts);
+                let header = &backup.manifest.header;
+                let run = self.choose_restore_run(&backup, header, options.may_overwrite, on_notice).await?;
+                self.run_restore(&backup, header.counts, run).await
             }
-        };
-        Ok(BackupCounts { record_count, ..BackupCounts::default() })
+        }
     }
 
-    /// Returns the restore that the command continues or begins.
-    async fn choose_run(
+    /// Carries out `run`, and returns the part of `counts` that it restores. It may be repeated.
+    pub async fn run_restore(
         &self,
-        backup: &BackupContent,
+        backup: &impl RestoreSource,
+        counts: BackupCounts,
+        run: RestoreRun,
+    ) -> Result<BackupCounts> {
+        if run.scope == RestoreScope::RecordsAndJobs {
+            return self.restore_backup(backup, run).await.map(|()| counts);
+        }
+        // Only that restore loads the history that a recovery has lost.
+        if let Some(job_run) = self.find_lost_job_restore(backup.get_id()).await? {
+            self.restore_backup(backup, job_run).await?;
+        }
+        self.mark_lost_histories(backup).await?;
+        self.restore_onto_jobs(backup, run).await?;
+        Ok(BackupCounts { record_count: counts.record_count, ..BackupCounts::default() })
+    }
+
+    /// Returns the restore of `backup` that the caller continues or begins. Writes nothing.
+    pub async fn choose_restore_run(
+        &self,
+        backup: &impl RestoreSource,
+        header: &BackupHeader,
+        may_overwrite: bool,
+        on_notice: impl Fn(&str),
+    ) -> Result<RestoreRun> {
+        self.choose_run(header.id, Some((backup, header)), may_overwrite, on_notice).await
+    }
+
+    /// `backup` is `None` for format version 1.
+    async fn choose_run<B: RestoreSource>(
+        &self,
+        id: BackupId,
+        backup: Option<(&B, &BackupHeader)>,
         overwrite: bool,
         on_notice: impl Fn(&str),
     ) -> Result<RestoreRun> {
-        let (id, backup) = match backup {
-            BackupContent::Version1 { id, .. } => (*id, None),
-            BackupContent::Current(backup) => (backup.get_id(), Some(backup)),
-        };
         let status = self.get_restore_status(id).await?;
         // The data shards may be waiting for the incarnation of the backup.
         if status.phase == Some(RestorePhase::Loading) {
@@ -80,19 +99,18 @@ impl Client {
                 ));
             }
             let has_only_restored_jobs = incomplete.run.scope == RestoreScope::RecordsAndJobs
-                && backup
-                    .is_some_and(|backup| status.last_job <= backup.manifest.last_job.as_ref().map(|job| job.number));
+                && backup.is_some_and(|(_, header)| status.last_job <= header.last_job.as_ref().map(|job| job.number));
             if status.is_incomplete || status.run != incomplete.run || has_only_restored_jobs {
                 return Ok(incomplete.run);
             }
         }
         // The earlier command may have been killed after its last request. Records written again would undo the writes of
         // the programs that it launched.
-        if let Some(manifest) = backup.map(|backup| &backup.manifest)
+        if let Some((_, header)) = backup
             && (status.phase, status.run.scope) == (Some(RestorePhase::Complete), RestoreScope::RecordsAndJobs)
-            && manifest.counts.queued_count + manifest.counts.running_count > 0
-            && status.incarnation <= manifest.incarnation
-            && status.last_job <= manifest.last_job.as_ref().map(|job| job.number)
+            && header.counts.count_unfinished() > 0
+            && status.incarnation <= header.incarnation
+            && status.last_job <= header.last_job.as_ref().map(|job| job.number)
         {
             on_notice("an earlier command has completed the restore of this backup, so nothing is written again");
             return Ok(status.run);
@@ -101,7 +119,7 @@ impl Client {
             let message = "the cluster has records; pass --overwrite to restore on top of them";
             return Err(ClientError::InvalidArgument(message.to_owned()));
         }
-        if let Some(backup) = backup {
+        if let Some((backup, _)) = backup {
             if status.phase.is_none()
                 && status.incarnation <= backup.get_incarnation()
                 && !self.has_had_jobs(id).await?
@@ -115,23 +133,26 @@ impl Client {
     }
 
     /// Fails if the records of `backup` may have writes of programs that this cluster could run again.
-    async fn refuse_later_backup(&self, backup: &Backup, status: &RestoreStatus) -> Result<()> {
-        let records_path = backup.directory.join(RECORDS_FILE);
+    async fn refuse_later_backup(&self, backup: &impl RestoreSource, status: &RestoreStatus) -> Result<()> {
+        let describe_import = |advice: &str| {
+            let describe = |path: std::path::PathBuf| {
+                format!(", or load only the records with `meshvm import {}` and {advice}", path.display())
+            };
+            backup.get_import_path().map(describe).unwrap_or_default()
+        };
         if let Some(job_id) = self.find_later_job(backup).await? {
             return Err(ClientError::InvalidArgument(format!(
                 "the cluster lacks job {job_id:?}, or a state, a launch or a result of it, and has had jobs or a \
-                 recovery, so it cannot take the jobs of the backup; restore into a new cluster, or load only the \
-                 records with `meshvm import {}` and repeat none of those jobs",
-                records_path.display()
+                 recovery, so it cannot take the jobs of the backup; restore into a new cluster{}",
+                describe_import("repeat none of those jobs")
             )));
         }
         // The backup may have the writes of launches that the recovery has lost, which no comparison shows.
         if backup.get_incarnation() > status.incarnation {
             return Err(ClientError::InvalidArgument(format!(
                 "the backup follows a `cluster recover` that this cluster has not had, so its abandoned programs could \
-                 run again here; restore into a new cluster, or load only the records with `meshvm import {}` and \
-                 repeat no job from before the recovery",
-                records_path.display()
+                 run again here; restore into a new cluster{}",
+                describe_import("repeat no job from before the recovery")
             )));
         }
         Ok(())
