@@ -51,7 +51,7 @@ pub use arguments::{
     CallArguments, ExportArguments, ResultsArguments, RetryArguments, RunArguments, RunCommandArguments, ScanArguments,
     add_url_checks,
 };
-pub use connection::{Client, ClientOptions, query_node_status};
+pub use connection::{Client, ClientOptions, NodeStatusReader, query_node_status};
 pub use environment::{Environment, run_in_environment};
 pub use error::{ClientError, OverlapReason, Result};
 pub use jobs::call::CallOptions;

@@ -28,7 +28,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware;
 use axum::routing::{delete, get, post};
-use meshvm_client::{Client, ClientError, ClientOptions, Credentials, ImportQuota, query_node_status};
+use meshvm_client::{Client, ClientError, ClientOptions, Credentials, ImportQuota, NodeStatusReader};
 use meshvm_protocol::NodeStatus;
 use tokio::sync::{OnceCell, Semaphore};
 
@@ -54,6 +54,7 @@ struct Api {
     readiness: probes::ReadinessCache,
     options: ClientOptions,
     client: OnceCell<Client>,
+    status_reader: NodeStatusReader,
     import_slots: ImportSlots,
     import_quota: Arc<ImportQuota>,
     spool_quota: SpoolQuota,
@@ -74,7 +75,7 @@ impl Api {
     }
 
     async fn get_node_status(&self) -> Result<NodeStatus, ClientError> {
-        query_node_status(&self.node_address, &self.options).await
+        self.status_reader.read_status().await
     }
 }
 
@@ -84,6 +85,7 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
     let options =
         ClientOptions { credentials, unacknowledged_bytes_max: UNACKNOWLEDGED_BYTES_MAX, ..Default::default() };
     let api = Arc::new(Api {
+        status_reader: NodeStatusReader::new(&node_address, &options),
         node_address,
         import_quota: ImportQuota::new(metric_sources.data_directory.clone()),
         spool_quota: SpoolQuota::new(metric_sources.data_directory.clone()),

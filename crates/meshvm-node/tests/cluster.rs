@@ -14,13 +14,15 @@ use meshvm_protocol::{
     NodeStatus, Record, RecordQuery, RecordRequest, RecordResponse, ReplicaRole, Request, RequestError, Response,
     ShardId, ShardRequest,
 };
-use meshvm_transport::{CallId, Connection, Credentials, PeerHello, Role, connect, create_credentials};
+use meshvm_transport::{
+    Accepted, CallId, Connection, Credentials, PeerHello, Role, ServerIdentity, accept, connect, create_credentials,
+};
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
 const SHARD: ShardId = ShardId(1);
@@ -408,4 +410,37 @@ async fn unsafe_or_conflicting_starts_are_refused() {
     assert!(matches!(start(public), NodeError::CredentialsRequired(_)));
     let same_port = NodeOptions { data_directory: cluster.directory.path().join("other"), ..options };
     assert!(matches!(start(same_port), NodeError::Listen { .. }));
+}
+
+/// The other members only accept connections.
+#[tokio::test]
+async fn idle_node_connects_to_its_neighbours_on_other_hosts() {
+    const TRANSFER_LANE: u8 = 1;
+    let addresses = find_private_addresses(16).unwrap().into_iter();
+    let members = addresses.map(|address| Member { failure_domain: String::new(), address });
+    let map = ClusterMap::new(ClusterId(1), members.collect(), Some(1)).unwrap();
+    let (hello_sender, mut hellos) = tokio::sync::mpsc::unbounded_channel();
+    let last_node = NodeId(16);
+    for (&node, member) in map.members.range(..last_node) {
+        let (listener, hello_sender) = (TcpListener::bind(&member.address).await.unwrap(), hello_sender.clone());
+        let identity = ServerIdentity { cluster_id: map.cluster_id, node, credentials: None };
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                _ = hello_sender.send(accept(socket, &identity).await);
+            }
+        });
+    }
+    let directory = TempDir::new().unwrap();
+    let mut options = NodeOptions::new(directory.path().into(), last_node, map);
+    options.config.spans_hosts = true;
+    let _node = NodeHandle::start(options);
+    let (mut missing_nodes, mut connections) = (Vec::from([4, 8, 12, 13, 14, 15].map(NodeId)), Vec::new());
+    while !missing_nodes.is_empty() {
+        let accepted = timeout(Duration::from_secs(60), hellos.recv()).await;
+        let accepted = accepted.unwrap_or_else(|_| panic!("no connection to the nodes {missing_nodes:?}")).unwrap();
+        if let Ok(Accepted::Frames(Role::Peer(PeerHello { destination, lane: TRANSFER_LANE, .. }), ..)) = accepted {
+            missing_nodes.retain(|&node| node != destination);
+        }
+        connections.push(accepted);
+    }
 }

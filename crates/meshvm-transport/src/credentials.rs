@@ -277,14 +277,16 @@ pub fn create_credentials(directory: &Path, host_names: &[String]) -> Result<(),
 }
 
 fn generate_files(host_names: &[String]) -> Result<[(&'static str, String); 4], rcgen::Error> {
-    let authority_key = KeyPair::generate()?;
+    // With rcgen's default, P-384, a handshake takes several times as long (journal/decisions/cost-between-hosts.md).
+    let generate_key = || KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256);
+    let authority_key = generate_key()?;
     let mut authority = CertificateParams::default();
     authority.distinguished_name.push(DnType::CommonName, "meshvm cluster authority");
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     let authority_pem = authority.self_signed(&authority_key)?.pem();
 
-    let node_key = KeyPair::generate()?;
+    let node_key = generate_key()?;
     let default_names = [NODE_NAME, "localhost", "127.0.0.1"].map(str::to_owned);
     let mut node = CertificateParams::new([&default_names, host_names].concat())?;
     node.distinguished_name.push(DnType::CommonName, "meshvm node");

@@ -132,6 +132,11 @@ impl Channel {
         status
     }
 
+    /// Whether an earlier request has opened a connection, or has tried to.
+    pub(super) fn has_connection(&self) -> bool {
+        self.connection.lock().unwrap().is_some()
+    }
+
     /// Makes the next request open a new connection. Requests in flight keep the old one.
     pub(super) fn disconnect(&self) {
         *self.connection.lock().unwrap() = None;

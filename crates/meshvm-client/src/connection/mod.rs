@@ -97,12 +97,36 @@ struct Shared {
 
 /// Asks the node at `address` for its status, without retries and within `options.connect_timeout`.
 pub async fn query_node_status(address: &str, options: &ClientOptions) -> Result<NodeStatus> {
-    let channel = Channel::new(address, None, &options.credentials);
-    match channel.send_within(&Request::GetNodeStatus, options.connect_timeout).await {
-        Ok(Response::Cluster(ClusterResponse::NodeStatus(status))) => Ok(status),
-        Ok(Response::Error(error)) => Err(error.into()),
-        Ok(_) => Err(ClientError::unexpected_response("a node status")),
-        Err(cause) => Err(ClientError::Unreachable { causes: format!("{address}: {cause}") }),
+    NodeStatusReader::new(address, options).read_status().await
+}
+
+/// Like [`query_node_status`], but keeps its connection between queries.
+pub struct NodeStatusReader {
+    address: String,
+    channel: Channel,
+    timeout: Duration,
+}
+
+impl NodeStatusReader {
+    pub fn new(address: &str, options: &ClientOptions) -> Self {
+        let channel = Channel::new(address, None, &options.credentials);
+        Self { address: address.to_owned(), channel, timeout: options.connect_timeout }
+    }
+
+    pub async fn read_status(&self) -> Result<NodeStatus> {
+        let (is_reused, start_time) = (self.channel.has_connection(), Instant::now());
+        let mut response = self.channel.send_within(&Request::GetNodeStatus, self.timeout).await;
+        // A node at its limit of connections closes the oldest one, perhaps during the request.
+        if response.is_err() && is_reused && start_time.elapsed() < self.timeout {
+            self.channel.disconnect();
+            response = self.channel.send_within(&Request::GetNodeStatus, self.timeout).await;
+        }
+        match response {
+            Ok(Response::Cluster(ClusterResponse::NodeStatus(status))) => Ok(status),
+            Ok(Response::Error(error)) => Err(error.into()),
+            Ok(_) => Err(ClientError::unexpected_response("a node status")),
+            Err(cause) => Err(ClientError::Unreachable { causes: format!("{}: {cause}", self.address) }),
+        }
     }
 }
 

@@ -2,5 +2,6 @@
 
 mod imports;
 mod mock_cluster;
+mod node_status;
 mod routing;
 mod runs;

@@ -23,7 +23,7 @@ use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterMap, Configuration, FoundingId, ShardId};
+use meshvm_protocol::{ClusterMap, Configuration, FoundingId, NodeId, ShardId};
 
 use self::admission::Admission;
 pub use self::checkpoint::{Checkpoint, DISK_FORMAT_VERSION};
@@ -246,6 +246,11 @@ impl Node {
     /// The latest version that the node knows. The driver finds the addresses of peers in it.
     pub fn map(&self) -> &ClusterMap {
         &self.context.map
+    }
+
+    /// Returns the nodes with which a busy node exchanges its hops, unless the cluster has only one host.
+    pub fn list_remote_neighbours(&self) -> Vec<NodeId> {
+        if self.context.config.spans_hosts { self.context.router.list_neighbours(self.context.now) } else { Vec::new() }
     }
 
     /// The configuration in effect on each replica, which may not be committed yet.

@@ -68,7 +68,7 @@ impl Driver {
             worker_count,
             clock_origin: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
             has_own_core: options.count_cores_per_node() >= 1,
-            spans_hosts: options.count_local_nodes() < options.map.members.len(),
+            spans_hosts: options.config.spans_hosts || options.count_local_nodes() < options.map.members.len(),
             ..options.config.clone()
         };
         let (loader_inbox, core_thread) = (inbox.clone(), std::thread::current());
@@ -210,6 +210,7 @@ impl Driver {
             directory.declare_original()?;
         }
         self.channels.update_members(self.node.map());
+        self.channels.connect_neighbours(|| self.node.list_remote_neighbours());
         self.channels.send(effects.messages.drain(..));
         for (id, mut response) in effects.responses.drain(..) {
             if let Response::Cluster(ClusterResponse::NodeStatus(status)) = &mut response {

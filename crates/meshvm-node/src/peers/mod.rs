@@ -84,6 +84,7 @@ pub(crate) struct PeerChannels {
     channels: FxHashMap<(NodeId, u8), Channel>,
     due_channels: Vec<(NodeId, u8)>,
     next_connection_checks: FxHashMap<NodeId, Instant>,
+    next_neighbour_check: Instant,
     map_version: Option<u64>,
     /// By kind, relayed messages included.
     message_counts: FxHashMap<&'static str, u64>,
@@ -115,6 +116,7 @@ impl PeerChannels {
             channels: FxHashMap::default(),
             due_channels: Vec::new(),
             next_connection_checks: FxHashMap::default(),
+            next_neighbour_check: Instant::now(),
             map_version: None,
             message_counts: FxHashMap::default(),
         }
@@ -127,8 +129,15 @@ impl PeerChannels {
         let _ = channel.accepted_connections.send(Connection::start(peer, lane, halves, &self.context));
     }
 
-    /// Keeps the transfer lane to a peer that gets heartbeats open. Otherwise a leader that accepts no new connection
-    /// would keep its shards, and get no request or state.
+    /// Keeps the transfer lanes to the nodes of `list_neighbours` open, so that a job waits for no handshake.
+    pub(crate) fn connect_neighbours(&mut self, list_neighbours: impl FnOnce() -> Vec<NodeId>) {
+        let now = Instant::now();
+        if now >= self.next_neighbour_check {
+            self.next_neighbour_check = now + CONNECTION_CHECK_INTERVAL;
+            list_neighbours().into_iter().for_each(|peer| self.ensure_transfer_connection(peer));
+        }
+    }
+
     fn ensure_transfer_connection(&mut self, peer: NodeId) {
         // The intervals differ so that usually only one of the two nodes connects.
         let (now, interval) = (Instant::now(), CONNECTION_CHECK_INTERVAL * (1 + u32::from(self.context.node > peer)));
@@ -146,6 +155,7 @@ impl PeerChannels {
     }
 
     fn enqueue(&mut self, peer: NodeId, message: PeerMessage) {
+        // Otherwise a leader that accepts no new connection would keep its shards, and get no request or state.
         if message.count_heartbeat_intervals().is_some() {
             self.ensure_transfer_connection(peer);
         }

@@ -57,6 +57,10 @@ pub(super) struct Settings {
     /// In a cluster of more nodes than this, hops use relays even on an idle cluster or one host [default: 128]
     #[arg(long, value_name = "NODES")]
     pub(super) relay_threshold: Option<usize>,
+    /// Off by default, because it slows a cluster of one host down. Turn it on to measure the rounds, relays and
+    /// compression of many hosts on one (journal/decisions/cost-between-hosts.md).
+    #[arg(long = "spans-hosts", hide = true, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    pub(super) spans_hosts: Option<bool>,
     /// Do not compress the states that are relayed between hosts; this saves CPU time on a fast network
     #[arg(long = "no-compression", value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     pub(super) is_uncompressed: Option<bool>,
@@ -114,6 +118,7 @@ impl Settings {
         options.listen_address = self.listen.clone();
         options.config.relay_threshold = self.relay_threshold.unwrap_or(options.config.relay_threshold);
         options.config.compresses_transfers = !self.is_uncompressed.unwrap_or_default();
+        options.config.spans_hosts = self.spans_hosts.unwrap_or_default();
         options.is_tcp_only = self.is_tcp_only.unwrap_or_default();
         options.has_exclusive_volumes = self.has_exclusive_volumes.unwrap_or_default();
         options.has_io_thread = self.io_thread_count.map(|count| count > 0);
