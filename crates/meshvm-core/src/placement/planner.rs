@@ -233,10 +233,20 @@ impl PartitionLoad {
 const UNBATCHED_PROGRAM_COUNT: f64 = 0.5;
 /// A program must save at least this many batched requests per hop, which also pays for running a short stop again.
 const INPUT_COST_FACTOR_MIN: usize = 2;
+/// Through relays, a smaller input than this share of an unbatched request has fewer bytes than the records and parts of
+/// `RunAhead` (journal/decisions/cost-between-hosts.md).
+const RELAYED_COST_DIVISOR: usize = 32;
 /// Requests are widened to multiples of this, and by this much, because reads tend to be close together.
 const PART_ALIGNMENT: usize = 128;
+/// Through relays they are widened by only this much.
+const RELAYED_PART_MARGIN: usize = 64;
 /// Bounds the round trips of one stop. On a contended partition, each run may need another part.
 const PART_COUNT_MAX: usize = 7;
+
+/// Whether each byte of a state crosses several hosts, while previews and `RunAhead` hide the latency of its parts.
+fn relays_between_hosts(context: &Context) -> bool {
+    context.config.spans_hosts && context.router.has_relays()
+}
 
 /// Returns what one request per hop costs if each home has `unfinished_count` programs. A larger input stays at its home.
 pub(crate) fn estimate_input_request_cost(unfinished_count: u64, context: &Context) -> usize {
@@ -247,18 +257,29 @@ pub(crate) fn estimate_input_request_cost(unfinished_count: u64, context: &Conte
     let programs_per_channel = program_count as f64 / channel_count as f64;
     let unbatched_bytes = context.config.input_request_cost_bytes;
     let bytes = unbatched_bytes as f64 * (UNBATCHED_PROGRAM_COUNT / programs_per_channel).min(1.0);
-    (bytes as usize).max(INPUT_COST_FACTOR_MIN * unbatched_bytes / BATCHED_COST_DIVISOR).max(1)
+    let bytes_min = match relays_between_hosts(context) {
+        true => unbatched_bytes / RELAYED_COST_DIVISOR,
+        false => INPUT_COST_FACTOR_MIN * unbatched_bytes / BATCHED_COST_DIVISOR,
+    };
+    (bytes as usize).max(bytes_min).max(1)
 }
 
 /// Returns what a stop should request that has received `part_count` parts and meets `missing` after `gas` units of work.
 pub(crate) fn choose_input_range(missing: MissingInput, part_count: usize, gas: u64, context: &Context) -> InputRange {
     let MissingInput { range, input_length } = missing;
     let request_bytes = context.config.input_request_cost_bytes / BATCHED_COST_DIVISOR + gas as usize * GAS_COST;
+    let (byte_cost, start, end) = match relays_between_hosts(context) {
+        true => (HOST_CROSSING_FACTOR, range.start, range.end + RELAYED_PART_MARGIN),
+        false => (
+            1,
+            range.start / PART_ALIGNMENT * PART_ALIGNMENT,
+            (range.end + PART_ALIGNMENT).next_multiple_of(PART_ALIGNMENT),
+        ),
+    };
     let is_part_cheaper = part_count < PART_COUNT_MAX
         && range.len() <= input_length / 4
-        && (part_count + 1) * request_bytes <= input_length;
-    let end = (range.end + PART_ALIGNMENT).next_multiple_of(PART_ALIGNMENT).min(input_length);
-    is_part_cheaper.then_some(((range.start / PART_ALIGNMENT * PART_ALIGNMENT) as u32, end as u32))
+        && (part_count + 1) * request_bytes <= input_length * byte_cost;
+    is_part_cheaper.then_some((start as u32, end.min(input_length) as u32))
 }
 
 #[cfg(test)]
