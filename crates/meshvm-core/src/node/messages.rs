@@ -290,7 +290,7 @@ impl Node {
             }
             RunAheadMessage::InputParts(stop, parts) => {
                 let score = services.runtime.modules.get(stop.program.job).map(|job| job.prediction_score);
-                services.runtime.predicted_parts.insert(stop, parts, score, context);
+                services.runtime.predicted_parts.insert(stop, parts, score, &context.memory.previews);
             }
         }
         Ok(())

@@ -88,7 +88,7 @@ impl Node {
         self.services.quotas.remove_unused();
         self.services.runtime.modules.remove_unused(context.config.memory_budget_bytes);
         self.services.run_ahead.remove_expired(now);
-        self.services.runtime.predicted_parts.remove_expired(now);
+        self.services.runtime.predicted_parts.remove_expired(context.routes.get_hop_latency(), now);
         self.services.workers.remove_idle_jobs(&self.services.quotas);
         let led_replicas = self.replicas.values().filter(|replica| replica.leader.is_some());
         let homes = led_replicas.flat_map(|replica| replica.shard.ledger.link_counts.keys().copied());

@@ -79,6 +79,10 @@ impl Routes {
         self.hop_latency = self.hop_latency.max(duration.min(LATENCY_MAX));
     }
 
+    pub(crate) fn get_hop_latency(&self) -> Duration {
+        self.hop_latency
+    }
+
     /// The time after which an answer from another shard is late.
     pub(crate) fn get_timeout(&self) -> Duration {
         self.get_timeout_min().max(LATENCY_TIMEOUT_FACTOR * self.hop_latency)

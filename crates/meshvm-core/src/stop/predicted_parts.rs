@@ -8,14 +8,16 @@ use std::time::Duration;
 use meshvm_vm::InputPart;
 use rustc_hash::FxHashMap;
 
-use crate::context::Context;
-use crate::flow::Reservation;
+use crate::flow::{Pool, Reservation};
 use crate::io::Timestamp;
 use crate::token::Transfer;
 use crate::wire::PredictedStop;
 
-/// Parts are kept for one to two of these intervals.
-const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+/// Parts are kept for one to two intervals between sweeps. A run may be many hops ahead of its program, so an interval is
+/// as long as this many hops.
+const SWEEP_HOP_COUNT: u32 = 32;
+const SWEEP_INTERVAL_MIN: Duration = Duration::from_secs(2);
+const SWEEP_INTERVAL_MAX: Duration = Duration::from_secs(20);
 /// A wrong prediction outweighs this many stops that needed a part, which bounds the share of wasted runs.
 const MISPREDICTION_WEIGHT: i32 = 8;
 const SCORE_MAX: i32 = 4 * MISPREDICTION_WEIGHT;
@@ -53,7 +55,7 @@ struct Prediction {
 #[derive(Default)]
 pub(crate) struct PredictedParts {
     predictions: FxHashMap<PredictedStop, Prediction>,
-    next_sweep: Timestamp,
+    last_sweep: Timestamp,
 }
 
 impl PredictedParts {
@@ -62,11 +64,11 @@ impl PredictedParts {
         stop: PredictedStop,
         parts: Vec<InputPart>,
         score: Option<PredictionScore>,
-        context: &Context,
+        pool: &Pool,
     ) {
         let part_bytes = size_of_val(&parts[..]) + parts.iter().map(|part| part.bytes.len()).sum::<usize>();
         let bytes = size_of::<(PredictedStop, Prediction)>() + part_bytes;
-        if let Some(_reservation) = context.memory.previews.try_reserve(bytes) {
+        if let Some(_reservation) = pool.try_reserve(bytes) {
             self.predictions.insert(stop, Prediction { parts, score, is_old: false, _reservation });
         }
     }
@@ -78,11 +80,36 @@ impl PredictedParts {
         Some(self.predictions.remove(&stop)?.parts)
     }
 
-    pub(crate) fn remove_expired(&mut self, now: Timestamp) {
-        if now >= self.next_sweep {
-            self.next_sweep = now + SWEEP_INTERVAL;
+    pub(crate) fn remove_expired(&mut self, hop_latency: Duration, now: Timestamp) {
+        if now >= self.last_sweep + (SWEEP_HOP_COUNT * hop_latency).clamp(SWEEP_INTERVAL_MIN, SWEEP_INTERVAL_MAX) {
+            self.last_sweep = now;
             let expired = self.predictions.extract_if(|_, prediction| mem::replace(&mut prediction.is_old, true));
             expired.filter_map(|(_, prediction)| prediction.score).for_each(|score| score.record_misprediction());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshvm_protocol::{JobNumber, ShardId};
+
+    use super::*;
+    use crate::token::{InputHash, ProgramKey};
+
+    #[test]
+    fn unused_parts_are_kept_longer_while_hops_are_slow_and_then_count_as_a_misprediction() {
+        let program = ProgramKey { job: JobNumber(1), home: ShardId(2), serial: 3 };
+        let stop = PredictedStop { program, input_hash: InputHash::compute(b"input"), stop_index: 30 };
+        for (hop_latency_ms, expected_seconds) in [(5, 4), (250, 16), (3000, 40)] {
+            let (mut parts, score) = (PredictedParts::default(), PredictionScore::default());
+            score.record_stop(true);
+            parts.insert(stop, Vec::new(), Some(score.clone()), &Pool::new(1000));
+            let expiry_seconds = (1..100).find(|&seconds| {
+                assert!(score.is_positive());
+                parts.remove_expired(Duration::from_millis(hop_latency_ms), Timestamp(Duration::from_secs(seconds)));
+                parts.predictions.is_empty()
+            });
+            assert_eq!((expiry_seconds, score.is_positive()), (Some(expected_seconds), false));
         }
     }
 }
