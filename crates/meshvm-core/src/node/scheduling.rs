@@ -84,10 +84,14 @@ impl Node {
         leaders.iter_mut().try_for_each(|(leader, shard)| leader.issue_grants(shard, context))?;
         self.services.delegate.caches.send_requests(context);
         let has_runnable_stops = leaders.iter().any(|(leader, _)| leader.has_runnable_stops(context));
-        Ok(has_started_programs
+        let has_backlog = has_started_programs
             || self.services.delegate.has_runnable_stops()
             || self.services.run_ahead.has_runnable_stops()
-            || (has_runnable_stops && context.memory.can_run_stop()))
+            || (has_runnable_stops && context.memory.can_run_stop());
+        let jobs = leaders.iter().flat_map(|(_, shard)| shard.ledger.jobs.values());
+        let count_programs = || jobs.map(|job| job.progress.launched_count - job.progress.finished_count()).sum();
+        self.services.run_ahead.record_backlog(has_backlog, count_programs, context.now);
+        Ok(has_backlog)
     }
 
     /// The work of all stops on the core's thread so far, for which the simulator charges time.

@@ -32,6 +32,10 @@ pub(crate) const RECORD_BYTES_MAX: usize = 8 << 10;
 const STOP_COUNT_MAX: u32 = 64;
 /// A copy is used, and the answer to a request is awaited, for one to two of these intervals.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// A node is saturated once it has had runnable stops for this long, and while it is the home of this many programs. They
+/// keep it busy during each other's requests for parts, which take less CPU time than runs do.
+const BACKLOG_DURATION: Duration = Duration::from_millis(20);
+const SATURATING_PROGRAM_COUNT: u64 = 768;
 
 struct Run {
     next_stop: PredictedStop,
@@ -57,9 +61,22 @@ pub(crate) struct RunAhead {
     partitions: FxHashMap<Key, (Progress, bool)>,
     runnable: VecDeque<(Run, Rc<Records>)>,
     next_sweep: Timestamp,
+    /// Present while each step leaves runnable stops.
+    next_saturation_check: Option<Timestamp>,
+    is_saturated: bool,
 }
 
 impl RunAhead {
+    /// Ends a step. `count_programs` returns the unfinished programs whose homes the node leads.
+    pub(crate) fn record_backlog(&mut self, has_backlog: bool, count_programs: impl FnOnce() -> u64, now: Timestamp) {
+        if !has_backlog {
+            (self.next_saturation_check, self.is_saturated) = (None, false);
+        } else if now >= *self.next_saturation_check.get_or_insert(now + BACKLOG_DURATION) {
+            self.next_saturation_check = Some(now + BACKLOG_DURATION);
+            self.is_saturated = count_programs() >= SATURATING_PROGRAM_COUNT;
+        }
+    }
+
     /// Continues the `image` of stop 0 with `first_stop`, and returns `true`, if that is likely to help.
     pub(crate) fn start_run(
         &mut self,
@@ -70,6 +87,7 @@ impl RunAhead {
         context: &mut Context,
     ) -> bool {
         let is_useful = context.router.has_relays()
+            && !self.is_saturated
             && job.prediction_score.is_positive()
             && job.scanned_bytes.get() <= RECORD_BYTES_MAX;
         let Some(reservation) =
@@ -162,6 +180,7 @@ impl RunAhead {
         if let Ending::Hopped(state) = ending
             && run.next_stop.stop_index < STOP_COUNT_MAX
             && gas <= DELEGATED_GAS_MAX
+            && !self.is_saturated
             && context.memory.run_ahead.is_below_limit()
         {
             run.next_stop.stop_index += 1;

@@ -32,6 +32,20 @@ fn first_program_leaves_a_small_input_at_home_only_if_many_are_planned() {
 }
 
 #[test]
+fn input_of_a_few_kilobytes_stays_at_home_only_with_relays_between_hosts() {
+    for (spans_hosts, relay_threshold, is_remote) in [(true, 3, true), (false, 3, false), (true, 128, false)] {
+        let mut scenario = Scenario { planned_count: 50_000, ..build_scenario(0, []) };
+        (scenario.config.spans_hosts, scenario.config.relay_threshold) = (spans_hosts, relay_threshold);
+        let template = ProgramInput { stop_count: 8, padding: "0123456".repeat(700), ..Default::default() };
+        scenario.jobs[0].batches[0].1 = build_programs(10, template);
+        let counters = check_scenarios([scenario], &[]);
+        let part_count = counters["input_parts_requested"] + counters["input_parts_prefetched"];
+        // Only the last stop of a program needs the whole input.
+        assert_eq!(2 * part_count > counters["stops_committed"], is_remote, "{counters:?}");
+    }
+}
+
+#[test]
 fn state_travels_without_its_input_and_keeps_the_parts_that_every_stop_reads() {
     const STOP_COUNT: u32 = 40;
     let mut scenario = build_scenario(0, []);
@@ -123,6 +137,23 @@ fn home_predicts_the_parts_of_programs_that_rarely_read_a_changed_record() {
     let counters = check_scenarios([build_run_ahead_scenario(150, 150, [])], &["stops_run_ahead"]);
     assert!(2 * counters["stops_predicted"] > counters["stops_committed"], "{counters:?}");
     assert!(2 * counters["input_parts_requested"] < counters["stops_committed"], "{counters:?}");
+}
+
+#[test]
+fn saturated_home_runs_few_stops_ahead() {
+    let [light_share, heavy_share] = [400, 5000].map(|program_count| {
+        let mut scenario = Scenario { planned_count: 50_000, partition_count: 20_000, ..build_scenario(0, []) };
+        (scenario.config.spans_hosts, scenario.config.relay_threshold) = (true, 3);
+        let template = ProgramInput { stop_count: 4, padding: "0123456".repeat(700), ..Default::default() };
+        let programs = build_programs(program_count, template).into_iter();
+        let mut programs = programs.map(|program| ProgramInput { partition_count: 20_000, ..program });
+        // The first programs show that predictions would help.
+        let batches = [(get_time(3000), programs.by_ref().take(20).collect()), (get_time(4000), programs.collect())];
+        scenario.jobs[0].batches = batches.into();
+        let counters = check_scenarios([scenario], &["stops_committed"]);
+        100 * counters["stops_run_ahead"] / counters["stops_committed"]
+    });
+    assert!(light_share > 2 * heavy_share, "{light_share}% and {heavy_share}% of the stops have run ahead");
 }
 
 /// Each offset and each hop depends on the tickets that other programs have taken.
