@@ -14,25 +14,25 @@ pub const KEY_OFFSET_COUNT: usize = 16;
 /// walk is needed once per document instead of once per search.
 ///
 /// It ends with [`hash_bytes`] of the document, so it must be replaced whenever any byte of the document changes.
-pub type KeyOffsets = [u8; KEY_OFFSET_COUNT + size_of::<u64>()];
+pub type DocumentIndex = [u8; KEY_OFFSET_COUNT + size_of::<u64>()];
 
 /// The offsets are zeros if `document` is not a map.
-pub fn list_key_offsets(document: &[u8]) -> KeyOffsets {
-    let mut key_offsets = KeyOffsets::default();
-    let (offsets, hash) = key_offsets.split_at_mut(KEY_OFFSET_COUNT);
+pub fn build_document_index(document: &[u8]) -> DocumentIndex {
+    let mut document_index = DocumentIndex::default();
+    let (offsets, hash) = document_index.split_at_mut(KEY_OFFSET_COUNT);
     hash.copy_from_slice(&hash_bytes(document).to_le_bytes());
     let mut slots = offsets.iter_mut();
     find_entry(document, |offset, _| {
         slots.next().zip(u8::try_from(offset).ok()).map(|(slot, offset)| *slot = offset).is_none()
     });
-    key_offsets
+    document_index
 }
 
 /// Returns the offsets, and the hash of the document unless that is unknown.
 #[inline(always)]
-pub fn split_key_offsets(key_offsets: &KeyOffsets) -> (&[u8; KEY_OFFSET_COUNT], Option<u64>) {
-    let ([offsets @ .., _, _, _, _, _, _, _, _], Some(hash)) = (key_offsets, key_offsets.last_chunk()) else {
-        unreachable!("KeyOffsets is longer than a hash")
+pub fn split_document_index(document_index: &DocumentIndex) -> (&[u8; KEY_OFFSET_COUNT], Option<u64>) {
+    let ([offsets @ .., _, _, _, _, _, _, _, _], Some(hash)) = (document_index, document_index.last_chunk()) else {
+        unreachable!("DocumentIndex is longer than a hash")
     };
     (offsets, Some(u64::from_le_bytes(*hash)).filter(|hash| *hash != 0))
 }

@@ -27,7 +27,8 @@ mod writer;
 
 pub use error::DocumentError;
 pub use fields::{
-    KEY_OFFSET_COUNT, KeyOffsets, hash_bytes, list_key_offsets, locate_field, measure_with_wide_ints, split_key_offsets,
+    DocumentIndex, KEY_OFFSET_COUNT, build_document_index, hash_bytes, locate_field, measure_with_wide_ints,
+    split_document_index,
 };
 pub use from_json::{encode_json, encode_json_fields, encode_json_scalar_fields};
 pub use merge::merge_maps;

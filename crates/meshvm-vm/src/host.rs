@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
 
-use meshvm_document::{KeyOffsets, hash_bytes, split_key_offsets};
+use meshvm_document::{DocumentIndex, hash_bytes, split_document_index};
 
 use crate::fault::Result;
 use crate::heap::Heap;
@@ -64,18 +64,26 @@ impl<'a> RecordVisitor<'a> {
 
     /// Takes the UTF-8 key and the encoded value of the next record.
     pub fn visit_record(&mut self, key: &[u8], value: &[u8]) -> ControlFlow<()> {
-        self.visit_indexed_record(key, value, &KeyOffsets::default())
+        self.visit_indexed_record(key, value, &DocumentIndex::default())
     }
 
-    /// Like [`Self::visit_record`], for a host that keeps `list_key_offsets(value)`. Fields are then found sooner, and
+    /// Like [`Self::visit_record`], for a host that keeps `build_document_index(value)`. Fields are then found sooner, and
     /// `value` is not hashed again, with the same results and gas.
     #[inline(always)]
-    pub fn visit_indexed_record(&mut self, key: &[u8], value: &[u8], key_offsets: &KeyOffsets) -> ControlFlow<()> {
+    pub fn visit_indexed_record(
+        &mut self,
+        key: &[u8],
+        value: &[u8],
+        document_index: &DocumentIndex,
+    ) -> ControlFlow<()> {
         if self.is_past_end(key) {
             return ControlFlow::Break(());
         }
-        let (key_offsets, value_hash) = split_key_offsets(key_offsets);
-        debug_assert!(value_hash.is_none_or(|hash| hash == hash_bytes(value)), "key_offsets belongs to another value");
+        let (key_offsets, value_hash) = split_document_index(document_index);
+        debug_assert!(
+            value_hash.is_none_or(|hash| hash == hash_bytes(value)),
+            "document_index belongs to another value"
+        );
         let has_room = match &mut self.destination {
             Destination::Program { writer, records, limit } => {
                 writer.write_record(key, value, key_offsets).map(|record| {

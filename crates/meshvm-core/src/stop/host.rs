@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use meshvm_document::KeyOffsets;
+use meshvm_document::DocumentIndex;
 use meshvm_vm::{Host, KEY_BYTES_MAX, RecordVisitor};
 
 use super::panics::enter_vm;
@@ -29,7 +29,7 @@ pub(crate) fn scan_partition(
     partition_prefix: &[u8],
     key_prefix: &str,
     start_after: Option<&str>,
-    mut visit: impl FnMut(&[u8], &[u8], &KeyOffsets) -> ControlFlow<()>,
+    mut visit: impl FnMut(&[u8], &[u8], &DocumentIndex) -> ControlFlow<()>,
 ) -> Result<()> {
     if key_prefix.len() > KEY_BYTES_MAX {
         return Ok(());
@@ -41,10 +41,11 @@ pub(crate) fn scan_partition(
     let prefix = keys::extend(partition_prefix, key_prefix.as_bytes());
     let Some(mut records) = reader.iter_copy(&prefix, &first_key) else {
         return reader.scan(&prefix, &first_key, |key, value| {
-            Ok(visit(&key[partition_prefix.len()..], value.expect_inline(), &KeyOffsets::default()))
+            Ok(visit(&key[partition_prefix.len()..], value.expect_inline(), &DocumentIndex::default()))
         });
     };
-    let _ = records.try_for_each(|(key, value, key_offsets)| visit(&key[partition_prefix.len()..], value, key_offsets));
+    let _ = records
+        .try_for_each(|(key, value, document_index)| visit(&key[partition_prefix.len()..], value, document_index));
     Ok(())
 }
 
@@ -70,9 +71,9 @@ impl Host for StopHost<'_, '_> {
     fn scan(&mut self, prefix: &str, start_after: Option<&str>, visitor: &mut RecordVisitor<'_>) {
         let reader = self.reader.overlay([&*self.writes]).with_gap_cache(self.gaps);
         let mut range = self.reads.as_ref().map(|_| get_prefix_range(prefix.as_bytes()));
-        let visit = |key: &[u8], value: &[u8], key_offsets: &KeyOffsets| {
+        let visit = |key: &[u8], value: &[u8], document_index: &DocumentIndex| {
             self.scanned_bytes += key.len() + value.len();
-            let flow = enter_vm(|| visitor.visit_indexed_record(key, value, key_offsets));
+            let flow = enter_vm(|| visitor.visit_indexed_record(key, value, document_index));
             if flow.is_break()
                 && let Some(range) = &mut range
             {

@@ -6,23 +6,23 @@
 use std::hint::black_box;
 use std::ops::{ControlFlow, Range};
 
-use meshvm_document::{KeyOffsets, list_key_offsets};
+use meshvm_document::{DocumentIndex, build_document_index};
 use smallvec::SmallVec;
 
 use super::TableReader;
 use crate::error::Result;
 
 type KeyLength = u16;
-const HEADER_BYTES: usize = size_of::<KeyOffsets>() + size_of::<KeyLength>();
+const HEADER_BYTES: usize = size_of::<DocumentIndex>() + size_of::<KeyLength>();
 const CACHE_LINE_BYTES: usize = 64;
 const PREFETCH_BYTES_MAX: usize = 16 << 10;
 
-/// A table key, its value, and the offsets that `RecordVisitor::visit_indexed_record` takes.
-pub(crate) type IndexedRecord<'a> = (&'a [u8], &'a [u8], &'a KeyOffsets);
+/// A table key, its value, and the index that `RecordVisitor::visit_indexed_record` takes.
+pub(crate) type IndexedRecord<'a> = (&'a [u8], &'a [u8], &'a DocumentIndex);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct PartitionCopy {
-    /// In key order: the offsets of the value's keys or zeros, the length of the table key, the key, the value.
+    /// In key order: the value's `DocumentIndex` or zeros, the length of the table key, the key, the value.
     records: Vec<u8>,
     ends: SmallVec<[u32; 20]>,
 }
@@ -44,7 +44,7 @@ impl PartitionCopy {
             if !fits {
                 return Ok(ControlFlow::Break(()));
             }
-            scratch.push_indexed_record(key, value, &list_key_offsets(value));
+            scratch.push_indexed_record(key, value, &build_document_index(value));
             Ok(ControlFlow::Continue(()))
         })?;
         Ok(fits.then(|| {
@@ -57,11 +57,11 @@ impl PartitionCopy {
 
     /// For a record that is read once. `key` must follow all others.
     pub(super) fn push_record(&mut self, key: &[u8], value: &[u8]) {
-        self.push_indexed_record(key, value, &KeyOffsets::default());
+        self.push_indexed_record(key, value, &DocumentIndex::default());
     }
 
-    fn push_indexed_record(&mut self, key: &[u8], value: &[u8], key_offsets: &KeyOffsets) {
-        self.records.extend_from_slice(key_offsets);
+    fn push_indexed_record(&mut self, key: &[u8], value: &[u8], document_index: &DocumentIndex) {
+        self.records.extend_from_slice(document_index);
         self.records.extend_from_slice(&(key.len() as KeyLength).to_le_bytes());
         self.records.extend_from_slice(key);
         self.records.extend_from_slice(value);
@@ -105,9 +105,9 @@ impl PartitionCopy {
     fn get_record(&self, index: usize) -> IndexedRecord<'_> {
         let (header, rest) =
             self.records[self.get_range(index)].split_first_chunk::<HEADER_BYTES>().expect("a record has a header");
-        let [key_offsets @ .., low, high] = header;
+        let [document_index @ .., low, high] = header;
         let (key, value) = rest.split_at(KeyLength::from_le_bytes([*low, *high]).into());
-        (key, value, key_offsets)
+        (key, value, document_index)
     }
 
     /// Returns the first index from `start` on whose key fails `is_before`.
@@ -156,8 +156,8 @@ impl PartitionCopy {
         }
         if let Some(value) = value {
             let (header, rest) = self.records[start..new_end].split_at_mut(HEADER_BYTES);
-            let (key_offsets, key_length) = header.split_at_mut(size_of::<KeyOffsets>());
-            key_offsets.copy_from_slice(&list_key_offsets(value));
+            let (document_index, key_length) = header.split_at_mut(size_of::<DocumentIndex>());
+            document_index.copy_from_slice(&build_document_index(value));
             key_length.copy_from_slice(&(key.len() as KeyLength).to_le_bytes());
             rest[..key.len()].copy_from_slice(key);
             rest[key.len()..].copy_from_slice(value);

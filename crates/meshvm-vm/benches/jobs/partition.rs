@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use meshvm_document::{KeyOffsets, list_key_offsets};
+use meshvm_document::{DocumentIndex, build_document_index};
 use meshvm_vm::{Host, RecordVisitor};
 
 #[derive(Default)]
 pub(super) struct CachedPartition {
-    /// For each record, its `KeyOffsets`, its key and its value.
+    /// For each record, its `DocumentIndex`, its key and its value.
     bytes: Vec<u8>,
     /// In key order.
     locations: Vec<Location>,
@@ -48,22 +48,26 @@ impl Host for CachedPartition {
         let locations = &self.locations[self.locations.partition_point(|other| is_before(self.get_key(*other)))..];
         let count = locations.partition_point(|other| self.get_key(*other).starts_with(prefix.as_bytes()));
         let _ = locations[..count].iter().try_for_each(|&location| {
-            let key_offsets = self.bytes[..location.key_start as usize].last_chunk().unwrap();
-            visitor.visit_indexed_record(self.get_key(location), &self.bytes[location.get_value_range()], key_offsets)
+            let document_index = self.bytes[..location.key_start as usize].last_chunk().unwrap();
+            visitor.visit_indexed_record(
+                self.get_key(location),
+                &self.bytes[location.get_value_range()],
+                document_index,
+            )
         });
     }
 
     fn put(&mut self, key: &str, value: &[u8]) {
-        let (index, key_offsets) = (self.find_index(key), list_key_offsets(value));
+        let (index, document_index) = (self.find_index(key), build_document_index(value));
         if let Ok(index) = index
             && let location = self.locations[index]
             && location.get_value_range().len() == value.len()
         {
-            *self.bytes[..location.key_start as usize].last_chunk_mut::<{ size_of::<KeyOffsets>() }>().unwrap() =
-                key_offsets;
+            *self.bytes[..location.key_start as usize].last_chunk_mut::<{ size_of::<DocumentIndex>() }>().unwrap() =
+                document_index;
             return self.bytes[location.get_value_range()].copy_from_slice(value);
         }
-        let [key_start, value_start, end] = [&key_offsets, key.as_bytes(), value].map(|part| {
+        let [key_start, value_start, end] = [&document_index, key.as_bytes(), value].map(|part| {
             self.bytes.extend_from_slice(part);
             self.bytes.len() as u32
         });

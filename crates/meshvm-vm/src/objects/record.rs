@@ -10,7 +10,7 @@ use crate::fault::Result;
 use crate::heap::{HEAP_WORDS_MAX, Heap, WORD_BYTES, new_memory_error};
 use crate::value::{Block, Kind, Span, Value};
 
-/// The part of `meshvm_document::KeyOffsets` that the heap keeps.
+/// The part of `meshvm_document::DocumentIndex` that the heap keeps.
 pub(crate) type FieldOffsets = [u8; KEY_OFFSET_COUNT];
 
 const KEY_LENGTH_BYTES: usize = size_of::<u16>();

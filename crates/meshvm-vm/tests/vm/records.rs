@@ -1,6 +1,6 @@
 use std::ops::ControlFlow;
 
-use meshvm_document::list_key_offsets;
+use meshvm_document::build_document_index;
 use meshvm_vm::{Host, Outcome, RecordVisitor, State, Step};
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::StdRng;
@@ -48,8 +48,9 @@ impl Host for IndexedPartition {
     }
 
     fn scan(&mut self, _: &str, _: Option<&str>, visitor: &mut RecordVisitor<'_>) {
-        let flow = (self.0.iter())
-            .try_for_each(|(key, value)| visitor.visit_indexed_record(key.as_bytes(), value, &list_key_offsets(value)));
+        let flow = (self.0.iter()).try_for_each(|(key, value)| {
+            visitor.visit_indexed_record(key.as_bytes(), value, &build_document_index(value))
+        });
         assert_eq!(flow, ControlFlow::Continue(()));
     }
 
