@@ -85,6 +85,8 @@ struct Cluster {
     start_count: u64,
     /// The messages between these nodes are lost.
     cut_link: Option<[NodeId; 2]>,
+    /// What the merges after a checkpoint leave, as a value of `RecordWriter::measure_merge_backlog`.
+    merge_backlog_max: usize,
     responses: BTreeMap<RequestId, Response>,
     undelivered: Vec<(NodeId, NodeId, PeerMessage)>,
     /// The last consensus message, by sender and recipient.
@@ -230,16 +232,16 @@ impl Cluster {
                 disk.write_checkpoint(&checkpoint).unwrap();
                 let store = disk.view_store();
                 self.pass_input(id, Input::CheckpointWritten(store));
-                self.finish_merges(id);
+                self.run_merges(id, self.merge_backlog_max);
             }
         }
     }
 
-    /// Also removes the unused files.
-    fn finish_merges(&mut self, id: NodeId) {
+    /// Merges while the backlog exceeds `backlog_max`, and removes the unused files.
+    fn run_merges(&mut self, id: NodeId, backlog_max: usize) {
         let disk = self.get_member(id).disk.clone();
-        while disk.use_record_writer(|writer| writer.has_merge_work()) {
-            if disk.merge_files(usize::MAX, false).unwrap() {
+        while disk.use_record_writer(|writer| writer.has_merge_work() && writer.measure_merge_backlog() > backlog_max) {
+            if disk.merge_files(usize::MAX, true).unwrap() {
                 self.pass_input(id, Input::StoreReplaced(disk.view_store()));
             }
         }

@@ -10,6 +10,8 @@ const SHARDS: [ShardId; 3] = [ShardId(1), ShardId(2), ShardId(3)];
 /// Also the bytes that the node copies per second.
 const VALUE_BYTES: usize = 20_000;
 const VALUE_COUNT: usize = 8;
+/// A busy node gives merges little time up to this backlog, so its snapshots include replaced values.
+const BUSY_MERGE_BACKLOG: usize = 2;
 
 fn write_value(cluster: &mut Cluster, index: usize) {
     let shard = SHARDS[index % SHARDS.len()];
@@ -39,6 +41,7 @@ fn rebuild_under_load(write_ratio: u32) {
         ..Config::default()
     };
     let mut cluster = Cluster::initialize(SHARDS.len() as u32, config);
+    cluster.merge_backlog_max = BUSY_MERGE_BACKLOG;
     let write_and_wait = |cluster: &mut Cluster, index| {
         let end_time = cluster.now + Duration::from_secs(1) / write_ratio;
         write_value(cluster, index);

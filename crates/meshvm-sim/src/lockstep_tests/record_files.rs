@@ -37,7 +37,7 @@ impl Cluster {
 
     fn merge_all_deltas(&mut self, id: NodeId) {
         self.get_member(id).disk.use_record_writer(|writer| writer.request_full_merges());
-        self.finish_merges(id);
+        self.run_merges(id, 0);
     }
 
     fn read_keys(&mut self) -> Vec<String> {
