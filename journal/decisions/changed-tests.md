@@ -145,6 +145,24 @@ right after spawning the nodes, as it did in `027f131`. It now waits until node 
 
 A second reader accepted that, by reading: both clients fail at once if every address refuses connections, and the test still does not wait for a leader.
 
+## The record store
+
+A reader who wrote none of the record store read these changes.
+
+| Change | Outcome |
+|---|---|
+| Lockstep clusters finish their merges after each checkpoint | Right for an idle node, but a busy one postpones merges, and its snapshots then include replaced values. The two `rebuild_ends_under_writes_…` tests now leave the deltas that a busy node does, and pass with their limits. With that backlog in every test, only `receiver_that_is_far_slower_…` exceeds its 60 s, and its cluster is idle. |
+| `scattered_writes_fill_a_batch_…` and `overridden-shard-commits-records-ahead` are deleted | Confirmed: partial commits no longer exist. |
+| `crash_during_the_checkpoint_of_an_override_…` | Confirmed. It has eight crash points instead of two. |
+| `snapshot_chunk_bytes` in `snapshots.rs` | Confirmed. A chunk had one whole value before too, and no limit has changed. |
+| `long_stops.rs`, `stalled_loads.rs` | Confirmed. The limit is still half of all reads, and the expected failure still fails. |
+| `catch_up.rs` | Confirmed. It no longer counts other keys, which these tests hardly write. They catch up from the log, so no snapshot's bytes escape the count. |
+| `records/compaction.rs` | Confirmed. The ratio is the same, and now covers the record files and the report. |
+| `tests/chaos.rs`, `remote_runs_share_a_cluster_…` | Both gain checks. |
+| The simulator's log damage has no bound by an incomplete checkpoint | It can now remove more of the log. |
+| `expiry_of_half_the_data_frees_half_the_space` | Confirmed. 134% follows from the documented quarter of the base, and one large expiry must reach 101%. |
+| `deltas_are_merged_while_…` | Confirmed. Its limit is the documented one. |
+
 ## Running programs in backups
 
 Three checks required that a running plain program is `unknown` after a restore. `each_program_runs_once_after_a_backup_and_a_restore_under_faults`, which was

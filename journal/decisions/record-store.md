@@ -74,57 +74,42 @@ at random moments of their conversions, and the export was then equal to the one
 ## Not done
 
 - No run has had 22.5 million records per node, limited IOPS or a limited page cache.
-- The simulator's random faults do not damage record files. Tests of real processes do, and so do the engine's.
 - History and results stay in LMDB. A stop adds about 210 bytes per replica there, against 84 bytes of record files.
 
-## What remains before it is released
+## An independent test
 
-Nobody but its authors has tested the record store. The results below are from after its merge with the log header, uncertain logs and the write stamp.
+The tester wrote none of the record store. [The second reading](changed-tests.md#the-record-store) has the tests that it changed. No run lost, resurrected or changed a record.
 
-### Failing and unfinished tests
-
-No test has failed since the merge. Clippy and the check of the planted bugs' edits pass, and so do these:
-
-| Tests | Passed |
+| Run | Extent |
 |---|---|
-| `meshvm-storage` | 53 of 53 |
-| `meshvm-core` | 82 of 82 |
-| The simulator's unit and lockstep tests, and its scripted tests | 194 of 194, and 69 of 69 |
-| The simulator's `seeds.rs` | 11 of 11 |
-| The process tests `formats`, `damage`, `disk_failures` and `recovery` | 92 of 92 |
-| The chaos test, with 12 rounds | 1 of 1 |
+| Three nodes against a dictionary | Five runs of 150 to 200 s, two of them with 128 descriptors. Imports, deletions of ranges and of every second key, a queue, values of 4 MiB, undo and exports during writes. Kills, pauses, wipes, evicted pages, and flipped, truncated, swapped and missing files; one run put back old stores, LMDB files, record files or whole directories instead. Then an export without each node, a restore, and `cluster recover` from one disk. The builds assert that each `DocumentIndex` has its value's hash. |
+| Conversion of 3 million records that `027f131` wrote | 1.2 million were in one partition, and 5,000 programs were in flight. Two nodes were killed 7 times each during it. All programs finished once, an earlier job was undone, and the export was exact. 351 MB became 38 MB, in 4.1 s with a warm cache. |
+| One partition of 2 million random values | Deleting every second one shrank 82 MiB to 42 MiB without `cluster compact`. Three runs of a consumer that takes 300,000 from the front took 6.4, 6.5 and 6.4 s of CPU time. |
+| An import of 1.5 million random values, with checkpoints of 1 MiB of log | 138 checkpoints, and at most 16 deltas in 68 samples. |
 
-`production_client_sends_every_kind_of_request` was stopped twice without a result, and **may fail**. Seeds 0 to 164 of its 200 broke no promise, but none sent `CutRequest::AwaitCapacity`;
-all other kinds had occurred by seed 12. The record store changes every seed's schedule, so that request probably needs a workload that reaches it by design.
-
-The first runs of `seeds_uphold_every_promise_and_reach_every_mechanism` and of the chaos test were stopped after 320 and 216 s, at load averages of up to 140, the latter confined to two cores. Their second runs passed in 96 and 29 s.
-Seed 92 of `--beyond-promise` failed before the merge, as it did without the record store, and has no result since.
-
-### Tests not run
-
-- Since the merge: the CI script as a whole, the tests of all other crates (including `meshvm-sorted-files` and `meshvm-node`), the other process tests, and any long run of seeds.
-- Never with the record store: the Python tests, `tests/cluster.rs` of `meshvm-node`, the process tests `jobs`, `trace` and `demo`, and the sustained, relayed and large-job tests of `bench`. The `operations` tests have not run with the new data generator.
-- Planted bugs: none since the merge. `conversion-removes-records-that-no-list-has` has never run, nor have the older ones with the record store, whose first failing seeds move.
-  28 of the engine's 29 ran only before the fixes of B651 and B652.
-- The conversion of 4 million records with 89 kills ran only with the earlier engine.
-
-### Changed tests that need a second reader
-
-| Test | Change |
+| Finding | Outcome |
 |---|---|
-| `scattered_writes_fill_a_batch_and_consecutive_ones_do_not`, and the planted bug `overridden-shard-commits-records-ahead` | Deleted, because a checkpoint has no partial commits. |
-| `crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica` | It crashes among the writes of files, not between partial commits. |
-| Lockstep `snapshots.rs` | `snapshot_chunk_bytes` is 20,000 instead of 1,000, so that a chunk still has the size of one value. |
-| All lockstep tests | The cluster finishes its merges after each checkpoint. Without that, `rebuild_ends_under_writes_of_three_times_its_rate` fails; its limits are unchanged. |
-| `long_stops.rs`, `stalled_loads.rs` | They store records first, since an absent record needs no read. Reads per step are a percentage of all reads. |
-| `catch_up.rs` | It measures the records with `Checkpoint::measure_record_bytes`. |
-| `records/compaction.rs` | It uses random values, and compares the size of all files with the size after the load. |
-| `tests/chaos.rs` | Checkpoints of 4 MiB are the command's default instead of an argument. It also requires merges and snapshots. |
-| The simulator's log damage | It is no longer bounded by an incomplete checkpoint. Power cuts draw other random numbers, so every seed is another run. |
-| `remote_runs_share_a_cluster_and_check_only_their_own_records` | It also runs `full-size` between its two runs of `main`. |
-| `expiry_of_half_the_data_frees_half_the_space` (new) | It measured 71% of the initial size against a limit of 68%. It now allows 134% of a fresh load of the live records. |
-| `deltas_are_merged_while_a_merge_into_the_base_is_unfinished` (new) | It allows the inputs of the base merge plus the limit, and has smaller steps (B652). |
-| Other new tests of `meshvm-sorted-files` | The cache test was rewritten for two queues, and `cursor_fails_again...` flips a byte of the second block. The model has 60 seeds instead of 100, and the crash test 12 instead of 4. |
+| Record files exhausted the descriptors | [B760](../bugs/B760-record-files-exhaust-descriptors.md) |
+| A merged import decoded each block twice, and the prefetch of a large commit decoded blocks only to see that they are resident | The check no longer decodes the oldest candidate block. |
+| A wiped node replayed a complete log: 17.7 s for 4 million records, against 1.9 s for the files | A checkpoint drops the first entry of a log above 8 MiB, so an empty replica gets a snapshot. Comparing sizes is not needed, because every stored byte has passed through that log. Followers that are only behind are not affected. |
+| A conversion needs the space of the whole used store | Kept. The sizing of `027f131` asks for three times the store. An exact figure needs a pass over the old store, and opening it changes the file times by which copies of versions 1 and 2 are detected. |
+| A conversion delays the start | The Kubernetes probe allows an hour, or about 360 million records. `cluster up` waits for 120 s, or about 12 million; the nodes then go on, and the manual names `--timeout`. |
+
+CPU time of the three core threads, in seconds, for 1.8 million compacted records. It is one run of each at a load average above 100, before the change to the prefetch, and only `027f131` had link-time optimization.
+
+| Work | `027f131` | Files |
+|---|---|---|
+| `import --merge` of 200,000 random keys | 2.6 | 7.1 |
+| The same with consecutive keys | 1.4 | 1.7 |
+| 2,000 stops with 100 random `get`s each | 1.5 | 4.2 |
+| 2 long stops with 100,000 random `get`s each | 20.0 | 30.4 |
+| Undo of 50,000 scattered writes | 0.8 | 1.1 |
+| Export | 1.5 | 1.8 |
+
+So a random `get` costs about 13 µs more, which is the decoding of one block. A first scan of a partition pays that too. By computation, not by a profile, that explains about half of the 3% of `bench main` with 6,000 programs,
+and its share falls with more programs, because a leader keeps the partitions that it has scanned. A long stop reads a page of 32 KiB for each such `get`, in both versions.
+
+## What remains
 
 ### Missed and unmeasured targets
 
@@ -142,19 +127,15 @@ All times were measured on a loaded machine, and the engine's without link-time 
 
 ### Open items
 
-1. The rule for more than 16 deltas has no test, and no run is known to have reached it.
-2. No test fills the disk of a real node during a merge. The refusal of a conversion without space was checked only by hand. The simulator's random faults do not damage record files.
-3. A conversion requires free space of the whole used store, though parcels need a thirteenth. It delays the start by about 10 s per million records, which must be checked against the Kubernetes startup probe and the timeout of `cluster up`.
-4. A wiped node replays its peers' log while that is complete: 17.7 s for 4 million records, against 1.9 s for a copy of the files. It should prefer the smaller of the two. After a restart, a copy keeps only complete files.
-5. Each record file holds a descriptor, within the quarter that the listener reserves. Nothing enforces that limit.
-6. History and results in LMDB grow faster than records: 210 against 84 bytes per stop and replica.
-7. A load through the log can rewrite each record up to 10 times (computed). Imports should use `RunWriter` and `FileSet::add_run`, which needs a new installation step.
-8. A base merge needs about 80 MiB of free space, even to free space (computed). A value below 8 KiB that is replaced by a smaller one keeps its space until that merge.
-9. A delta with range tombstones is valid only in its own list, so a move or a backup of part of a shard must scan it into a `RunWriter`.
-10. The three conversion tests took 36 to 89 s each on a loaded machine.
-11. `bench full-size` times no bulk operations, and runs no job beside an import. Its client's memory at full size (about 6 GB) is computed, and the pause between its jobs is not measured at that size. Merges that the load leaves count toward the first job,
-    its disk figures cover all processes of a host, and jobs of 375 programs reached no checkpoint.
-12. `KeyOffsets` also holds the hash of the value, so it should be renamed to `DocumentIndex`. `docs/benchmarks.md` does not list `cargo bench -p meshvm-sorted-files`.
+- History and results in LMDB grow faster than records: 210 against 84 bytes per stop and replica.
+- A load through the log can rewrite each record up to 10 times (computed). Imports should use `RunWriter` and `FileSet::add_run`, which needs a new installation step.
+- A base merge needs about 80 MiB of free space, even to free space (computed). A value below 8 KiB that is replaced by a smaller one keeps its space until that merge.
+- A delta with range tombstones is valid only in its own list, so a move or a backup of part of a shard must scan it into a `RunWriter`.
+- The three conversion tests took 36 to 89 s each on a loaded machine.
+- `bench full-size` times no bulk operations, and runs no job beside an import. Its client's memory at full size (about 6 GB) is computed, and the pause between its jobs is not measured at that size. Merges that the load leaves count toward the first job,
+  its disk figures cover all processes of a host, and jobs of 375 programs reached no checkpoint.
+- Merges before a checkpoint get at most 2 s, so the deltas can grow beyond 16 while checkpoints take several seconds each without a pause (by reading).
+- After a restart, a copy of a shard keeps only complete files.
 
 ### Changelog text
 
