@@ -38,6 +38,8 @@ BUGS = {
         test_name="leader_whose_checkpoint_hangs_is_replaced_until_it_finishes",
     ),
     "checkpoint-omits-deferred-links": plant("node/checkpoint.rs", "shard.table.index_links();", ""),
+    "snapshot-omits-recent-links": plant("raft/snapshot_reader.rs", "table.index_links();", ""),
+    "link-collected-twice": plant("leader/tail/proposals.rs", "batch.collected_links.contains(&link)", "false"),
     "votes-requested-before-fsync": Bug(
         (Edit("raft/group.rs", "RaftKind::PreVoteResponse) {", "RaftKind::PreVoteResponse | RaftKind::Vote) {"),),
         test_name="candidate_requests_votes_once_it_has_synced_its_own",

@@ -43,7 +43,7 @@ use crate::raft::RaftServices;
 use crate::recovery::Auditor;
 use crate::replica::Replica;
 use crate::routing::Gateway;
-use crate::store::{LoadQueue, keys};
+use crate::store::{LinkId, LoadQueue, keys};
 
 const BATCHING_DELAY_PER_TRANSFER: Duration = Duration::from_micros(5);
 const BATCHING_DELAY_MAX: Duration = Duration::from_millis(4);
@@ -262,6 +262,10 @@ impl Node {
     pub fn find_temporary_key(&self) -> Result<Option<(ShardId, Vec<u8>)>, FatalError> {
         let mut found = None;
         for (&shard, replica) in self.replicas.iter().filter(|(shard, _)| **shard != ShardId::METADATA) {
+            replica.shard.table.scan_links(LinkId::default(), |link| {
+                found = Some((shard, keys::encode_link(link).to_vec()));
+                ControlFlow::Break(())
+            })?;
             for prefix in keys::list_temporary_prefixes() {
                 replica.shard.table.read().scan(&prefix, &prefix, |key, _| {
                     found = Some((shard, key.to_vec()));

@@ -121,8 +121,7 @@ impl Node {
         let replica = self.replicas.get_mut(shard)?;
         let key = match *body {
             Body::PayloadRequest { payload: PayloadId::Link(_, link), .. } => {
-                replica.shard.table.index_links();
-                keys::encode_link(link)
+                return replica.shard.table.prefetch_link(link, &self.context.disk.log);
             }
             Body::PayloadRequest { payload: PayloadId::LaunchInput { serial, .. }, .. } => {
                 keys::encode_launch_input(serial)

@@ -18,6 +18,7 @@ pub(super) fn read_chunk(
     context: &Context,
 ) -> Result<(Bytes, Vec<SnapshotPair>)> {
     table.index_records()?;
+    table.index_links();
     let file_bytes = Bytes::from(table.read_file_bytes(position.file_offset, bytes_max)?);
     let (mut pairs, mut byte_count, mut cache) = (Vec::new(), file_bytes.len(), UnpackedCommands::default());
     let mut push_pair = |key: &[u8], value: Option<ValueRef<'_>>| {

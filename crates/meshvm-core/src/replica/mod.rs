@@ -225,13 +225,10 @@ impl Replica {
         raft_services: &RaftServices,
         context: &mut Context,
     ) -> Result<()> {
-        if matches!(payload, PayloadId::Link(..)) {
-            self.shard.table.index_links();
-        }
-        let read =
-            |key: &[u8]| self.shard.table.read().get(key)?.map(|value| value.read(&context.disk.log)).transpose();
+        let (table, log) = (&self.shard.table, &context.disk.log);
+        let read = |key: &[u8]| table.read().get(key)?.map(|value| value.read(log)).transpose();
         let data = match payload {
-            PayloadId::Link(_, link) => read(&keys::encode_link(link))?,
+            PayloadId::Link(_, link) => table.get_link(link)?.map(|value| value.read(log)).transpose()?,
             PayloadId::JobDefinition(job) => read(&keys::encode_job_definition(job))?,
             PayloadId::LaunchInput { serial, .. } => read(&keys::encode_launch_input(serial))?,
             PayloadId::InputPart { serial, range, input_hash, .. } => {

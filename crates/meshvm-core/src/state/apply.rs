@@ -70,6 +70,7 @@ impl Shard {
                 });
             }
         }
+        self.table.finish_entry();
         Ok(outcomes)
     }
 

@@ -177,8 +177,8 @@ pub(crate) fn decode_record(key: &[u8]) -> Result<(&str, &str)> {
         .ok_or_else(|| FatalError::ViolatedInvariant(format!("{key:?} is not the key of a record")))
 }
 
-/// Names a link within its shard. New links have the highest keys, so adding one touches little memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// Names a link within its shard. It sorts like its key, so the links of a new entry follow all others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct LinkId {
     /// The log entry that committed the stop. It has no other stop of the same program.
     pub index: u64,

@@ -22,10 +22,7 @@ struct Slot {
 
 impl Slot {
     fn get_value(&self) -> Option<ValueRef<'_>> {
-        self.value.as_ref().map(|value| match value {
-            Value::Inline(data) => ValueRef::Inline(data),
-            Value::Logged(slice) => ValueRef::Logged(*slice),
-        })
+        self.value.as_ref().map(Value::to_ref)
     }
 
     fn measure(&self, key_length: usize) -> usize {

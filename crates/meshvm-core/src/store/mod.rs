@@ -15,6 +15,7 @@ mod migration;
 mod pages;
 mod partition_copy;
 mod reader;
+mod recent_links;
 mod record_files;
 mod record_writer;
 mod stored_table;

@@ -1,6 +1,7 @@
 //! One shard's layers of memtables over the store.
 
 use std::mem;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
@@ -11,6 +12,7 @@ use smallvec::SmallVec;
 
 use super::installed_files::{find_hidden_records, iter_overlapping_keys};
 use super::memtable::SLOT_OVERHEAD_BYTES;
+use super::recent_links::RecentLinks;
 use super::stored_table::StoredTable;
 use super::writes::{DeferredWrites, encode_write, encode_writes, visit_writes};
 use super::{GapCache, LinkId, Memtable, ReceivedPart, Slice, StoreState, TableReader, Value, ValueRef, keys};
@@ -82,8 +84,8 @@ pub(crate) struct Table {
     /// and sort them in the checkpoint's thread, or in `index_records`.
     deferred_writes: Option<DeferredWrites>,
     deferred_write_count: usize,
-    /// The same for links, which enter `active` in `index_links`.
-    deferred_links: Vec<(LinkId, Value)>,
+    /// They follow all other links, and `read` does not see them until `index_links`.
+    recent_links: RecentLinks,
     /// By attempt and stop index. Most footprints are deleted before anything reads them, so they enter `active` only
     /// in `index_footprints`.
     deferred_footprints: FxHashMap<(AttemptId, u32), Value>,
@@ -110,7 +112,7 @@ impl Table {
             active: Memtable::default(),
             deferred_writes: Some(DeferredWrites::default()),
             deferred_write_count: 0,
-            deferred_links: Vec::new(),
+            recent_links: RecentLinks::default(),
             deferred_footprints: FxHashMap::default(),
             frozen: None,
             is_frozen_indexed: false,
@@ -159,21 +161,57 @@ impl Table {
         Ok(())
     }
 
+    /// The link is visible after `finish_entry`.
     pub(crate) fn insert_link(&mut self, link: LinkId, value: Value) {
-        match self.deferred_writes {
-            Some(_) => self.deferred_links.push((link, value)),
-            None => self.active.insert_new(keys::encode_link(link), value),
-        }
+        self.recent_links.push_link(link, value);
+    }
+
+    /// Must follow the commands of each entry.
+    pub(crate) fn finish_entry(&mut self) {
+        self.recent_links.finish_entry();
     }
 
     pub(crate) fn delete_link(&mut self, link: LinkId) {
-        self.index_links();
-        self.active.delete(keys::encode_link(link));
+        if !self.recent_links.delete_link(link) {
+            self.active.delete(keys::encode_link(link));
+        }
     }
 
-    /// Makes the links so far readable. Must precede a checkpoint.
+    pub(crate) fn get_link(&self, link: LinkId) -> Result<Option<ValueRef<'_>>> {
+        match self.recent_links.get_link(link) {
+            Some(value) => Ok(Some(value.to_ref())),
+            None => self.read().get(&keys::encode_link(link)),
+        }
+    }
+
+    /// Like `prefetch_value`, for a link.
+    pub(crate) fn prefetch_link(&self, link: LinkId, log: &dyn LogReader) -> Option<LoadSequence> {
+        match self.recent_links.get_link(link) {
+            Some(value) => value.to_ref().prefetch(log),
+            None => self.prefetch_value(&keys::encode_link(link), log),
+        }
+    }
+
+    /// Visits, in order, the links that are not less than `first_link`.
+    pub(crate) fn scan_links(
+        &self,
+        first_link: LinkId,
+        mut visit: impl FnMut(LinkId) -> ControlFlow<()>,
+    ) -> Result<()> {
+        let mut flow = ControlFlow::Continue(());
+        self.read().scan(&keys::get_link_prefix(), &keys::encode_link(first_link), |key, _| {
+            flow = keys::decode_link(key).map_or(flow, &mut visit);
+            Ok(flow)
+        })?;
+        if flow.is_continue() {
+            _ = self.recent_links.iter_from(first_link).try_for_each(|(link, _)| visit(link));
+        }
+        Ok(())
+    }
+
+    /// Gives the links so far their keys. Must precede a checkpoint, and the reads of a snapshot.
     pub(crate) fn index_links(&mut self) {
-        for (link, value) in mem::take(&mut self.deferred_links) {
+        for (link, value) in mem::take(&mut self.recent_links).into_links() {
             self.active.insert_new(keys::encode_link(link), value);
         }
     }
@@ -195,10 +233,9 @@ impl Table {
         }
     }
 
-    /// Makes the footprints so far readable, and the records and links until `defer_records`.
+    /// Makes the footprints so far readable, and the records until `defer_records`.
     pub(crate) fn index_records(&mut self) -> Result<()> {
         self.index_footprints();
-        self.index_links();
         let was_indexed = mem::replace(&mut self.is_frozen_indexed, true);
         if let Some(frozen) = self.frozen.as_ref().filter(|_| !was_indexed) {
             frozen.deferred_writes.visit_writes(|key, value| self.active.write(key, value))?;
@@ -215,7 +252,7 @@ impl Table {
     /// The memory that the next checkpoint would free. Deferred writes count as much as after `index_records`.
     pub(crate) fn active_bytes(&self) -> usize {
         let footprint_bytes = self.deferred_footprints.len() * 2 * size_of::<((AttemptId, u32), Value)>();
-        let link_bytes = self.deferred_links.len() * 2 * size_of::<(LinkId, Value)>();
+        let link_bytes = self.recent_links.memory_bytes();
         let write_bytes = self.deferred_writes.as_ref().map_or(0, |writes| writes.byte_count)
             + self.deferred_write_count * SLOT_OVERHEAD_BYTES;
         self.active.memory_bytes() + footprint_bytes + link_bytes + write_bytes + self.received_bytes
@@ -297,14 +334,13 @@ impl Table {
     /// Like `prefetch_range`, for one value, which may be in `log`.
     pub(crate) fn prefetch_value(&self, key: &[u8], log: &dyn LogReader) -> Option<LoadSequence> {
         match self.iter_memtables().filter_map(|memtable| memtable.get(key)).last() {
-            Some(Some(ValueRef::Logged(value))) => log.prefetch(value.slice.position, value.slice.len()),
-            Some(_) => None,
+            Some(value) => value?.prefetch(log),
             None => self.prefetch_range(key, key, 0),
         }
     }
 
     pub(crate) fn first_log_position(&self) -> Option<LogPosition> {
-        let links = self.deferred_links.iter().map(|(_, value)| value);
+        let links = self.recent_links.iter_from(LinkId::default()).map(|(_, value)| value);
         let deferred_positions = self.deferred_footprints.values().chain(links).filter_map(|value| match value {
             Value::Logged(value) => Some(value.slice.position),
             Value::Inline(_) => None,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::error::{FatalError, Result};
-use crate::io::{LogPosition, LogReader};
+use crate::io::{LoadSequence, LogPosition, LogReader};
 
 /// Far above the largest batch of commands that a leader builds.
 const COMMAND_BYTES_MAX: usize = 1 << 30;
@@ -80,6 +80,15 @@ pub(crate) enum Value {
     Logged(LoggedValue),
 }
 
+impl Value {
+    pub(crate) fn to_ref(&self) -> ValueRef<'_> {
+        match self {
+            Self::Inline(data) => ValueRef::Inline(data),
+            Self::Logged(value) => ValueRef::Logged(*value),
+        }
+    }
+}
+
 impl From<&[u8]> for Value {
     fn from(data: &[u8]) -> Self {
         Self::Inline(data.into())
@@ -102,6 +111,12 @@ impl<'a> ValueRef<'a> {
             Self::Inline(data) => Ok(Bytes::copy_from_slice(data)),
             Self::Logged(value) => value.read(log, cache),
         }
+    }
+
+    /// See [`LogReader::prefetch`].
+    pub(super) fn prefetch(self, log: &dyn LogReader) -> Option<LoadSequence> {
+        let Self::Logged(LoggedValue { slice, .. }) = self else { return None };
+        log.prefetch(slice.position, slice.len())
     }
 
     /// For the key spaces whose values are never left in the log.

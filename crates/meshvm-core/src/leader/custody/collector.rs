@@ -12,10 +12,10 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::io::{NEXT_TICK, Timestamp};
 use crate::leader::services::LeaderServices;
-use crate::leader::tail::{Proposal, Tail};
+use crate::leader::tail::Tail;
+use crate::state::Shard;
 use crate::state::link::get_previous_link;
-use crate::state::{Command, Shard};
-use crate::store::{Key, LinkId, Memtable, keys};
+use crate::store::LinkId;
 use crate::wire::CustodyMessage;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
@@ -33,7 +33,7 @@ const BUSY_SWEEP_LINK_COUNT: u64 = 256;
 
 /// A cursor that goes round the shard's links, the oldest first.
 pub(crate) struct LinkCollector {
-    next_key: Key,
+    next_link: LinkId,
     next_time: Timestamp,
     interval: Duration,
     stop_count: u64,
@@ -44,7 +44,7 @@ pub(crate) struct LinkCollector {
 impl LinkCollector {
     pub(crate) fn new(shard: &Shard) -> Self {
         Self {
-            next_key: Key::new(),
+            next_link: LinkId::default(),
             next_time: Timestamp::default(),
             interval: SWEEP_INTERVAL,
             stop_count: shard.stop_count,
@@ -68,7 +68,7 @@ impl LinkCollector {
         if new_stop_count >= BUSY_STOP_COUNT && !context.memory.has_many_links() {
             // A later sweep finds more garbage for the same work. But the oldest links of short programs are all garbage,
             // and a checkpoint would store them.
-            (self.next_key, self.remaining_count) = (Key::new(), BUSY_SWEEP_LINK_COUNT);
+            (self.next_link, self.remaining_count) = (LinkId::default(), BUSY_SWEEP_LINK_COUNT);
         } else {
             self.remaining_count = SWEEP_LINK_COUNT_MIN + SWEEP_LINKS_PER_STOP * new_stop_count;
         }
@@ -94,22 +94,24 @@ impl LinkCollector {
         }
         let (mut budget, mut examined_count) = (std::mem::take(&mut self.remaining_count), 0);
         let first_unpinned = LinkId { index: tail.get_cuts().get_pinned_link_end(), home: ShardId(0), serial: 0 };
-        let first_key = std::mem::take(&mut self.next_key).max(keys::encode_link(first_unpinned));
+        let first_link = std::mem::take(&mut self.next_link).max(first_unpinned);
         let mut links = Vec::new();
-        tail.read(shard).scan(&keys::get_link_prefix(), &first_key, |key, _| {
+        shard.table.scan_links(first_link, |link| {
             if budget == 0 || examined_count == TICK_LINK_COUNT_MAX {
-                (self.next_key, self.remaining_count) = (key.into(), budget);
-                return Ok(ControlFlow::Break(()));
+                (self.next_link, self.remaining_count) = (link, budget);
+                return ControlFlow::Break(());
             }
-            examined_count += 1;
-            match keys::decode_link(key).filter(|link| services.finished_programs.contains(link.home, link.serial)) {
-                Some(link) => links.push(link),
-                None => budget -= 1,
+            if !tail.is_collected(link) {
+                examined_count += 1;
+                match services.finished_programs.contains(link.home, link.serial) {
+                    true => links.push(link),
+                    false => budget -= 1,
+                }
             }
-            Ok(ControlFlow::Continue(()))
+            ControlFlow::Continue(())
         })?;
         if !links.is_empty() {
-            self.propose_collection(links, shard, tail, context)?;
+            propose_collection(links, tail, context);
         }
         Ok(())
     }
@@ -125,26 +127,16 @@ impl LinkCollector {
         if link.index < tail.get_cuts().get_pinned_link_end() {
             return Ok(());
         }
-        let Some(value) = tail.read(shard).get(&keys::encode_link(link))? else { return Ok(()) };
+        let Some(value) = shard.table.get_link(link)?.filter(|_| !tail.is_collected(link)) else { return Ok(()) };
         if let Some(previous) = get_previous_link(&value.read(&context.disk.log)?) {
             context.send_to_leader(previous.shard, CustodyMessage::DropLink(LinkId { index: previous.index, ..link }));
         }
-        self.propose_collection(vec![link], shard, tail, context)?;
+        propose_collection(vec![link], tail, context);
         Ok(())
     }
+}
 
-    fn propose_collection(
-        &self,
-        links: Vec<LinkId>,
-        shard: &Shard,
-        tail: &mut Tail,
-        context: &mut Context,
-    ) -> Result<()> {
-        context.counters.links_collected += links.len() as u64;
-        let mut deletions = Memtable::default();
-        links.iter().for_each(|&link| deletions.delete(keys::encode_link(link)));
-        tail.propose(Proposal { writes: deletions, ..Proposal::default() }, shard, context, |_, _| {
-            Command::CollectLinks(links)
-        })
-    }
+fn propose_collection(links: Vec<LinkId>, tail: &mut Tail, context: &mut Context) {
+    context.counters.links_collected += links.len() as u64;
+    tail.collect_links(links);
 }

@@ -156,8 +156,7 @@ fn find_transfer(job: JobNumber, home: ShardId, serials: &[u64], shard: &Shard) 
 }
 
 fn read_link(id: LinkId, shard: &Shard, context: &Context) -> Result<Option<TraceResponse>> {
-    let link =
-        shard.table.read().get(&keys::encode_link(id))?.map(|value| value.read(&context.disk.log)).transpose()?;
+    let link = shard.table.get_link(id)?.map(|value| value.read(&context.disk.log)).transpose()?;
     Ok(link.and_then(|link| {
         let (kept_bytes, suffix) = read_trace_change(&link)?;
         let previous = get_previous_link(&link).map(|location| (location.shard, location.index));

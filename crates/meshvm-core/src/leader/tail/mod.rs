@@ -45,7 +45,7 @@ use crate::leader::failure::Failure;
 use crate::locks::FOOTPRINT_BYTES_MAX;
 use crate::raft::Group;
 use crate::state::{Command, EntryBuilder, JobFlags, Shard};
-use crate::store::{Key, Memtable, Slice, TableReader, encode_writes};
+use crate::store::{Key, LinkId, Memtable, Slice, TableReader, encode_writes};
 use crate::wire::Body;
 
 /// The largest entry commits an atomic program. It has the writes, their copy and the old values in the history, and the
@@ -279,6 +279,18 @@ impl Tail {
             _ => {}
         }
         self.proposals.open_batch().add(command, completion);
+    }
+
+    /// Deletes `links`, each of which must be applied and not collected.
+    pub(crate) fn collect_links(&mut self, links: Vec<LinkId>) {
+        let batch = self.proposals.open_batch();
+        batch.collected_links.extend(&links);
+        batch.add(&Command::CollectLinks(links), Completion::Nothing);
+    }
+
+    /// Whether a command of the tail deletes `link`.
+    pub(crate) fn is_collected(&self, link: LinkId) -> bool {
+        self.proposals.is_collected(link)
     }
 
     pub(crate) fn set_committed_index(&mut self, index: u64) {

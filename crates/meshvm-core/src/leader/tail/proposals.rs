@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use meshvm_protocol::{Epoch, HistoryPosition};
 use meshvm_sorted_files::SortedFile;
+use rustc_hash::FxHashSet;
 
 use super::completion::Completion;
 use super::history::{HistoryItem, OpenBlock};
@@ -15,7 +16,7 @@ use crate::error::Result;
 use crate::flow::Reservation;
 use crate::io::Timestamp;
 use crate::state::{Command, EntryBuilder, Shard};
-use crate::store::{Key, Memtable, Slice, TableReader, Value};
+use crate::store::{Key, LinkId, Memtable, Slice, TableReader, Value};
 
 /// The size at which a batch is proposed whatever else is in flight.
 const BATCH_BYTES: usize = 256 << 10;
@@ -28,6 +29,8 @@ pub(super) struct Batch {
     file: Option<Arc<SortedFile>>,
     /// The history of the last commands, which is not in `entry` yet.
     history: OpenBlock,
+    /// The links that the commands delete. Links are in no overlay.
+    pub collected_links: FxHashSet<LinkId>,
     pub completions: Vec<Completion>,
     pub reservations: Vec<Reservation>,
     /// The index of its entry, once proposed.
@@ -126,6 +129,10 @@ impl Proposals {
 
     pub(super) fn get_file(&self) -> Option<&Arc<SortedFile>> {
         find_file(&self.batches)
+    }
+
+    pub(super) fn is_collected(&self, link: LinkId) -> bool {
+        self.batches.iter().any(|batch| batch.collected_links.contains(&link))
     }
 
     pub(super) fn seal_history(&mut self) {
