@@ -1,5 +1,6 @@
 //! The binary encoding of everything that the core stores.
 
+use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{FatalError, Result};
@@ -11,7 +12,34 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn encode_into(value: &impl Serialize, output: &mut Vec<u8>) {
-    postcard::to_io(value, output).expect("writing to a vector cannot fail");
+    postcard::serialize_with_flavor(value, Appender(output)).expect("writing to a vector cannot fail");
+}
+
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    /// Most calls append a short varint, which needs no call of `memcpy`.
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [first] => self.0.push(first),
+            [first, second] => self.0.extend_from_slice(&[first, second]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Decodes one value from the start of `bytes` and advances past it.

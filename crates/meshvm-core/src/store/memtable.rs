@@ -1,9 +1,8 @@
 //! Sorted writes that are not in the store yet.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
-use std::ops::{Bound, Range};
+use std::ops::Range;
 
+use super::sorted_map::SortedMap;
 use super::{Key, LoggedValue, Value, ValueRef, WrittenValue};
 use crate::io::LogPosition;
 
@@ -32,7 +31,7 @@ impl Slot {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Memtable {
-    slots: BTreeMap<Key, Slot>,
+    slots: SortedMap<Slot>,
     bytes: usize,
     first_log_position: Option<LogPosition>,
 }
@@ -43,7 +42,7 @@ impl Memtable {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.slots.is_empty()
+        self.len() == 0
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
@@ -80,7 +79,7 @@ impl Memtable {
 
     /// Moves the writes of `newer` into this memtable.
     pub(crate) fn absorb(&mut self, newer: Self) {
-        newer.slots.into_iter().for_each(|(key, slot)| self.set_slot(key, slot));
+        newer.slots.into_pairs().for_each(|(key, slot)| self.set_slot(key, slot));
     }
 
     /// Moves to a new memtable at most `count_max` values in `range` that are in no older layer and are in the log at
@@ -91,7 +90,8 @@ impl Memtable {
         first_position: LogPosition,
         count_max: usize,
     ) -> (Self, Vec<(Key, LoggedValue)>) {
-        let mut slots = self.slots.split_off(&range.start);
+        let own_slots = self.slots.convert_to_tree();
+        let mut slots = own_slots.split_off(&range.start);
         let mut later_slots = slots.split_off(&range.end);
         let (mut values, mut bytes) = (Vec::with_capacity(slots.len().min(count_max)), 0);
         let other_slots = slots.extract_if(.., |key, slot| match slot.value {
@@ -104,11 +104,11 @@ impl Memtable {
             }
             _ => true,
         });
-        self.slots.extend(other_slots);
-        self.slots.append(&mut later_slots);
+        own_slots.extend(other_slots);
+        own_slots.append(&mut later_slots);
         self.bytes -= bytes;
         let first_log_position = values.iter().map(|(_, value)| value.slice.position).min();
-        (Self { slots, bytes, first_log_position }, values)
+        (Self { slots: SortedMap::Tree(slots), bytes, first_log_position }, values)
     }
 
     /// Restores the memtable whose values `split_logged` has listed.
@@ -123,17 +123,17 @@ impl Memtable {
             self.first_log_position = Some(slice.position.min(self.first_log_position.unwrap_or(LogPosition::MAX)));
         }
         let key_length = key.len();
-        match self.slots.entry(key) {
-            Entry::Occupied(entry) if entry.get().is_new && slot.value.is_none() => {
-                self.bytes -= entry.remove().measure(key_length);
+        self.slots.update_value(key, |old_slot| {
+            if let Some(old_slot) = old_slot {
+                self.bytes -= old_slot.measure(key_length);
+                if old_slot.is_new && slot.value.is_none() {
+                    return None;
+                }
+                slot.is_sum &= old_slot.is_sum;
             }
-            Entry::Occupied(mut entry) => {
-                slot.is_sum &= entry.get().is_sum;
-                self.bytes += slot.measure(key_length);
-                self.bytes -= entry.insert(slot).measure(key_length);
-            }
-            Entry::Vacant(entry) => self.bytes += entry.insert(slot).measure(key_length),
-        }
+            self.bytes += slot.measure(key_length);
+            Some(slot)
+        });
     }
 
     /// Returns `Some(None)` for a tombstone.
@@ -143,17 +143,17 @@ impl Memtable {
 
     /// Iterates over all writes. Their values must be inline.
     pub(crate) fn iter_written_values(&self) -> impl Iterator<Item = (&[u8], WrittenValue<'_>)> {
-        self.slots.iter().map(|(key, slot)| {
+        self.slots.iter_from(&[]).map(|(key, slot)| {
             (&key[..], WrittenValue::new(slot.get_value().map(ValueRef::expect_inline), slot.is_sum))
         })
     }
 
     /// Iterates over the values and tombstones from `first_key` on.
+    #[inline]
     pub(crate) fn iter_from<'a>(
         &'a self,
         first_key: &[u8],
     ) -> impl Iterator<Item = (&'a [u8], Option<ValueRef<'a>>)> + use<'a> {
-        let range = self.slots.range::<[u8], _>((Bound::Included(first_key), Bound::Unbounded));
-        range.map(|(key, slot)| (&key[..], slot.get_value()))
+        self.slots.iter_from(first_key).map(|(key, slot)| (&key[..], slot.get_value()))
     }
 }

@@ -18,6 +18,7 @@ mod reader;
 mod recent_links;
 mod record_files;
 mod record_writer;
+mod sorted_map;
 mod stored_table;
 mod table;
 mod value;
