@@ -40,6 +40,9 @@ BUGS = {
     "checkpoint-omits-deferred-links": plant("node/checkpoint.rs", "shard.table.index_links();", ""),
     "snapshot-omits-recent-links": plant("raft/snapshot_reader.rs", "table.index_links();", ""),
     "link-collected-twice": plant("leader/tail/proposals.rs", "batch.collected_links.contains(&link)", "false"),
+    "replaced-entry-applied-from-proposed-blocks": plant(
+        "raft/raft_log.rs", "*proposed_id == id)", "proposed_id.index == id.index)"
+    ),
     "votes-requested-before-fsync": Bug(
         (Edit("raft/group.rs", "RaftKind::PreVoteResponse) {", "RaftKind::PreVoteResponse | RaftKind::Vote) {"),),
         test_name="candidate_requests_votes_once_it_has_synced_its_own",

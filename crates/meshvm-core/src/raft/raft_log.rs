@@ -10,7 +10,7 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use crate::error::{FatalError, Result};
 use crate::io::LogPosition;
-use crate::state::{Applied, EntryId, Shard};
+use crate::state::{Applied, EntryId, Shard, UnpackedBlocks};
 use crate::store::{LogSlice, SharedLog};
 
 /// Bounds the memory of the index when entries are small.
@@ -27,6 +27,8 @@ pub(crate) struct RaftLog {
     entries: VecDeque<IndexedEntry>,
     /// The data of the last entries, those that are not applied yet.
     unapplied_data: VecDeque<Bytes>,
+    /// For the unapplied entries that this replica has proposed, in order. Another leader may have replaced them.
+    proposed_blocks: VecDeque<(EntryId, UnpackedBlocks)>,
     /// See `salvage`.
     pub salvageable_index: u64,
 }
@@ -37,6 +39,7 @@ impl RaftLog {
             compacted: applied,
             entries: VecDeque::new(),
             unapplied_data: VecDeque::new(),
+            proposed_blocks: VecDeque::new(),
             salvageable_index: applied.index,
         }
     }
@@ -94,12 +97,25 @@ impl RaftLog {
         self.unapplied_data.iter().any(|data| !data.is_empty())
     }
 
+    /// Spares this replica the unpacking of the entry `id`, which it has just proposed.
+    pub(crate) fn keep_proposed_blocks(&mut self, id: EntryId, blocks: UnpackedBlocks) {
+        self.proposed_blocks.push_back((id, blocks));
+    }
+
+    /// `id` must be the first unapplied entry. The result is empty unless this replica has proposed it.
+    pub(super) fn get_proposed_blocks(&self, id: EntryId) -> &[Bytes] {
+        self.proposed_blocks.front().filter(|(proposed_id, _)| *proposed_id == id).map_or(&[], |(_, blocks)| blocks)
+    }
+
     /// Applies the first unapplied entry, which must exist and be committed.
     pub(crate) fn apply_next(&mut self, shard: &mut Shard) -> Result<Vec<Applied>> {
         let data = self.unapplied_data.pop_front().expect("an entry is unapplied");
         let index = self.applied_index();
         let entry = self.get(index).expect("unapplied entries are indexed");
-        shard.apply_entry(EntryId { epoch: entry.epoch, index }, &data, entry.slice.position)
+        let id = EntryId { epoch: entry.epoch, index };
+        let outcomes = shard.apply_entry(id, &data, entry.slice.position, self.get_proposed_blocks(id));
+        self.proposed_blocks.retain(|(proposed_id, _)| *proposed_id > id);
+        outcomes
     }
 
     /// Refers to the copy of the entry at `index` that the log holds at `position`, unless a later entry has replaced it.

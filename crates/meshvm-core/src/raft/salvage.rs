@@ -72,7 +72,8 @@ impl Group {
         let first_index = self.entries().salvageable_index + 1;
         // Behind a waiting entry, later commits are logged at once, so that their syncs overlap.
         if committed_index >= first_index
-            && (self.awaits_commit_sync(context) || (id.index >= first_index && needs_commit_record(data)?))
+            && (self.awaits_commit_sync(context)
+                || (id.index >= first_index && needs_commit_record(data, self.entries().get_proposed_blocks(id))?))
         {
             self.entries_mut().salvageable_index = committed_index;
             LogRecord::Commit { shard: self.shard, index: committed_index }.append_to(&context.disk.log, Bytes::new());

@@ -1,5 +1,6 @@
 //! The effect of each command on a shard.
 
+use bytes::Bytes;
 use meshvm_protocol::{JobNumber, ProgramIdBlock, ProgramReference, Status};
 use meshvm_sorted_files::SortedFile;
 use smallvec::SmallVec;
@@ -39,7 +40,13 @@ fn allocate_result(job: JobNumber, home_job: &mut HomeJob, program_id: &str, sta
 
 impl Shard {
     /// Applies the committed entry `id`, whose `data` the log holds at `position`, and returns one item per command.
-    pub(crate) fn apply_entry(&mut self, id: EntryId, data: &[u8], position: LogPosition) -> Result<Vec<Applied>> {
+    pub(crate) fn apply_entry(
+        &mut self,
+        id: EntryId,
+        data: &[u8],
+        position: LogPosition,
+        unpacked_blocks: &[Bytes],
+    ) -> Result<Vec<Applied>> {
         assert_eq!(id.index, self.applied.index + 1, "shard {} skipped an entry", self.id);
         self.record_epoch(id.epoch);
         self.applied = id;
@@ -58,7 +65,7 @@ impl Shard {
             }
             return Ok(outcomes);
         }
-        for block in BlockReader::open_entry(data, position)? {
+        for block in BlockReader::open_entry(data, position, unpacked_blocks)? {
             let block = block?;
             let mut commands = &block.commands[..];
             while !commands.is_empty() {

@@ -4,6 +4,7 @@
 //! compress well together, and a small block makes reading one link back cheap. Attachments are large, already packed,
 //! and stay addressable in the log.
 
+use std::mem;
 use std::num::NonZeroU32;
 
 use bytes::Bytes;
@@ -22,11 +23,25 @@ use crate::token::{AttemptId, ChainSize, ProgramKey, Transfer, TransferId, Trans
 const ATTACHMENT_BYTES_MIN: usize = 1024;
 /// The size at which a block of commands is packed.
 const BLOCK_BYTES: usize = 12 << 10;
+/// Leaves room for the command that fills a block.
+const BLOCK_CAPACITY_BYTES: usize = 14 << 10;
+/// The proposer of an entry keeps this much of its blocks unpacked.
+const KEPT_BLOCK_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Payload<'a> {
     Inline(#[serde(borrow)] Slice<'a>),
-    Attached { offset: usize, length: usize },
+    /// Only format versions up to 3 wrote this.
+    AttachedWithoutChecksum {
+        offset: usize,
+        length: usize,
+    },
+    /// The checksum is that of a `LogSlice`, so that applying the command need not read the attachment.
+    Attached {
+        offset: usize,
+        length: usize,
+        checksum: [u8; 4],
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -160,9 +175,14 @@ pub(crate) struct LaunchRecord<'a> {
     pub input: Payload<'a>,
 }
 
+/// The commands of an entry's first blocks, as its proposer has encoded them.
+pub(crate) type UnpackedBlocks = Vec<Bytes>;
+
 #[derive(Default)]
 pub(crate) struct EntryBuilder {
     blocks: Vec<Bytes>,
+    /// The first `blocks`, unpacked.
+    unpacked_blocks: UnpackedBlocks,
     /// The unpacked size of `blocks`.
     block_bytes: usize,
     /// The block that is being filled.
@@ -181,13 +201,17 @@ impl EntryBuilder {
         if data.len() < ATTACHMENT_BYTES_MIN {
             return Payload::Inline(Slice(data));
         }
-        let payload = Payload::Attached { offset: self.attachment_bytes, length: data.len() };
+        let checksum = LogSlice::compute_checksum(data).to_le_bytes();
+        let payload = Payload::Attached { offset: self.attachment_bytes, length: data.len(), checksum };
         self.attachments.push(data.clone());
         self.attachment_bytes += data.len();
         payload
     }
 
     pub(crate) fn add_command(&mut self, command: &Command<'_>) {
+        if self.commands.capacity() == 0 {
+            self.commands.reserve(BLOCK_CAPACITY_BYTES);
+        }
         encode_into(command, &mut self.commands);
     }
 
@@ -198,10 +222,13 @@ impl EntryBuilder {
     pub(crate) fn pack_block(&mut self) {
         self.blocks.push(pack_quickly(&self.commands));
         self.block_bytes += self.commands.len();
+        if self.block_bytes <= KEPT_BLOCK_BYTES_MAX {
+            self.unpacked_blocks.push(mem::take(&mut self.commands).into());
+        }
         self.commands.clear();
     }
 
-    pub(crate) fn build(mut self, epoch: Epoch) -> Vec<u8> {
+    pub(crate) fn build(mut self, epoch: Epoch) -> (Vec<u8>, UnpackedBlocks) {
         if !self.commands.is_empty() {
             self.pack_block();
         }
@@ -209,7 +236,7 @@ impl EntryBuilder {
         let mut entry = Vec::with_capacity(size_of::<u128>() + packed_bytes + self.attachment_bytes);
         encode_into(&(epoch, &self.blocks), &mut entry);
         self.attachments.iter().for_each(|attachment| entry.extend_from_slice(attachment));
-        entry
+        (entry, self.unpacked_blocks)
     }
 }
 
@@ -231,19 +258,20 @@ impl Command<'_> {
 
 /// Whether a command of the entry `data` has program effects.
 pub(crate) fn has_program_effects(data: &[u8]) -> Result<bool> {
-    Ok(!ControlEntry::is_control_entry(data) && has_command(data, |command| command.has_program_effects())?)
+    Ok(!ControlEntry::is_control_entry(data) && has_command(data, &[], |command| command.has_program_effects())?)
 }
 
 /// Whether a leader applies the entry `data` only once its commit record is durable (see `raft::salvage`).
-pub(crate) fn needs_commit_record(data: &[u8]) -> Result<bool> {
-    Ok(ControlEntry::is_control_entry(data) || has_command(data, |command| command.needs_commit_record())?)
+pub(crate) fn needs_commit_record(data: &[u8], unpacked_blocks: &[Bytes]) -> Result<bool> {
+    Ok(ControlEntry::is_control_entry(data)
+        || has_command(data, unpacked_blocks, |command| command.needs_commit_record())?)
 }
 
-fn has_command(data: &[u8], is_selected: fn(&Command<'_>) -> bool) -> Result<bool> {
+fn has_command(data: &[u8], unpacked_blocks: &[Bytes], is_selected: fn(&Command<'_>) -> bool) -> Result<bool> {
     if data.is_empty() {
         return Ok(false);
     }
-    for block in BlockReader::open_entry(data, 0)? {
+    for block in BlockReader::open_entry(data, 0, unpacked_blocks)? {
         let mut commands = &block?.commands[..];
         while !commands.is_empty() {
             if is_selected(&decode_next(&mut commands)?) {
@@ -266,14 +294,19 @@ pub(super) struct BlockReader<'a> {
 
 impl<'a> BlockReader<'a> {
     /// Unpacks, one by one, the blocks of the entry `data`, which the log holds at `position`.
-    pub(super) fn open_entry(data: &'a [u8], position: LogPosition) -> Result<impl Iterator<Item = Result<Self>>> {
+    pub(super) fn open_entry(
+        data: &'a [u8],
+        position: LogPosition,
+        unpacked_blocks: &'a [Bytes],
+    ) -> Result<impl Iterator<Item = Result<Self>>> {
         let locate = move |part: &[u8]| position + (part.as_ptr().addr() - data.as_ptr().addr()) as u64;
         let mut attachments = data;
         let (epoch, blocks) = decode_next::<(Epoch, Vec<&[u8]>)>(&mut attachments)?;
         let attachment_position = position + (data.len() - attachments.len()) as u64;
-        Ok(blocks.into_iter().map(move |block| {
+        Ok(blocks.into_iter().enumerate().map(move |(index, block)| {
             let packed_commands = LogSlice::new(locate(block), block);
-            Ok(Self { epoch, commands: unpack_commands(block)?, packed_commands, attachments, attachment_position })
+            let commands = unpacked_blocks.get(index).cloned().map_or_else(|| unpack_commands(block), Ok)?;
+            Ok(Self { epoch, commands, packed_commands, attachments, attachment_position })
         }))
     }
 
@@ -285,7 +318,11 @@ impl<'a> BlockReader<'a> {
                 let offset = data.as_ptr().addr() - self.commands.as_ptr().addr();
                 LoggedValue::new(self.packed_commands, Some((offset as u32, length)))
             }
-            Payload::Attached { offset, .. } => LoggedValue::new(
+            Payload::Attached { offset, checksum, .. } => {
+                let (position, length) = (self.attachment_position + offset as u64, self.get_payload(payload)?.len());
+                LoggedValue::new(LogSlice::with_checksum(position, length, u32::from_le_bytes(checksum)), None)
+            }
+            Payload::AttachedWithoutChecksum { offset, .. } => LoggedValue::new(
                 LogSlice::new(self.attachment_position + offset as u64, self.get_payload(payload)?),
                 None,
             ),
@@ -295,7 +332,9 @@ impl<'a> BlockReader<'a> {
     pub(super) fn get_payload<'b>(&'b self, payload: Payload<'b>) -> Result<&'b [u8]> {
         let data = match payload {
             Payload::Inline(Slice(data)) => Some(data),
-            Payload::Attached { offset, length } => self.attachments.get(offset..).and_then(|rest| rest.get(..length)),
+            Payload::Attached { offset, length, .. } | Payload::AttachedWithoutChecksum { offset, length } => {
+                self.attachments.get(offset..).and_then(|rest| rest.get(..length))
+            }
         };
         data.ok_or_else(|| FatalError::ViolatedInvariant(format!("{payload:?} is outside its entry")))
     }

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::apply::Applied;
 pub(crate) use self::command::{
-    Command, Decision, EntryBuilder, LaunchRecord, RestoredProgram, StopRecord, has_program_effects,
+    Command, Decision, EntryBuilder, LaunchRecord, RestoredProgram, StopRecord, UnpackedBlocks, has_program_effects,
     needs_commit_record,
 };
 pub(crate) use self::control::{ControlEntry, EncodedMap};

@@ -24,7 +24,15 @@ pub(crate) struct LogSlice {
 impl LogSlice {
     /// Describes `data`, which the log holds at `position`.
     pub(crate) fn new(position: LogPosition, data: &[u8]) -> Self {
-        Self { position, length: data.len() as u32, checksum: XxHash3_64::oneshot(data) as u32 }
+        Self::with_checksum(position, data.len(), Self::compute_checksum(data))
+    }
+
+    pub(crate) fn with_checksum(position: LogPosition, length: usize, checksum: u32) -> Self {
+        Self { position, length: length as u32, checksum }
+    }
+
+    pub(crate) fn compute_checksum(data: &[u8]) -> u32 {
+        XxHash3_64::oneshot(data) as u32
     }
 
     pub(crate) fn len(self) -> usize {
@@ -33,7 +41,7 @@ impl LogSlice {
 
     pub(crate) fn read(self, log: &dyn LogReader) -> Result<Bytes> {
         let data = log.read(self.position, self.len())?;
-        if XxHash3_64::oneshot(&data) as u32 != self.checksum {
+        if Self::compute_checksum(&data) != self.checksum {
             let Self { position, length, .. } = self;
             return Err(FatalError::Damaged(format!(
                 "the {length} bytes at log position {position} fail their checksum"

@@ -44,7 +44,7 @@ use crate::io::{NEXT_TICK, RequestId, Timestamp};
 use crate::leader::failure::Failure;
 use crate::locks::FOOTPRINT_BYTES_MAX;
 use crate::raft::Group;
-use crate::state::{Command, EntryBuilder, JobFlags, Shard};
+use crate::state::{Command, EntryBuilder, EntryId, JobFlags, Shard};
 use crate::store::{Key, LinkId, Memtable, Slice, TableReader, encode_writes};
 use crate::wire::Body;
 
@@ -306,7 +306,7 @@ impl Tail {
         self.write_buffer.clear();
         self.write_buffer.shrink_to(WRITE_BUFFER_BYTES_MAX);
         while context.router.may_propose() && group.can_propose() && self.proposals.is_next_batch_due() {
-            self.proposals.propose_next(self.epoch, context.now, |entry| {
+            self.proposals.propose_next(self.epoch, context.now, |(entry, blocks)| {
                 debug_assert!(entry.len() <= ENTRY_BYTES_MAX, "an entry has {} bytes", entry.len());
                 let bytes_max = context.config.entry_bytes_max;
                 if entry.len() > bytes_max {
@@ -317,7 +317,9 @@ impl Tail {
                 }
                 context.counters.entries_proposed += 1;
                 context.counters.entry_bytes_proposed += entry.len() as u64;
-                group.propose(entry)
+                let index = group.propose(entry);
+                group.entries_mut().keep_proposed_blocks(EntryId { epoch: self.epoch, index }, blocks);
+                index
             });
         }
     }

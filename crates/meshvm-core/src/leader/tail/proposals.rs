@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::flow::Reservation;
 use crate::io::Timestamp;
-use crate::state::{Command, EntryBuilder, Shard};
+use crate::state::{Command, EntryBuilder, Shard, UnpackedBlocks};
 use crate::store::{Key, LinkId, Memtable, Slice, TableReader, Value};
 
 /// The size at which a batch is proposed whatever else is in flight.
@@ -166,7 +166,12 @@ impl Proposals {
     }
 
     /// Passes the next batch to `append`, which returns the index of its entry.
-    pub(super) fn propose_next(&mut self, epoch: Epoch, now: Timestamp, append: impl FnOnce(Vec<u8>) -> u64) {
+    pub(super) fn propose_next(
+        &mut self,
+        epoch: Epoch,
+        now: Timestamp,
+        append: impl FnOnce((Vec<u8>, UnpackedBlocks)) -> u64,
+    ) {
         let batch = &mut self.batches[self.proposed_count];
         batch.seal_history();
         batch.index = append(mem::take(&mut batch.entry).build(epoch));
