@@ -13,6 +13,12 @@ BUGS = {
         "table.iter_record_writes()?.peekable()",
         "table.iter_record_writes()?.filter(|write| write.1.is_some()).peekable()",
     ),
+    "damaged-block-ends-a-scan": plant(
+        "store/stored_table.rs",
+        "let record = self.cursor.read_next().map_err(",
+        "let record = self.cursor.read_next().or_else(|error| match error { Error::Damaged { .. } => Ok(None), "
+        "error => Err(error) }).map_err(",
+    ),
     "merge-removes-its-input-before-its-commit": Bug(
         (
             Edit(
