@@ -72,6 +72,12 @@ pub enum ClientError {
     RowsLost(ShardId),
     #[error("the import was interrupted")]
     ImportInterrupted,
+    /// Without an `error`, the operation was cancelled.
+    #[error("{}", match error {
+        Some(error) => format!("{error}\nOperation {operation_id} has failed."),
+        None => format!("operation {operation_id} was cancelled"),
+    })]
+    OperationFailed { operation_id: String, error: Option<String> },
 }
 
 /// Why a run cannot resume a job with which it shares a program id.

@@ -25,6 +25,7 @@
 //! | `connection` | The `Client`: reaching a shard's leader, retries, batches and their flow control |
 //! | `records` | Reading, exporting and importing records |
 //! | `jobs` | Running jobs and calls, and everything that reads or changes an existing job |
+//! | `operations` | Locations, and the operations that the nodes carry out themselves |
 //! | `admin` | Membership, tokens, recovery, backup and restore |
 //! | `arguments` | The arguments that the command line and Python share |
 
@@ -35,6 +36,7 @@ mod environment;
 mod error;
 mod jobs;
 mod json;
+mod operations;
 mod page_gate;
 mod records;
 mod task_stream;
@@ -48,8 +50,8 @@ pub use admin::restore::plan::RestoreOptions;
 pub use admin::restore::{LoadedJobs, RestoreSource};
 pub use admin::tokens::{TokenChange, TokenList, TokenListing};
 pub use arguments::{
-    CallArguments, ExportArguments, ResultsArguments, RetryArguments, RunArguments, RunCommandArguments, ScanArguments,
-    add_url_checks,
+    CallArguments, ExportArguments, PathOrUrl, ResultsArguments, RetryArguments, RunArguments, RunCommandArguments,
+    ScanArguments, add_url_checks,
 };
 pub use connection::{Client, ClientOptions, NodeStatusReader, query_node_status};
 pub use environment::{Environment, run_in_environment};
@@ -73,11 +75,15 @@ pub use jobs::trace::{Position, ProgramTrace, TracedStop};
 pub use jobs::undo::{JobUndo, UndoSummary};
 pub use meshvm_formats::{
     ColumnType, CsvOptions, DecimalSeparator, FileArguments, FileFormat, FileOptions, FormatError, ImportArguments,
-    OutputEncoder, OutputFile, OutputFormat, QuoteStyle, RecordBatches, Source, SourceList, TableBuilder, TableKind,
-    Template, parse_column_type, sync_directory_entry, write_masked_record,
+    OutputEncoder, OutputFile, OutputFormat, PartFormat, QuoteStyle, RecordBatches, Source, SourceList, TableBuilder,
+    TableKind, Template, parse_column_type, sync_directory_entry, write_masked_record,
 };
-pub use meshvm_protocol::{AccessRole, Status};
+pub use meshvm_protocol::{AccessRole, OperationKind, Status, StorageUrl};
 pub use meshvm_transport::{Credentials, Session};
+pub use operations::OperationArguments;
+pub use operations::export::{ExportPlan, ExportSummary};
+pub use operations::locations::{Location, LocationList};
+pub use operations::status::{OperationList, OperationPhase, OperationStatus, StepProgress};
 pub use records::import::{ImportProgress, ImportQuota, ImportSummary, SourceCheck};
 pub use records::installation::Installation;
 pub use records::write_record_line;

@@ -55,10 +55,11 @@ pub use self::io::{
     StoreWrite, Timestamp,
 };
 pub use self::metrics::COUNTER_DESCRIPTIONS;
-pub use self::node::{Checkpoint, Effects, Input, Node, Startup};
+pub use self::node::{Checkpoint, Effects, Input, Node, NodeCall, PinStatus, Startup, WorkerEvent};
 pub use self::wire::{Lane, PeerMessage, STALL_TIMEOUT};
 
 pub use self::node::DISK_FORMAT_VERSION;
 
 pub use self::stop::{PageRequest, StopTask, TaskResult, install_panic_hook};
+pub use self::store::keys::list_record_prefixes;
 pub use self::store::{LegacyRecords, RecordFiles, RecordPage, RecordWriter, StoreState};

@@ -4,7 +4,7 @@
 //! | Topic | Module |
 //! |---|---|
 //! | Each [`Source`] of a [`SourceList`] becomes rows of a [`RowShape`] | `input` |
-//! | JSON lines become an [`OutputFile`] or an Arrow table | `output` |
+//! | JSON lines become an [`OutputFile`] or an Arrow table, and records a series of [`Part`]s | `output` |
 //! | Waiting for the threads that do this | `blocking` |
 //! | What a typed column needs for an exact round trip | `shape` |
 
@@ -24,4 +24,7 @@ pub use input::{
     Source, SourceList, THREAD_COUNT_MAX, Template, check_length, map_spool_file, parse_column_type,
     write_masked_record,
 };
-pub use output::{OutputEncoder, OutputFile, OutputFormat, TableBuilder, TableKind, sync_directory_entry};
+pub use output::{
+    OutputEncoder, OutputFile, OutputFormat, Part, PartEncoder, PartFormat, PartSizes, RecordSchema, SchemaInference,
+    TableBuilder, TableKind, sync_directory_entry, write_json_record,
+};

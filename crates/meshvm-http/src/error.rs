@@ -61,8 +61,15 @@ impl From<ClientError> for ApiError {
                 | RequestError::ImportClosed(_)
                 | RequestError::ImportLost(_),
             ) => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message),
-            ClientError::Refused(RequestError::Forbidden(_)) => Self::new(StatusCode::FORBIDDEN, "forbidden", message),
-            ClientError::Refused(RequestError::JobNotFound(_) | RequestError::TokenNotFound(_))
+            ClientError::Refused(RequestError::Forbidden(_) | RequestError::OutsideLocations(_)) => {
+                Self::new(StatusCode::FORBIDDEN, "forbidden", message)
+            }
+            ClientError::Refused(
+                RequestError::JobNotFound(_)
+                | RequestError::TokenNotFound(_)
+                | RequestError::OperationNotFound(_)
+                | RequestError::LocationNotFound(_),
+            )
             | ClientError::ProgramNotFound { .. }
             | ClientError::SourceNotFound(_) => Self::new(StatusCode::NOT_FOUND, "not_found", message),
             ClientError::Refused(RequestError::JobDeleted) => Self::new(StatusCode::GONE, "job_deleted", message),
@@ -73,10 +80,17 @@ impl From<ClientError> for ApiError {
                 Self::new(StatusCode::GONE, "job_abandoned", message)
             }
             ClientError::Refused(
-                RequestError::JobConflict(_) | RequestError::WriterSuperseded { .. } | RequestError::LaunchConflict(_),
+                RequestError::JobConflict(_)
+                | RequestError::OperationConflict(_)
+                | RequestError::WriterSuperseded { .. }
+                | RequestError::LaunchConflict(_),
             )
             | ClientError::JobOverlap { .. }
             | ClientError::JobTakenOver(_) => Self::new(StatusCode::CONFLICT, "conflict", message),
+            ClientError::OperationFailed { operation_id, .. } => {
+                Self::new(StatusCode::UNPROCESSABLE_ENTITY, "operation_failed", message)
+                    .with_field("operation_id", operation_id)
+            }
             ClientError::Compile { errors, .. } => errors.into(),
             ClientError::InvalidResponse(_) | ClientError::RowsLost(_) | ClientError::RuntimeShutdown => {
                 Self::internal(message)

@@ -1,6 +1,7 @@
 //! The HTTP/JSON API. It is an ordinary client of the cluster, so any node serves any request.
 
 mod access;
+mod bulk;
 mod dashboard;
 mod download;
 mod error;
@@ -114,6 +115,12 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .route("/v1/retention", get(jobs::get_retention).put(jobs::set_retention))
         .route("/v1/tokens", get(tokens::list_tokens).post(tokens::create_token))
         .route("/v1/tokens/{name}", delete(tokens::revoke_token))
+        .route("/v1/locations", get(bulk::list_locations).post(bulk::add_location))
+        .route("/v1/locations/{name}", delete(bulk::remove_location))
+        .route("/v1/exports", post(bulk::start_export))
+        .route("/v1/operations", get(bulk::list_operations))
+        .route("/v1/operations/{id}", get(bulk::get_operation_status))
+        .route("/v1/operations/{id}/cancel", post(bulk::cancel_operation))
         .route("/v1/jobs", get(jobs::list_jobs).post(launches::launch_job).delete(jobs::delete_old_jobs))
         .route("/v1/jobs/{id}", get(jobs::get_job_status).delete(jobs::delete_job))
         .route("/v1/jobs/{id}/cancel", post(jobs::cancel_job))

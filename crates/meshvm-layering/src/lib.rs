@@ -10,8 +10,13 @@ use std::path::{Path, PathBuf};
 use self::imports::{ItemPath, read_imports, read_modules};
 
 /// The crates and modules whose documentation has a table of their submodules, lowest layer first.
-const LAYERED_MODULES: [(&str, &[&str]); 4] =
-    [("meshvm-chaos", &[]), ("meshvm-client", &[]), ("meshvm-core", &[]), ("meshvm-core", &["leader"])];
+const LAYERED_MODULES: [(&str, &[&str]); 5] = [
+    ("meshvm-chaos", &[]),
+    ("meshvm-client", &[]),
+    ("meshvm-core", &[]),
+    ("meshvm-core", &["leader"]),
+    ("meshvm-operations", &[]),
+];
 
 /// The crates in which the modules of every directory form no cycle. A module may use the items of its parent.
 const ACYCLIC_CRATES: [&str; 2] = ["meshvm-client", "meshvm-chaos"];
@@ -81,8 +86,12 @@ fn sibling_modules_form_no_cycle() {
 
 /// An unbiased `select!` draws from a generator that the simulator cannot seed.
 #[test]
-fn every_select_of_the_client_is_biased() {
-    for (module, code) in read_modules(&get_source_directory("meshvm-client"), &[]) {
+fn every_select_of_the_client_and_the_worker_is_biased() {
+    for (module, code) in ["meshvm-client", "meshvm-operations"]
+        .map(|name| read_modules(&get_source_directory(name), &[]))
+        .into_iter()
+        .flatten()
+    {
         let is_biased = |branches: &str| branches.trim_start().starts_with("biased;");
         assert!(code.split("select! {").skip(1).all(is_biased), "{} has an unbiased select!", module.join("::"));
     }

@@ -26,6 +26,7 @@ pub(crate) enum Event {
     TransferProgress(NodeId, std::time::Duration),
     PageRequest(PageRequest, std::sync::mpsc::SyncSender<RecordPage>),
     TaskFinished(Box<TaskResult>),
+    Call(meshvm_core::NodeCall),
     Failure(FatalError),
     /// Precedes `Stop`, and is repeated until the answer says that the leaderships are handed over.
     HandOver(tokio::sync::oneshot::Sender<bool>),

@@ -3,8 +3,9 @@
 //! One thread runs the core (`driver`). Tokio tasks encode, decode and do all socket I/O (`listener`, `peers`,
 //! `clients`, `http`): on that thread while it has time to spare, otherwise on another (`io_runtime`). One thread
 //! writes the log, one writes the store (`store_thread`), and one loads pages that the core would wait for (`disk`).
-//! One sends keepalives while the core is late (`peers`). Long stops run on `workers`. They all reach the
-//! core through one channel of batched events (`inbox`), and every queue between them is bounded in bytes (`quota`).
+//! One sends keepalives while the core is late (`peers`). Long stops run on `workers`, and bulk operations on
+//! `operation_worker`. They all reach the core through one channel of batched events (`inbox`), and
+//! every queue between them is bounded in bytes (`quota`).
 
 mod authorization;
 mod clients;
@@ -22,6 +23,7 @@ mod memory_monitor;
 mod merge_pacing;
 mod metric_descriptions;
 mod metrics;
+mod operation_worker;
 mod options;
 mod peers;
 mod quota;

@@ -40,11 +40,15 @@ impl WorkerPool {
     }
 }
 
-fn run_tasks(receiver: &Mutex<mpsc::Receiver<StopTask>>, inbox: &Inbox, core_thread: &Thread) {
-    // On Linux, it applies to the calling thread only.
+/// On Linux, it applies to the calling thread only.
+pub(crate) fn lower_priority() {
     if let Err(error) = rustix::process::nice(NICE_INCREMENT) {
         tracing::warn!("cannot lower the priority of a worker: {error}");
     }
+}
+
+fn run_tasks(receiver: &Mutex<mpsc::Receiver<StopTask>>, inbox: &Inbox, core_thread: &Thread) {
+    lower_priority();
     let receive_task = || receiver.lock().expect("no thread panics with the lock").recv();
     while let Ok(task) = receive_task() {
         let result = task.run(|request| {

@@ -17,6 +17,7 @@ mod history;
 mod ids;
 mod installation;
 mod job;
+mod operation;
 mod packing;
 mod receipt;
 mod recovery;
@@ -24,6 +25,7 @@ mod recovery_procedure;
 mod replica_set;
 mod requests;
 mod status;
+mod storage_url;
 mod tokens;
 mod trace;
 
@@ -65,6 +67,12 @@ pub use meshvm_vm::{
     AttemptSummary, Budget, EXECUTION_FINGERPRINT, KEY_BYTES_MAX, Outcome, PARTITION_BYTES_MAX, ProgramError,
     RECORD_BYTES_MAX, Status, TracebackFrame, Usage,
 };
+pub use operation::{
+    ControlRequest, CoordinatorId, CoordinatorRequest, ErrorKind, GenerationId, OPERATION_PAGE_LENGTH_MAX,
+    OPERATION_PLAN_BYTES_MAX, Operation, OperationDefinition, OperationError, OperationKind, OperationOutcome,
+    OperationProgress, OperationState, STEP_OUTPUT_BYTES_MAX, TaskId, TaskOutput, TaskRequest, TaskStatus, UrlAccess,
+    WorkCounts,
+};
 pub use packing::{UnpackError, decompress_frame, pack, pack_quickly, pack_raw, unpack};
 pub use receipt::Receipt;
 pub use recovery::{
@@ -75,11 +83,12 @@ pub use recovery_procedure::{RecoveryError, RecoveryPlan, RecoveryTransport, Sur
 pub use replica_set::{Configuration, Joiner, ReplicaSet};
 pub use requests::{
     BATCH_BYTES, Call, CatalogRequest, CatalogResponse, ClusterRequest, ClusterResponse, FORWARDED_PAGE_BYTES,
-    HistoryId, JobRequest, JobResponse, MembershipChange, OPEN_IMPORT_COUNT_MAX, OperationRequest, OperationResponse,
-    PageOrigin, Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse, Request, RequestError, Response,
-    ShardRequest, WIRE_VERSION, WRITER_COUNT_MAX, WRITER_NAME_BYTES_MAX, WriterEpoch,
+    HistoryId, ImagePage, JobRequest, JobResponse, MembershipChange, OPEN_IMPORT_COUNT_MAX, OperationRequest,
+    OperationResponse, PageOrigin, Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse, Request,
+    RequestError, Response, ShardRequest, WIRE_VERSION, WRITER_COUNT_MAX, WRITER_NAME_BYTES_MAX, WriterEpoch,
 };
 pub use status::{HOT_PARTITION_COUNT_MAX, HotPartition, Initialization, NodeStatus, ReplicaRole, ReplicaStatus};
+pub use storage_url::{LocationTable, Scheme, StorageUrl};
 pub use tokens::{CLUSTER_TOKEN_NAME, NamedToken, TokenHash, TokenRequest, TokenTable};
 pub use trace::{
     StopExit, StopWait, TraceEntry, TraceRequest, TraceResponse, TransferLocation, append_trace_entry,

@@ -10,7 +10,7 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 use meshvm_client::{
     AccessRole, CallArguments, Client, ExportArguments, ImportArguments, ImportProgress, JobFilter, JobQuery,
     ResultsArguments, Retention, RetryArguments, RunCommandArguments, ScanArguments, Source, SourceList, Status,
-    TaskStream, add_url_checks, compile_file,
+    StorageUrl, TaskStream, add_url_checks, compile_file,
 };
 use pyo3::exceptions::PyTypeError;
 use pyo3::{PyErr, PyResult};
@@ -49,6 +49,26 @@ pub(crate) enum Command {
     ListTokens,
     RevokeToken {
         name: String,
+    },
+    AddLocation {
+        name: String,
+        url: StorageUrl,
+    },
+    ListLocations,
+    RemoveLocation {
+        name: String,
+    },
+    ListOperations {
+        limit: usize,
+    },
+    GetOperation {
+        operation_id: String,
+    },
+    WaitForOperation {
+        operation_id: String,
+    },
+    CancelOperation {
+        operation_id: String,
     },
     GetRetention,
     SetRetention {
@@ -125,8 +145,15 @@ impl Command {
                     .await
             }
             Self::Export(arguments) => {
-                let blocks = arguments.start_export(&client.await?);
-                send_records(blocks, output.open_sink(arguments.output.as_deref())?, arguments.allow_inconsistent).await
+                let client = client.await?;
+                if let Some(url) = arguments.get_output_url() {
+                    let started = arguments.start_url_export(&client, url).await?;
+                    return output
+                        .send_summary(client.follow_operation(started, arguments.operation.detach).await?)
+                        .await;
+                }
+                let blocks = arguments.start_export(&client)?;
+                send_records(blocks, output.open_sink(arguments.get_output_path())?, arguments.allow_inconsistent).await
             }
             Self::Scan(arguments) => {
                 send_records(arguments.start_scan(&client.await?), output.open_sink(None)?, false).await
@@ -150,6 +177,19 @@ impl Command {
             }
             Self::ListTokens => output.send_summary(client.await?.list_tokens().await?).await,
             Self::RevokeToken { name } => output.send_summary(client.await?.revoke_token(name).await?).await,
+            Self::AddLocation { name, url } => output.send_summary(client.await?.add_location(name, url).await?).await,
+            Self::ListLocations => output.send_summary(client.await?.list_locations().await?).await,
+            Self::RemoveLocation { name } => output.send_summary(client.await?.remove_location(name).await?).await,
+            Self::ListOperations { limit } => output.send_summary(client.await?.list_operations(limit).await?).await,
+            Self::GetOperation { operation_id } => {
+                output.send_summary(client.await?.get_operation_status(&operation_id).await?).await
+            }
+            Self::WaitForOperation { operation_id } => {
+                output.send_summary(client.await?.wait_for_operation(&operation_id, |_| {}).await?).await
+            }
+            Self::CancelOperation { operation_id } => {
+                output.send_summary(client.await?.cancel_operation_and_wait(&operation_id).await?).await
+            }
             Self::GetRetention => output.send_summary(client.await?.get_retention().await?).await,
             Self::SetRetention { retention } => {
                 output.send_summary(client.await?.set_retention(retention).await?).await

@@ -102,7 +102,10 @@ class Client:
         return self._start_call("import", *paths, options=options, rows=rows).read_summary()
 
     def export_records(self, **options: Unpack[ExportOptions]) -> Stream[Record]:
-        """Stream the records of the cluster as of one instant."""
+        """Stream the records of the cluster as of one instant.
+
+        If `output` is a URL, the nodes write them there, and `wait()` returns the status of that operation.
+        """
         return Stream(self._start_call("export", options=options), lambda row: cast(Record, row))
 
     def get(self, partition: str, key: str | int) -> Any:
@@ -186,6 +189,34 @@ class Client:
     def revoke_token(self, name: str) -> list[int]:
         """Revoke a token, also for its open connections. Return the ids of the nodes that have not confirmed that."""
         return list(self._start_call("revoke-token", name).read_summary()["pending_nodes"])
+
+    def add_location(self, name: str, url: str) -> None:
+        """Allow the nodes to read and write below `url`, which starts with s3://, gs://, az:// or file://."""
+        self._start_call("add-location", name, url).read_summary()
+
+    def list_locations(self) -> list[dict[str, Any]]:
+        """Return the `name` and `url` of each location."""
+        return list(self._start_call("list-locations").read_summary()["locations"])
+
+    def remove_location(self, name: str) -> None:
+        """Forbid a location again, and leave its files."""
+        self._start_call("remove-location", name).read_summary()
+
+    def list_operations(self, *, limit: int = 100) -> list[dict[str, Any]]:
+        """Return the status of the latest `limit` operations, the latest first."""
+        return list(self._start_call("list-operations", format_value(limit)).read_summary()["operations"])
+
+    def get_operation_status(self, operation_id: str) -> dict[str, Any]:
+        """Return the object of `meshvm operation status --json`, with `state`, `progress` and `error`."""
+        return self._start_call("get-operation", operation_id).read_summary()
+
+    def wait_for_operation(self, operation_id: str) -> dict[str, Any]:
+        """Return the status of an operation once it has succeeded. Raise `MeshvmError` if it fails or is cancelled."""
+        return self._start_call("wait-for-operation", operation_id).read_summary()
+
+    def cancel_operation(self, operation_id: str) -> dict[str, Any]:
+        """Stop an operation, and return its status once it has removed its files."""
+        return self._start_call("cancel-operation", operation_id).read_summary()
 
     def _fix_settings(self) -> None:
         """Take the missing settings from the process once there is an address, so that the cluster never changes."""

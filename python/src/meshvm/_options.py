@@ -57,9 +57,16 @@ class OutputOptions(TypedDict, total=False):
     output: FilePath | None
 
 
-class ExportOptions(OutputOptions, total=False):
+class OperationOptions(TypedDict, total=False):
+    operation_id: str | None
+    detach: bool
+
+
+class ExportOptions(OutputOptions, OperationOptions, total=False):
     partitions: str | None
     allow_inconsistent: bool
+    format: Literal["parquet", "jsonl"] | None
+    schema: FilePath | None
 
 
 class ResultsOptions(OutputOptions, total=False):

@@ -1,5 +1,6 @@
 //! The arguments of the commands that both the command line and the Python package have.
 
+mod export;
 mod jobs;
 mod paths;
 mod run;
@@ -10,8 +11,9 @@ use clap::{ArgGroup, Args};
 use meshvm_protocol::Status;
 use tokio::sync::SetOnce;
 
+pub use self::export::ExportArguments;
 pub use self::jobs::{CallArguments, RetryArguments};
-pub use self::paths::add_url_checks;
+pub use self::paths::{PathOrUrl, add_url_checks};
 pub use self::run::RunArguments;
 use crate::jobs::partitions::PartitionLister;
 use crate::jobs::program_file::read_program;
@@ -122,26 +124,6 @@ pub struct ResultsArguments {
     /// conflict, unknown
     #[arg(long, value_delimiter = ',', value_parser = parse_variant::<Status>)]
     pub status: Vec<Status>,
-}
-
-#[derive(Args)]
-pub struct ExportArguments {
-    /// JSON Lines, or by its extension .parquet, .gz or .zst [default: standard output]
-    #[arg(long, short, value_name = "FILE")]
-    pub output: Option<PathBuf>,
-    /// Only the partitions that start with PREFIX
-    #[arg(long, value_name = "PREFIX")]
-    pub partitions: Option<String>,
-    /// Read each page as it is then, so programs may be half visible; starts even if some shards are unavailable
-    #[arg(long)]
-    pub allow_inconsistent: bool,
-}
-
-impl ExportArguments {
-    pub fn start_export(&self, client: &Client) -> TaskStream<Vec<u8>> {
-        let prefix = self.partitions.as_deref().unwrap_or_default();
-        if self.allow_inconsistent { client.export_current_records(prefix) } else { client.export_records(prefix) }
-    }
 }
 
 #[derive(Args)]

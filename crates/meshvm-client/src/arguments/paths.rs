@@ -1,10 +1,44 @@
-//! Refuses a URL in every path argument. The file system would take `s3://bucket/x` for a relative path.
+//! Tells URLs from paths, and refuses them where only a path is allowed. The file system would take `s3://bucket/x` for a relative path.
 
 use std::any::TypeId;
-use std::path::PathBuf;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
 
 use clap::Command;
-use clap::builder::{PathBufValueParser, TypedValueParser};
+use clap::builder::{OsStringValueParser, PathBufValueParser, TypedValueParser, ValueParser, ValueParserFactory};
+use meshvm_protocol::StorageUrl;
+
+/// An argument whose files pass through the client, or are read or written by the nodes.
+#[derive(Clone, Debug)]
+pub enum PathOrUrl {
+    Path(PathBuf),
+    Url(StorageUrl),
+}
+
+impl PathOrUrl {
+    pub fn as_path(&self) -> Option<&Path> {
+        if let Self::Path(path) = self { Some(path) } else { None }
+    }
+
+    pub fn as_url(&self) -> Option<&StorageUrl> {
+        if let Self::Url(url) = self { Some(url) } else { None }
+    }
+}
+
+impl ValueParserFactory for PathOrUrl {
+    type Parser = ValueParser;
+
+    fn value_parser() -> ValueParser {
+        ValueParser::new(OsStringValueParser::new().try_map(|argument: OsString| match argument.to_str() {
+            Some(text) if StorageUrl::has_scheme(text) => text.parse().map(Self::Url),
+            Some("") => Err("the path is empty".to_owned()),
+            _ => refuse_url(argument.into()).map(Self::Path).map_err(|_| {
+                "a URL needs :// after its scheme, so Python must pass it as a str; write ./ before a local path of this form"
+                    .to_owned()
+            }),
+        }))
+    }
+}
 
 /// Adds the check to every `PathBuf` argument of `command` and of its subcommands.
 pub fn add_url_checks(command: Command) -> Command {
@@ -24,8 +58,10 @@ fn refuse_url(path: PathBuf) -> Result<PathBuf, &'static str> {
     };
     // Python's `pathlib` reduces `://` to `:/`.
     if path.to_string_lossy().split_once(":/").is_some_and(|(scheme, _)| is_scheme(scheme)) {
-        return Err("this is a URL, and only local paths are supported; use a local or mounted path and copy the \
-                    files with the tool of your storage, or write ./ before a local path of this form");
+        return Err(
+            "this is a URL, and only local paths are supported here; use a local or mounted path and copy the \
+                    files with the tool of your storage, or write ./ before a local path of this form",
+        );
     }
     Ok(path)
 }

@@ -187,12 +187,8 @@ impl Client {
         }
     }
 
-    pub(crate) async fn call_member(
-        &self,
-        node: NodeId,
-        request: &Request,
-        time_limit: Duration,
-    ) -> Result<Response, String> {
+    /// Sends `request` to the member `node`, once. The error says why it did not answer within `time_limit`.
+    pub async fn call_member(&self, node: NodeId, request: &Request, time_limit: Duration) -> Result<Response, String> {
         let topology = self.get_topology();
         let channels = topology.nodes.get(&node).ok_or_else(|| format!("there is no node {node}"))?;
         channels.control.send_within(request, time_limit).await

@@ -154,7 +154,7 @@ impl Client {
     }
 
     /// Sends `request` to each of `shards` and returns the responses in any order.
-    pub(crate) async fn broadcast_request(
+    pub async fn broadcast_request(
         &self,
         shards: Vec<ShardId>,
         request: ShardRequest,

@@ -50,6 +50,13 @@ impl Client {
         });
         blocks
     }
+
+    /// Opens a cut that the caller must renew within `ClientOptions::cut_timeout`, and close.
+    pub async fn open_detached_cut(&self, scope: CutScope) -> Result<CutId> {
+        let cut = Cut::open(self, scope).await?;
+        cut.open_shards.lock().unwrap().clear();
+        Ok(cut.id)
+    }
 }
 
 impl Cut {

@@ -5,13 +5,14 @@ pub(crate) mod import;
 pub(crate) mod installation;
 
 use futures_util::future::join_all;
+use meshvm_formats::write_json_record;
 use meshvm_protocol::{
     CutId, CutRequest, OperationRequest, Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse, Response,
     ShardId, ShardRequest,
 };
 use tokio::sync::{Semaphore, mpsc};
 
-use crate::json::{write_document, write_member};
+use crate::json::write_document;
 use crate::task_stream::run_blocking;
 use crate::{Client, ClientError, Result, TaskStream};
 
@@ -20,12 +21,8 @@ pub(crate) const EXPORT_CONCURRENCY: usize = 64;
 
 /// Appends `record` as one line of JSON.
 pub fn write_record_line(record: &Record, output: &mut Vec<u8>) -> Result<()> {
-    write_member(br#"{"partition":"#, &record.partition, output);
-    write_member(br#","key":"#, &record.key, output);
-    output.extend_from_slice(br#","value":"#);
-    write_document(&record.value, output)?;
-    output.extend_from_slice(b"}\n");
-    Ok(())
+    write_json_record(&record.partition, &record.key, &record.value, output)
+        .map_err(|error| ClientError::InvalidResponse(error.to_string()))
 }
 
 /// Returns `records` as a block of JSON lines.

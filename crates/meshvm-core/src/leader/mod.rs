@@ -20,6 +20,7 @@
 //! | `jobs` | Launches, results, traces, purges and the catalog |
 //! | `records` | Clients' reads and imports |
 //! | `export` | Cuts, backups and restores |
+//! | `operations` | Locations, and the records of persisted operations |
 //! | `messages`, `requests` | Dispatch |
 
 mod atomic;
@@ -32,6 +33,7 @@ mod finished_programs;
 mod history;
 mod jobs;
 mod messages;
+mod operations;
 mod payloads;
 mod records;
 mod requests;
@@ -84,6 +86,7 @@ pub(crate) struct Leader {
     undos: Undos,
     cut_requests: CutRequests,
     transfer_requests: TransferRequests,
+    operation_start_count: u64,
 }
 
 impl Leader {
@@ -115,11 +118,17 @@ impl Leader {
             undos: Undos::default(),
             cut_requests: CutRequests::default(),
             transfer_requests: TransferRequests::default(),
+            operation_start_count: operations::count_initial_starts(shard)?,
         })
     }
 
     pub(crate) fn get_epoch(&self) -> Epoch {
         self.tail.epoch
+    }
+
+    /// Grows whenever an operation may need a new coordinator, and is 0 until one does.
+    pub(crate) fn count_operation_starts(&self) -> u64 {
+        self.operation_start_count
     }
 
     pub(crate) fn get_start_time(&self) -> Timestamp {

@@ -184,6 +184,11 @@ pub(crate) struct Checkpointer {
     next_requests: Vec<RequestId>,
     /// One of `next_requests` needs a checkpoint however small the memtables are.
     is_forced: bool,
+    /// The applied index of each table in the latest checkpoint that has begun, and in the latest that is written.
+    frozen_indexes: BTreeMap<TableId, u64>,
+    stored_indexes: BTreeMap<TableId, u64>,
+    /// `request_entry` needs another checkpoint.
+    is_entry_requested: bool,
     last_growth: (LogPosition, Timestamp),
 }
 
@@ -198,6 +203,9 @@ impl Checkpointer {
             current_requests: Vec::new(),
             next_requests: Vec::new(),
             is_forced: false,
+            frozen_indexes: BTreeMap::new(),
+            stored_indexes: BTreeMap::new(),
+            is_entry_requested: false,
             last_growth: (log_position, now),
         }
     }
@@ -210,6 +218,12 @@ impl Checkpointer {
     pub(crate) fn force_checkpoint(&mut self, request: RequestId) {
         self.is_forced = true;
         self.request(request);
+    }
+
+    /// Returns whether the store has `table` as of its applied entry `index` or a later one, and else brings that about.
+    pub(crate) fn request_entry(&mut self, table: TableId, index: u64) -> bool {
+        self.is_entry_requested |= self.frozen_indexes.get(&table) < Some(&index);
+        self.stored_indexes.get(&table) >= Some(&index)
     }
 
     /// Updates the memtable accounting, and returns a checkpoint when one is ready to be written.
@@ -273,7 +287,8 @@ impl Checkpointer {
         let has_garbage =
             end - self.referenced_position >= IDLE_LOG_BYTES_MIN || !context.disk.tables.dropped.is_empty();
         let is_idle = has_timed_out && (has_garbage || has_many_tombstones(replicas));
-        let is_due = is_idle
+        let is_due = mem::take(&mut self.is_entry_requested)
+            || is_idle
             || !self.next_requests.is_empty()
             || end - self.log_position >= context.config.checkpoint_log_bytes
             || context.memory.memtable_bytes >= context.memory.memtable_limit
@@ -291,6 +306,8 @@ impl Checkpointer {
             end.saturating_sub(context.config.checkpoint_log_bytes)
         };
         let checkpoint = freeze(replicas, keep_position, raft_services, context);
+        let saved_replicas = checkpoint.manifest.replicas.values();
+        self.frozen_indexes = saved_replicas.map(|saved| (saved.table, saved.applied.index)).collect();
         context.memory.memtable_bytes = measure_memtables(replicas);
         let kept_positions = replicas.values().filter_map(|replica| replica.shard.table.active.first_log_position());
         (self.log_position, self.referenced_position) = (end, kept_positions.fold(end, u64::min));
@@ -311,6 +328,7 @@ impl Checkpointer {
         (self.phase, self.log_end_max) = (Phase::Idle, LogPosition::MAX);
         (context.memory.checkpoint_wait_start, context.memory.checkpoint_start) = (None, None);
         context.counters.checkpoints_written += 1;
+        self.stored_indexes = self.frozen_indexes.clone();
         let retained_position = self.log_position.saturating_sub(context.config.retained_log_bytes);
         // A snapshot would put more load on a follower that is behind because of its load.
         let follower_position =

@@ -5,6 +5,7 @@ use std::time::Duration;
 use meshvm_protocol::{NodeId, Request, Response};
 
 use super::checkpoint::Checkpoint;
+use super::worker_interface::{NodeCall, WorkerEvent};
 use crate::io::{LoadSequence, LogPosition, RequestId};
 use crate::stop::{StopTask, TaskResult};
 use crate::store::StoreState;
@@ -21,6 +22,8 @@ pub enum Input {
     CheckpointWritten(StoreState),
     /// A task of [`Effects::tasks`] has ended.
     TaskFinished(Box<TaskResult>),
+    /// From the worker that gets [`Effects::worker_events`].
+    Call(NodeCall),
     /// After a merge or a compaction. This state has the same entries as the last one, which the driver wants to release.
     StoreReplaced(StoreState),
     /// This load has finished, and so have all before it.
@@ -45,4 +48,6 @@ pub struct Effects {
     pub checkpoint: Option<Checkpoint>,
     /// Each is to be run at once. At most [`crate::Config::worker_count`] are in progress.
     pub tasks: Vec<StopTask>,
+    /// For the worker of persisted operations, in this order.
+    pub worker_events: Vec<WorkerEvent>,
 }

@@ -17,6 +17,7 @@ mod startup;
 mod timeouts;
 mod timers;
 mod watermarks;
+mod worker_interface;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -34,6 +35,8 @@ use self::mtu_check::MtuCheck;
 use self::prefetch::Delivery;
 pub use self::startup::Startup;
 use self::timers::{Timer, TimerQueue};
+use self::worker_interface::WorkerQueue;
+pub use self::worker_interface::{NodeCall, PinStatus, WorkerEvent};
 use crate::context::Context;
 use crate::error::FatalError;
 use crate::io::{SharedFiles, Timestamp, find_earliest};
@@ -61,6 +64,7 @@ pub struct Node {
     /// From the last `Request::Initialize`.
     requested_founding: Option<FoundingId>,
     gateway: Gateway,
+    worker_queue: WorkerQueue,
     idle_detector: IdleDetector,
     mtu_check: MtuCheck,
     /// Each with the number of its loads so far.
@@ -95,6 +99,7 @@ impl Node {
             suggested_founding: FoundingId::from_process(context.config.clock_origin + now.0, context.boot_id),
             requested_founding: None,
             gateway: Gateway::new(context.boot_id),
+            worker_queue: WorkerQueue::default(),
             idle_detector: IdleDetector::default(),
             mtu_check: MtuCheck::default(),
             context,
@@ -118,6 +123,7 @@ impl Node {
                 self.checkpointer.finish(store, &mut self.replicas, &self.raft_services, context)
             }
             Input::TaskFinished(result) => self.handle_task_result(*result),
+            Input::Call(call) => call(self),
             Input::StoreReplaced(store) => replace_store(store, &mut self.replicas, context),
             Input::PagesLoaded(load) => self.handle_loaded_pages(load)?,
             Input::MemoryMeasured(bytes) => {
@@ -166,6 +172,7 @@ impl Node {
         }
         let has_lag_ended = self.checkpointer.update_lag(&mut self.replicas, context);
         self.return_responses(effects);
+        self.drain_worker_events(&mut effects.worker_events);
         let first_index = effects.messages.len();
         self.context.drain_messages(&mut effects.messages);
         for (recipient, message) in &mut effects.messages[first_index..] {

@@ -60,6 +60,10 @@ impl Node {
                 self.checkpointer.force_checkpoint(id);
                 return Ok(());
             }
+            Request::Task(request) => {
+                self.worker_queue.events.push(super::WorkerEvent::Request(id, request));
+                return Ok(());
+            }
             Request::Checkpoint => {
                 self.checkpointer.request(id);
                 return Ok(());

@@ -96,6 +96,16 @@ enum Space {
     RestoredState = 119,
     /// The id of an installation: the number of its records that the shard has. It stays, so a late part is never applied.
     Installation = 104,
+    /// The `LocationTable`.
+    Locations = 96,
+    /// Operation id: its `Operation`.
+    Operation = 97,
+    /// The complement of an operation's number: its id.
+    OperationOrder = 98,
+    /// An operation's number: its id. Present until it has ended and its outputs are deleted.
+    ActiveOperation = 99,
+    /// An operation's number, the length of a step's name, that name, task index: the `TaskOutput`.
+    StepOutput = 100,
 }
 
 #[inline(always)]
@@ -171,6 +181,11 @@ pub(crate) fn iter_record_prefixes(partition_prefix: &str, first_key: &[u8]) -> 
         .filter(move |prefix| first_key < &prefix[..] || first_key.starts_with(prefix))
 }
 
+/// Returns all of [`iter_record_prefixes`].
+pub fn list_record_prefixes(partition_prefix: &str) -> Vec<Vec<u8>> {
+    iter_record_prefixes(partition_prefix, &[]).map(Key::into_vec).collect()
+}
+
 /// Inverts [`encode_record`].
 pub(crate) fn decode_record(key: &[u8]) -> Result<(&str, &str)> {
     meshvm_protocol::decode_record_key(key)
@@ -222,6 +237,35 @@ pub(crate) fn list_temporary_prefixes() -> [Key; 25] {
         Space::RestoredState,
     ]
     .map(|space| join(space, &[]))
+}
+
+pub(crate) fn encode_locations() -> Key {
+    join(Space::Locations, &[])
+}
+
+pub(crate) fn encode_operation(id: &str) -> Key {
+    join(Space::Operation, &[id.as_bytes()])
+}
+
+pub(crate) fn encode_operation_order(number: u64) -> Key {
+    join(Space::OperationOrder, &[&(!number).to_be_bytes()])
+}
+
+pub(crate) fn get_active_operation_prefix() -> Key {
+    join(Space::ActiveOperation, &[])
+}
+
+pub(crate) fn encode_active_operation(number: u64) -> Key {
+    join(Space::ActiveOperation, &[&number.to_be_bytes()])
+}
+
+pub(crate) fn encode_step_output_prefix(number: u64) -> Key {
+    join(Space::StepOutput, &[&number.to_be_bytes()])
+}
+
+pub(crate) fn encode_step_output(number: u64, step: &str, index: u32) -> Key {
+    let length = (step.len() as u16).to_be_bytes();
+    join(Space::StepOutput, &[&number.to_be_bytes(), &length, step.as_bytes(), &index.to_be_bytes()])
 }
 
 pub(crate) fn encode_finished_job(job: JobNumber) -> Key {

@@ -123,11 +123,16 @@ fn compress_member(text: &[u8]) -> io::Result<Vec<u8>> {
     encoder.finish()
 }
 
+pub(super) fn create_parquet_properties() -> WriterProperties {
+    WriterProperties::builder()
+        .set_compression(Compression::SNAPPY)
+        .set_max_row_group_bytes(Some(ROW_GROUP_BYTES))
+        .build()
+}
+
 fn write_parquet(table: TableBuilder, output: &mut (dyn Write + Send)) -> io::Result<()> {
     let batches = table.finish()?;
-    let properties =
-        WriterProperties::builder().set_compression(Compression::SNAPPY).set_max_row_group_bytes(Some(ROW_GROUP_BYTES));
-    let mut writer = ArrowWriter::try_new(output, batches.schema(), Some(properties.build()))?;
+    let mut writer = ArrowWriter::try_new(output, batches.schema(), Some(create_parquet_properties()))?;
     for batch in batches {
         writer.write(&batch.map_err(io::Error::other)?)?;
     }

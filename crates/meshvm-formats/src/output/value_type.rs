@@ -11,17 +11,19 @@ use meshvm_document::{DocumentError, Item, NIL, Reader, read_item, read_str, wri
 use crate::shape::{EXACT_SHAPE, INTEGER_SHAPE};
 
 /// Deeper values, and dicts with more fields at all their levels together, are JSON text.
-const DEPTH_MAX: usize = 16;
-const FIELD_COUNT_MAX: usize = 1000;
+pub(super) const DEPTH_MAX: usize = 16;
+pub(super) const FIELD_COUNT_MAX: usize = 1000;
 /// A null or a dict takes a cell in each field of its struct. A batch is divided to stay below this, but a list cannot be,
 /// so lists with more cells in a batch are JSON text. Dicts that have all fields stay below this.
 pub(super) const CELL_COUNT_MAX: usize = 1 << 21;
 /// The rows that fit into `CELL_COUNT_MAX` however many fields they have.
 pub(super) const WIDE_BATCH_ROW_COUNT: usize = CELL_COUNT_MAX / FIELD_COUNT_MAX;
 /// A float holds every integer up to this.
-const EXACT_INTEGER_MAX: u64 = 1 << f64::MANTISSA_DIGITS;
+pub(super) const EXACT_INTEGER_MAX: u64 = 1 << f64::MANTISSA_DIGITS;
 
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub(super) enum ValueType {
+    #[default]
     Null,
     Bool,
     Int,
@@ -40,11 +42,11 @@ pub(super) enum ValueType {
 }
 
 /// Searches from `expected_index` on, because most dicts have their keys in one order.
-fn find_field(fields: &[(String, ValueType)], key: &[u8], expected_index: usize) -> Option<usize> {
+pub(super) fn find_field(fields: &[(String, ValueType)], key: &[u8], expected_index: usize) -> Option<usize> {
     (expected_index..fields.len()).chain(0..expected_index).find(|&index| fields[index].0.as_bytes() == key)
 }
 
-fn read_key<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DocumentError> {
+pub(super) fn read_key<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DocumentError> {
     let Item::Str(key) = reader.read_item()? else { unreachable!("`encode_json_fields` writes only string keys") };
     Ok(key)
 }

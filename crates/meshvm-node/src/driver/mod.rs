@@ -21,6 +21,7 @@ use crate::disk::{BackgroundLogReader, SharedLog};
 use crate::inbox::{Event, Inbox};
 use crate::memory_monitor::MemoryMonitor;
 use crate::metrics::Metrics;
+use crate::operation_worker::OperationWorker;
 use crate::peers::{KeepaliveThread, PeerChannels};
 use crate::record_maintenance::RecordMaintenance;
 use crate::shared_files::HostFiles;
@@ -41,6 +42,7 @@ pub(crate) struct Driver {
     /// Workers' requests for records that are being loaded.
     delayed_events: Vec<(LoadSequence, Event)>,
     workers: WorkerPool,
+    operation_worker: OperationWorker,
     log: SharedLog,
     node: Node,
     /// Present until all replicas have caught up.
@@ -108,6 +110,7 @@ impl Driver {
             responders: FxHashMap::default(),
             next_request_id: 0,
             workers: WorkerPool::new(worker_count, inbox.clone()),
+            operation_worker: OperationWorker::new(options, inbox.clone()),
             compaction_requests: Vec::new(),
             store_thread,
             page_loader,
@@ -194,6 +197,7 @@ impl Driver {
                 Ok(())
             }
             Event::TaskFinished(result) => self.node.handle(now, Input::TaskFinished(result)),
+            Event::Call(call) => self.node.handle(now, Input::Call(call)),
             Event::HandOver(answer) => {
                 let _ = answer.send(self.node.hand_over_leaderships());
                 Ok(())
@@ -228,6 +232,7 @@ impl Driver {
             }
         }
         effects.tasks.drain(..).try_for_each(|task| self.workers.submit_task(task))?;
+        effects.worker_events.drain(..).try_for_each(|event| self.operation_worker.send_event(event))?;
         if let Some(checkpoint) = effects.checkpoint.take() {
             self.store_thread.write_checkpoint(checkpoint);
         }

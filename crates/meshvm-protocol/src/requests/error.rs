@@ -84,4 +84,12 @@ pub enum RequestError {
          had confirmed; repeat the command"
     )]
     ImportLost(ShardId),
+    #[error("there is no operation {0:?}")]
+    OperationNotFound(String),
+    #[error("{0}")]
+    OperationConflict(String),
+    #[error("there is no location {0:?}")]
+    LocationNotFound(String),
+    #[error("{0} is outside every location; an admin can allow it with `meshvm location add NAME URL`")]
+    OutsideLocations(String),
 }

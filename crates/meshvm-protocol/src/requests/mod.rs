@@ -16,12 +16,14 @@ pub use self::catalog::{CatalogRequest, CatalogResponse};
 pub use self::cluster::{ClusterRequest, ClusterResponse, MembershipChange};
 pub use self::error::RequestError;
 pub use self::jobs::{Call, HistoryId, JobRequest, JobResponse, PageOrigin};
-pub use self::operations::{OperationRequest, OperationResponse};
+pub use self::operations::{ImagePage, OperationRequest, OperationResponse};
 pub use self::records::{
     OPEN_IMPORT_COUNT_MAX, Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse, WRITER_COUNT_MAX,
     WRITER_NAME_BYTES_MAX, WriterEpoch,
 };
-use crate::{AccessRole, CatalogId, DiskAcceptance, FencedRequest, FoundingId, NodeId, ShardId, ShardOverride};
+use crate::{
+    AccessRole, CatalogId, DiskAcceptance, FencedRequest, FoundingId, NodeId, ShardId, ShardOverride, TaskRequest,
+};
 
 /// The version of the requests in this crate and of the messages between nodes.
 pub const WIRE_VERSION: u16 = 4;
@@ -60,6 +62,8 @@ pub enum Request {
     CompactStore,
     /// Any node answers with `ReplicaStatuses`. Unlike a `NodeStatus`, they are small enough for frequent probes.
     GetReplicaStatuses,
+    /// Any node passes it to its worker of operations.
+    Task(TaskRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,9 +106,11 @@ impl Request {
             | Self::GetRecoveryState
             | Self::Ping => AccessRole::Reader,
             Self::Checkpoint => AccessRole::Writer,
-            Self::Initialize { .. } | Self::OverrideShard(_) | Self::AcceptDisks(_) | Self::CompactStore => {
-                AccessRole::Admin
-            }
+            Self::Initialize { .. }
+            | Self::OverrideShard(_)
+            | Self::AcceptDisks(_)
+            | Self::CompactStore
+            | Self::Task(_) => AccessRole::Admin,
         }
     }
 }

@@ -1,10 +1,12 @@
-//! Requests of the operations that span all shards: exports, backups and restores.
+//! Requests of the operations that span all shards: cuts, restores and persisted operations.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessRole, BackupId, CutId, CutRequest, CutStatus, CutTransfer, JobPage, Record, RecordCursor, RestoreRequest,
-    RestoreStatus, TransferRequest,
+    AccessRole, BackupId, ControlRequest, CoordinatorId, CoordinatorRequest, CutId, CutRequest, CutStatus, CutTransfer,
+    JobPage, LocationTable, NodeId, Operation, Record, RecordCursor, RestoreRequest, RestoreStatus, TaskOutput,
+    TaskStatus, TransferRequest,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -12,6 +14,22 @@ pub enum OperationRequest {
     Cut(CutId, CutRequest),
     Restore(BackupId, RestoreRequest),
     CutTransfers(CutId, TransferRequest),
+    Control(ControlRequest),
+    Coordinate(CoordinatorId, CoordinatorRequest),
+    /// Returns `ImagePage`, from this key of the shard's table on. Valid like `CutRequest::Read`.
+    ReadImages(CutId, Bytes),
+    /// Returns `Leader`.
+    LocateLeader,
+}
+
+/// The values at a cut of the records that have changed since.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ImagePage {
+    /// A replica that has applied this entry has every write of the cut.
+    pub applied_index: u64,
+    /// Keys of the shard's table in ascending order, each with its document, which is empty if the cut has none.
+    pub images: Vec<(Bytes, Bytes)>,
+    pub has_more: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,18 +49,32 @@ pub enum OperationResponse {
         page: JobPage,
         serials: Vec<u64>,
     },
+    Locations(LocationTable),
+    Operation(Box<Operation>),
+    Operations(Vec<Operation>),
+    StepOutputs(Vec<(u32, TaskOutput)>),
+    TaskStatus(TaskStatus),
+    ImagePage(ImagePage),
+    Leader(NodeId),
+}
+
+impl From<Operation> for OperationResponse {
+    fn from(operation: Operation) -> Self {
+        Self::Operation(Box::new(operation))
+    }
 }
 
 impl OperationRequest {
     pub(super) fn get_required_role(&self) -> AccessRole {
         match self {
             Self::Cut(..) | Self::CutTransfers(..) => AccessRole::Reader,
-            Self::Restore(..) => AccessRole::Admin,
+            Self::Control(request) => request.get_required_role(),
+            Self::Restore(..) | Self::Coordinate(..) | Self::ReadImages(..) | Self::LocateLeader => AccessRole::Admin,
         }
     }
 
     pub(super) fn needs_catalog_fence(&self) -> bool {
-        !matches!(self, Self::Cut(..) | Self::CutTransfers(..))
+        matches!(self, Self::Restore(..))
     }
 }
 
@@ -50,6 +82,7 @@ impl OperationResponse {
     pub(super) fn estimate_page_bytes(&self) -> usize {
         match self {
             Self::CutPage { records, .. } => records.iter().map(Record::estimate_bytes).sum(),
+            Self::ImagePage(page) => page.images.iter().map(|(key, image)| key.len() + image.len()).sum(),
             _ => 0,
         }
     }

@@ -13,7 +13,9 @@ mod export;
 mod get;
 mod import;
 mod job;
+mod location;
 mod node;
+mod operation;
 mod program;
 
 mod run;
@@ -38,6 +40,8 @@ pub(crate) enum Command {
     Export(export::Arguments),
     Backup(backup::BackupArguments),
     Restore(backup::RestoreArguments),
+    Location(location::Arguments),
+    Operation(operation::Arguments),
     Get(get::Arguments),
     Scan(scan::Arguments),
     Check(check::Arguments),
@@ -62,6 +66,8 @@ impl Command {
             Self::Export(arguments) => export::execute(arguments, options),
             Self::Backup(arguments) => backup::create_backup(arguments, options),
             Self::Restore(arguments) => backup::restore_backup(arguments, options),
+            Self::Location(arguments) => location::execute(arguments, options),
+            Self::Operation(arguments) => operation::execute(arguments, options),
             Self::Get(arguments) => get::execute(arguments, options),
             Self::Scan(arguments) => scan::execute(arguments, options),
             Self::Check(arguments) => check::execute(arguments, options),

@@ -3,10 +3,12 @@
 mod catalog_fence;
 mod cut_requests;
 mod cut_transfers;
+mod image_pages;
 mod job_pages;
 mod restore;
 
 pub(crate) use self::catalog_fence::{check_catalog_fence, get_or_create_catalog_id};
 pub(crate) use self::cut_requests::CutRequests;
 pub(crate) use self::cut_transfers::TransferRequests;
+pub(crate) use self::image_pages::read_image_page;
 pub(crate) use self::restore::handle_restore_request;

@@ -1,0 +1,223 @@
+//! `export --output URL`: each shard's part of one cut becomes files, and a manifest follows them.
+//!
+//! The name and the content of a file depend only on the operation, its cut and the shard. So a repeated or late task
+//! replaces a file with the same bytes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use meshvm_client::{ExportPlan, ExportSummary};
+use meshvm_formats::{Part, PartEncoder, PartFormat, PartSizes, RecordSchema, SchemaInference};
+use meshvm_protocol::{CutScope, ShardId};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::blocking::run_blocking;
+use crate::context::OperationContext;
+use crate::coordinator::{Coordinator, StoredCut};
+use crate::error::{Error, Result};
+use crate::pinned_shard::{RecordSink, ShardCut};
+use crate::task::{Task, TaskContext};
+
+/// Readers of Hadoop, Spark and Arrow skip names that start with `_`.
+const MANIFEST_NAME: &str = "_manifest.json";
+const PREPARATION_STEP: &str = "prepare";
+const PART_BYTES_MAX: usize = 16 << 20;
+/// A part, its growing buffer, and the pages and batches that precede it.
+const MEMORY_BYTES_PER_PART_BYTE: usize = 4;
+const BATCHES_PER_PART: usize = 32;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PartFile {
+    name: String,
+    record_count: u64,
+    byte_count: u64,
+}
+
+/// What the files of all shards have in common.
+#[derive(Serialize, Deserialize)]
+struct Layout {
+    name_prefix: String,
+    format: PartFormat,
+    schema: Option<Arc<RecordSchema>>,
+    sizes: PartSizes,
+}
+
+/// Only this operation's files start with it.
+fn get_name_prefix(context: &OperationContext) -> String {
+    format!("part-{:016x}-", context.operation.nonce)
+}
+
+pub(super) async fn coordinate(coordinator: &Coordinator) -> Result<ExportSummary> {
+    let (plan, store): (ExportPlan, _) = (coordinator.parse_plan()?, coordinator.get_store()?);
+    let sizes = coordinator.run_step(PREPARATION_STEP, prepare_export(coordinator)).await?;
+    let write_cut = async |coordinator: &Coordinator, cut: &StoredCut| write_cut(coordinator, cut, &plan, sizes).await;
+    let (layout, mut files) = coordinator.run_with_cut(CutScope::Records, write_cut).await?;
+    if files.is_empty() {
+        // Without a file, readers would find no table.
+        let part = PartEncoder::new(layout.format, layout.schema.clone(), sizes)?.finish_part()?;
+        files.push(write_part(coordinator, &layout, ShardId::METADATA, 0, part).await?);
+    }
+    coordinator.stop_tasks(false).await?;
+    remove_other_files(coordinator, &files).await?;
+    coordinator.commit().await?;
+
+    let sum = |get_count: fn(&PartFile) -> u64| files.iter().map(get_count).sum();
+    let (record_count, byte_count) = (sum(|file| file.record_count), sum(|file| file.byte_count));
+    let manifest = json!({
+        "operation_id": coordinator.operation.id,
+        "format": plan.format,
+        "partitions": plan.partition_prefix,
+        "schema": layout.schema.as_deref().map(RecordSchema::describe),
+        "record_count": record_count,
+        "byte_count": byte_count,
+        "files": files,
+    });
+    store.write(MANIFEST_NAME, format!("{manifest:#}\n").into()).await?;
+    Ok(ExportSummary { record_count, byte_count, file_count: files.len() as u64 })
+}
+
+pub(super) async fn clean_up(coordinator: &Coordinator) -> Result<()> {
+    if coordinator.read_step::<PartSizes>(PREPARATION_STEP).await?.is_none() {
+        return Ok(());
+    }
+    if coordinator.operation.is_committed {
+        coordinator.get_store()?.delete(&[MANIFEST_NAME.to_owned()]).await?;
+    }
+    remove_other_files(coordinator, &[]).await
+}
+
+async fn prepare_export(coordinator: &Coordinator) -> Result<PartSizes> {
+    let store = coordinator.get_store()?;
+    if let Some(object) = store.list_some("", 1).await?.pop().or(store.find("").await?) {
+        return Err(Error::permanent(format!(
+            "{} exists, but an export needs an empty directory, because readers take all its files for one table",
+            store.describe_object(&object.name)
+        )));
+    }
+    let part_bytes = PART_BYTES_MAX.min(coordinator.memory_bytes / MEMORY_BYTES_PER_PART_BYTE);
+    Ok(PartSizes { part_bytes, batch_bytes: part_bytes / BATCHES_PER_PART })
+}
+
+async fn write_cut(
+    coordinator: &Coordinator,
+    cut: &StoredCut,
+    plan: &ExportPlan,
+    sizes: PartSizes,
+) -> Result<(Arc<Layout>, Vec<PartFile>)> {
+    let schema = match &plan.schema {
+        Some(description) => Some(RecordSchema::declare(description).map_err(Error::permanent)?),
+        None if plan.format == PartFormat::Parquet => {
+            let tasks = cut.shards.iter().map(|&cut| InferSchema { cut, batch_bytes: sizes.batch_bytes }).collect();
+            let mut schema = RecordSchema::default();
+            coordinator
+                .run_tasks("inferring the schema", tasks)
+                .await?
+                .into_iter()
+                .for_each(|other| schema.merge(other));
+            Some(schema)
+        }
+        None => None,
+    };
+    let name_prefix = format!("{}{}-", get_name_prefix(coordinator), cut.attempt);
+    let layout = Arc::new(Layout { name_prefix, format: plan.format, schema: schema.map(Arc::new), sizes });
+    let tasks = cut.shards.iter().map(|&cut| WriteParts { cut, layout: layout.clone() }).collect();
+    let files = coordinator.run_tasks("writing files", tasks).await?;
+    Ok((layout, files.into_iter().flatten().collect()))
+}
+
+/// Deletes the operation's files other than `kept_files`, and fails unless this node sees all of those.
+async fn remove_other_files(coordinator: &Coordinator, kept_files: &[PartFile]) -> Result<()> {
+    let (store, name_prefix) = (coordinator.get_store()?, get_name_prefix(coordinator));
+    store.remove_partial_files(|name| name.starts_with("part-") || name.starts_with(MANIFEST_NAME)).await?;
+    let mut sizes =
+        BTreeMap::from_iter(store.list("").await?.into_iter().map(|object| (object.name, object.byte_count)));
+    if let Some(file) = kept_files.iter().find(|file| sizes.remove(&file.name) != Some(file.byte_count)) {
+        return Err(Error::permanent(format!(
+            "{} was written, but node {} finds it missing or changed; all nodes must see the same files at this URL",
+            store.describe_object(&file.name),
+            coordinator.node.id
+        )));
+    }
+    store.delete(&Vec::from_iter(sizes.into_keys().filter(|name| name.starts_with(&name_prefix)))).await
+}
+
+async fn write_part(
+    context: &OperationContext,
+    layout: &Layout,
+    shard: ShardId,
+    index: usize,
+    part: Part,
+) -> Result<PartFile> {
+    let name = format!("{}{:05}-{index:05}.{}", layout.name_prefix, shard.0, layout.format.get_extension());
+    let file = PartFile { name, record_count: part.record_count, byte_count: part.content.len() as u64 };
+    context.get_store()?.write_staged(&file.name, part.content.into()).await?;
+    Ok(file)
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct InferSchema {
+    cut: ShardCut,
+    batch_bytes: usize,
+}
+
+impl RecordSink for SchemaInference {
+    fn add_record(&mut self, partition: &str, key: &str, document: &[u8]) -> Result<()> {
+        SchemaInference::add_record(self, partition, key, document).map_err(Error::permanent)
+    }
+}
+
+impl Task for InferSchema {
+    const NAME: &str = "export: infer schema";
+    const MEMORY_BYTES: usize = 8 << 20;
+    type Output = RecordSchema;
+
+    fn get_shard(&self) -> Option<ShardId> {
+        Some(self.cut.shard)
+    }
+
+    async fn run(self, context: &TaskContext) -> Result<RecordSchema> {
+        let (plan, shard): (ExportPlan, _) = (context.parse_plan()?, context.pin_shard(self.cut).await?);
+        let inference = SchemaInference::new(self.batch_bytes);
+        Ok(shard.read_records(context, &plan.partition_prefix, inference, async |_| Ok(())).await?.finish())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct WriteParts {
+    cut: ShardCut,
+    layout: Arc<Layout>,
+}
+
+impl RecordSink for PartEncoder {
+    fn add_record(&mut self, partition: &str, key: &str, document: &[u8]) -> Result<()> {
+        Ok(PartEncoder::add_record(self, partition, key, document)?)
+    }
+}
+
+impl Task for WriteParts {
+    const NAME: &str = "export: write parts";
+    const MEMORY_BYTES: usize = PART_BYTES_MAX * MEMORY_BYTES_PER_PART_BYTE;
+    type Output = Vec<PartFile>;
+
+    fn get_shard(&self) -> Option<ShardId> {
+        Some(self.cut.shard)
+    }
+
+    async fn run(self, context: &TaskContext) -> Result<Vec<PartFile>> {
+        let (plan, shard): (ExportPlan, _) = (context.parse_plan()?, context.pin_shard(self.cut).await?);
+        let (layout, mut files) = (&self.layout, Vec::new());
+        let mut write_parts = async |parts: Vec<Part>| {
+            for part in parts.into_iter().filter(|part| part.record_count > 0) {
+                context.add_progress(0, part.content.len() as u64);
+                files.push(write_part(context, layout, self.cut.shard, files.len(), part).await?);
+            }
+            Ok(())
+        };
+        let encoder = PartEncoder::new(layout.format, layout.schema.clone(), layout.sizes)?;
+        let drain_encoder = async |encoder: &mut PartEncoder| write_parts(encoder.take_parts()).await;
+        let mut encoder = shard.read_records(context, &plan.partition_prefix, encoder, drain_encoder).await?;
+        write_parts(vec![run_blocking(move || Ok(encoder.finish_part()?)).await?]).await?;
+        Ok(files)
+    }
+}

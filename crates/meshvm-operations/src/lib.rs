@@ -1,0 +1,38 @@
+//! The worker that carries out persisted operations on a node. It is a client of the cluster that can also reach object
+//! storage and its own node's core. See `docs/architecture/operations.md`.
+//!
+//! It has no threads or clocks of its own, so the simulator runs it too, under the same rules as `meshvm-client`. A
+//! module imports only from those before it in this table, which `meshvm-layering` tests.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `error`, `blocking`, `local_node` | What every layer uses |
+//! | `lease` | The permission to change files, which expires without the metadata shard |
+//! | `store` | The objects below an operation's URL |
+//! | `context`, `task` | What coordinators and tasks can use |
+//! | `pinned_shard` | Reads a cut from the record files of a replica |
+//! | `coordinator` | Stored steps, the scheduling of tasks, and cuts |
+//! | `kinds` | The logic of each kind of operation |
+//! | `executor` | Runs the tasks that coordinators send to this node |
+//! | `supervisor` | Takes one operation from its stored state to its end |
+//! | `worker` | Dispatch |
+
+mod blocking;
+mod context;
+mod coordinator;
+mod error;
+mod executor;
+mod kinds;
+mod lease;
+mod local_node;
+mod pinned_shard;
+mod store;
+mod supervisor;
+mod task;
+mod worker;
+
+pub use meshvm_client::ClientOptions;
+
+pub use self::context::WorkerOptions;
+pub use self::store::{EnvironmentStores, StoreProvider};
+pub use self::worker::run_worker;

@@ -1,0 +1,123 @@
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use tokio::task::LocalSet;
+use tokio::time::Instant;
+
+use super::*;
+
+fn create_provider(variables: &[&str]) -> EnvironmentStores {
+    let split = |variable: &&str| variable.split_once('=').map(|(name, value)| (name.to_owned(), value.to_owned()));
+    EnvironmentStores::from_variables(variables.iter().filter_map(split))
+}
+
+/// Returns a store for `location/data` in `directory`.
+fn open_store(directory: &std::path::Path) -> Store {
+    fs::create_dir_all(directory.join("location/data")).unwrap();
+    let location: StorageUrl = format!("file://{}/location", directory.display()).parse().unwrap();
+    let lease = Lease::new(Default::default());
+    lease.renew(Instant::now() + std::time::Duration::from_secs(3600));
+    Store::open(&create_provider(&[]), location.join("data").unwrap(), location, lease).unwrap()
+}
+
+/// Opening a bucket sends no request.
+#[test]
+fn bucket_that_would_use_instance_credentials_needs_the_operators_choice() {
+    for (url, variables) in [
+        ("s3://bucket", &[][..]),
+        ("s3://bucket", &["AWS_ACCESS_KEY_ID=", "AWS_SKIP_SIGNATURE=false", "MESHVM_INSTANCE_CREDENTIALS=0"]),
+        ("s3://bucket", &["AWS_ROLE_ARN=role", "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI=/path"]),
+        ("gs://bucket", &["AWS_ACCESS_KEY_ID=id"]),
+        ("az://bucket", &["AZURE_STORAGE_ACCOUNT_NAME=name", "AZURE_CLIENT_ID=id", "AZURE_TENANT_ID=id"]),
+        ("az://bucket", &["AZURE_STORAGE_ACCOUNT_KEY=a2V5", "AZURE_CREDENTIAL_TYPE=managed_identity"]),
+    ] {
+        let error = create_provider(variables).open_bucket(&url.parse().unwrap()).unwrap_err();
+        assert!(error.contains("MESHVM_INSTANCE_CREDENTIALS=1"), "{url} {variables:?}: {error}");
+    }
+    for (url, variables) in [
+        ("s3://bucket", &["AWS_ACCESS_KEY_ID=id", "AWS_SECRET_ACCESS_KEY=key"][..]),
+        ("gs://bucket", &["GOOGLE_BEARER_TOKEN=token"]),
+        ("az://bucket", &["AZURE_STORAGE_ACCOUNT_NAME=name", "AZURE_STORAGE_ACCOUNT_KEY=a2V5"]),
+    ] {
+        create_provider(variables).open_bucket(&url.parse().unwrap()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn no_access_follows_a_symbolic_link_out_of_the_location() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, outside) = (open_store(directory.path()), directory.path().join("outside"));
+    fs::create_dir(&outside).unwrap();
+    fs::write(outside.join("file"), "secret").unwrap();
+    fs::write(directory.path().join("location/inside"), "content").unwrap();
+    symlink("../inside", directory.path().join("location/data/alias")).unwrap();
+    assert_eq!(store.read("alias").await.unwrap(), "content");
+
+    symlink(&outside, directory.path().join("location/data/directory")).unwrap();
+    symlink(outside.join("file"), directory.path().join("location/data/link")).unwrap();
+    let tasks = LocalSet::new();
+    let outcomes = tasks.run_until(async {
+        [
+            store.read("link").await.map(drop),
+            store.find("directory/file").await.map(drop),
+            store.list("").await.map(drop),
+            store.write("directory/new/file", "x".into()).await,
+            store.delete(&["directory/file".to_owned()]).await,
+        ]
+    });
+    for outcome in outcomes.await {
+        assert!(outcome.unwrap_err().to_string().ends_with("by a symbolic link"));
+    }
+    assert!(store.read("../../outside/file").await.unwrap_err().to_string().contains("\"..\""));
+    assert_eq!(fs::read_dir(&outside).unwrap().count(), 1);
+}
+
+#[tokio::test]
+async fn missing_truncated_and_changed_files_are_named() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, path) = (open_store(directory.path()), directory.path().join("location/data/a b%.csv"));
+    fs::write(&path, "0123456789").unwrap();
+    let [object] = &store.list("").await.unwrap()[..] else { panic!("expected one object") };
+    assert_eq!(store.read_range(object, 6..8).await.unwrap(), "67");
+    for content in ["012", "01234567890"] {
+        fs::write(&path, content).unwrap();
+        let error = store.read_range(object, 6..8).await.unwrap_err();
+        assert!(error.to_string().ends_with("/a b%25.csv has changed during the operation"), "{error}");
+    }
+    fs::remove_file(&path).unwrap();
+    let error = store.read_range(object, 6..8).await.unwrap_err();
+    assert_eq!(error.get_kind(), ErrorKind::Permanent);
+    assert!(error.to_string().contains("/a b%25.csv: "), "{error}");
+}
+
+#[tokio::test]
+async fn write_that_outlasts_its_lease_is_deleted_only_if_its_files_are_discarded() {
+    for discards_files in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let lock = crate::lease::ChangeLock::default();
+        let store = Store { lease: Lease::new(lock.clone()), ..open_store(directory.path()) };
+        store.lease.renew(Instant::now());
+        let revocation = async {
+            // The write has begun once it holds its lock.
+            while lock.try_write().is_ok() {
+                tokio::task::yield_now().await;
+            }
+            store.lease.revoke(discards_files);
+        };
+        let writes = async {
+            tokio::join!(biased; store.write_staged("first", "x".into()), revocation).0.unwrap();
+            store.write_staged("second", "x".into()).await.unwrap_err();
+        };
+        LocalSet::new().run_until(writes).await;
+        assert_eq!(store.list("").await.unwrap().len(), usize::from(!discards_files));
+    }
+}
+
+#[tokio::test]
+async fn partial_files_are_removed() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, path) = (open_store(directory.path()), directory.path().join("location/data"));
+    ["part#1", "part", "part#a", "other#1"].iter().for_each(|name| fs::write(path.join(name), "x").unwrap());
+    LocalSet::new().run_until(store.remove_partial_files(|name| name == "part")).await.unwrap();
+    assert_eq!([path.join("part#1").exists(), fs::read_dir(&path).unwrap().count() == 3], [false, true]);
+}
