@@ -91,9 +91,9 @@ class Api:
         assert response.status == expected_status, text
 
         described = self.description["components"]["responses"]["Error"]
-        if response.status == 200:
+        if response.status in (200, 202):
             self.succeeded_operations.add(key)
-            described = self.operations[key]["responses"]["200"]
+            described = self.operations[key]["responses"][str(response.status)]
             if isinstance(body, dict):
                 self.check_value(body, self.operations[key]["requestBody"]["content"]["application/json"]["schema"])
         assert {name for name in response.headers if name.startswith("meshvm-")} == set(described.get("headers", ()))
@@ -148,7 +148,7 @@ def test_description_has_every_request_member_and_status(api: Api) -> None:
     assert list_expected_names(error) == set(api.description["components"]["schemas"]["Status"]["enum"])
 
 
-def test_every_operation_matches_its_schema(api: Api) -> None:
+def test_every_operation_matches_its_schema(api: Api, tmp_path: Path) -> None:
     api.send_request("POST /v1/records", '{"partition": "p", "key": "k", "value": {"count": 1}}')
     api.send_request("POST /v1/records?partition_column=a&key_column=b", "a,b,c\nq,1,2\n")
     api.send_request("POST /v1/check", {"source": SOURCE})
@@ -175,6 +175,13 @@ def test_every_operation_matches_its_schema(api: Api) -> None:
         ]
         api.send_request("GET /v1/record?partition=undone&key=b", expected_status=200 if is_dry_run else 404)
     api.launch_job("undone", UNDONE_SOURCE, ["c"], 410)
+    api.send_request("POST /v1/locations", {"name": "shared", "url": tmp_path.as_uri()})
+    export = {"url": f"{tmp_path.as_uri()}/all", "format": "jsonl", "partitions": "p", "operation_id": "all"}
+    assert api.send_request("POST /v1/exports", export | {"detach": True}, 202)["state"] == "running"
+    assert api.send_request("POST /v1/exports", export)["record_count"] == 1
+    api.send_request("POST /v1/exports", export | {"operation_id": "occupied"}, 422)
+    assert api.send_request("POST /v1/operations/occupied/cancel")["state"] == "failed"
+    api.send_request("DELETE /v1/locations/shared")
     for method, path in sorted(api.operations.keys() - api.succeeded_operations):
         if method == "get":
             api.send_request(f"GET {path.replace('{id}', 'all')}")

@@ -132,3 +132,28 @@ def test_node_that_misses_its_removal_and_a_revocation_writes_nothing(
         for response in responses:
             response.result()
     assert admin.get("p", "k") is None
+
+
+def test_locations_and_exports_need_their_roles(admin: Client, address: str, credentials: Path, tmp_path: Path) -> None:
+    url = tmp_path.as_uri()
+    tokens = [admin.create_token("bulk-reader", role="reader"), admin.create_token("bulk-writer", role="writer")]
+    reader, writer = (Client(address, credentials=credentials, token=token) for token in tokens)
+    reader_api, writer_api = (Api(address, credentials, token) for token in tokens)
+    admin.add_location("shared", url)
+    assert writer.export_records(output=f"{url}/python", operation_id="roles").wait()["state"] == "succeeded"
+    writer_api.send_request("POST /v1/exports", {"url": f"{url}/http"})
+    assert reader.list_operations() == reader_api.send_request("GET /v1/operations")["operations"]
+    for refused_call, role in [
+        (lambda: writer.add_location("other", url), "admin"),
+        (lambda: writer.remove_location("shared"), "admin"),
+        (lambda: reader.export_records(output=f"{url}/refused"), "writer"),
+        (lambda: reader.cancel_operation("roles"), "writer"),
+    ]:
+        with pytest.raises(MeshvmError, match=f"needs the role {role}"):
+            refused_call()
+    writer_api.send_request("POST /v1/locations", {"name": "other", "url": url}, 403)
+    writer_api.send_request("DELETE /v1/locations/shared", expected_status=403)
+    reader_api.send_request("POST /v1/exports", {"url": f"{url}/refused"}, 403)
+    reader_api.send_request("POST /v1/operations/roles/cancel", expected_status=403)
+    writer_api.send_request("POST /v1/operations/roles/cancel", expected_status=409)
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["http", "python"]

@@ -12,6 +12,7 @@
 //! | `lines`, `reference` | The lines that commands print, and the uninterrupted run that predicts them |
 //! | `workload`, `history`, `checks` | The main workload, what its clients received, and its checkers |
 //! | `clients` | Runs commands, and records them in the history |
+//! | `url_exports` | Exports that the nodes write, for the checker of `transactions` |
 //! | `backups`, `bad_programs`, `repeats`, `transactions`, `undo`, `writers` | The other workloads, each with its checker |
 //! | `report`, `load` | The outcome of a run, and the rounds that start the workloads |
 
@@ -31,6 +32,7 @@ mod repeats;
 mod report;
 mod transactions;
 mod undo;
+mod url_exports;
 mod workload;
 mod writers;
 

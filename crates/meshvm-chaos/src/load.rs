@@ -48,6 +48,11 @@ pub(crate) fn run_load(
         let (log_rng, is_finished) = (SmallRng::from_rng(&mut rng), &is_finished);
         readers.push(scope.spawn(move || transactions.read_logs(clients, log_rng, is_finished)));
         readers.push(scope.spawn(move || transactions.run_exports(clients, is_finished)));
+        // The nodes of an existing cluster may not see this machine's directories.
+        if injector.is_some() {
+            let rng = SmallRng::seed_from_u64(options.seed.rotate_left(48));
+            readers.push(scope.spawn(move || transactions.run_url_exports(clients, rng, is_finished)));
+        }
         let started_at = Instant::now();
         let repeat_rng = SmallRng::seed_from_u64(options.seed.rotate_left(16));
         let jobs =

@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use crate::checks::{Promise, Verdict};
 use crate::clients::{Clients, Execution, READ_INTERVAL, READ_TIMEOUT, retry_command};
 use crate::lines::{Record, ResultLine};
+use crate::url_exports::run_url_exports;
 
 const ATOMIC_FILE: &str = "atomic_transactions.py";
 const PLAIN_FILE: &str = "plain_transactions.py";
@@ -59,6 +60,8 @@ pub(crate) struct Transactions {
     reads: Mutex<Vec<LogRead>>,
     #[serde(skip)]
     exports: Mutex<Vec<Export>>,
+    /// The number of `exports` that the nodes have written, or the violation that has ended those.
+    url_export_outcome: Mutex<Result<usize, String>>,
 }
 
 /// A line of an export. Records of other workloads are dropped at once, because there can be millions.
@@ -144,7 +147,13 @@ impl Transactions {
                 jobs.push(job);
             }
         }
-        Self { workload, jobs, reads: Mutex::default(), exports: Mutex::default() }
+        Self {
+            workload,
+            jobs,
+            reads: Mutex::default(),
+            exports: Mutex::default(),
+            url_export_outcome: Mutex::new(Ok(0)),
+        }
     }
 
     /// Writes the program files, and returns the records to import.
@@ -192,11 +201,20 @@ impl Transactions {
         Ok(())
     }
 
+    /// The same with a URL as the output.
+    pub(crate) fn run_url_exports(&self, clients: &Clients<'_>, rng: SmallRng, is_finished: &AtomicBool) -> Result<()> {
+        let exports = run_url_exports(clients, &self.workload.partition_prefix, rng, is_finished);
+        *lock(&self.url_export_outcome) = exports.as_ref().map(Vec::len).map_err(|error| format!("{error:#}"));
+        lock(&self.exports).extend(exports.into_iter().flatten());
+        Ok(())
+    }
+
     /// Reads the final records, and returns what was examined or the first violation.
     fn check_history(&self, clients: &Clients<'_>) -> Result<String> {
         if let Some(line) = self.jobs.iter().find_map(|job| lock(&job.conflicting_results).first().cloned()) {
             anyhow::bail!("program {} has a second, different result: {line:?}", line.id);
         }
+        let url_export_count = lock(&self.url_export_outcome).clone().map_err(anyhow::Error::msg)?;
         let mut programs = Vec::new();
         for (job, input) in self.jobs.iter().flat_map(|job| job.inputs.iter().map(move |input| (job, input))) {
             let program = job.describe_program(input);
@@ -216,7 +234,8 @@ impl Transactions {
         let count = meshvm_serializability::check_history(&self.workload, &history).map_err(anyhow::Error::msg)?;
         let (read_count, export_count) = (history.reads.len(), history.exports.len());
         Ok(format!(
-            "{count} transactions, {aborted_count} aborted programs, {read_count} reads, {export_count} exports"
+            "{count} transactions, {aborted_count} aborted programs, {read_count} reads, {export_count} exports \
+             ({url_export_count} to a URL)"
         ))
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_client::{BackupCounts, FinishedProgram};
-use meshvm_protocol::{JobEntry, NamedToken, Outcome, Record};
+use meshvm_protocol::{JobEntry, NamedToken, Outcome, Record, StorageUrl};
 use tempfile::TempDir;
 
 use crate::JobPlan;
@@ -30,6 +30,8 @@ pub(crate) struct History {
     pub(crate) import_periods: Vec<Range<Duration>>,
     /// Exports from consistent cuts while programs ran.
     pub(crate) exports: Vec<ExportHistory>,
+    /// The names and contents of the files at the URL of each operation, when it had ended.
+    pub(crate) final_directories: Vec<(StorageUrl, Vec<(String, Bytes)>)>,
     /// The rounds of the undo workload that have passed their checks.
     pub(crate) undo_count: u64,
     /// The index of the last round of `clients/settings.rs` whose changes are confirmed, and its token.

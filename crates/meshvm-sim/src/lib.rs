@@ -16,6 +16,7 @@ mod machine;
 mod membership;
 mod move_faults;
 mod network;
+mod object_store;
 mod read_monitor;
 mod replacements;
 mod request_kinds;

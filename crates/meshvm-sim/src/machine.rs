@@ -12,6 +12,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::Scenario;
+use crate::clients::NewWorker;
 use crate::disk::{Disk, DiskImage, LogDamage};
 use crate::scheduler::{Event, ProcessEvent, Scheduler};
 
@@ -75,6 +76,8 @@ struct Process {
     /// The call behind each unanswered request. A duplicate arrives as a new request.
     call_ids: BTreeMap<RequestId, RequestId>,
     request_count: u64,
+    /// Dropping it ends the worker.
+    worker_events: Option<tokio::sync::mpsc::UnboundedSender<meshvm_core::WorkerEvent>>,
 }
 
 impl Process {
@@ -221,6 +224,7 @@ impl Machine {
             merge_random: SmallRng::seed_from_u64(boot_id),
             call_ids: BTreeMap::new(),
             request_count: 0,
+            worker_events: None,
         });
         process.wake_by(scheduler, self.id, Duration::ZERO);
         process.schedule_merge(scheduler, self.id, scenario);
@@ -320,6 +324,7 @@ impl Machine {
                     process.schedule_event(scheduler, self.id, delay, ProcessEvent::ReportTask(result, end_time));
                 }
             }
+            ProcessEvent::Call(call) => self.enqueue_input(scheduler, Input::Call(call)),
             _ if !stall_duration.is_zero() => process.schedule_event(scheduler, self.id, stall_duration, event),
             ProcessEvent::SyncLog(position) => {
                 process.is_syncing = false;
@@ -396,6 +401,14 @@ impl Machine {
         for task in effects.tasks.drain(..) {
             let delay = scheduler.draw_duration(scenario.sync_duration_max);
             process.schedule_event(scheduler, self.id, delay, ProcessEvent::RunTask(Box::new(task)));
+        }
+        for event in effects.worker_events.drain(..) {
+            let start_worker = || {
+                let (sender, events) = tokio::sync::mpsc::unbounded_channel();
+                scheduler.new_workers.push(NewWorker { node: self.id, boot_id: process.boot_id, events });
+                sender
+            };
+            process.worker_events.get_or_insert_with(start_worker).send(event).expect("the worker is running");
         }
         let step_duration = STEP_DURATION_MIN + scheduler.draw_duration(scenario.step_duration_max);
         process.wake_by(scheduler, self.id, (deadline - now).max(step_duration));

@@ -85,6 +85,8 @@ pub(crate) enum ProcessEvent {
     ReportCheckpoint,
     MergeFiles,
     ReportLoad(meshvm_core::LoadSequence),
+    /// From the worker of persisted operations.
+    Call(meshvm_core::NodeCall),
     RunTask(Box<meshvm_core::StopTask>),
     ReportTask(Box<meshvm_core::TaskResult>, Duration),
 }
@@ -109,6 +111,8 @@ pub(crate) struct Scheduler {
     pub shared_files: Rc<HostFiles>,
     pub(crate) now: Duration,
     pub(crate) random: SmallRng,
+    /// The simulation starts these after the current event.
+    pub(crate) new_workers: Vec<crate::clients::NewWorker>,
     /// Keyed by due time, then by the order of scheduling.
     events: BTreeMap<(Duration, u64), Event>,
     event_count: u64,
@@ -125,6 +129,7 @@ impl Scheduler {
             shared_files: Rc::default(),
             now: Duration::ZERO,
             random: SmallRng::seed_from_u64(!seed),
+            new_workers: Vec::new(),
             events: BTreeMap::new(),
             event_count: 0,
             calls: BTreeMap::new(),

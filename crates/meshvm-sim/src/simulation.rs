@@ -7,6 +7,9 @@ use std::sync::Arc;
 use std::task::{self, Poll, Waker};
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::future::LocalBoxFuture;
+use futures::stream::FuturesUnordered;
 use meshvm_core::{Effects, FatalError, Input, Lane, Node, PeerMessage, RequestId};
 use meshvm_protocol::{ClusterId, ClusterMap, NodeId, NodeStatus, ReplicaRole};
 use rand::Rng;
@@ -175,6 +178,8 @@ pub(crate) struct Simulation<'a> {
     pub(crate) move_fault_stage: MoveFaultStage,
     counters: BTreeMap<String, u64>,
     wake_flag: Arc<WakeFlag>,
+    workers: FuturesUnordered<LocalBoxFuture<'a, ()>>,
+    worker_wake_flag: Arc<WakeFlag>,
     peer_message_bytes: u64,
     trace_hasher: XxHash3_64,
 }
@@ -205,6 +210,8 @@ impl<'a> Simulation<'a> {
             move_fault_stage: MoveFaultStage::AwaitingPromotion,
             counters: BTreeMap::new(),
             wake_flag: Arc::default(),
+            workers: FuturesUnordered::new(),
+            worker_wake_flag: Arc::default(),
             peer_message_bytes: 0,
             trace_hasher: XxHash3_64::new(),
         }
@@ -226,6 +233,7 @@ impl<'a> Simulation<'a> {
         self.wait_for_collection()?;
         let export = self.run_clients(context.export_records(), context.get_time() + STALL_TIMEOUT)?;
         export.unwrap_or_else(|| Err(self.describe_stall()))?;
+        context.check_final_directories()?;
         checks::check_history(scenario, &context.history.borrow())?;
         self.run_catalog_loss()
     }
@@ -322,7 +330,20 @@ impl<'a> Simulation<'a> {
             while !self.wake_flag.take() {
                 let Some(event) = self.context.get_scheduler().pop_event(deadline) else { return Ok(None) };
                 self.handle_event(event)?;
+                self.poll_workers();
             }
+        }
+    }
+
+    fn poll_workers(&mut self) {
+        let (context, new_workers) = (self.context, std::mem::take(&mut self.context.get_scheduler().new_workers));
+        let mut is_due = !new_workers.is_empty();
+        new_workers
+            .into_iter()
+            .for_each(|worker| self.workers.push(Box::pin(context.run_worker(worker, self.scenario.seed))));
+        while std::mem::take(&mut is_due) | self.worker_wake_flag.take() {
+            let waker = Waker::from(self.worker_wake_flag.clone());
+            while let Poll::Ready(Some(())) = self.workers.poll_next_unpin(&mut task::Context::from_waker(&waker)) {}
         }
     }
 
@@ -425,7 +446,10 @@ impl<'a> Simulation<'a> {
             Event::Inject { node, .. } if self.phase != Phase::Faulty || !self.machines.contains_key(&node) => {}
             Event::RenewOutage => self.renew_outage(),
             Event::Inject { node, kind, duration } => self.inject_fault(node, kind, duration),
-            Event::Heal => self.heal_faults(),
+            Event::Heal => {
+                context.object_store.heal_faults();
+                self.heal_faults()
+            }
             Event::AcceptDisks => self.accept_disks(),
             Event::CrashDuringRecovery(node) => self.crash_node(node, RESTART_DELAY),
             Event::RestartObservers { node, .. } if self.machines.contains_key(&node) => {}

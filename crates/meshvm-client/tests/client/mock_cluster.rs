@@ -193,6 +193,7 @@ impl State {
             | Request::Initialize { .. }
             | Request::GetRecoveryState
             | Request::OverrideShard(_)
+            | Request::Task(_)
             | Request::AcceptDisks(_) => unreachable!("the client sent {request:?}"),
             Request::GetNodeStatus => {
                 self.node_status_request_count += 1;

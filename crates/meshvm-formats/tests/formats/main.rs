@@ -4,6 +4,7 @@ mod csv_ambiguity;
 mod csv_files;
 mod json_files;
 mod outputs;
+mod parts;
 mod records;
 mod shapes;
 mod source_lists;

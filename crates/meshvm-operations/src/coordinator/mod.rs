@@ -177,3 +177,6 @@ impl Coordinator {
         self.session.update_operation(request).await.map(drop)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -196,7 +196,13 @@ impl Store {
         use object_store::Error::{Generic, JoinError};
         let kind =
             if matches!(error, Generic { .. } | JoinError { .. }) { ErrorKind::Storage } else { ErrorKind::Permanent };
-        Error::new(kind, format!("cannot {verb} {}: {error}", self.describe_object(name)))
+        let mut message = format!("cannot {verb} {}: {error}", self.describe_object(name));
+        // The text of an HTTP error omits its cause, such as a timeout or a refused connection.
+        let cause = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source()).last();
+        if let Some(cause) = cause.map(ToString::to_string).filter(|cause| !message.contains(cause)) {
+            message = format!("{message}: {cause}");
+        }
+        Error::new(kind, message)
     }
 }
 

@@ -27,10 +27,12 @@ pub trait StoreProvider: Send + Sync {
     fn open_bucket(&self, url: &StorageUrl) -> Result<Arc<dyn ObjectStore>, String>;
 }
 
+type OpenBucket = (Scheme, String, Arc<dyn ObjectStore>);
+
 pub struct EnvironmentStores {
     variables: BTreeMap<String, String>,
     /// They keep their connections and temporary credentials.
-    buckets: Mutex<Vec<(Scheme, String, Arc<dyn ObjectStore>)>>,
+    buckets: Mutex<Vec<OpenBucket>>,
 }
 
 fn is_enabled(value: &str) -> bool {

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, join_all, select, try_join_all};
+use futures::future::{Either, join_all, select, try_join, try_join_all};
 use meshvm_client::{BackupBlock, Client, ClientError};
 use meshvm_protocol::{
     CutId, CutRequest, CutScope, CutSettings, JobEntry, OperationRequest, OperationResponse, Record, Response,
@@ -32,6 +32,9 @@ const CRASH_PROBABILITY: f64 = 0.2;
 const CRASH_DELAY_MAX: Duration = Duration::from_millis(500);
 /// A client that has not crashed by then is ended too, so that it does not outlast the programs.
 const EXPORT_DURATION_MAX: Duration = Duration::from_secs(15);
+
+/// The share of the seeds with exports in which the nodes also export to a URL.
+const URL_EXPORT_SEED_SHARE: f64 = 0.5;
 
 /// More than the cuts that a shard keeps open.
 const BURST_EXPORT_COUNT: usize = 20;
@@ -94,7 +97,23 @@ impl Context {
             }
             Ok(())
         });
-        try_join_all(exporters).await.map(drop)
+        try_join(try_join_all(exporters), self.run_url_exports(scenario, &launch_times)).await.map(drop)
+    }
+
+    async fn run_url_exports(&self, scenario: &Scenario, launch_times: &[Duration]) -> Result<(), Violation> {
+        let is_enabled = scenario.has_client_rounds && self.draw_bool(URL_EXPORT_SEED_SHARE);
+        for &time in
+            launch_times.iter().filter(|&&time| is_enabled && (self.get_time()..scenario.heal_time).contains(&time))
+        {
+            self.sleep_until(time.saturating_sub(2 * LAUNCH_OFFSET_MAX)).await;
+            let sent_time = self.get_time();
+            if let Some(records) = self.export_to_url("").await? {
+                let (opened_time, received_time) = (self.get_time(), self.get_time());
+                let export = ExportHistory { sent_time, opened_time, received_time, records, job_entries: None };
+                self.history.borrow_mut().exports.push(export);
+            }
+        }
+        Ok(())
     }
 
     /// Fills only the last shard with cuts, as the late requests of killed clients do.

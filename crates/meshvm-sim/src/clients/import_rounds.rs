@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshvm_client::Client;
+use meshvm_protocol::Record;
 use rand::Rng;
 use serde_json::{Value, json};
 
@@ -12,7 +13,7 @@ use super::Context;
 use super::command::collect_lines;
 use super::records::{Line, import_blocks};
 use crate::violation::require;
-use crate::workload::encode_document;
+use crate::workload::{decode_document, encode_document};
 use crate::{Scenario, Violation};
 
 const ROUND_INTERVAL_MAX: Duration = Duration::from_secs(3);
@@ -67,7 +68,11 @@ impl Context {
             collect_lines(if uses_cut { client.export_records(PREFIX) } else { client.export_current_records(PREFIX) })
                 .await
         };
-        let lines: Vec<Line> = self.prepare_command("export of the imports").repeat(export).await?;
+        let decode_record = |Record { partition, key, value }| Line { partition, key, value: decode_document(&value) };
+        let lines: Vec<Line> = match if self.draw_bool(0.15) { self.export_to_url(PREFIX).await? } else { None } {
+            Some(records) => records.into_iter().map(decode_record).collect(),
+            None => self.prepare_command("export of the imports").repeat(export).await?,
+        };
         let line_count = lines.len();
         let records = BTreeMap::from_iter(lines.into_iter().map(|line| ((line.partition, line.key), line.value)));
         let is_equal = line_count == expected.len() && records == *expected;

@@ -15,6 +15,7 @@ mod jobs;
 mod late_claims;
 mod late_requests;
 mod lost_retries;
+mod operations;
 mod operator;
 mod process;
 mod records;
@@ -24,6 +25,8 @@ mod settings;
 mod transactions;
 mod undo;
 mod undo_pipelines;
+mod url_exports;
+mod workers;
 mod writers;
 
 use std::cell::{Cell, RefCell, RefMut};
@@ -38,7 +41,9 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 pub(crate) use self::job_rounds::JobRound;
+pub(crate) use self::workers::NewWorker;
 use crate::history::History;
+use crate::object_store::SimulatedStore;
 use crate::scheduler::{Event, Scheduler};
 use crate::violation::violation;
 use crate::workload::list_partitions;
@@ -52,6 +57,9 @@ pub(crate) struct Context {
     scheduler: RefCell<Scheduler>,
     pub(crate) network: Cell<NetworkConditions>,
     pub(crate) history: RefCell<History>,
+    pub(crate) object_store: SimulatedStore,
+    /// Numbers the ids of persisted operations.
+    operation_count: Cell<u32>,
     /// As the cluster was created.
     pub(crate) map: ClusterMap,
     pub(crate) latest_map: RefCell<ClusterMap>,
@@ -76,6 +84,8 @@ impl Context {
             scheduler: RefCell::new(scheduler),
             network: Cell::new(scenario.network),
             history: RefCell::default(),
+            object_store: SimulatedStore::new(scenario.seed, !scenario.is_faultless()),
+            operation_count: Cell::default(),
             latest_map: RefCell::new(map.clone()),
             map,
             planned_count: scenario.planned_count,

@@ -16,6 +16,7 @@ mod lost_histories;
 mod lost_jobs;
 mod marks;
 mod moves;
+mod operations;
 mod overlapping_runs;
 mod overrides;
 mod partition_copies;
