@@ -169,3 +169,8 @@ Three checks required that a running plain program is `unknown` after a restore.
 `no_program_runs_twice_…`, now requires that every program completes with each ticket once, under the same faults. Its retry of `unknown` programs has nothing left to
 refuse; `restore_of_only_records_resumes_nothing` has that check. The fixture of the current format expects the same after a restore as in the original cluster. The simulator's
 `check_restore` replays all programs instead of counting stops.
+
+## Exports to a URL
+
+`url_is_refused_as_a_path` no longer includes `export --output`, which now takes URLs. `test_no_url_leaves_the_locations` requires that the same URL is refused
+without a location. The count of described HTTP operations has grown by the seven new ones, and `Api.send_request` also validates responses with the status 202.
