@@ -179,6 +179,7 @@ def test_every_operation_matches_its_schema(api: Api, tmp_path: Path) -> None:
     export = {"url": f"{tmp_path.as_uri()}/all", "format": "jsonl", "partitions": "p", "operation_id": "all"}
     assert api.send_request("POST /v1/exports", export | {"detach": True}, 202)["state"] == "running"
     assert api.send_request("POST /v1/exports", export)["record_count"] == 1
+    assert api.send_request(f"POST /v1/imports?url={export['url']}")["record_count"] == 1
     api.send_request("POST /v1/exports", export | {"operation_id": "occupied"}, 422)
     assert api.send_request("POST /v1/operations/occupied/cancel")["state"] == "failed"
     api.send_request("DELETE /v1/locations/shared")

@@ -19,6 +19,8 @@ pub(crate) struct History {
     /// An error describes a violation.
     pub pipeline_undos: Vec<Result<(), String>>,
     pub fenced_feeds: Vec<FencedFeed>,
+    /// The number of imports of URLs, or the violation that has ended them.
+    pub url_import_outcome: Option<Result<usize, String>>,
     pub backup_rounds: Vec<BackupRound>,
     pub commands: Vec<CommandRun>,
     pub reads: Vec<HeadRead>,

@@ -13,7 +13,7 @@
 //! | `workload`, `history`, `checks` | The main workload, what its clients received, and its checkers |
 //! | `clients` | Runs commands, and records them in the history |
 //! | `url_exports` | Exports that the nodes write, for the checker of `transactions` |
-//! | `backups`, `bad_programs`, `repeats`, `transactions`, `undo`, `writers` | The other workloads, each with its checker |
+//! | `backups`, `bad_programs`, `repeats`, `transactions`, `undo`, `url_imports`, `writers` | The other workloads, each with its checker |
 //! | `report`, `load` | The outcome of a run, and the rounds that start the workloads |
 
 mod backups;
@@ -33,6 +33,7 @@ mod report;
 mod transactions;
 mod undo;
 mod url_exports;
+mod url_imports;
 mod workload;
 mod writers;
 
@@ -114,6 +115,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
         .push(bad_programs::check_bad_jobs(&history.bad_jobs, history.final_records.as_deref().unwrap_or_default()));
     report.verdicts.push(undo::check_undo_rounds(&history.undo_rounds, &history.pipeline_undos));
     report.verdicts.push(writers::check_fenced_feeds(&history.fenced_feeds));
+    report.verdicts.push(url_imports::check_url_imports(history.url_import_outcome.as_ref()));
     report.verdicts.push(backups::check_backup_rounds(&history.backup_rounds));
     report.passed = report.problems.is_empty() && report.verdicts.iter().all(|verdict| verdict.violation_count == 0);
     report.log_directory = options.log_directory.clone();

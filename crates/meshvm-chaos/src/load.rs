@@ -17,6 +17,7 @@ use crate::faults::{FaultKind, Injector};
 use crate::history::{CommandKind, FaultRun, Operation, RepeatedCommand};
 use crate::transactions::Transactions;
 use crate::undo::run_undo_round;
+use crate::url_imports::run_url_imports;
 use crate::writers::run_fenced_feed;
 use crate::{ChaosOptions, Report};
 
@@ -52,6 +53,12 @@ pub(crate) fn run_load(
         if injector.is_some() {
             let rng = SmallRng::seed_from_u64(options.seed.rotate_left(48));
             readers.push(scope.spawn(move || transactions.run_url_exports(clients, rng, is_finished)));
+            let rng = SmallRng::seed_from_u64(options.seed.rotate_left(40));
+            readers.push(scope.spawn(move || {
+                let outcome = run_url_imports(clients, rng, is_finished).map_err(|error| format!("{error:#}"));
+                clients.lock_history().url_import_outcome = Some(outcome);
+                Ok(())
+            }));
         }
         let started_at = Instant::now();
         let repeat_rng = SmallRng::seed_from_u64(options.seed.rotate_left(16));

@@ -1,7 +1,7 @@
 //! Exports that the nodes write to a directory, while they and the clients fail. Some are cancelled.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
@@ -33,6 +33,15 @@ struct ManifestEntry {
     record_count: usize,
 }
 
+/// Creates the directory `name`, makes it a location, and returns its path and its URL.
+pub(crate) fn add_location(clients: &Clients<'_>, name: &str) -> Result<(PathBuf, String)> {
+    let directory = clients.scope.directory().join(name);
+    fs_err::create_dir(&directory)?;
+    let url = format!("file://{}", directory.display().to_string().replace('%', "%25").replace(' ', "%20"));
+    retry_command::<Value>(clients, &format!("location add chaos-{name} {url} --json"), 0, drop)?;
+    Ok((directory, url))
+}
+
 /// Exports the partitions with `prefix` until `is_finished` is set, and returns the exports that have succeeded or the
 /// first violation. The nodes must be on this machine.
 pub(crate) fn run_url_exports(
@@ -41,10 +50,7 @@ pub(crate) fn run_url_exports(
     mut rng: SmallRng,
     is_finished: &AtomicBool,
 ) -> Result<Vec<Export>> {
-    let (location, mut exports, mut final_names) = (clients.scope.directory().join("location"), Vec::new(), Vec::new());
-    fs_err::create_dir(&location)?;
-    let url = format!("file://{}", location.display().to_string().replace('%', "%25").replace(' ', "%20"));
-    retry_command::<Value>(clients, &format!("location add chaos {url} --json"), 0, drop)?;
+    let ((location, url), mut exports, mut final_names) = (add_location(clients, "exports")?, Vec::new(), Vec::new());
     for index in (0..).take_while(|_| !is_finished.load(Ordering::Relaxed)) {
         let (id, sent_time) = (format!("export-{index}"), clients.started_at.elapsed());
         let command =
@@ -78,7 +84,7 @@ pub(crate) fn run_url_exports(
 }
 
 /// Returns the last status of the operation that `command` starts, or `None` at the deadline.
-fn run_operation(
+pub(crate) fn run_operation(
     clients: &Clients<'_>,
     id: &str,
     command: &str,

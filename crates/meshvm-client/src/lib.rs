@@ -50,9 +50,10 @@ pub use admin::restore::plan::RestoreOptions;
 pub use admin::restore::{LoadedJobs, RestoreSource};
 pub use admin::tokens::{TokenChange, TokenList, TokenListing};
 pub use arguments::{
-    CallArguments, ExportArguments, PathOrUrl, ResultsArguments, RetryArguments, RunArguments, RunCommandArguments,
-    ScanArguments, add_url_checks,
+    CallArguments, ExportArguments, ImportCommandArguments, ImportInput, PathOrUrl, ResultsArguments, RetryArguments,
+    RunArguments, RunCommandArguments, ScanArguments, add_url_checks,
 };
+pub use connection::batching::IMPORT_BATCH_LENGTH_MAX;
 pub use connection::{Client, ClientOptions, NodeStatusReader, query_node_status};
 pub use environment::{Environment, run_in_environment};
 pub use error::{ClientError, OverlapReason, Result};
@@ -82,9 +83,10 @@ pub use meshvm_protocol::{AccessRole, OperationKind, Status, StorageUrl};
 pub use meshvm_transport::{Credentials, Session};
 pub use operations::OperationArguments;
 pub use operations::export::{ExportPlan, ExportSummary};
+pub use operations::import::{DatasetDigests, ImportPlan, UrlImportSummary};
 pub use operations::locations::{Location, LocationList};
 pub use operations::status::{OperationList, OperationPhase, OperationStatus, StepProgress};
-pub use records::import::{ImportProgress, ImportQuota, ImportSummary, SourceCheck};
+pub use records::import::{ImportProgress, ImportQuota, ImportSummary, RECORD_SHAPE, SourceCheck};
 pub use records::installation::Installation;
 pub use records::write_record_line;
 pub use task_stream::TaskStream;

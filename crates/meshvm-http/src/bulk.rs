@@ -5,7 +5,8 @@ use axum::extract::{Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use meshvm_client::{
-    Client, ExportPlan, Location, LocationList, OperationList, OperationStatus, PartFormat, Session, StorageUrl,
+    Client, ExportPlan, ImportArguments, Location, LocationList, OperationArguments, OperationList, OperationStatus,
+    PartFormat, Session, StorageUrl,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -13,6 +14,7 @@ use serde_json::Value;
 
 use crate::error::ApiError;
 use crate::json_body::process_body;
+use crate::query::parse_arguments;
 use crate::{Api, ApiState};
 
 const DEFAULT_LIST_LIMIT: usize = 100;
@@ -39,6 +41,16 @@ struct ExportRequest {
     operation_id: Option<String>,
     #[serde(default)]
     detach: bool,
+}
+
+#[derive(clap::Args)]
+struct ImportQuery {
+    #[arg(long)]
+    url: StorageUrl,
+    #[command(flatten)]
+    operation: OperationArguments,
+    #[command(flatten)]
+    import: ImportArguments,
 }
 
 #[derive(Deserialize)]
@@ -76,6 +88,16 @@ pub(crate) async fn start_export(State(api): ApiState, request: Request) -> Star
     let ExportRequest { url, format, partitions, schema, operation_id, detach } = parse_body(&api, request).await?;
     let (client, plan) = (api.get_client().await?, ExportPlan { format, partition_prefix: partitions, schema });
     follow_operation(&client, client.start_url_export(url, &plan, operation_id).await?, detach).await
+}
+
+pub(crate) async fn start_import(
+    State(api): ApiState,
+    query: Result<Query<Vec<(String, String)>>, QueryRejection>,
+) -> StartResponse {
+    let ImportQuery { url, operation, import } = parse_arguments(query?.0).map_err(ApiError::invalid)?;
+    let client = api.get_client().await?;
+    let started = client.start_url_import(url, import.into_options(), operation.operation_id).await?;
+    follow_operation(&client, started, operation.detach).await
 }
 
 pub(crate) async fn list_operations(

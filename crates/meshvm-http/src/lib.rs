@@ -118,6 +118,7 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .route("/v1/locations", get(bulk::list_locations).post(bulk::add_location))
         .route("/v1/locations/{name}", delete(bulk::remove_location))
         .route("/v1/exports", post(bulk::start_export))
+        .route("/v1/imports", post(bulk::start_import))
         .route("/v1/operations", get(bulk::list_operations))
         .route("/v1/operations/{id}", get(bulk::get_operation_status))
         .route("/v1/operations/{id}/cancel", post(bulk::cancel_operation))

@@ -30,6 +30,7 @@ impl OperationWorker {
             ClientOptions { credentials: options.credentials.clone(), ..ClientOptions::default() },
             options.config.memory_budget_bytes,
             Arc::new(EnvironmentStores::read()),
+            options.data_directory.clone(),
         );
         Self { options, inbox, thread: None }
     }

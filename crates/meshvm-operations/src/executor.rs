@@ -66,6 +66,12 @@ impl Executor {
                 Ok(()) => TaskStatus::Unknown,
                 Err(_) => TaskStatus::Running(WorkCounts::default()),
             },
+            TaskRequest::ReadRun(id, page) => {
+                let context =
+                    self.generations.borrow().get(&id).and_then(|generation| generation.context.get().cloned());
+                let Some(context) = context else { return TaskStatus::Unknown };
+                context.staging.serve_page(page).await.map_or(TaskStatus::Unknown, TaskStatus::Run)
+            }
         }
     }
 

@@ -9,6 +9,7 @@
 //! | `error`, `blocking`, `local_node` | What every layer uses |
 //! | `lease` | The permission to change files, which expires without the metadata shard |
 //! | `store` | The objects below an operation's URL |
+//! | `scratch` | Temporary files, and the rows that an import has staged on this node |
 //! | `context`, `task` | What coordinators and tasks can use |
 //! | `pinned_shard` | Reads a cut from the record files of a replica |
 //! | `coordinator` | Stored steps, the scheduling of tasks, and cuts |
@@ -26,6 +27,7 @@ mod kinds;
 mod lease;
 mod local_node;
 mod pinned_shard;
+mod scratch;
 mod store;
 mod supervisor;
 mod task;
@@ -33,6 +35,6 @@ mod worker;
 
 pub use meshvm_client::ClientOptions;
 
-pub use self::context::WorkerOptions;
+pub use self::context::{ImportSizes, WorkerOptions};
 pub use self::store::{EnvironmentStores, StoreProvider};
 pub use self::worker::run_worker;

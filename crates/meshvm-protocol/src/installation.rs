@@ -28,6 +28,8 @@ pub enum PartContent {
     Records(Vec<Record>),
     /// As in `RecordRequest::Merge`.
     Merges(Vec<Record>),
+    /// Makes `next_index` the greatest number, whatever `first_index` is, so that no later part has an effect.
+    Close,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +43,7 @@ pub struct InstallationStatus {
 impl PartContent {
     pub(crate) fn estimate_bytes(&self) -> usize {
         match self {
+            Self::Close => 0,
             Self::File(bytes) => bytes.len(),
             Self::Records(records) | Self::Merges(records) => records.iter().map(Record::estimate_bytes).sum(),
         }

@@ -70,8 +70,8 @@ pub use meshvm_vm::{
 pub use operation::{
     ControlRequest, CoordinatorId, CoordinatorRequest, ErrorKind, GenerationId, OPERATION_PAGE_LENGTH_MAX,
     OPERATION_PLAN_BYTES_MAX, Operation, OperationDefinition, OperationError, OperationKind, OperationOutcome,
-    OperationProgress, OperationState, STEP_OUTPUT_BYTES_MAX, TaskId, TaskOutput, TaskRequest, TaskStatus, UrlAccess,
-    WorkCounts,
+    OperationProgress, OperationState, RunPage, RunPageId, STEP_OUTPUT_BYTES_MAX, TaskId, TaskOutput, TaskRequest,
+    TaskStatus, UrlAccess, WorkCounts,
 };
 pub use packing::{UnpackError, decompress_frame, pack, pack_quickly, pack_raw, unpack};
 pub use receipt::Receipt;

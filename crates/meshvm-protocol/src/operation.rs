@@ -6,7 +6,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessRole, Epoch, StorageUrl};
+use crate::{AccessRole, Epoch, ShardId, StorageUrl};
 
 pub const OPERATION_PLAN_BYTES_MAX: usize = 256 << 10;
 /// The limit for the output of one step or task.
@@ -22,6 +22,8 @@ pub enum OperationKind {
     Restore,
     BackupList,
     BackupPrune,
+    /// Computes the digests that check the dataset of a benchmark.
+    Digest,
 }
 
 /// Two operations whose URLs overlap exclude each other if one writes, and the other reads or writes.
@@ -38,14 +40,14 @@ impl OperationKind {
     pub fn get_required_role(self) -> AccessRole {
         match self {
             Self::BackupList => AccessRole::Reader,
-            Self::Export | Self::Import | Self::Backup => AccessRole::Writer,
+            Self::Export | Self::Import | Self::Backup | Self::Digest => AccessRole::Writer,
             Self::Restore | Self::BackupPrune => AccessRole::Admin,
         }
     }
 
     pub fn get_url_access(self) -> UrlAccess {
         match self {
-            Self::BackupList => UrlAccess::None,
+            Self::BackupList | Self::Digest => UrlAccess::None,
             Self::Import | Self::Restore => UrlAccess::Read,
             Self::Export | Self::Backup | Self::BackupPrune => UrlAccess::Write,
         }
@@ -222,6 +224,24 @@ pub enum TaskRequest {
     Poll(TaskId),
     /// Returns `Unknown` once the worker has no task of the operation below this generation, and no write in flight.
     Drain(GenerationId),
+    /// From a task of an import. Returns `Run`, or `Unknown` if the worker has lost the split.
+    ReadRun(GenerationId, RunPageId),
+}
+
+/// Names blocks of the rows that a task of an import has staged for one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunPageId {
+    pub staged_id: u64,
+    pub shard: ShardId,
+    pub first_block: u32,
+    /// The last block may exceed it.
+    pub bytes_max: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunPage {
+    pub blocks: Vec<Bytes>,
+    pub has_more: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -229,6 +249,7 @@ pub enum TaskStatus {
     Running(WorkCounts),
     Ended(Result<TaskOutput, OperationError>),
     Unknown,
+    Run(RunPage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,9 +8,9 @@ use anyhow::{Result, ensure};
 use clap::error::{ContextKind, ErrorKind};
 use clap::{CommandFactory, FromArgMatches, Parser};
 use meshvm_client::{
-    AccessRole, CallArguments, Client, ExportArguments, ImportArguments, ImportProgress, JobFilter, JobQuery,
-    ResultsArguments, Retention, RetryArguments, RunCommandArguments, ScanArguments, Source, SourceList, Status,
-    StorageUrl, TaskStream, add_url_checks, compile_file,
+    AccessRole, CallArguments, Client, ExportArguments, ImportCommandArguments, ImportInput, ImportProgress, JobFilter,
+    JobQuery, ResultsArguments, Retention, RetryArguments, RunCommandArguments, ScanArguments, Source, SourceList,
+    Status, StorageUrl, TaskStream, add_url_checks, compile_file,
 };
 use pyo3::exceptions::PyTypeError;
 use pyo3::{PyErr, PyResult};
@@ -25,11 +25,7 @@ pub(crate) enum Command {
     Check {
         program: PathBuf,
     },
-    Import {
-        paths: Vec<PathBuf>,
-        #[command(flatten)]
-        arguments: Box<ImportArguments>,
-    },
+    Import(Box<ImportCommandArguments>),
     Export(ExportArguments),
     Scan(ScanArguments),
     Run(Box<RunCommandArguments>),
@@ -112,7 +108,8 @@ impl Command {
 
     /// Runs the command to its end, or until Python closes the call. `rows` replaces its input file.
     pub(crate) async fn execute(self, connection: &Connection, rows: Option<Source>, output: &Output) -> Result<()> {
-        let (progress, is_import) = (ImportProgress::default(), matches!(self, Self::Import { .. }));
+        let (progress, is_import) =
+            (ImportProgress::default(), matches!(&self, Self::Import(arguments) if !arguments.has_url()));
         let mut execution = pin!(self.dispatch(connection, rows, output, &progress));
         tokio::select! {
             biased;
@@ -137,13 +134,18 @@ impl Command {
         let client = connection.get_client();
         match self {
             Self::Check { program } => Ok(tokio::task::block_in_place(|| compile_file(&program)).map(drop)?),
-            Self::Import { paths, arguments } => {
-                let sources = rows.map_or_else(|| SourceList::open(&paths), |rows| Ok(rows.into()))?;
-                let sources = sources.with_end_check(output.create_end_check());
-                output
-                    .send_summary(client.await?.import_records(sources, &arguments.into_options(), progress).await?)
-                    .await
-            }
+            Self::Import(arguments) => match arguments.into_parts()? {
+                (ImportInput::Paths(paths), options) => {
+                    let sources = rows.map_or_else(|| SourceList::open(&paths), |rows| Ok(rows.into()))?;
+                    let sources = sources.with_end_check(output.create_end_check());
+                    output.send_summary(client.await?.import_records(sources, &options, progress).await?).await
+                }
+                (ImportInput::Url(url, operation), options) => {
+                    let client = client.await?;
+                    let started = client.start_url_import(url, options, operation.operation_id).await?;
+                    output.send_summary(client.follow_operation(started, operation.detach).await?).await
+                }
+            },
             Self::Export(arguments) => {
                 let client = client.await?;
                 if let Some(url) = arguments.get_output_url() {

@@ -1,4 +1,4 @@
-"""Planted bugs in the installation of record files."""
+"""Planted bugs in the installation of record files, and in the imports of URLs that use it."""
 
 from . import Bug, Edit, plant
 
@@ -10,6 +10,10 @@ REFUSAL_TEST = "file_has_no_effect_beside_a_lock_or_an_open_cut"
 
 def plant_for_test(test_name: str, path: str, old: str, new: str) -> Bug:
     return Bug((Edit(path, old, new),), test_name=test_name)
+
+
+def plant_in_import(path: str, old: str, new: str) -> Bug:
+    return Bug((Edit(f"kinds/import/{path}", old, new, "meshvm-operations"),))
 
 
 BUGS = {
@@ -60,6 +64,20 @@ BUGS = {
     ),
     "file-ignores-locks": plant_for_test(REFUSAL_TEST, "leader/records/installations.rs", "locks.is_unused() &&", ""),
     "file-ignores-an-open-cut": plant_for_test(REFUSAL_TEST, HOOKS, "!self.cuts.has_open_cuts()", "true"),
+    "closed-installation-takes-parts": plant_for_test(
+        "repeated_or_differently_divided_part_does_not_overwrite_a_correction",
+        "leader/records/installations.rs",
+        "write_next_index(part.installation_id, u64::MAX, &mut writes);",
+        "",
+    ),
+    "equal-keys-ignore-their-split": plant_in_import("entries.rs", "(self.key, self.split_index)", "(self.key, 0)"),
+    "import-skips-a-lost-split": plant_in_import(
+        "install.rs", "= first_page else { return Ok(Err(index)) };", "= first_page else { continue };"
+    ),
+    "import-installs-before-its-decision": plant_in_import("mod.rs", "coordinator.commit().await?;", ""),
+    "import-reports-the-guessed-line": plant_in_import(
+        "mod.rs", "Err(message) if start == task.start && indexes.is_empty()", "Err(message) if indexes.is_empty()"
+    ),
     "merge-of-deltas-survives-a-new-base-file": Bug(
         (Edit("installation.rs", ".wrapping_add(set.content_id)", "", "meshvm-sorted-files"),),
         test_name="merge_that_began_before_a_file_joined_the_base_does_not_delete_its_records",

@@ -60,6 +60,12 @@ impl SimulatedStore {
         objects.now_or_never().expect("memory does not wait").expect("a listed object exists")
     }
 
+    /// Stores an object at once and without faults.
+    pub(crate) fn write_object(&self, url: &StorageUrl, content: Bytes) {
+        let outcome = self.objects.put(&url.get_path().into(), content.into()).now_or_never();
+        outcome.expect("memory does not wait").expect("a write to memory succeeds");
+    }
+
     /// If the worker is killed meanwhile, `request` may or may not have taken effect.
     async fn perform_request<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
         let ([request_delay, response_delay], [loses_request, loses_response]) = {

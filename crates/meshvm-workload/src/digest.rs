@@ -1,12 +1,13 @@
 //! A digest of a multiset of records that does not depend on their order.
 
 use std::iter::Sum;
-use std::ops::Add;
+use std::ops::{Add, Sub};
 
+use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 /// The digests of disjoint parts add up to the digest of their union, so many machines can each compute a part.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordDigest {
     pub record_count: u64,
     /// The sum of the XXH3 hashes of the records' lines, modulo 2^64.
@@ -26,6 +27,15 @@ impl Add for RecordDigest {
     fn add(self, other: Self) -> Self {
         let hash_sum = self.hash_sum.wrapping_add(other.hash_sum);
         Self { record_count: self.record_count + other.record_count, hash_sum }
+    }
+}
+
+impl Sub for RecordDigest {
+    type Output = Self;
+
+    fn sub(self, part: Self) -> Self {
+        let hash_sum = self.hash_sum.wrapping_sub(part.hash_sum);
+        Self { record_count: self.record_count.wrapping_sub(part.record_count), hash_sum }
     }
 }
 

@@ -167,8 +167,12 @@ impl Generator {
 
     /// Returns the records of the manifest at `index` as JSON lines.
     pub fn format_manifest(&self, index: usize) -> String {
-        let mut lines = Vec::with_capacity(RECORD_LINE_BYTES * self.options.parcels_per_manifest);
-        self.append_manifest(index, &mut lines).expect("a write to memory succeeds");
+        self.format_manifests(index..index + 1)
+    }
+
+    pub fn format_manifests(&self, mut indices: Range<usize>) -> String {
+        let mut lines = Vec::with_capacity(RECORD_LINE_BYTES * self.options.parcels_per_manifest * indices.len());
+        indices.try_for_each(|index| self.append_manifest(index, &mut lines)).expect("a write to memory succeeds");
         String::from_utf8(lines).expect("formatted text is UTF-8")
     }
 

@@ -11,7 +11,7 @@ use crate::shared_partitions::SharedInput;
 use crate::store::{Manifest, Parcel};
 use crate::verdict::Completion;
 
-const TICKET_KEY: &str = "ticket";
+pub(super) const TICKET_KEY: &str = "ticket";
 
 #[derive(Deserialize)]
 pub(super) struct InputLine {

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use serde_json::value::RawValue;
 
 use crate::json_lines::split_into_chunks;
-use crate::model::{get_last_ticket, set_last_ticket};
+use crate::model::{TICKET_KEY, get_last_ticket, set_last_ticket};
 use crate::store::{Manifest, RecordLine};
 use crate::{Generator, RecordDigest, Replay, Requests, Verdict};
 
@@ -106,6 +106,43 @@ impl<'a> SparseReplay<'a> {
     pub fn compute_untouched_digest(&self, manifest_indices: Range<usize>) -> RecordDigest {
         let indices = manifest_indices.into_par_iter().filter(|index| !self.touched_partitions.contains_key(index));
         indices.map(|index| self.generator.format_manifest(index).lines().map(RecordDigest::from_line).sum()).sum()
+    }
+
+    /// Returns the digests of the touched partitions as they were generated, and as an export must have them now.
+    fn compute_touched_digests(&self) -> [RecordDigest; 2] {
+        let digest_partition = |(&index, partition): (&usize, &TouchedPartition)| {
+            let generated = self.generator.format_manifest(index);
+            let (name, ticket) = (serde_json::json!(self.generator.get_manifest_name(index)), partition.last_ticket);
+            let ticket_line = format!(r#"{{"partition":{name},"key":"{TICKET_KEY}","value":{ticket}}}"#);
+            let digest_line = |(parcel_index, line): (usize, &str)| match partition
+                .corrections
+                .iter()
+                .find(|correction| correction.parcel_index == parcel_index)
+            {
+                Some(Correction { adjustment_cents, revision, .. }) => RecordDigest::from_line(&line.replacen(
+                    r#""adjustment_cents":0,"revision":0,"#,
+                    &format!(r#""adjustment_cents":{adjustment_cents},"revision":{revision},"#),
+                    1,
+                )),
+                None => RecordDigest::from_line(line),
+            };
+            let current = generated.lines().enumerate().map(digest_line).sum::<RecordDigest>();
+            [generated.lines().map(RecordDigest::from_line).sum(), current + RecordDigest::from_line(&ticket_line)]
+        };
+        let digests = self.touched_partitions.par_iter().map(digest_partition);
+        digests.reduce(Default::default, |left, right| [left[0] + right[0], left[1] + right[1]])
+    }
+
+    /// Checks all records without an export. `stored` is the digest of the cluster's records, and `generated` that of the
+    /// generator's. If they agree with the jobs, returns the verdict and the digest of the untouched partitions.
+    pub fn check_digests(&mut self, stored: RecordDigest, generated: RecordDigest) -> Option<(Verdict, RecordDigest)> {
+        let [generated_touched, current_touched] = self.compute_touched_digests();
+        let untouched = generated - generated_touched;
+        let is_correct = generated.record_count == self.generator.options().record_count() as u64
+            && stored == untouched + current_touched;
+        let mut verdict = is_correct.then(|| std::mem::take(&mut self.replay.verdict))?;
+        verdict.record_count = stored.record_count;
+        Some((verdict, untouched))
     }
 
     /// `untouched_digest` is the digest of the cluster's records outside the touched partitions.

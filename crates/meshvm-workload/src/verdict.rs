@@ -58,7 +58,7 @@ impl Verdict {
         self.violation_count == 0
     }
 
-    pub(super) fn add_violation(&mut self, description: impl std::fmt::Display) {
+    pub fn add_violation(&mut self, description: impl std::fmt::Display) {
         self.violation_count += 1;
         if self.violations.len() < EXAMPLE_COUNT_MAX {
             self.violations.push(format!("{:.600}", description.to_string()));

@@ -245,7 +245,17 @@ fn verify_sparsely(jobs: [&ReferenceRun; 2], corrupt: impl FnOnce(&mut Vec<Value
     // The parts are out of order, and they split partitions.
     let check_part = |part| replay.check_export(std::fs::File::open(jobs[1].write_lines("export", part)).unwrap());
     let digest = records.rchunks(1001).map(check_part).sum::<anyhow::Result<RecordDigest>>().unwrap();
-    replay.finish(digest)
+    let digest_lines =
+        |lines: Vec<String>| lines.iter().map(|line| RecordDigest::from_line(line)).sum::<RecordDigest>();
+    let generated = generator.format_manifests(0..jobs[0].options.manifest_count);
+    let stored = digest_lines(records.iter().map(Value::to_string).collect());
+    match replay.check_digests(stored, digest_lines(generated.lines().map(str::to_owned).collect())) {
+        Some((verdict, untouched_digest)) => {
+            assert_eq!(untouched_digest, digest);
+            verdict
+        }
+        None => Some(replay.finish(digest)).filter(|verdict| !verdict.is_correct()).expect("the export differs too"),
+    }
 }
 
 #[test]

@@ -97,7 +97,10 @@ class Client:
         self._start_call("check", program).read_summary()
 
     def import_records(self, records: Rows, **options: Unpack[ImportOptions]) -> dict[str, Any]:
-        """Store `records`, and return the counts of `meshvm import --json`, such as `record_count`."""
+        """Store `records`, and return the counts of `meshvm import --json`, such as `record_count`.
+
+        If `records` is a URL, the nodes read its files, and the result is the status of that operation.
+        """
         paths, rows = _split_paths_and_rows(records)
         return self._start_call("import", *paths, options=options, rows=rows).read_summary()
 

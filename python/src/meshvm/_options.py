@@ -42,7 +42,12 @@ class FileOptions(TypedDict, total=False):
     allow_short_rows: bool
 
 
-class ImportOptions(FileOptions, total=False):
+class OperationOptions(TypedDict, total=False):
+    operation_id: str | None
+    detach: bool
+
+
+class ImportOptions(FileOptions, OperationOptions, total=False):
     partition_column: str | None
     key_column: str | None
     partition_template: str | None
@@ -55,11 +60,6 @@ class ImportOptions(FileOptions, total=False):
 
 class OutputOptions(TypedDict, total=False):
     output: FilePath | None
-
-
-class OperationOptions(TypedDict, total=False):
-    operation_id: str | None
-    detach: bool
 
 
 class ExportOptions(OutputOptions, OperationOptions, total=False):

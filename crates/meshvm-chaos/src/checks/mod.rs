@@ -36,6 +36,7 @@ pub enum Promise {
     BadProgramsAreCancelled,
     UndoIsExact,
     LowerEpochsStoreNothing,
+    UrlImportsAreExact,
     RestoredProgramsContinueOnce,
 }
 

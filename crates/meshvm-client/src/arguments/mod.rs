@@ -1,6 +1,7 @@
 //! The arguments of the commands that both the command line and the Python package have.
 
 mod export;
+mod import;
 mod jobs;
 mod paths;
 mod run;
@@ -12,6 +13,7 @@ use meshvm_protocol::Status;
 use tokio::sync::SetOnce;
 
 pub use self::export::ExportArguments;
+pub use self::import::{ImportCommandArguments, ImportInput};
 pub use self::jobs::{CallArguments, RetryArguments};
 pub use self::paths::{PathOrUrl, add_url_checks};
 pub use self::run::RunArguments;

@@ -17,7 +17,7 @@ pub(crate) const PIPELINE_DEPTH: usize = 2;
 /// A node handles a batch in one step, and a launch costs it microseconds however small it is.
 pub(crate) const LAUNCH_BATCH_LENGTH_MAX: usize = 256;
 /// The same for the records of an import.
-pub(crate) const IMPORT_BATCH_LENGTH_MAX: usize = 1024;
+pub const IMPORT_BATCH_LENGTH_MAX: usize = 1024;
 
 /// Consecutive items for one shard.
 pub(crate) struct Group<T> {

@@ -1,6 +1,7 @@
 //! Starts, watches and cancels the operations that the nodes carry out themselves.
 
 pub(crate) mod export;
+pub(crate) mod import;
 pub(crate) mod locations;
 pub(crate) mod status;
 

@@ -96,7 +96,8 @@ pub(super) fn convert_batches(
     });
     let shadowed_levels = list_shadowed_levels(&batches.schema());
     let has_options = layout.is_explicit || layout.converts_values() || !layout.path_columns.is_empty();
-    let (name, mut rest, mut line_number) = (file_name.clone(), Some(RecordBatch::new_empty(batches.schema())), 1);
+    let (name, mut rest) = (file_name.clone(), Some(RecordBatch::new_empty(batches.schema())));
+    let mut line_number = layout.first_line_number;
     let blocks = std::iter::from_fn(move || -> Option<Block> {
         let mut batch = rest.take()?;
         while batch.num_rows() == 0 {

@@ -78,6 +78,7 @@ impl JsonLinesFile {
             is_table: false,
             has_scaled_names: false,
             quota_share: None,
+            first_line_number: 1,
             cursor: Cursor::File { file: self.clone(), offset: 0 },
         }
     }
@@ -139,6 +140,7 @@ pub struct JsonLines {
     /// Present if the fields of each line are columns.
     flat_layout: Option<Arc<RowLayout>>,
     pub(super) quota_share: Option<Arc<QuotaShare>>,
+    pub(super) first_line_number: u64,
     cursor: Cursor,
 }
 
@@ -194,6 +196,7 @@ impl JsonLines {
             has_scaled_names: false,
             flat_layout: None,
             quota_share: None,
+            first_line_number: 1,
             cursor: Cursor::Blocks(Box::new(blocks.fuse())),
         }
     }
@@ -299,7 +302,7 @@ impl JsonLines {
             let thread = thread::Builder::new().stack_size(PARSER_STACK_BYTES).spawn(parse_chunks);
             thread.expect("the process can start a thread");
         }
-        ChunkStream { name: self.name, order_receiver, next_line_number: 1, error: None }
+        ChunkStream { name: self.name, order_receiver, next_line_number: self.first_line_number, error: None }
     }
 }
 
@@ -366,6 +369,11 @@ pub struct ChunkStream<Output> {
 }
 
 impl<Output> ChunkStream<Output> {
+    /// The number of the line after the chunks so far.
+    pub fn get_next_line_number(&self) -> u64 {
+        self.next_line_number
+    }
+
     /// Returns the next chunk. An error comes after every row that precedes it.
     pub async fn next(&mut self) -> Result<Option<Chunk<Output>>> {
         if let Some(error) = self.error.take() {

@@ -5,6 +5,8 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 
+use serde::{Deserialize, Serialize};
+
 use super::csv_numbers::{Notation, Number, is_digits, is_negative, normalize_number, parse_number, split_amount};
 use super::csv_rows::truncate_text;
 use crate::write_member;
@@ -12,7 +14,7 @@ use crate::write_member;
 /// A column with numbers and up to this many other texts is taken for numbers with missing values.
 const MARKER_COUNT_MAX: usize = 4;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ColumnType {
     Str,
     Int,
@@ -62,7 +64,7 @@ impl fmt::Display for ColumnType {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DecimalSeparator {
     /// `1,234.5`
     Point,
@@ -87,6 +89,14 @@ impl FromStr for DecimalSeparator {
 pub(super) struct Currency(Arc<OnceLock<String>>);
 
 impl Currency {
+    pub(super) fn from_name(name: Option<String>) -> Self {
+        Self(Arc::new(name.map_or_else(OnceLock::new, OnceLock::from)))
+    }
+
+    pub(super) fn get_name(&self) -> Option<&str> {
+        self.0.get().map(String::as_str)
+    }
+
     pub(super) fn is_known(&self) -> bool {
         self.0.get().is_some()
     }

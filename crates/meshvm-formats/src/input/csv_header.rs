@@ -281,6 +281,10 @@ impl TitleDetector {
         Self { title_masks, last_rows: VecDeque::new() }
     }
 
+    pub(super) fn has_titles(&self) -> bool {
+        !self.title_masks.is_empty()
+    }
+
     /// Removes the first title rows of `block` and all rows after them, and then fails.
     pub(super) fn check_block(&mut self, block: &mut RowBlock, header: &Header) -> Result<(), RowError> {
         if self.title_masks.is_empty() || header.title_count == 1 {

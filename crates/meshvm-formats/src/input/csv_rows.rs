@@ -89,8 +89,8 @@ pub(super) struct RowParser {
     delimiter: u8,
     quote_style: Option<QuoteStyle>,
     /// The lines of a row whose quote is still open, and the number of the first.
-    incomplete_row: Vec<u8>,
-    line_number: u64,
+    pub(super) incomplete_row: Vec<u8>,
+    pub(super) line_number: u64,
 }
 
 impl RowParser {

@@ -4,20 +4,21 @@ use std::collections::HashSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use super::CsvOptions;
 use super::chunks::{Block, CHUNK_BYTES};
 use super::csv_columns::{CellFormat, ColumnType, Currency, find_non_numeric_outlier};
 use super::csv_header::{HEADER_SEARCH_BYTES, Header, TitleDetector, describe_missing_header};
 use super::csv_numbers::is_rounded_number;
 use super::csv_rows::{Row, RowBlock, RowError, RowParser, count_line_breaks, get_valid_lines, truncate_text};
+use super::read_ahead::FileColumns;
 use super::rows::{ENCODING_HINT, RowLayout};
 use super::template::{find_column, is_same_title};
 use super::text::TextReader;
+use super::{CsvOptions, Piece};
 use crate::write_member;
 use crate::{FormatError, Result};
 
 /// Column types are inferred from this many bytes of rows.
-const SAMPLE_BYTES: usize = 8 << 20;
+pub(super) const SAMPLE_BYTES: usize = 8 << 20;
 /// A slow feed delivers its sample in parts. A column's decimal separator is final once it rests on this many cells.
 const PROVISIONAL_CELL_COUNT_MAX: usize = 1000;
 /// A slow feed is refused once it has delivered this many lines without a header.
@@ -56,7 +57,34 @@ struct Schema {
     row_lengths: Option<RangeInclusive<usize>>,
 }
 
+/// See [`Piece::CsvRows`].
+pub(super) struct CsvPiece {
+    /// Follows the head, whose rows are only the sample.
+    later_lines: Option<TextReader>,
+    is_last: bool,
+    columns: Arc<FileColumns>,
+}
+
+impl CsvPiece {
+    /// Makes `reader` that of the piece's head.
+    pub(super) fn new(
+        piece: Piece,
+        file_name: &str,
+        reader: &mut TextReader,
+        columns: &Arc<FileColumns>,
+    ) -> Option<Self> {
+        let Piece::CsvRows { head, is_last } = piece else { return None };
+        let head_reader = head.map(|head| TextReader::spawn(file_name.to_owned(), Box::new(head), None, None, None));
+        Some(Self {
+            later_lines: head_reader.map(|head| std::mem::replace(reader, head)),
+            is_last,
+            columns: columns.clone(),
+        })
+    }
+}
+
 pub(super) struct CsvBlocks {
+    piece: Option<CsvPiece>,
     /// `None` after the last block.
     reader: Option<TextReader>,
     parser: RowParser,
@@ -79,6 +107,7 @@ impl CsvBlocks {
         layout: RowLayout,
         options: CsvOptions,
         may_be_blank: bool,
+        mut piece: Option<CsvPiece>,
     ) -> Result<Option<Self>> {
         if !options.columns.is_empty() {
             layout
@@ -111,6 +140,7 @@ impl CsvBlocks {
         let mut parser = RowParser::new(header.delimiter, options.quote_style);
         parser.skip_lines(header_lines);
         let mut blocks = Self {
+            piece: piece.take_if(|piece| piece.later_lines.is_none()),
             reader: Some(reader),
             parser,
             title_detector: TitleDetector::new(header_lines, &header, &options),
@@ -121,7 +151,18 @@ impl CsvBlocks {
             type_causes: Vec::new(),
         };
         blocks.first_block = Some(blocks.create_block(lines, outcome)?);
+        if let Some(mut piece) = piece {
+            let Schema { header, options, layout, .. } = &*blocks.schema;
+            blocks.parser = RowParser::new(header.delimiter, options.quote_style);
+            (blocks.parser.line_number, blocks.line_number) = (layout.first_line_number, layout.first_line_number);
+            (blocks.reader, blocks.first_block, blocks.piece) = (piece.later_lines.take(), None, Some(piece));
+        }
         Ok(Some(blocks))
+    }
+
+    /// Whether the types are final after the first block, and a later row does not depend on the rows just before it.
+    pub(super) fn is_divisible(&self) -> bool {
+        self.byte_count >= SAMPLE_BYTES && self.schema.row_lengths.is_some() && !self.title_detector.has_titles()
     }
 
     /// Yields the name and type of each column that has a cell in the sample.
@@ -131,7 +172,12 @@ impl CsvBlocks {
 
     /// `read_outcome` is present if `lines` are the last.
     fn create_block(&mut self, lines: &[u8], read_outcome: Option<Result<()>>) -> Result<Block> {
-        let (mut rows, parse_outcome) = self.parser.parse_block(lines, matches!(read_outcome, Some(Ok(()))));
+        let has_ended = matches!(read_outcome, Some(Ok(())));
+        let is_last = has_ended && self.piece.as_ref().is_none_or(|piece| piece.is_last);
+        let (mut rows, parse_outcome) = self.parser.parse_block(lines, is_last);
+        if let Some(piece) = self.piece.as_ref().filter(|_| has_ended) {
+            piece.columns.csv_end.get_or_init(|| (self.parser.line_number, self.parser.incomplete_row.len() as u64));
+        }
         let parse_outcome = self.title_detector.check_block(&mut rows, &self.schema.header).and(parse_outcome);
         let reader = self.reader.take().filter(|_| read_outcome.is_none() && parse_outcome.is_ok());
         if self.byte_count < SAMPLE_BYTES || self.schema.row_lengths.is_none() {

@@ -22,6 +22,7 @@ mod parquet_footer;
 mod parquet_pages;
 mod parquet_reader;
 mod path_columns;
+mod pieces;
 mod quota;
 mod read_ahead;
 mod rows;
@@ -46,18 +47,22 @@ use self::chunks::split_text;
 pub use self::chunks::{Chunk, ChunkStream, JsonLines, JsonLinesFile, THREAD_COUNT_MAX};
 use self::compression::{COMPRESSION_SIGNATURES, open_compressed};
 pub use self::csv_columns::{ColumnType, DecimalSeparator, parse_column_type};
-use self::csv_to_json::CsvBlocks;
+use self::csv_to_json::{CsvBlocks, CsvPiece};
 pub use self::non_finite::write_masked_record;
 pub use self::options::{CsvOptions, FileFormat, FileOptions, QuoteStyle};
 use self::parquet_reader::open_parquet;
 use self::path_columns::{PathColumn, parse_path_columns};
+pub use self::pieces::{
+    CSV_HEAD_BYTES, Division, PREFIX_BYTES, Piece, PieceContext, PieceReport, TAIL_BYTES, can_divide_csv,
+    choose_division, list_row_groups, locate_footer,
+};
 use self::quota::QuotaShare;
 pub use self::quota::{BlockPermit, ReadQuota};
 use self::read_ahead::FileColumns;
 pub use self::read_ahead::ReadAhead;
 use self::rows::RowLayout;
 pub use self::rows::{Field, RowShape, check_length};
-pub use self::source_list::SourceList;
+pub use self::source_list::{SourceList, select_data_files};
 pub use self::spool_memory::map_spool_file;
 pub use self::template::Template;
 use self::text::{BYTE_ORDER_MARKS, StopSignal, TextReader};
@@ -97,6 +102,8 @@ pub struct Source {
     may_be_blank: bool,
     path_columns: Vec<PathColumn>,
     columns: Arc<FileColumns>,
+    piece: Piece,
+    first_line_number: u64,
 }
 
 enum Content {
@@ -118,6 +125,8 @@ impl Source {
             may_be_blank: false,
             path_columns: Vec::new(),
             columns: Arc::default(),
+            piece: Piece::Whole,
+            first_line_number: 1,
         }
     }
 
@@ -193,17 +202,23 @@ impl Source {
     ) -> Conversion<T> {
         let (options, quota_share) = (options.clone(), self.quota_share.clone());
         spawn_conversion(move || {
-            let mut layout = RowLayout::new(shape, &options.csv).map_err(FormatError::InvalidArgument)?;
-            layout.path_columns.clone_from(&self.path_columns);
-            layout.currencies = self.columns.currencies.get_or_init(|| layout.currencies).clone();
+            let (layout, first_line_number) = (self.create_layout(shape, &options)?, self.first_line_number);
             let mut lines = self.convert_content(options, layout)?;
-            lines.quota_share = quota_share;
+            (lines.quota_share, lines.first_line_number) = (quota_share, first_line_number);
             Ok(consume(lines))
         })
     }
 
+    fn create_layout<const N: usize>(&self, shape: RowShape<N>, options: &FileOptions) -> Result<RowLayout> {
+        let mut layout = RowLayout::new(shape, &options.csv).map_err(FormatError::InvalidArgument)?;
+        layout.path_columns.clone_from(&self.path_columns);
+        layout.currencies = self.columns.currencies.get_or_init(|| layout.currencies).clone();
+        layout.first_line_number = self.first_line_number;
+        Ok(layout)
+    }
+
     fn convert_content(self, options: FileOptions, layout: RowLayout) -> Result<JsonLines> {
-        let Self { name, content, stop_signal, quota_share, has_known_length, may_be_blank, columns, .. } = self;
+        let Self { name, content, stop_signal, quota_share, has_known_length, may_be_blank, columns, piece, .. } = self;
         let convert_error = |error| convert_read_error(&name, error);
         let refuse = |message| FormatError::InvalidFile { file_name: name.clone(), message };
         let (stream, file): (Stream, _) = match content {
@@ -243,7 +258,7 @@ impl Source {
                 let file = file.map_err(|error| convert_spool_error(&name, error))?;
                 return run_on_parser_stack(|| {
                     let (batches, row_count) =
-                        open_parquet(file, quota_share.clone()).map_err(|error| refuse(error.to_string()))?;
+                        open_parquet(file, &piece, quota_share.clone()).map_err(|error| refuse(error.to_string()))?;
                     convert_batches(name.clone(), batches, Some(row_count), layout, quota_share)
                 });
             }
@@ -261,7 +276,8 @@ impl Source {
                 .with_flat_layout(layout.into_flat_layout().map_err(FormatError::InvalidArgument)?));
         }
         reader.fills_next_block = has_known_length;
-        let Some(mut blocks) = CsvBlocks::open(name.clone(), reader, layout, options.csv, may_be_blank)? else {
+        let piece = CsvPiece::new(piece, &name, &mut reader, &columns);
+        let Some(mut blocks) = CsvBlocks::open(name.clone(), reader, layout, options.csv, may_be_blank, piece)? else {
             return Ok(JsonLines::from_blocks(name, std::iter::empty()));
         };
         columns.types.get_or_init(|| blocks.iter_types().map(|(title, found)| (title.to_owned(), found)).collect());

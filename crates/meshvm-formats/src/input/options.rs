@@ -2,10 +2,12 @@
 
 use std::str::FromStr;
 
+use serde::{Deserialize, Serialize};
+
 use super::csv_columns::{ColumnType, DecimalSeparator};
 use super::template::Template;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileFormat {
     JsonLines,
     Csv,
@@ -26,7 +28,7 @@ impl FromStr for FileFormat {
 }
 
 /// The meaning of `"` at the start of a CSV cell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum QuoteStyle {
     /// It encloses the cell, as in RFC 4180.
     Double,
@@ -46,7 +48,7 @@ impl FromStr for QuoteStyle {
     }
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FileOptions {
     /// By default what the file's extension says, or else CSV if `csv` is set and the text is not JSON.
     pub format: Option<FileFormat>,
@@ -71,7 +73,7 @@ impl FileOptions {
 }
 
 /// How the rows of a table become records or inputs. Column names match regardless of case and surrounding spaces.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CsvOptions {
     /// By default `partition`.
     pub partition_column: Option<String>,

@@ -65,14 +65,22 @@ fn parse_named_range(schema: &Schema, level: usize, index: &Value) -> Option<Ran
     is_name_unique.then_some(RangeIndex { name, start, step, length })
 }
 
+fn list_range_levels(schema: &Schema) -> Vec<RangeIndex> {
+    let metadata = parse_metadata(schema);
+    let levels = metadata["index_columns"].as_array().into_iter().flatten().enumerate();
+    levels.filter_map(|(level, index)| parse_named_range(schema, level, index)).collect()
+}
+
+pub(super) fn has_range_level(schema: &Schema) -> bool {
+    !list_range_levels(schema).is_empty()
+}
+
 pub(super) fn append_range_levels(
     batches: RecordBatches,
     row_count: Option<usize>,
 ) -> Result<RecordBatches, ArrowError> {
     let schema = batches.schema();
-    let metadata = parse_metadata(&schema);
-    let levels = metadata["index_columns"].as_array().into_iter().flatten().enumerate();
-    let ranges = Vec::from_iter(levels.filter_map(|(level, index)| parse_named_range(&schema, level, index)));
+    let ranges = list_range_levels(&schema);
     if ranges.len() > RANGE_LEVEL_COUNT_MAX {
         return Err(ArrowError::SchemaError(format!("the pandas index has over {RANGE_LEVEL_COUNT_MAX} ranges")));
     }

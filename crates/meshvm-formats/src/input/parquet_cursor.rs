@@ -133,6 +133,7 @@ fn fields_without_values_do_not_shorten_the_blocks() {
     let mut encoder = OutputEncoder::new(OutputFormat::Parquet, TableKind::Records, &std::env::temp_dir()).unwrap();
     encoder.write_lines(text.as_bytes(), &file).and_then(|()| encoder.finish(&mut file)).unwrap();
     // Only the first batch has the wide record. With 8 bytes per cell, there are over 150 blocks.
-    let block_count = super::parquet_reader::open_parquet(file, None).unwrap().0.map(Result::unwrap).count();
+    let block_count =
+        super::parquet_reader::open_parquet(file, &super::Piece::Whole, None).unwrap().0.map(Result::unwrap).count();
     assert!(block_count < 60, "{block_count}");
 }

@@ -99,12 +99,16 @@ fn find_column_end(column: &ColumnChunkMetaData) -> i64 {
         .unwrap_or(0)
 }
 
+/// Returns the offset after all that the footer refers to.
+pub(super) fn find_data_end(metadata: &ParquetMetaData) -> u64 {
+    let columns = metadata.row_groups().iter().flat_map(|group| group.columns());
+    columns.map(find_column_end).fold(SIGNATURE_BYTES as i64, i64::max) as u64
+}
+
 /// The offsets of the last footer would point into the first file. The last file has room for all that its footer
 /// refers to, so it starts within the bytes that remain. A single file usually has none.
 fn is_concatenation(file: &File, metadata: &ParquetMetaData, footer_offset: u64) -> Result<bool> {
-    let columns = metadata.row_groups().iter().flat_map(|group| group.columns());
-    let data_end = columns.map(find_column_end).fold(SIGNATURE_BYTES as i64, i64::max) as u64;
-    let end = footer_offset.saturating_sub(data_end) + SIGNATURE_BYTES as u64;
+    let end = footer_offset.saturating_sub(find_data_end(metadata)) + SIGNATURE_BYTES as u64;
     for offset in (0..end).step_by(SEARCH_BYTES as usize - FOOTER_SIZE - SIGNATURE_BYTES) {
         let bytes = file.get_bytes(offset, SEARCH_BYTES.min(end - offset) as usize)?;
         // The length of the earlier file's footer precedes a boundary.

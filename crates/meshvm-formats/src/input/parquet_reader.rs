@@ -15,20 +15,29 @@ use parquet::file::metadata::ParquetMetaData;
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::Type;
 
-use super::LINE_BYTES_MAX;
 use super::arrow_to_json::{BLOCK_ROW_COUNT_MAX, RecordBatches};
 use super::chunks::CHUNK_BYTES;
 use super::parquet_cursor::ParquetCursor;
 use super::parquet_footer::read_metadata;
 use super::parquet_pages::check_pages;
 use super::quota::QuotaShare;
+use super::{LINE_BYTES_MAX, Piece};
 
 /// A file whose pages have more bytes needs a permit of the quota.
 const UNCHARGED_BYTES_MAX: i64 = 1 << 20;
 
 /// Returns the batches and their total row count.
-pub(super) fn open_parquet(file: File, quota_share: Option<Arc<QuotaShare>>) -> Result<(RecordBatches, usize)> {
-    let metadata = Arc::new(read_metadata(&file)?);
+pub(super) fn open_parquet(
+    file: File,
+    piece: &Piece,
+    quota_share: Option<Arc<QuotaShare>>,
+) -> Result<(RecordBatches, usize)> {
+    let mut metadata = read_metadata(&file)?;
+    if let Piece::RowGroups(indexes) = piece {
+        let groups = metadata.row_groups()[indexes.clone()].to_vec();
+        metadata = metadata.into_builder().set_row_groups(groups).build();
+    }
+    let metadata = Arc::new(metadata);
     check_logical_types(metadata.file_metadata().schema())?;
     let byte_count = metadata.row_groups().iter().map(|group| group.total_byte_size()).fold(0, i64::saturating_add);
     let admission = quota_share

@@ -22,6 +22,16 @@ pub(super) struct FileColumns {
     pub(super) currencies: OnceLock<Vec<Currency>>,
     /// The title and the type of each CSV column.
     pub(super) types: OnceLock<Vec<(String, ColumnType)>>,
+    /// For a piece of a CSV file, the line number and the length of the incomplete row at its end.
+    pub(super) csv_end: OnceLock<(u64, u64)>,
+}
+
+/// Each type comes with the name of a file.
+pub(super) fn describe_type_difference(column: &str, first: (ColumnType, &str), second: (ColumnType, &str)) -> String {
+    format!(
+        "the column {column:?} has the type {} in {} and {} in {}; --column-type '{column}=TYPE' gives it one type",
+        first.0, first.1, second.0, second.1
+    )
 }
 
 impl FileColumns {
@@ -31,7 +41,7 @@ impl FileColumns {
 
     fn copy_currencies(&self) -> Self {
         let copies = self.currencies.get().map(|found| Vec::from_iter(found.iter().map(Currency::copy_state)));
-        Self { currencies: copies.map_or_else(OnceLock::new, OnceLock::from), types: OnceLock::new() }
+        Self { currencies: copies.map_or_else(OnceLock::new, OnceLock::from), ..Self::default() }
     }
 }
 
@@ -132,8 +142,8 @@ impl<T, Start: FnMut(Source) -> Conversion<T>> ReadAhead<T, Start> {
             let first = first.or_insert_with(|| Some((*column_type, file_name.to_owned())));
             if let Some((first_type, first_name)) = first.take_if(|first| first.0 != *column_type) {
                 tracing::warn!(
-                    "the column {column:?} has the type {first_type} in {first_name} and {column_type} in {file_name}; \
-                     --column-type '{column}=TYPE' gives it one type"
+                    "{}",
+                    describe_type_difference(column, (first_type, &first_name), (*column_type, file_name))
                 );
             }
         }

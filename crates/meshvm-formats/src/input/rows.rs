@@ -55,6 +55,8 @@ pub(super) struct RowLayout {
     /// The titles of the columns that this crate has widened from float32.
     pub(super) float32_titles: Vec<String>,
     pub(super) path_columns: Vec<PathColumn>,
+    /// Above 1 for a later piece of a file.
+    pub(super) first_line_number: u64,
 }
 
 impl RowLayout {
@@ -82,6 +84,7 @@ impl RowLayout {
             decimal_titles: Vec::new(),
             float32_titles: Vec::new(),
             path_columns: Vec::new(),
+            first_line_number: 1,
         })
     }
 

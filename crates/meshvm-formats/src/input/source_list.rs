@@ -8,11 +8,15 @@ use std::path::{Path, PathBuf};
 
 use walkdir::WalkDir;
 
-use super::{Source, convert_read_error, infer_format};
+use super::{FileFormat, Source, convert_read_error, infer_format};
 use crate::{FormatError, Result};
 
 /// The logs of table formats whose directories also have the files of earlier versions.
 const TRANSACTION_LOG_NAMES: [&str; 2] = ["_delta_log", ".hoodie"];
+
+const TRANSACTION_LOG_MESSAGE: &str =
+    "the files of this table may include deleted rows; write its current rows to Parquet files";
+const NO_FILES_MESSAGE: &str = "the directory has no files, other than those whose names start with . or _";
 
 /// Sources in the order of their paths. A regular file is opened only when it is read.
 pub struct SourceList {
@@ -88,7 +92,33 @@ fn check_member(path: PathBuf) -> Result<Option<Member>> {
     }
     File::open(&path).map_err(|error| convert_path_error(&path, error))?;
     let length = metadata.len();
-    Ok((length > 0 || format == Some(super::FileFormat::Parquet)).then_some(Member::RegularFile { path, length }))
+    Ok(may_have_rows(format, length).then_some(Member::RegularFile { path, length }))
+}
+
+fn may_have_rows(format: Option<FileFormat>, length: u64) -> bool {
+    length > 0 || format == Some(FileFormat::Parquet)
+}
+
+/// Returns those of `files` that [`SourceList::open`] would read, in its order, if they were all files below `directory`.
+/// `describe` returns the relative path and the length of one.
+pub fn select_data_files<T>(directory: &str, mut files: Vec<T>, describe: fn(&T) -> (&str, u64)) -> Result<Vec<T>> {
+    files.sort_by(|left, right| Path::new(describe(left).0).cmp(Path::new(describe(right).0)));
+    let (mut data_files, mut has_file) = (Vec::new(), false);
+    'files: for file in files {
+        let ((name, length), mut path) = (describe(&file), PathBuf::from(directory));
+        for component in name.split('/') {
+            path.push(component);
+            if TRANSACTION_LOG_NAMES.contains(&component) {
+                return Err(refuse_path(&path, TRANSACTION_LOG_MESSAGE));
+            } else if is_marker(component.as_ref()) {
+                continue 'files;
+            }
+        }
+        let format = infer_format(name).map_err(|message| refuse_path(&path, message))?;
+        data_files.extend(may_have_rows(format, length).then_some(file));
+        has_file = true;
+    }
+    has_file.then_some(data_files).ok_or_else(|| refuse_path(directory.as_ref(), NO_FILES_MESSAGE))
 }
 
 /// As in Hadoop and Spark: `_SUCCESS`, `_temporary` and `.part-0.crc` have no rows, but `_day=1` has.
@@ -111,8 +141,7 @@ fn list_data_files(directory: &Path) -> Result<Vec<PathBuf>> {
         };
         let (name, file_type) = (entry.file_name().to_string_lossy(), entry.file_type());
         if TRANSACTION_LOG_NAMES.contains(&&*name) {
-            let message = "the files of this table may include deleted rows; write its current rows to Parquet files";
-            return Err(refuse_path(entry.path(), message));
+            return Err(refuse_path(entry.path(), TRANSACTION_LOG_MESSAGE));
         } else if is_marker(entry.file_name()) {
             if file_type.is_dir() {
                 entries.skip_current_dir();
@@ -126,10 +155,7 @@ fn list_data_files(directory: &Path) -> Result<Vec<PathBuf>> {
         }
     }
     if paths.is_empty() {
-        return Err(refuse_path(
-            directory,
-            "the directory has no files, other than those whose names start with . or _",
-        ));
+        return Err(refuse_path(directory, NO_FILES_MESSAGE));
     }
     Ok(paths)
 }

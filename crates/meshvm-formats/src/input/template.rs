@@ -2,7 +2,9 @@
 
 use std::str::FromStr;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Template {
     /// Each column name, with the text before it.
     placeholders: Vec<(String, String)>,

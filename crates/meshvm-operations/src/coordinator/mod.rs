@@ -145,8 +145,7 @@ impl Coordinator {
     }
 
     fn get_generation_id(&self) -> GenerationId {
-        let Operation { id, nonce, .. } = &self.operation;
-        GenerationId { operation_id: id.clone(), nonce: *nonce, generation: self.generation.get() }
+        GenerationId { generation: self.generation.get(), ..self.context.get_generation_id() }
     }
 
     fn get_step_key(&self, name: &str) -> String {

@@ -109,7 +109,9 @@ impl<T: Task> Step<'_, T> {
         loop {
             match session.send_task_request(node, request).await? {
                 TaskStatus::Running(counts) => drop(self.running_counts.borrow_mut().insert(index, counts)),
-                TaskStatus::Unknown => return Err(Error::unavailable(format!("node {node} has lost the task"))),
+                TaskStatus::Unknown | TaskStatus::Run(_) => {
+                    return Err(Error::unavailable(format!("node {node} has lost the task")));
+                }
                 TaskStatus::Ended(outcome) => {
                     let output = outcome.map_err(Error)?;
                     let nodes = &mut *session.unsettled_nodes.borrow_mut();

@@ -144,8 +144,14 @@ impl MockCluster {
 
     async fn run_coordinator(&self) -> Vec<u32> {
         let (node, stores) = (NodeId(1), Arc::new(EnvironmentStores::read()));
-        let options =
-            WorkerOptions::new(node, self.map.members[&node].address.clone(), ClientOptions::default(), 0, stores);
+        let options = WorkerOptions::new(
+            node,
+            self.map.members[&node].address.clone(),
+            ClientOptions::default(),
+            0,
+            stores,
+            Default::default(),
+        );
         let worker = WorkerContext::new(options, LocalNode { id: node, send_call: Rc::new(drop) });
         let (client, id) =
             (worker.get_client().await.unwrap(), CoordinatorId { operation_id: "a".to_owned(), epoch: Epoch(1) });

@@ -17,10 +17,12 @@ use crate::context::OperationContext;
 use crate::coordinator::{Coordinator, StoredCut};
 use crate::error::{Error, Result};
 use crate::pinned_shard::{RecordSink, ShardCut};
+use crate::store::{ObjectInfo, Store};
 use crate::task::{Task, TaskContext};
 
 /// Readers of Hadoop, Spark and Arrow skip names that start with `_`.
 const MANIFEST_NAME: &str = "_manifest.json";
+const MANIFEST_BYTES_MAX: u64 = 64 << 20;
 const PREPARATION_STEP: &str = "prepare";
 const PART_BYTES_MAX: usize = 16 << 20;
 /// A part, its growing buffer, and the pages and batches that precede it.
@@ -85,6 +87,37 @@ pub(super) async fn clean_up(coordinator: &Coordinator) -> Result<()> {
         coordinator.get_store()?.delete(&[MANIFEST_NAME.to_owned()]).await?;
     }
     remove_other_files(coordinator, &[]).await
+}
+
+/// If `objects` are a directory that an export has written, fails unless they include each file of its manifest.
+pub(super) async fn check_manifest(store: &Store, objects: &[ObjectInfo]) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Manifest {
+        files: Vec<PartFile>,
+    }
+    let find_object =
+        |name: &str| objects.binary_search_by(|object| object.name[..].cmp(name)).ok().map(|index| &objects[index]);
+    let Some(object) = find_object(MANIFEST_NAME).filter(|object| object.byte_count <= MANIFEST_BYTES_MAX) else {
+        return Ok(());
+    };
+    // Another tool may have written a file of that name.
+    let Ok(Manifest { files }) = serde_json::from_slice(&store.read_range(object, 0..object.byte_count).await?) else {
+        return Ok(());
+    };
+    for PartFile { name, byte_count, .. } in files {
+        let problem = match find_object(&name) {
+            None => "is missing".to_owned(),
+            Some(object) if object.byte_count != byte_count => {
+                format!("has {} bytes instead of {byte_count}", object.byte_count)
+            }
+            Some(_) => continue,
+        };
+        let url = store.describe_object(&name);
+        return Err(Error::permanent(format!(
+            "{url} {problem}; delete {MANIFEST_NAME} to import the files as they are"
+        )));
+    }
+    Ok(())
 }
 
 async fn prepare_export(coordinator: &Coordinator) -> Result<PartSizes> {

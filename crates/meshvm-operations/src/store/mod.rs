@@ -93,7 +93,6 @@ impl Store {
     }
 
     /// Fails if `object` has changed. `range` must be within it.
-    #[cfg_attr(not(test), expect(dead_code, reason = "no kind reads objects yet"))]
     pub(crate) async fn read_range(&self, object: &ObjectInfo, range: Range<u64>) -> Result<Bytes> {
         if range.is_empty() {
             return Ok(Bytes::new());

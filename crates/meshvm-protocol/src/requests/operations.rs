@@ -82,6 +82,7 @@ impl OperationResponse {
     pub(super) fn estimate_page_bytes(&self) -> usize {
         match self {
             Self::CutPage { records, .. } => records.iter().map(Record::estimate_bytes).sum(),
+            Self::TaskStatus(TaskStatus::Run(page)) => page.blocks.iter().map(Bytes::len).sum(),
             Self::ImagePage(page) => page.images.iter().map(|(key, image)| key.len() + image.len()).sum(),
             _ => 0,
         }

@@ -19,6 +19,8 @@ use crate::{Scenario, Violation};
 const ROUND_INTERVAL_MAX: Duration = Duration::from_secs(3);
 /// The share of the seeds that have import rounds.
 const SEED_SHARE: f64 = 0.4;
+/// The share of the rounds that the nodes read from a URL.
+const URL_SHARE: f64 = 0.4;
 const PREFIX: &str = "import/";
 
 impl Context {
@@ -45,9 +47,19 @@ impl Context {
                 attempt_count.set(attempt_count.get() + 1);
                 import_blocks(&client, build_lines().chunks(block_length), is_merge).await
             };
-            let summary = self.prepare_command(format!("import of round {round_index}")).repeat(import).await?;
-            require!(summary.record_count == names.len() as u64, CommandsKeepPromises, "{names:?} gave {summary:?}");
-            for Line { partition, key, value } in build_lines() {
+            let mut is_stored = true;
+            if self.draw_bool(URL_SHARE) {
+                attempt_count.set(attempt_count.get() + 1);
+                is_stored = self.import_from_url(&build_lines(), is_merge).await?;
+            } else {
+                let summary = self.prepare_command(format!("import of round {round_index}")).repeat(import).await?;
+                require!(
+                    summary.record_count == names.len() as u64,
+                    CommandsKeepPromises,
+                    "{names:?} gave {summary:?}"
+                );
+            }
+            for Line { partition, key, value } in build_lines().into_iter().filter(|_| is_stored) {
                 match expected.entry((partition, key)).or_default() {
                     stored if is_merge => stored[&field] = value[&field].clone(),
                     stored => *stored = value,

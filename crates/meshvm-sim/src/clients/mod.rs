@@ -26,6 +26,7 @@ mod transactions;
 mod undo;
 mod undo_pipelines;
 mod url_exports;
+mod url_imports;
 mod workers;
 mod writers;
 

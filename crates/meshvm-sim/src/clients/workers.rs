@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshvm_core::WorkerEvent;
-use meshvm_operations::{WorkerOptions, run_worker};
+use meshvm_operations::{ImportSizes, WorkerOptions, run_worker};
 use meshvm_protocol::NodeId;
 use tokio::sync::mpsc;
 
@@ -25,11 +25,26 @@ pub(crate) struct NewWorker {
 impl Context {
     pub(crate) async fn run_worker(&self, NewWorker { node, boot_id, events }: NewWorker, seed: u64) {
         let command = self.prepare_command(format!("worker of node {node}"));
+        let memory_bytes = MEMORY_BYTE_COUNTS[seed as usize / 2 % MEMORY_BYTE_COUNTS.len()];
+        // An import of a few rows then has several splits, pieces, pages, sorted runs and files. The nodes differ.
+        let scale = 1 + (seed as usize + node.0 as usize) % 3;
+        let import_sizes = ImportSizes {
+            split_bytes_min: 150 * scale as u64,
+            piece_bytes: 100 * scale as u64,
+            stage_buffer_bytes: 100 * scale,
+            page_bytes: 50 * scale as u32,
+            sort_buffer_bytes: 100 * scale,
+            installed_bytes_min: 100 * (scale as u64 - 1),
+            file_bytes: 60 * scale,
+            file_block_bytes: 32,
+        };
         let options = WorkerOptions {
             node,
             address: build_member(node.0).address,
             client_options: command.options.clone(),
-            memory_bytes: MEMORY_BYTE_COUNTS[seed as usize / 2 % MEMORY_BYTE_COUNTS.len()],
+            memory_bytes,
+            scratch_directory: std::env::temp_dir(),
+            import_sizes,
             stores: Arc::new(self.object_store.clone()),
         };
         let (sender, mut calls) = mpsc::unbounded_channel();

@@ -111,6 +111,8 @@ fn repeated_or_differently_divided_part_does_not_overwrite_a_correction() {
     assert_eq!([cluster.install_file(1, "abc", 1), cluster.send_part(1, 0, build_records("a"))], [2, 2]);
     assert_eq!(cluster.send_part(1, 3, build_records("d")), 2);
     assert_eq!(cluster.send_part(1, 2, build_records("c")), 3);
+    assert_eq!(cluster.send_part(1, 0, PartContent::Close), u64::MAX);
+    cluster.send_part(1, 3, build_records("d"));
     cluster.assert_durable_records("a2b1c1");
 }
 

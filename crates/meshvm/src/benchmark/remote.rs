@@ -67,6 +67,10 @@ impl Target for RemoteCluster {
         &self.map
     }
 
+    fn get_client_options(&self) -> GlobalOptions {
+        self.options.clone()
+    }
+
     fn build_client_command(&self) -> Result<Command> {
         let mut command = Command::new(std::env::current_exe()?);
         command.env("MESHVM_ADDRESS", self.options.address.join(","));

@@ -15,7 +15,6 @@ use super::client_process::{ClientUsage, run_client};
 use super::meter::{Meter, NodeUsage, measure_nodes};
 use super::report::{Figures, Report, WorkSummary};
 use super::target::Target;
-use crate::options::GlobalOptions;
 use crate::text::format_variant;
 
 const DATASET_OPTIONS_FILE: &str = "options.json";
@@ -77,12 +76,7 @@ impl Session {
     }
 
     pub(super) async fn connect(&self) -> Result<Client> {
-        let options = GlobalOptions {
-            address: self.cluster.nodes().iter().take(3).map(|node| node.address.clone()).collect(),
-            credentials: self.cluster.options().credentials.clone(),
-            ..Default::default()
-        };
-        options.connect().await
+        self.cluster.get_client_options().connect().await
     }
 
     /// Runs the words of `command_line` as a client in the session's directory, and returns its output.

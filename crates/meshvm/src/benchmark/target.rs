@@ -8,11 +8,14 @@ use meshvm_admin::{LocalCluster, Monitor, TemporaryScope};
 use meshvm_protocol::ClusterMap;
 
 use super::client_process::run_client;
+use crate::options::GlobalOptions;
 
 pub(super) trait Target: Sync {
     fn monitor(&self) -> &Monitor;
 
     fn map(&self) -> &ClusterMap;
+
+    fn get_client_options(&self) -> GlobalOptions;
 
     /// Returns a `meshvm` command whose environment names the cluster.
     fn build_client_command(&self) -> Result<Command>;
@@ -31,6 +34,14 @@ impl Target for LocalCluster {
 
     fn map(&self) -> &ClusterMap {
         self.map()
+    }
+
+    fn get_client_options(&self) -> GlobalOptions {
+        GlobalOptions {
+            address: self.nodes().iter().take(3).map(|node| node.address.clone()).collect(),
+            credentials: self.options().credentials.clone(),
+            ..Default::default()
+        }
     }
 
     fn build_client_command(&self) -> Result<Command> {

@@ -9,13 +9,17 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Args;
-use meshvm_client::{ClientError, ImportArguments, ImportProgress, ImportSummary, SourceList};
+use meshvm_client::{
+    ClientError, FileOptions, ImportCommandArguments, ImportInput, ImportProgress, ImportSummary, OperationStatus,
+    SourceList, UrlImportSummary,
+};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::signal::Signal;
 use nix::sys::signalfd::SignalFd;
 use serde::Serialize;
 
 use super::block_on;
+use super::operation::follow_operation;
 use crate::data_output::{PROGRESS_INTERVAL, create_progress_bar};
 use crate::options::GlobalOptions;
 use crate::text::format_count;
@@ -25,17 +29,15 @@ const EXAMPLES: &str = r#"Examples:
   meshvm import parcels.csv --partition-column manifest --key-column tracking --column-type postcode=str
   meshvm import parcels.parquet --partition-template 'manifest/{manifest_id}' --key-template 'parcel/{tracking}'
   meshvm import lake/parcels/ --partition-template 'day/{day}' --key-column tracking    # lake/parcels/day=2027-01-10/...
-  meshvm import weights.csv.gz --merge"#;
+  meshvm import weights.csv.gz --merge
+  meshvm import s3://bucket/exports/monday/    # the nodes read the files, within a location"#;
 
 /// Loads records from JSON Lines, CSV or Parquet
 #[derive(Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
-    /// Files or directories, read in name order; - is standard input
-    #[arg(required = true, value_name = "PATH")]
-    paths: Vec<PathBuf>,
     #[command(flatten)]
-    import: ImportArguments,
+    import: ImportCommandArguments,
 }
 
 #[derive(Serialize)]
@@ -57,8 +59,33 @@ fn block_stop_signals() -> Result<impl Fn() -> bool + Clone + Send + 'static> {
 }
 
 pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
-    let file_options = arguments.import.into_options();
-    let sources = SourceList::open(&arguments.paths)?;
+    match arguments.import.into_parts()? {
+        (ImportInput::Paths(paths), file_options) => import_paths(&paths, file_options, options),
+        (ImportInput::Url(url, operation), file_options) => block_on(async {
+            let client = options.connect().await?;
+            let started = client.start_url_import(url, file_options, operation.operation_id.clone()).await?;
+            follow_operation(&client, started, &operation, options, describe_success).await
+        }),
+    }
+}
+
+fn describe_success(status: &OperationStatus) -> Result<String> {
+    let UrlImportSummary { record_count, replaced_row_count, warnings } = status.parse_summary()?;
+    warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+    if replaced_row_count > 0 {
+        tracing::warn!(
+            "{record_count} rows gave {} records: {replaced_row_count} replaced an earlier row with the same partition and key",
+            record_count - replaced_row_count
+        );
+    }
+    let elapsed_seconds = status.ended_at_ms.unwrap_or_default().saturating_sub(status.started_at_ms) as f64 / 1000.0;
+    let summary =
+        ImportSummary { record_count, replaced_row_count, is_replaced_row_count_exact: true, elapsed_seconds };
+    Ok(Report(summary).to_string())
+}
+
+fn import_paths(paths: &[PathBuf], file_options: FileOptions, options: &GlobalOptions) -> Result<ExitCode> {
+    let sources = SourceList::open(paths)?;
     let has_stop_signal = block_stop_signals()?;
     let is_interrupted = has_stop_signal.clone();
     let sources = sources.with_end_check(move || !is_interrupted());

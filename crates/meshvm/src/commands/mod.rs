@@ -15,7 +15,7 @@ mod import;
 mod job;
 mod location;
 mod node;
-mod operation;
+pub(crate) mod operation;
 mod program;
 
 mod run;

@@ -28,7 +28,7 @@ use crate::{Client, ClientError, Result};
 /// How long an import that is asked to stop may take to store the rows that it has read.
 const STOP_TIMEOUT: Duration = Duration::from_secs(4);
 const CHECKPOINT_RECORDS_PER_NODE: u64 = 5000;
-const RECORD_SHAPE: RowShape<2> = RowShape {
+pub const RECORD_SHAPE: RowShape<2> = RowShape {
     names: [("partition", PARTITION_BYTES_MAX), ("key", KEY_BYTES_MAX)],
     payload: ("value", RECORD_BYTES_MAX),
     payload_repeats_names: false,
@@ -144,16 +144,20 @@ impl Client {
                 record_count - duplicate_count,
             );
         }
-        // Otherwise the next job would begin with full memtables, and pay for this import's checkpoint.
-        if record_count >= CHECKPOINT_RECORDS_PER_NODE * self.map().members.len() as u64 {
-            self.request_checkpoints().await;
-        }
+        self.checkpoint_large_import(record_count).await;
         Ok(ImportSummary {
             record_count,
             replaced_row_count: duplicate_count,
             is_replaced_row_count_exact: is_exact,
             elapsed_seconds: started_at.elapsed().as_secs_f64(),
         })
+    }
+
+    /// Otherwise the next job would begin with full memtables, and pay for the import's checkpoint.
+    pub async fn checkpoint_large_import(&self, record_count: u64) {
+        if record_count >= CHECKPOINT_RECORDS_PER_NODE * self.map().members.len() as u64 {
+            self.request_checkpoints().await;
+        }
     }
 
     /// The outer error is the cluster's, and leaves batches in flight. The inner result is the row count or the error

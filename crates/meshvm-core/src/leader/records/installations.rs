@@ -39,6 +39,12 @@ pub(super) fn install_file_or_report(
 ) -> Result<Option<InstallationPart>, Failure> {
     let next_index = read_next_index(part.installation_id, tail, shard)?;
     match &part.content {
+        PartContent::Close => {
+            let mut writes = Memtable::default();
+            write_next_index(part.installation_id, u64::MAX, &mut writes);
+            tail.write_and_respond(writes, request, create_status_response(u64::MAX, shard), shard, context)?;
+            return Ok(None);
+        }
         _ if part.first_index != next_index => {}
         PartContent::File(bytes) if locks.is_unused() && tail.can_install_file() => {
             return install_file(request, &part, bytes, tail, shard, context).map(|()| None);

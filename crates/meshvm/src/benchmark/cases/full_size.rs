@@ -5,6 +5,8 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use meshvm_client::{DatasetDigests, ImportPlan, OperationStatus};
+use meshvm_protocol::OperationKind;
 use meshvm_workload::{DatasetOptions, Generator, RecordDigest, Requests, SparseReplay};
 use serde::Serialize;
 use serde_json::json;
@@ -15,6 +17,8 @@ use crate::benchmark::report::Figures;
 use crate::benchmark::session::Session;
 use crate::benchmark::target::Target;
 use crate::benchmark::{Report, Settings};
+use crate::commands::block_on;
+use crate::commands::operation::wait_with_progress;
 
 const RECORDS_PER_NODE: usize = 7_500_000;
 const PROGRAMS_PER_NODE: usize = 125;
@@ -23,10 +27,17 @@ const JOB_COUNT: usize = 20;
 /// The nodes' figures include the pause before the job, so that deferred work is counted too.
 #[derive(Serialize)]
 struct JobFigures {
-    wall_seconds: f64,
     /// From the end of the previous job, or of the import, to the start of this job.
     pause_seconds: f64,
     stop_count: u64,
+    #[serde(flatten)]
+    phase: PhaseFigures,
+}
+
+/// Of a job or an operation.
+#[derive(Serialize)]
+struct PhaseFigures {
+    wall_seconds: f64,
     node_cpu_seconds: f64,
     disk_read_count: Option<u64>,
     disk_write_count: Option<u64>,
@@ -38,14 +49,12 @@ struct JobFigures {
     election_count: u64,
 }
 
-impl JobFigures {
-    fn new(cluster: &impl Target, figures: &Figures, nodes: &NodeUsage, pause: Duration) -> Self {
+impl PhaseFigures {
+    fn new(cluster: &impl Target, wall_seconds: f64, nodes: &NodeUsage) -> Self {
         let counters = nodes.sum_counters();
         let sum_host_counter = |name| nodes.sum_host_counter(cluster.map(), name);
         Self {
-            wall_seconds: figures.wall_seconds,
-            pause_seconds: pause.as_secs_f64(),
-            stop_count: figures.stop_count,
+            wall_seconds,
             node_cpu_seconds: get_metric(&counters, CPU_COUNTER) as f64 / 1e6,
             disk_read_count: sum_host_counter("host_disk_reads"),
             disk_write_count: sum_host_counter("host_disk_writes"),
@@ -67,9 +76,9 @@ pub(super) fn run(mut session: Session<impl Target>, main_options: &DatasetOptio
     let job_count = session.settings.job_count.map_or(JOB_COUNT, usize::from);
 
     eprintln!("importing {} records", options.record_count());
-    let import_start = Instant::now();
-    load_records(&session, &generator)?;
-    session.import_duration = import_start.elapsed();
+    let plan = ImportPlan { dataset: Some(json!(options)), ..ImportPlan::default() };
+    let (_, import_figures) = run_operation(&session, OperationKind::Import, &plan)?;
+    session.import_duration = Duration::from_secs_f64(import_figures.wall_seconds);
     session.wait_for_start_time()?;
     let (mut figures, jobs) = run_jobs(&session, &generator, job_count)?;
 
@@ -79,23 +88,37 @@ pub(super) fn run(mut session: Session<impl Target>, main_options: &DatasetOptio
         write_inputs(&session, &generator, job_index)?;
         replay.add_job(&Requests::load(&session.dataset.inputs_path)?, &get_results_path(&session, job_index))?;
     }
-    eprintln!("exporting the records and checking them");
-    let export_start = Instant::now();
-    let untouched_digest = read_records(&session, &options.partition_prefix, &mut replay)?;
-    let export_duration = export_start.elapsed();
+    eprintln!("checking the digest of all records");
+    let (status, digest_figures) = run_operation(&session, OperationKind::Digest, &options)?;
+    let (DatasetDigests { stored, generated }, touched_count) =
+        (status.parse_summary()?, replay.count_touched_partitions());
+    let (verdict, untouched_digest) = match replay.check_digests(stored, generated) {
+        Some(outcome) => outcome,
+        None => {
+            eprintln!("the cluster's {stored} are wrong; exporting them to find the differences");
+            let untouched_digest = read_records(&session, &options.partition_prefix, &mut replay)?;
+            let mut verdict = replay.finish(untouched_digest);
+            verdict.add_violation(format_args!(
+                "the cluster has {stored}, which does not follow from the generated {generated}"
+            ));
+            (verdict, untouched_digest)
+        }
+    };
 
     figures.sort_by(|left, right| left.wall_seconds.total_cmp(&right.wall_seconds));
     let details = json!({
         "imported_record_count": options.record_count(),
-        "touched_partition_count": replay.count_touched_partitions(),
+        "import": import_figures,
+        "digest": digest_figures,
+        "touched_partition_count": touched_count,
         "untouched_record_count": untouched_digest.record_count,
         "untouched_digest": format!("{:016x}", untouched_digest.hash_sum),
         "jobs": jobs,
         "median_job_seconds": figures[(job_count - 1) / 2].wall_seconds.midpoint(figures[job_count / 2].wall_seconds),
         "worst_job_seconds": figures[job_count - 1].wall_seconds,
     });
-    let (median_figures, verdict) = (figures.swap_remove(job_count / 2), replay.finish(untouched_digest));
-    Ok(session.create_report(median_figures, export_duration, verdict).with_details(details))
+    let check_duration = Duration::from_secs_f64(digest_figures.wall_seconds);
+    Ok(session.create_report(figures.swap_remove(job_count / 2), check_duration, verdict).with_details(details))
 }
 
 fn scale_dataset(settings: &Settings, main_options: &DatasetOptions, node_count: usize) -> DatasetOptions {
@@ -107,14 +130,23 @@ fn scale_dataset(settings: &Settings, main_options: &DatasetOptions, node_count:
     }
 }
 
-/// Stores the records of `generator` in the cluster. They all pass through this machine.
-fn load_records(session: &Session<impl Target>, generator: &Generator) -> Result<()> {
-    let mut command = session.cluster.build_client_command()?;
-    command.args(["import", "-"]).stdin(Stdio::piped()).stdout(Stdio::null());
-    let outcome = run_streaming_client(&session.scope, &mut command, |child| {
-        generator.stream_records(&mut child.stdin.take().context("stdin is not piped")?)
+/// Lets the nodes carry out an operation without a URL, and measures it.
+fn run_operation(
+    session: &Session<impl Target>,
+    kind: OperationKind,
+    plan: &impl Serialize,
+) -> Result<(OperationStatus, PhaseFigures)> {
+    let outcome = measure_nodes(&session.cluster, |_| {
+        block_on(async {
+            let (client, start) = (session.cluster.get_client_options().connect().await?, Instant::now());
+            let started = client.start_operation(kind, None, plan, None).await?;
+            Ok((wait_with_progress(&client, &started.operation_id).await?, start.elapsed()))
+        })
     });
-    session.cluster.check_processes().and(outcome)
+    let ((status, duration), nodes) = session.cluster.check_processes().and(outcome)?;
+    let figures = PhaseFigures::new(&session.cluster, duration.as_secs_f64(), &nodes);
+    eprintln!("{kind}: {:.2} s, and {:.1} s of the nodes' CPU time", figures.wall_seconds, figures.node_cpu_seconds);
+    Ok((status, figures))
 }
 
 /// Passes the cluster's records of the touched partitions to `replay`, and returns the digest of the others. They all
@@ -144,7 +176,8 @@ fn run_jobs(
         })?;
         let figures = Figures::new(&summary, &client, &nodes);
         eprintln!("job {} of {job_count}: {:.2} s", job_index + 1, figures.wall_seconds);
-        let job = JobFigures::new(&session.cluster, &figures, &nodes, pause);
+        let phase = PhaseFigures::new(&session.cluster, figures.wall_seconds, &nodes);
+        let job = JobFigures { pause_seconds: pause.as_secs_f64(), stop_count: figures.stop_count, phase };
         Ok((figures, job))
     };
     (0..job_count).map(run_job).collect()

@@ -1,0 +1,51 @@
+//! Imports that the nodes carry out: of the files at a URL, or of the dataset of a benchmark.
+
+use meshvm_formats::FileOptions;
+use meshvm_protocol::{OperationKind, StorageUrl};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::status::OperationStatus;
+use crate::{Client, ClientError, Result};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ImportPlan {
+    pub options: FileOptions,
+    /// Replaces the URL: the `DatasetOptions` of `meshvm-workload`, whose records the nodes generate.
+    pub dataset: Option<Value>,
+}
+
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UrlImportSummary {
+    /// The rows that were stored.
+    pub record_count: u64,
+    /// The rows among them that have the partition and key of an earlier row. A merge replaces none.
+    pub replaced_row_count: u64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
+}
+
+/// The summary of `OperationKind::Digest`, whose plan is a dataset.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct DatasetDigests<Digest> {
+    /// Of the cluster's records in the partitions of the dataset.
+    pub stored: Digest,
+    /// Of the records that an import of the dataset stores.
+    pub generated: Digest,
+}
+
+impl Client {
+    pub async fn start_url_import(
+        &self,
+        url: StorageUrl,
+        options: FileOptions,
+        id: Option<String>,
+    ) -> Result<OperationStatus> {
+        if options.writer_epoch.is_some() {
+            let message = "--writer and --epoch apply to files that pass through the client; with a URL, a repeat with the \
+                           same --operation-id stores no row twice";
+            return Err(ClientError::InvalidArgument(message.to_owned()));
+        }
+        self.start_operation(OperationKind::Import, Some(url), &ImportPlan { options, dataset: None }, id).await
+    }
+}

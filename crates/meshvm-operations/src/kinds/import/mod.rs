@@ -1,0 +1,158 @@
+//! `import URL`. Tasks parse splits of the input and stage the rows on their nodes. Once all are valid, one task per shard
+//! sorts its rows and installs them. See `docs/architecture/imports.md`.
+
+mod entries;
+mod install;
+mod objects;
+mod parse;
+mod sorter;
+mod splits;
+mod stager;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use meshvm_client::{ImportPlan, UrlImportSummary};
+use meshvm_protocol::ShardId;
+
+pub(super) use self::install::InstallShard;
+use self::install::{ShardOutcome, SplitCopy};
+pub(super) use self::parse::ParseSplit;
+use self::parse::ParsedSplit;
+use self::splits::{Boundary, Split, divide_dataset, divide_objects};
+use super::datasets::parse_dataset;
+use crate::coordinator::Coordinator;
+use crate::error::{Error, Result};
+
+/// Step names must be unique.
+fn format_step_name(name: &str, round: u32) -> String {
+    if round == 0 { name.to_owned() } else { format!("{name}, round {}", round + 1) }
+}
+
+pub(super) async fn coordinate(coordinator: &Coordinator) -> Result<UrlImportSummary> {
+    let plan: ImportPlan = coordinator.parse_plan()?;
+    let divide_input = async {
+        match plan.dataset {
+            Some(_) => divide_dataset(coordinator, &parse_dataset(plan.dataset.as_ref())?).await,
+            None => divide_objects(coordinator).await,
+        }
+    };
+    let splits: Vec<Split> = coordinator.run_step("list", divide_input).await?;
+    let create_task =
+        |(split_index, split)| ParseSplit { split_index, split, start: Boundary::default(), preferred_node: None };
+    let mut tasks = Vec::from_iter((0..).zip(splits).map(create_task));
+    let parsed_splits = parse_splits(coordinator, &mut tasks).await?;
+    coordinator.commit().await?;
+
+    let copies = parsed_splits.iter().map(|split| vec![split.copy]).collect();
+    let replaced_row_count =
+        install_shards(coordinator, &tasks, copies, plan.options.is_merge).await.map_err(|error| {
+            let kind = error.get_kind();
+            Error::new(kind, format!("{error}\nSome rows of the import may be stored."))
+        })?;
+    let record_count = parsed_splits.iter().map(|split| split.row_count).sum();
+    coordinator.client.checkpoint_large_import(record_count).await;
+    let warnings = parsed_splits.iter().fold(Boundary::default().context, |mut context, split| {
+        context.merge_findings(&split.end.context);
+        context
+    });
+    Ok(UrlImportSummary { record_count, replaced_row_count, warnings: warnings.list_warnings() })
+}
+
+/// The nodes drop what they have staged by themselves. But a part that is in transit must not overwrite a later correction.
+pub(super) async fn clean_up(coordinator: &Coordinator) -> Result<()> {
+    if coordinator.operation.is_committed {
+        coordinator.client.close_installations(coordinator.operation.nonce).await?;
+    }
+    Ok(())
+}
+
+/// Parses all splits at once with guessed starts, and again those whose guess has mattered and was wrong. Leaves the
+/// verified starts in `tasks`, or fails with the first invalid row.
+async fn parse_splits(coordinator: &Coordinator, tasks: &mut [ParseSplit]) -> Result<Vec<ParsedSplit>> {
+    let mut outputs = coordinator.run_tasks("parse", tasks.to_vec()).await?;
+    for round in 1.. {
+        let indexes = correct_starts(tasks, &outputs)?;
+        if indexes.is_empty() {
+            break;
+        }
+        let repeated_tasks = indexes.iter().map(|&index| tasks[index].clone()).collect();
+        let new_outputs = coordinator.run_tasks(&format_step_name("parse", round), repeated_tasks).await?;
+        indexes.into_iter().zip(new_outputs).for_each(|(index, output)| outputs[index] = output);
+    }
+    outputs.into_iter().map(|output| output.map_err(Error::permanent)).collect()
+}
+
+/// Returns the indexes of the tasks whose start it has changed. The first of them then has its true start.
+fn correct_starts(tasks: &mut [ParseSplit], outputs: &[Result<ParsedSplit, String>]) -> Result<Vec<usize>> {
+    // The end of the previous split, if that is known.
+    let (mut boundary, mut indexes) = (Some(Boundary::default()), Vec::new());
+    for (index, (task, output)) in tasks.iter_mut().zip(outputs).enumerate() {
+        let start = boundary.unwrap_or_else(|| task.start.clone());
+        let is_valid = match output {
+            Ok(split) => {
+                start.carried_bytes == task.start.carried_bytes && !start.context.contradicts(&split.end.context)
+            }
+            // A message can depend on all of the start.
+            Err(message) if start == task.start && indexes.is_empty() => return Err(Error::permanent(message)),
+            Err(_) => start == task.start,
+        };
+        boundary = output.as_ref().ok().filter(|_| is_valid).map(|ParsedSplit { end, .. }| {
+            let mut context = start.context.clone();
+            context.merge_findings(&end.context);
+            context.line_count = match task.split.continues_line_numbers() {
+                true => start.context.line_count + end.context.line_count - task.start.context.line_count,
+                false => end.context.line_count,
+            };
+            Boundary { carried_bytes: end.carried_bytes, context }
+        });
+        if !is_valid {
+            task.start = start;
+            indexes.push(index);
+        }
+    }
+    Ok(indexes)
+}
+
+/// Returns the number of replaced rows.
+async fn install_shards(
+    coordinator: &Coordinator,
+    tasks: &[ParseSplit],
+    mut copies: Vec<Vec<SplitCopy>>,
+    is_merge: bool,
+) -> Result<u64> {
+    let (mut shards, mut replaced_count): (Vec<ShardId>, _) = (coordinator.client.map().data_shards().collect(), 0);
+    for round in 0.. {
+        let splits = Arc::new(copies.clone());
+        let installations = shards.iter().map(|&shard| InstallShard { shard, is_merge, splits: splits.clone() });
+        let outcomes = coordinator.run_tasks(&format_step_name("install", round), installations.collect()).await?;
+        // Each is parsed again on a node that has missed it, so that a cut between two nodes cannot stop the import.
+        let mut missing_splits = BTreeMap::new();
+        for (shard, outcome) in std::mem::take(&mut shards).into_iter().zip(outcomes) {
+            match outcome {
+                ShardOutcome::Installed { replaced_row_count } => replaced_count += replaced_row_count,
+                ShardOutcome::MissingSplits(node, indexes) => {
+                    shards.push(shard);
+                    indexes
+                        .into_iter()
+                        .for_each(|index| missing_splits.entry(index).or_insert_with(Vec::new).push(node));
+                }
+            }
+        }
+        if shards.is_empty() {
+            break;
+        }
+        let repeated_tasks = missing_splits.iter().map(|(&index, nodes)| ParseSplit {
+            preferred_node: Some(nodes[index as usize % nodes.len()]),
+            ..tasks[index as usize].clone()
+        });
+        let outputs =
+            coordinator.run_tasks(&format_step_name("parse lost splits", round), repeated_tasks.collect()).await?;
+        for (index, output) in missing_splits.into_keys().zip(outputs) {
+            let (copies, copy) = (&mut copies[index as usize], output.map_err(Error::permanent)?.copy);
+            copies.retain(|(node, _)| *node != copy.0);
+            copies.insert(0, copy);
+        }
+    }
+    Ok(replaced_count)
+}

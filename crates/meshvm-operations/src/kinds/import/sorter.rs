@@ -1,0 +1,208 @@
+//! A stable external sort of the rows of one shard.
+
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::path::PathBuf;
+
+use bytes::{Buf, Bytes};
+
+use super::entries::Entry;
+use crate::context::ImportSizes;
+use crate::error::Result;
+use crate::scratch::{BlockFile, BlockReference, unpack_block};
+
+/// This many runs of one level become a run of the next, which bounds the memory of a merge.
+const FAN_IN: usize = 64;
+
+struct SortedRun {
+    file: BlockFile,
+    blocks: std::vec::IntoIter<BlockReference>,
+    level: u32,
+}
+
+struct RunBuilder {
+    file: BlockFile,
+    blocks: Vec<BlockReference>,
+    block: Vec<u8>,
+    block_bytes: usize,
+}
+
+impl RunBuilder {
+    fn push_entry(&mut self, entry: Entry<'_>) -> Result<()> {
+        if self.block.len() >= self.block_bytes {
+            self.blocks.push(self.file.append_block(&self.block)?);
+            self.block.clear();
+        }
+        self.block.extend_from_slice(entry.bytes);
+        Ok(())
+    }
+
+    fn finish(mut self, level: u32) -> Result<SortedRun> {
+        self.blocks.push(self.file.append_block(&self.block)?);
+        self.file.finish()?;
+        Ok(SortedRun { file: self.file, blocks: self.blocks.into_iter(), level })
+    }
+}
+
+pub(super) struct Sorter {
+    directory: PathBuf,
+    sizes: ImportSizes,
+    buffer: Vec<u8>,
+    /// Of the entries in `buffer`.
+    offsets: Vec<u32>,
+    /// The oldest first.
+    runs: Vec<SortedRun>,
+    pub entry_count: u64,
+    pub byte_count: u64,
+}
+
+impl Sorter {
+    pub(super) fn new(directory: PathBuf, sizes: ImportSizes) -> Self {
+        let (buffer, offsets, runs) = Default::default();
+        Self { directory, sizes, buffer, offsets, runs, entry_count: 0, byte_count: 0 }
+    }
+
+    /// `block` has whole entries.
+    pub(super) fn push_block(&mut self, block: &[u8]) -> Result<()> {
+        if !self.buffer.is_empty() && self.buffer.len() + block.len() > self.sizes.sort_buffer_bytes {
+            self.spill_buffer()?;
+        }
+        let mut offset = self.buffer.len();
+        self.buffer.reserve_exact(self.sizes.sort_buffer_bytes.saturating_sub(offset));
+        self.buffer.extend_from_slice(block);
+        while offset < self.buffer.len() {
+            self.offsets.push(offset as u32);
+            offset += Entry::decode(&self.buffer[offset..]).bytes.len();
+            self.entry_count += 1;
+        }
+        self.byte_count += block.len() as u64;
+        Ok(())
+    }
+
+    fn create_builder(&self) -> Result<RunBuilder> {
+        let (file, block_bytes) =
+            (BlockFile::create(&self.directory, false)?, self.sizes.sort_buffer_bytes / 4 / FAN_IN);
+        Ok(RunBuilder { file, blocks: Vec::new(), block: Vec::new(), block_bytes: block_bytes.max(1) })
+    }
+
+    fn spill_buffer(&mut self) -> Result<()> {
+        let mut builder = self.create_builder()?;
+        let get_entry = |offset: &u32| Entry::decode(&self.buffer[*offset as usize..]);
+        self.offsets.sort_by_key(|offset| get_entry(offset).get_sort_key());
+        self.offsets.drain(..).try_for_each(|offset| builder.push_entry(get_entry(&offset)))?;
+        self.buffer.clear();
+        self.runs.push(builder.finish(0)?);
+        while let Some(start) = self.runs.len().checked_sub(FAN_IN)
+            && self.runs[start].level == self.runs[self.runs.len() - 1].level
+        {
+            let (level, mut builder) = (self.runs[start].level + 1, self.create_builder()?);
+            let mut entries = SortedEntries::merge_runs(self.runs.split_off(start))?;
+            while let Some(entry) = entries.peek_entry() {
+                builder.push_entry(entry)?;
+                entries.skip_entry()?;
+            }
+            self.runs.push(builder.finish(level)?);
+        }
+        Ok(())
+    }
+
+    pub(super) fn finish(mut self) -> Result<SortedEntries> {
+        if !self.buffer.is_empty() {
+            self.spill_buffer()?;
+        }
+        SortedEntries::merge_runs(self.runs)
+    }
+}
+
+struct RunCursor {
+    run: SortedRun,
+    /// The rest of the current block.
+    entries: Bytes,
+    run_index: usize,
+}
+
+impl RunCursor {
+    /// Returns whether the cursor has an entry.
+    fn load_block(&mut self) -> Result<bool> {
+        while self.entries.is_empty()
+            && let Some(block) = self.run.blocks.next()
+        {
+            self.entries = unpack_block(&self.run.file.read_block(block)?)?;
+        }
+        Ok(!self.entries.is_empty())
+    }
+}
+
+impl Ord for RunCursor {
+    /// The cursor with the next entry is the greatest.
+    fn cmp(&self, other: &Self) -> Ordering {
+        let [own, other] =
+            [self, other].map(|cursor| (Entry::decode(&cursor.entries).get_sort_key(), cursor.run_index));
+        other.cmp(&own)
+    }
+}
+
+impl PartialOrd for RunCursor {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for RunCursor {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for RunCursor {}
+
+pub(super) struct SortedEntries(BinaryHeap<RunCursor>);
+
+impl SortedEntries {
+    fn merge_runs(runs: Vec<SortedRun>) -> Result<Self> {
+        let mut cursors = BinaryHeap::new();
+        for (run_index, run) in runs.into_iter().enumerate() {
+            let mut cursor = RunCursor { run, entries: Bytes::new(), run_index };
+            if cursor.load_block()? {
+                cursors.push(cursor);
+            }
+        }
+        Ok(Self(cursors))
+    }
+
+    pub(super) fn peek_entry(&self) -> Option<Entry<'_>> {
+        self.0.peek().map(|cursor| Entry::decode(&cursor.entries))
+    }
+
+    pub(super) fn skip_entry(&mut self) -> Result<()> {
+        let Some(mut cursor) = self.0.peek_mut() else { return Ok(()) };
+        let length = Entry::decode(&cursor.entries).bytes.len();
+        cursor.entries.advance(length);
+        let outcome = cursor.load_block();
+        if !matches!(outcome, Ok(true)) {
+            PeekMut::pop(cursor);
+        }
+        outcome.map(drop)
+    }
+}
+
+#[test]
+fn equal_keys_stay_in_file_order_through_several_levels_of_runs() {
+    let sizes = ImportSizes { sort_buffer_bytes: 100, ..ImportSizes::new(1 << 20) };
+    let (mut sorter, mut expected) = (Sorter::new(std::env::temp_dir(), sizes), Vec::new());
+    for (split_index, row_index) in [2, 0, 1].into_iter().flat_map(|split| (0..5000_u32).map(move |row| (split, row))) {
+        let key = (row_index * 7919 % 1000).to_string();
+        let entry = super::entries::encode_entry("p", &key, &row_index.to_be_bytes(), split_index);
+        sorter.push_block(&entry).unwrap();
+        expected.push((key, split_index, row_index, entry));
+    }
+    assert_eq!((sorter.runs[0].level, sorter.entry_count), (2, 15_000));
+    let mut entries = sorter.finish().unwrap();
+    expected.sort();
+    for (.., entry) in expected {
+        assert_eq!(entries.peek_entry().unwrap().bytes, entry);
+        entries.skip_entry().unwrap();
+    }
+    assert!(entries.peek_entry().is_none());
+}

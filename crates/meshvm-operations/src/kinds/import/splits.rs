@@ -1,0 +1,95 @@
+//! Divides the input of an import into splits, which tasks parse independently.
+
+use std::ops::Range;
+
+use meshvm_formats::{PieceContext, select_data_files};
+use meshvm_workload::DatasetOptions;
+use serde::{Deserialize, Serialize};
+
+use crate::coordinator::Coordinator;
+use crate::error::{Error, Result};
+use crate::kinds::datasets::{count_partitions, divide_range};
+use crate::kinds::export::check_manifest;
+use crate::store::ObjectInfo;
+
+/// A slow node then takes fewer splits than the others. Each split costs one request for each shard.
+const SPLITS_PER_NODE: usize = 4;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Split {
+    /// A range of the partitions of the plan's dataset.
+    Generated(Range<usize>),
+    /// Each object with a range of its bytes. The split has the rows that start within that range.
+    Objects(Vec<(ObjectInfo, Range<u64>)>),
+}
+
+/// What the rows of a split depend on among the earlier ones. The default holds at the start of the input.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Boundary {
+    /// The first row of the split begins this many bytes before its first line, because a quoted cell has line breaks.
+    pub carried_bytes: u64,
+    pub context: PieceContext,
+}
+
+impl Split {
+    /// Whether the split lies within one object, so that its line numbers continue those of the previous split.
+    pub(super) fn continues_line_numbers(&self) -> bool {
+        matches!(self, Self::Objects(objects) if matches!(&objects[..], [(object, range)] if range.end < object.byte_count))
+    }
+}
+
+async fn count_splits(coordinator: &Coordinator) -> Result<usize> {
+    Ok(SPLITS_PER_NODE * coordinator.client.fetch_map().await?.members.len())
+}
+
+pub(super) async fn divide_dataset(coordinator: &Coordinator, dataset: &DatasetOptions) -> Result<Vec<Split>> {
+    let ranges = divide_range(count_partitions(dataset)?, count_splits(coordinator).await?);
+    Ok(ranges.filter(|range| !range.is_empty()).map(Split::Generated).collect())
+}
+
+/// The splits have the versions of their objects, so every attempt reads the same bytes or fails.
+pub(super) async fn divide_objects(coordinator: &Coordinator) -> Result<Vec<Split>> {
+    let objects = list_objects(coordinator).await?;
+    let byte_count: u64 = objects.iter().map(|object| object.byte_count).sum();
+    let split_bytes = byte_count.div_ceil(count_splits(coordinator).await? as u64);
+    Ok(cut_objects(objects, split_bytes.max(coordinator.import_sizes.split_bytes_min)))
+}
+
+async fn list_objects(coordinator: &Coordinator) -> Result<Vec<ObjectInfo>> {
+    let store = coordinator.get_store()?;
+    if let Some(object) = store.find("").await? {
+        return Ok(vec![object]);
+    }
+    let (objects, url) = (store.list("").await?, store.describe_object(""));
+    if objects.is_empty() {
+        return Err(Error::permanent(format!("cannot read {url}: there is no such file or directory")));
+    }
+    check_manifest(store, &objects).await?;
+    Ok(select_data_files(&url, objects, |object| (&object.name, object.byte_count))?)
+}
+
+/// An object that is smaller than a split is not divided.
+fn cut_objects(objects: Vec<ObjectInfo>, split_bytes: u64) -> Vec<Split> {
+    let (mut splits, mut ranges, mut free_bytes) = (Vec::new(), Vec::new(), split_bytes);
+    for object in objects {
+        let mut start = 0;
+        loop {
+            let end = if object.byte_count <= split_bytes {
+                object.byte_count
+            } else {
+                object.byte_count.min(start + free_bytes)
+            };
+            ranges.push((object.clone(), start..end));
+            (free_bytes, start) = (free_bytes.saturating_sub(end - start), end);
+            if free_bytes == 0 {
+                splits.push(Split::Objects(std::mem::take(&mut ranges)));
+                free_bytes = split_bytes;
+            }
+            if end == object.byte_count {
+                break;
+            }
+        }
+    }
+    splits.extend((!ranges.is_empty()).then_some(Split::Objects(ranges)));
+    splits
+}
