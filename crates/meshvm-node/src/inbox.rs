@@ -22,6 +22,7 @@ pub(crate) enum Event {
     PagesLoaded(LoadSequence),
     PeerConnected(PeerHello, Box<(FrameReader, FrameWriter)>),
     PeerUnreachable(NodeId),
+    TransferRefused(NodeId),
     ConsensusProgress(NodeId, usize),
     TransferProgress(NodeId, std::time::Duration),
     PageRequest(PageRequest, std::sync::mpsc::SyncSender<RecordPage>),

@@ -144,6 +144,15 @@ impl ClusterMap {
         self.all_shards().filter(move |&shard| self.get_replica_set(shard).has_node(node))
     }
 
+    /// Returns the members of each failure domain. Both levels are in the order of the lowest id.
+    pub fn group_members_by_domain(&self) -> Vec<Vec<NodeId>> {
+        let mut domains = BTreeMap::<_, Vec<_>>::new();
+        self.members.iter().for_each(|(&node, member)| domains.entry(&member.failure_domain).or_default().push(node));
+        let mut groups = Vec::from_iter(domains.into_values());
+        groups.sort_unstable();
+        groups
+    }
+
     pub fn count_hosts(&self) -> usize {
         self.members.values().map(|member| extract_host(&member.address)).collect::<BTreeSet<_>>().len()
     }

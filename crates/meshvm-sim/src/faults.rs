@@ -40,6 +40,8 @@ pub enum Target {
     AllNodes,
     /// The founding replicas of a shard.
     Replicas(ShardId),
+    /// All nodes in the failure domain of this one.
+    DomainOf(NodeId),
     /// The leaving and the joining voter of the next move that has four voters.
     MovingVoters,
     /// The sender of a message of the custody protocol, after skipping this many from the time of the fault.
@@ -68,7 +70,13 @@ pub enum FaultKind {
     CutSomeLinks,
     /// Cuts the link to one peer, in that direction. Seeds select it only as an outage.
     CutLinkTo(NodeId),
+    /// Cuts the links to and from all nodes in the failure domain of this one.
+    CutDomainOf(NodeId),
     StallDisk,
+    /// Each sync of the log takes this much longer.
+    SlowDisk(Duration),
+    /// The process runs only for the last `THROTTLED_RUN_DURATION` of each period of this length.
+    ThrottleCpu(Duration),
     /// One of the next reads of the log or the store fails.
     FailRead,
     /// One of the next reads of a record file has a flipped bit. The node may stop, and then starts from its intact files,
@@ -104,6 +112,16 @@ impl FaultKind {
         Self::CorruptLog,
     ];
 
+    /// Omits the parameters that seeds draw.
+    fn get_name(self) -> String {
+        match self {
+            Self::CutDomainOf(_) => "CutDomainOf".to_owned(),
+            Self::SlowDisk(_) => "SlowDisk".to_owned(),
+            Self::ThrottleCpu(_) => "ThrottleCpu".to_owned(),
+            _ => format!("{self:?}"),
+        }
+    }
+
     pub(crate) fn loses_synced_data(self) -> bool {
         matches!(
             self,
@@ -128,6 +146,12 @@ impl Simulation<'_> {
                     self.inject_fault(node, fault.kind, duration);
                 }
             }
+            Target::DomainOf(node) => {
+                self.count_event("domain faults");
+                for node in self.list_domain(node) {
+                    self.inject_fault(node, fault.kind, fault.duration);
+                }
+            }
             Target::Replicas(shard) => {
                 for &node in self.context.map.get_replicas(shard).iter() {
                     self.inject_fault(node, fault.kind, fault.duration);
@@ -138,6 +162,13 @@ impl Simulation<'_> {
             | Target::MovingVoters
             | Target::SenderOf { .. } => self.armed_faults.push(fault),
         }
+    }
+
+    /// Returns the machines in the failure domain of `node`, by the latest map.
+    fn list_domain(&self, node: NodeId) -> Vec<NodeId> {
+        let domains = self.context.latest_map.borrow().group_members_by_domain();
+        let domain = domains.into_iter().find(|nodes| nodes.contains(&node)).unwrap_or_default();
+        domain.into_iter().filter(|node| self.machines.contains_key(node)).collect()
     }
 
     /// Counts a message of the custody protocol towards the faults that wait for one.
@@ -152,7 +183,7 @@ impl Simulation<'_> {
                     (message.get_source().unwrap_or(sender), commit_duration / 4, &mut 0)
                 }
                 Target::MovingVoters | Target::SenderOf { .. } => return true,
-                Target::Node(_) | Target::AllNodes | Target::Replicas(_) => {
+                Target::Node(_) | Target::AllNodes | Target::Replicas(_) | Target::DomainOf(_) => {
                     unreachable!("{fault:?} waits for no message")
                 }
             };
@@ -170,7 +201,11 @@ impl Simulation<'_> {
         if kind.loses_synced_data() && !self.may_lose_disk(node, kind) {
             kind = FaultKind::Crash;
         }
-        self.count_event(&format!("{} {kind:?}", if self.phase == Phase::Outage { "outage" } else { "fault" }));
+        self.count_event(&format!(
+            "{} {}",
+            if self.phase == Phase::Outage { "outage" } else { "fault" },
+            kind.get_name()
+        ));
         if matches!(kind, FaultKind::ReplaceMachine { .. }) {
             self.detach_machine(node, duration);
             self.crash_node(node, Duration::ZERO);
@@ -178,6 +213,7 @@ impl Simulation<'_> {
             self.crash_node(node, duration);
         }
         let peers: Vec<_> = self.list_nodes().filter(|&peer| peer != node).collect();
+        let cut_peers = if let FaultKind::CutDomainOf(peer) = kind { self.list_domain(peer) } else { Vec::new() };
         let scheduler = &mut *self.context.get_scheduler();
         scheduler.trace_event(format_args!("FAULT {kind:?} of node {node} for {duration:?}"));
         let until = scheduler.now + duration;
@@ -192,6 +228,13 @@ impl Simulation<'_> {
         match kind {
             FaultKind::Crash | FaultKind::ReplaceMachine { is_copy: true } => {}
             FaultKind::CutLinkTo(peer) => self.partitions.cut_link(node, peer, until),
+            FaultKind::CutDomainOf(_) => {
+                for (sender, recipient) in cut_peers.into_iter().flat_map(|peer| [(node, peer), (peer, node)]) {
+                    self.partitions.cut_link(sender, recipient, until);
+                }
+            }
+            FaultKind::SlowDisk(delay) => machine.sync_delay = (delay, until),
+            FaultKind::ThrottleCpu(period) => machine.throttle_period = (period, until),
             FaultKind::Pause => machine.paused_until = until,
             FaultKind::StallDisk => machine.disk_stalled_until = until,
             FaultKind::FailRead => disk.reads.lock().reads_until_error = Some(scheduler.random.random_range(0..8)),
@@ -318,6 +361,7 @@ impl Simulation<'_> {
         for (&node, machine) in &mut self.machines {
             machine.disk.0.borrow().reads.lock().reads_until_error = None;
             machine.disk.0.borrow().reads.lock().pending_damage = None;
+            (machine.sync_delay, machine.throttle_period) = Default::default();
             scheduler.schedule_event(Duration::ZERO, Event::Start(node));
         }
     }

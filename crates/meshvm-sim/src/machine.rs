@@ -22,6 +22,7 @@ const STEP_DURATION_MIN: Duration = Duration::from_micros(20);
 const NANOSECONDS_PER_GAS: std::ops::Range<u64> = 1..10;
 /// How often a task that has run ahead of the clock is checked for its cancellation.
 const CANCELLATION_INTERVAL: Duration = Duration::from_millis(2);
+const THROTTLED_RUN_DURATION: Duration = Duration::from_millis(20);
 /// One of this many consecutive seeds runs under memory pressure.
 const MEMORY_PRESSURE_SEED_PERIOD: u64 = 7;
 /// In one of this many consecutive seeds, reads miss the page cache.
@@ -54,6 +55,10 @@ pub(crate) struct Machine {
     pub(crate) merge_commit_count: u64,
     pub(crate) paused_until: Duration,
     pub(crate) disk_stalled_until: Duration,
+    /// The parameter of `FaultKind::SlowDisk`, and the end of that fault.
+    pub(crate) sync_delay: (Duration, Duration),
+    /// The same for `FaultKind::ThrottleCpu`.
+    pub(crate) throttle_period: (Duration, Duration),
     pub(crate) clock_offset: Duration,
     process: Option<Process>,
 }
@@ -127,6 +132,8 @@ impl Machine {
             merge_commit_count: 0,
             paused_until: Duration::ZERO,
             disk_stalled_until: Duration::ZERO,
+            sync_delay: Default::default(),
+            throttle_period: Default::default(),
             clock_offset: Duration::ZERO,
             process: None,
         }
@@ -382,6 +389,17 @@ impl Machine {
             process.wake_by(scheduler, self.id, self.paused_until - scheduler.now);
             return Ok(());
         }
+        if let (period, end_time) = self.throttle_period
+            && scheduler.now < end_time
+        {
+            let phase = Duration::from_nanos((scheduler.now.as_nanos() % period.as_nanos()) as u64);
+            let delay = period.saturating_sub(phase + THROTTLED_RUN_DURATION);
+            if !delay.is_zero() {
+                self.paused_until = scheduler.now + delay;
+                process.wake_by(scheduler, self.id, delay);
+                return Ok(());
+            }
+        }
         let now = Timestamp(scheduler.now + self.clock_offset);
         let earlier_load = self.disk.0.borrow().last_load;
         for input in process.inputs.drain(..) {
@@ -416,7 +434,8 @@ impl Machine {
         if !process.is_syncing && process.sync_position < self.disk.end() {
             process.is_syncing = true;
             (process.sync_position, process.sync_map_version) = (self.disk.end(), process.node.map().version);
-            let delay = scheduler.draw_duration(scenario.sync_duration_max);
+            let fault_delay = if scheduler.now < self.sync_delay.1 { self.sync_delay.0 } else { Duration::ZERO };
+            let delay = scheduler.draw_duration(scenario.sync_duration_max) + fault_delay;
             process.schedule_event(scheduler, self.id, delay, ProcessEvent::SyncLog(process.sync_position));
         }
         let last_load = self.disk.0.borrow().last_load;

@@ -31,6 +31,11 @@ pub(crate) fn parse_address(address: &str) -> Option<NodeId> {
 }
 
 impl Scenario {
+    pub(crate) fn build_founder(&self, index: u32) -> Member {
+        let (member, zone) = (build_member(index), (index - 1).checked_rem(self.zone_count));
+        Member { failure_domain: zone.map_or(member.failure_domain, |zone| format!("zone{zone}")), ..member }
+    }
+
     fn has_failure_domains(&self) -> bool {
         !self.operations.is_empty() && self.seed % FAILURE_DOMAIN_SEED_PERIOD == FAILURE_DOMAIN_SEED_PERIOD - 1
     }
@@ -98,7 +103,7 @@ impl Simulation<'_> {
             let has_domain = domains.is_none_or(|(name, member)| member.failure_domain == name);
             require!(has_domain, NodesStayHealthy, "node {node} lacks its failure domain in {map:?}");
         }
-        if self.scenario.has_failure_domains() {
+        if self.scenario.has_failure_domains() || self.scenario.zone_count > 0 {
             // Zones of unequal sizes permit no balance.
             require!(is_spread(map, &usable_nodes), NodesStayHealthy, "replicas share a failure domain: {map:?}");
             return Ok(());

@@ -31,6 +31,8 @@ pub struct Scenario {
     pub seed: u64,
     pub mode: Mode,
     pub node_count: u32,
+    /// The founders are in this many failure domains, in turn. With 0, each has its own.
+    pub zone_count: u32,
     pub data_shard_count: u32,
     pub partition_count: u32,
     pub config: Config,
@@ -93,6 +95,7 @@ impl Scenario {
             seed,
             mode,
             node_count,
+            zone_count: 0,
             data_shard_count: generator.0.random_range(1..=7),
             partition_count,
             config: Config {
@@ -136,6 +139,12 @@ impl Scenario {
         }
         if mode == Mode::Unrestricted && seed % 13 < 3 {
             scenario.add_paired_rollback(&mut generator.0);
+        }
+        if seed % 19 < 6 {
+            generator.add_zones(&mut scenario);
+        }
+        if seed % 23 < 8 {
+            generator.add_slow_nodes(&mut scenario);
         }
         scenario
     }
@@ -289,6 +298,46 @@ impl Generator {
             scenario.outage = Some((NodeId(self.0.random_range(1..=scenario.node_count)), FaultKind::Crash));
         }
         scenario.move_fault_duration = self.0.random_bool(0.3).then(|| self.draw_duration(50_000..=1_000_000));
+    }
+
+    fn draw_node(&mut self, scenario: &Scenario) -> NodeId {
+        NodeId(self.0.random_range(1..=scenario.node_count))
+    }
+
+    fn draw_launch_time(&mut self, scenario: &Scenario) -> Duration {
+        let batches = &scenario.jobs[self.0.random_range(0..scenario.jobs.len())].batches;
+        batches[self.0.random_range(0..batches.len())].0
+    }
+
+    /// Founds the cluster in zones, which fail as a whole or lose their links to each other while programs run.
+    fn add_zones(&mut self, scenario: &mut Scenario) {
+        scenario.zone_count = self.0.random_range(2..=3);
+        for _ in 0..self.draw_number(1..=4) {
+            let cut = FaultKind::CutDomainOf(self.draw_node(scenario));
+            let fault = Fault {
+                time: self.draw_launch_time(scenario) + self.draw_duration(100..=500_000),
+                target: Target::DomainOf(self.draw_node(scenario)),
+                kind: [FaultKind::Crash, FaultKind::Pause, FaultKind::Isolate, cut][self.0.random_range(0..4)],
+                duration: self.draw_duration(200_000..=8_000_000),
+            };
+            scenario.faults.push(fault);
+        }
+    }
+
+    /// Makes nodes or whole domains slow for long enough that their leaderships move. One may stay slow as the outage.
+    fn add_slow_nodes(&mut self, scenario: &mut Scenario) {
+        for _ in 0..self.draw_number(1..=3) {
+            let (node, delay) = (self.draw_node(scenario), self.draw_duration(30_000..=400_000));
+            let kind = if self.0.random() { FaultKind::SlowDisk(delay) } else { FaultKind::ThrottleCpu(delay) };
+            let target = if self.0.random_bool(0.3) { Target::DomainOf(node) } else { Target::Node(node) };
+            let time = self.draw_launch_time(scenario).saturating_sub(self.draw_duration(100_000..=3_000_000));
+            scenario.faults.push(Fault { time, target, kind, duration: self.draw_duration(3_000_000..=20_000_000) });
+            if let Some((_, outage_kind @ FaultKind::StallDisk)) = &mut scenario.outage
+                && self.0.random()
+            {
+                *outage_kind = kind;
+            }
+        }
     }
 
     /// Makes the first job leave its inputs at their homes, and takes a whole shard away while it runs.

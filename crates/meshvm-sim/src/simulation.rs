@@ -19,7 +19,6 @@ use crate::clients::Context;
 use crate::faults::Phase;
 use crate::history::History;
 use crate::machine::Machine;
-use crate::membership::build_member;
 use crate::move_faults::MoveFaultStage;
 use crate::network::{ConnectionEnd, Partitions};
 use crate::replacements::Replacement;
@@ -107,7 +106,7 @@ fn run_cluster(
     is_tracing: bool,
     run_phases: impl FnOnce(&mut Simulation<'_>) -> Result<(), Violation>,
 ) -> Result<(Report, History, bool), Violation> {
-    let members = (1..=scenario.node_count).map(build_member);
+    let members = (1..=scenario.node_count).map(|index| scenario.build_founder(index));
     let map = ClusterMap::new(ClusterId(1), members.collect(), Some(scenario.data_shard_count));
     let scheduler = Scheduler::new(scenario.seed, is_tracing);
     let context = Context::new(scheduler, scenario, map.expect("the scenario has a valid cluster"));

@@ -69,9 +69,9 @@ impl Context {
         self.router.forward(header, body, self.get_detour_timeout(), self.now);
     }
 
-    /// Follows the hop latency, because a detour adds to an overload.
-    fn get_detour_timeout(&self) -> Duration {
-        2 * self.routes.get_timeout()
+    /// Follows the delay of pongs, because a detour adds to an overload. The hop latency would include the queues of stops.
+    pub(crate) fn get_detour_timeout(&self) -> Duration {
+        2 * self.routes.get_timeout_min().max(2 * self.router.get_pong_delay())
     }
 
     /// Sends `message` to the presumed leader of `shard`, and looks for another leader if that node stays silent.

@@ -1,5 +1,7 @@
 //! Dispatches the messages of other shards to the subsystems of a leader.
 
+use std::collections::BTreeSet;
+
 use meshvm_protocol::{NodeId, ShardId};
 use meshvm_vm::State;
 
@@ -137,5 +139,22 @@ impl Leader {
         self.custody.outbox.probe_destinations(destinations, context);
         self.payloads.restart_requests(destinations, context);
         self.custody.outbox.probe_overdue_transfers(services, context);
+    }
+
+    /// Repeats the offers and the requests for states that one of `lost_nodes` may have dropped.
+    pub(crate) fn handle_lost_nodes(
+        &mut self,
+        shard: ShardId,
+        lost_nodes: &[NodeId],
+        services: &mut LeaderServices,
+        context: &mut Context,
+    ) {
+        let mut destinations = BTreeSet::from_iter(self.custody.outbox.iter_tokens().map(|(shard, _)| shard));
+        destinations.retain(|&destination| {
+            context.has_shard(destination)
+                && context.router.may_pass_nodes(context.get_presumed_leader(destination), lost_nodes)
+        });
+        self.handle_route_changes(&Vec::from_iter(destinations), services, context);
+        self.custody.inbox.repeat_requests(shard, lost_nodes, context);
     }
 }

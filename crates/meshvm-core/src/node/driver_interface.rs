@@ -30,6 +30,8 @@ pub enum Input {
     PagesLoaded(LoadSequence),
     /// An optional hint that speeds up failover: the connection to this peer was refused or reset.
     PeerUnreachable(NodeId),
+    /// The same on the transfer lane. An overloaded peer can cause that, so it only makes messages take other paths.
+    TransferRefused(NodeId),
     /// Another part of a long message, behind which this peer's heartbeats wait, has arrived. It has this many bytes so far.
     ConsensusProgress(NodeId, usize),
     /// The same on the transfer lane, where pings wait. The message has been arriving for this long.

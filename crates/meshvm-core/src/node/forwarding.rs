@@ -54,6 +54,15 @@ impl Node {
         Ok(())
     }
 
+    /// The former leaders of `changed_shards` may never answer.
+    pub(super) fn redirect_forwarded_calls(&mut self, changed_shards: &[ShardId]) {
+        let context = &mut self.context;
+        let get_new_leader = |shard| changed_shards.contains(&shard).then(|| context.get_presumed_leader(shard));
+        for (id, error) in self.gateway.redirect_calls(get_new_leader) {
+            context.refuse(id, error);
+        }
+    }
+
     pub(super) fn tick_gateway(&mut self) {
         let context = &mut self.context;
         for (gateway, message) in self.gateway.report_pending_calls(context.now) {

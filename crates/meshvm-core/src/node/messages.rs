@@ -37,6 +37,7 @@ impl Node {
                     body,
                     Body::Ping(_)
                         | Body::Pong
+                        | Body::RelayWithdrawal
                         | Body::Gateway(_)
                         | Body::Membership(_)
                         | Body::FindLeader(_)
@@ -96,7 +97,8 @@ impl Node {
             Body::RunAhead(message) => self.handle_run_ahead_message(sender, message)?,
             Body::Keepalive => self.raft_services.liveness.record_keepalive(sender, context.now),
             Body::Ping(clock) => context.router.answer_ping(sender, clock, context.now),
-            Body::Pong => context.router.record_pong(sender),
+            Body::Pong => context.router.record_pong(sender, context.now),
+            Body::RelayWithdrawal => context.router.record_withdrawal(sender, context.now),
             Body::Membership(message) => {
                 self.membership.handle_message(sender, message, replicas, &mut self.raft_services, context)?
             }
@@ -128,6 +130,7 @@ impl Node {
                 }
                 context.memory.checkpoint_lag.record_peer(sender, is_lagging, context.now);
                 self.raft_services.record_peer(sender, is_stopping);
+                context.router.record_contact(sender, context.now);
                 if let Some(watermark) = watermark {
                     self.raft_services.watermarks.record_heartbeat(sender, watermark, relayed_watermarks);
                 }
@@ -303,9 +306,21 @@ impl Node {
         }
         let changed_shards = self.context.routes.take_changed();
         if !changed_shards.is_empty() {
+            self.redirect_forwarded_calls(&changed_shards);
             self.services.delegate.handle_route_changes(&changed_shards, &mut self.context);
             for leader in self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut()) {
                 leader.handle_route_changes(&changed_shards, &mut self.services, &mut self.context);
+            }
+        }
+        let mut lost_nodes = self.context.router.take_lost_nodes();
+        self.context.routes.hasten_queries(&lost_nodes, &self.context.map, self.context.now);
+        // The node of a replaced leader has probably failed, and only its neighbours can see what it has not relayed.
+        lost_nodes.append(&mut self.context.routes.take_replaced_leaders());
+        if !lost_nodes.is_empty() {
+            for Replica { leader, shard, .. } in self.replicas.values_mut() {
+                if let Some(leader) = leader {
+                    leader.handle_lost_nodes(shard.id, &lost_nodes, &mut self.services, &mut self.context);
+                }
             }
         }
         Ok(())

@@ -67,6 +67,8 @@ pub struct Node {
     worker_queue: WorkerQueue,
     idle_detector: IdleDetector,
     mtu_check: MtuCheck,
+    /// When the driver first asked for a graceful stop.
+    shutdown_start: Option<Timestamp>,
     /// Each with the number of its loads so far.
     delayed_deliveries: LoadQueue<(Delivery, u8)>,
     context: Context,
@@ -102,6 +104,7 @@ impl Node {
             worker_queue: WorkerQueue::default(),
             idle_detector: IdleDetector::default(),
             mtu_check: MtuCheck::default(),
+            shutdown_start: None,
             context,
             delayed_deliveries: LoadQueue::default(),
             deadline: now,
@@ -140,7 +143,9 @@ impl Node {
                 context.router.record_progress(node, context.now);
                 context.routes.raise_hop_latency(duration);
             }
+            Input::TransferRefused(node) => context.router.record_loss(node),
             Input::PeerUnreachable(node) => {
+                context.router.record_loss(node);
                 self.replicas.values_mut().for_each(|replica| replica.group.suspect_node(node, context));
             }
         }

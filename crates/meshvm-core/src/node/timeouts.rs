@@ -84,6 +84,10 @@ impl Node {
         }
         self.membership.tick(&mut self.replicas, &mut self.raft_services, context)?;
         context.routes.age_hop_latency();
+        context.router.detect_lost_channels(context.get_detour_timeout(), now);
+        if self.raft_services.is_stopping || self.raft_services.node_lag.is_lasting {
+            context.router.withdraw_as_relay(now);
+        }
         context.memory.link_count = self.replicas.values().map(|replica| replica.shard.ledger.count_links()).sum();
         self.services.quotas.remove_unused();
         self.services.runtime.modules.remove_unused(context.config.memory_budget_bytes);

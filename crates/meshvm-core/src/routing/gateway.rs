@@ -29,6 +29,7 @@ const FIRST_SERVED_ID: u64 = 1 << 63;
 
 struct ForwardedCall {
     node: NodeId,
+    shard: ShardId,
     report_deadline: Timestamp,
 }
 
@@ -75,7 +76,7 @@ impl Gateway {
         now: Timestamp,
     ) -> GatewayMessage {
         let report_deadline = now + get_hold_time(&request, map) + REPORT_TIMEOUT;
-        self.forwarded.insert(id, ForwardedCall { node, report_deadline });
+        self.forwarded.insert(id, ForwardedCall { node, shard, report_deadline });
         GatewayMessage::Request(
             CallKey { boot_id: self.boot_id, request_id: id.0 },
             shard,
@@ -111,6 +112,20 @@ impl Gateway {
         let timeout = network_timeout + self.get_slack(now);
         let expired = self.forwarded.extract_if(.., |_, call| call.report_deadline + timeout <= now);
         expired.map(|(id, call)| (id, RequestError::Unreachable(call.node))).collect()
+    }
+
+    /// Returns the responses to the forwarded requests whose shard has a new leader. `get_new_leader` names it.
+    pub(crate) fn redirect_calls(
+        &mut self,
+        get_new_leader: impl Fn(ShardId) -> Option<NodeId>,
+    ) -> Vec<(RequestId, RequestError)> {
+        let is_misdirected = |call: &ForwardedCall| get_new_leader(call.shard).is_some_and(|node| node != call.node);
+        let calls = self.forwarded.extract_if(.., |_, call| is_misdirected(call));
+        calls
+            .map(|(id, ForwardedCall { shard, .. })| {
+                (id, RequestError::NotLeader { shard, leader: get_new_leader(shard) })
+            })
+            .collect()
     }
 
     /// Returns the id under which this node handles `request`, or `None` if it has too many.

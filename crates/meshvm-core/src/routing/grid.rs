@@ -1,9 +1,13 @@
-//! The members of a cluster as a grid, in the order of their ids (journal/decisions/routing.md).
+//! The members of a cluster as a grid (journal/decisions/routing.md).
+//!
+//! The members of a failure domain are consecutive, so they fill whole planes. A message changes its plane only once,
+//! so its relays are in the domain of its source or of its destination, except in the planes that two domains share.
 //!
 //! A node's neighbours differ from it in one coordinate. Each leg of a message corrects one coordinate. Every node
 //! decides only the next leg, so nodes with different versions of the cluster map need not agree on the grid.
 
 use meshvm_protocol::NodeId;
+use rustc_hash::FxHashMap;
 
 /// With 1, 2 or 4 consecutive ids per host, the nodes of a host have their neighbours on the same hosts.
 const WIDTH_MULTIPLE: usize = 4;
@@ -11,12 +15,12 @@ const WIDTH_MULTIPLE: usize = 4;
 #[derive(Default)]
 pub(super) struct Grid {
     members: Vec<NodeId>,
+    indexes: FxHashMap<NodeId, usize>,
     /// The stride and the length of each dimension.
     dimensions: Vec<(usize, usize)>,
 }
 
 impl Grid {
-    /// `members` must be in ascending order.
     pub(super) fn new(members: Vec<NodeId>, dimension_count: u32) -> Self {
         let (mut dimensions, mut stride) = (Vec::new(), 1);
         for remaining_count in (1..=dimension_count).rev() {
@@ -26,7 +30,7 @@ impl Grid {
             dimensions.push((stride, length));
             stride *= length;
         }
-        Self { members, dimensions }
+        Self { indexes: members.iter().copied().zip(0..).collect(), members, dimensions }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -40,7 +44,7 @@ impl Grid {
     /// For each dimension in which the two nodes differ: its stride, its length, the index at which the line through
     /// `node` starts, and the coordinate of `destination`. Empty unless both are members.
     fn iter_differences(&self, node: NodeId, destination: NodeId) -> impl Iterator<Item = [usize; 4]> {
-        let indexes = self.members.binary_search(&node).ok().zip(self.members.binary_search(&destination).ok());
+        let indexes = self.indexes.get(&node).zip(self.indexes.get(&destination));
         self.dimensions.iter().filter_map(move |&(stride, length)| {
             let (own_index, index) = indexes?;
             let (own_coordinate, coordinate) = (own_index / stride % length, index / stride % length);
@@ -61,9 +65,26 @@ impl Grid {
         differences.filter_map(|[stride, _, start, coordinate]| self.members.get(start + coordinate * stride).copied())
     }
 
+    /// Whether `node` is on a shortest path from `source` to `destination`, or is one of the two.
+    pub(super) fn is_on_path(&self, node: NodeId, source: NodeId, destination: NodeId) -> bool {
+        let [Some(&index), Some(&first), Some(&last)] = [node, source, destination].map(|id| self.indexes.get(&id))
+        else {
+            return node == destination;
+        };
+        self.dimensions.iter().all(|&(stride, length)| {
+            [first, last].iter().any(|end_index| end_index / stride % length == index / stride % length)
+        })
+    }
+
+    /// The nodes that a broadcast reaches from `node` over the first `dimension_count` dimensions. Any of them can spread it.
+    pub(super) fn get_block(&self, node: NodeId, dimension_count: u8) -> &[NodeId] {
+        let (index, (size, _)) = (self.indexes[&node], self.dimensions[usize::from(dimension_count)]);
+        self.members.chunks(size).nth(index / size).expect("the index is that of a member")
+    }
+
     /// For each dimension, the other nodes of the line through `node`.
     pub(super) fn list_lines(&self, node: NodeId) -> Vec<Vec<NodeId>> {
-        let Ok(index) = self.members.binary_search(&node) else { return Vec::new() };
+        let Some(&index) = self.indexes.get(&node) else { return Vec::new() };
         let list_line = |&(stride, length): &(usize, usize)| {
             let line = self.members[index - index / stride % length * stride..].iter().step_by(stride).take(length);
             line.copied().filter(|&other| other != node).collect()
@@ -74,7 +95,7 @@ impl Grid {
     /// The nodes to which `node` passes a broadcast that it must spread over its first `dimension_count` dimensions,
     /// each with the number of dimensions that are left to it.
     pub(super) fn list_broadcast_targets(&self, node: NodeId, dimension_count: u8) -> Vec<(NodeId, u8)> {
-        let Ok(own_index) = self.members.binary_search(&node) else { return Vec::new() };
+        let Some(&own_index) = self.indexes.get(&node) else { return Vec::new() };
         let mut targets = Vec::new();
         for (dimension, &(stride, length)) in (0..dimension_count).zip(&self.dimensions) {
             let start = own_index - own_index / stride % length * stride;

@@ -5,6 +5,7 @@ mod assignments;
 mod gateway;
 mod grid;
 mod load;
+mod relays;
 mod router;
 mod routes;
 mod schedule;

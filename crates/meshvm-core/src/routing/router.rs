@@ -4,7 +4,8 @@
 //! Programs hop between all pairs of nodes, and messages share packets only on few connections. So they can take the
 //! `grid`. A relay has no authority and promises nothing: the custody protocol repeats what it loses.
 //!
-//! Pings accompany the traffic of a channel. Messages avoid a channel whose pings stay unanswered.
+//! Pings accompany the traffic of a channel. Messages avoid a channel whose pings stay unanswered, and
+//! the `relays` that have withdrawn.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use smallvec::SmallVec;
 
 use super::grid::Grid;
 use super::load::MessageRate;
+use super::relays::{Relays, WITHDRAWAL_INTERVAL};
 use super::schedule::Schedule;
 use crate::config::Config;
 use crate::io::Timestamp;
@@ -31,6 +33,8 @@ const DEFERRED_COUNT_MAX: usize = 16;
 const PENDING_CAPACITY_MAX: usize = 32;
 /// Allows the longest path and two detours. The last relay sends directly.
 const RELAY_COUNT_MAX: u8 = 5;
+/// Bounds the search for a detour through a third failure domain.
+const DETOUR_CANDIDATE_COUNT_MAX: usize = 32;
 /// A grid gets another dimension when its side would be longer than this.
 const SIDE_LENGTH_MAX: usize = 12;
 /// From this many messages per second on, packets cost a node more than relays do.
@@ -51,12 +55,15 @@ struct Channel {
     has_urgent_message: bool,
     next_ping: Timestamp,
     first_unanswered_ping: Option<Timestamp>,
+    /// Since the last pong, the peer has refused a connection or been silent for the detour timeout.
+    is_lost: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Router {
     node: NodeId,
     grid: Grid,
+    relays: Relays,
     channels: FxHashMap<NodeId, Channel>,
     due_channels: Vec<NodeId>,
     /// The oldest first. An entry is stale unless its time is the channel's `deferral_end`.
@@ -84,7 +91,9 @@ impl Router {
         } else {
             1
         };
-        self.grid = Grid::new(map.members.keys().copied().collect(), dimension_count);
+        let domains = map.group_members_by_domain();
+        self.relays.update_domains(&domains);
+        self.grid = Grid::new(domains.concat(), dimension_count);
         self.relaying_rate = if is_large { 0.0 } else { BUSY_MESSAGE_RATE };
         self.channels.values_mut().for_each(|channel| channel.dimension = None);
         for &peer in map.members.keys().filter(|_| dimension_count > 1) {
@@ -119,7 +128,12 @@ impl Router {
     /// Sends `create_body(n)` to the nodes that continue a broadcast, each over `n` dimensions of the grid.
     pub(crate) fn broadcast(&mut self, dimension_count: u8, create_body: impl Fn(u8) -> Body, now: Timestamp) {
         for (target, remaining_count) in self.grid.list_broadcast_targets(self.node, dimension_count) {
-            self.enqueue(target, create_body(remaining_count).into(), now);
+            let substitute = (remaining_count > 0 && !self.is_usable_relay(target, now)).then(|| {
+                let block = self.grid.get_block(target, remaining_count).iter().copied();
+                let candidates = block.filter(|&node| self.is_usable_relay(node, now));
+                candidates.min_by_key(|&node| self.relays.share_domain(node, target))
+            });
+            self.enqueue(substitute.flatten().unwrap_or(target), create_body(remaining_count).into(), now);
         }
     }
 
@@ -160,7 +174,11 @@ impl Router {
             return None;
         }
         let mut next_nodes: SmallVec<[_; 4]> = self.grid.iter_next_nodes(self.node, header.destination).collect();
-        next_nodes.sort_by_key(|node| self.channels.get(node).map_or(0, |channel| self.count_phases_until(channel)));
+        next_nodes.retain(|node| *node == header.destination || !self.relays.has_withdrawn(*node, now));
+        next_nodes.sort_by_key(|&node| {
+            let phase_count = self.channels.get(&node).map_or(0, |channel| self.count_phases_until(channel));
+            (phase_count, ![header.source, header.destination].iter().any(|&end| self.relays.share_domain(node, end)))
+        });
         let mut least_silent = None;
         for next_node in next_nodes {
             let silence = self.probe_channel(next_node, now);
@@ -169,8 +187,7 @@ impl Router {
             }
             least_silent = least_silent.into_iter().chain([(silence, next_node)]).min();
         }
-        let (silence, next_node) = least_silent?;
-        if silence < detour_timeout {
+        if let Some((_, next_node)) = least_silent.filter(|&(silence, _)| silence < detour_timeout) {
             return Some(next_node);
         }
         // The grid has no path, so the destination gets a connection of its own, unless that channel is silent too.
@@ -178,10 +195,7 @@ impl Router {
         if self.probe_channel(next_node, now) < detour_timeout {
             return None;
         }
-        // The candidates take turns, in case one of them cannot reach the destination either.
-        let turn = (self.node.0 as usize + now.0.as_secs() as usize) % self.grid.len();
-        let detour = (self.grid.iter_detours(self.node, next_node, turn))
-            .find(|&node| node != header.source && self.get_silence(node, now) < PONG_TIMEOUT);
+        let detour = self.choose_detour(header, now);
         // The grid would lead from a node outside the line back to the silent channel, so that node is the last relay.
         if detour.is_some_and(|node| self.grid.find_dimension(node, next_node).is_none())
             && self.grid.find_dimension(self.node, next_node).is_some()
@@ -191,9 +205,73 @@ impl Router {
         Some(detour.inspect(|&node| _ = self.probe_channel(node, now)).unwrap_or(next_node))
     }
 
-    /// Returns the neighbours that answer pings.
+    fn choose_detour(&self, &RelayHeader { source, destination, .. }: &RelayHeader, now: Timestamp) -> Option<NodeId> {
+        // The candidates take turns, in case one of them cannot reach the destination either.
+        let turn = (self.node.0 as usize + now.0.as_secs() as usize) % self.grid.len();
+        let detours = self.grid.iter_detours(self.node, destination, turn);
+        let mut detours = detours.filter(|&node| node != source && !self.is_silent(node, now)).peekable();
+        let first_detour = detours.peek().copied();
+        // A cut often separates whole domains. Their other nodes are then no better than the two ends.
+        let is_in_third_domain =
+            |node| [self.node, destination].iter().all(|&end| !self.relays.share_domain(node, end));
+        let mut candidates = detours.take(DETOUR_CANDIDATE_COUNT_MAX);
+        candidates.find(|&node| is_in_third_domain(node) && self.is_usable_relay(node, now)).or(first_detour)
+    }
+
+    /// Returns the neighbours that answer pings, and are neither slow nor stopping.
     pub(crate) fn list_neighbours(&self, now: Timestamp) -> Vec<NodeId> {
-        self.grid.list_lines(self.node).into_iter().flatten().filter(|&node| !self.is_silent(node, now)).collect()
+        self.grid.list_lines(self.node).into_iter().flatten().filter(|&node| self.is_usable_relay(node, now)).collect()
+    }
+
+    fn is_usable_relay(&self, node: NodeId, now: Timestamp) -> bool {
+        !self.is_silent(node, now) && !self.relays.has_withdrawn(node, now)
+    }
+
+    /// Asks the neighbours to relay nothing through this node. It holds while the calls continue.
+    pub(crate) fn withdraw_as_relay(&mut self, now: Timestamp) {
+        if now >= self.relays.next_withdrawal {
+            self.relays.next_withdrawal = now + WITHDRAWAL_INTERVAL;
+            for node in self.grid.list_lines(self.node).concat() {
+                self.enqueue(node, Body::RelayWithdrawal.into(), now);
+            }
+        }
+    }
+
+    pub(crate) fn record_withdrawal(&mut self, peer: NodeId, now: Timestamp) {
+        self.relays.record_withdrawal(peer, now);
+    }
+
+    /// Makes the channel to `peer` silent until its next pong.
+    pub(crate) fn record_loss(&mut self, peer: NodeId) {
+        if !std::mem::replace(&mut self.channels.entry(peer).or_default().is_lost, true) {
+            self.relays.lost_nodes.push(peer);
+        }
+    }
+
+    /// `peer` runs, so its channel may work again. No other message might test that.
+    pub(crate) fn record_contact(&mut self, peer: NodeId, now: Timestamp) {
+        if self.channels.get(&peer).is_some_and(|channel| channel.is_lost) {
+            self.probe_channel(peer, now);
+        }
+    }
+
+    pub(crate) fn detect_lost_channels(&mut self, detour_timeout: Duration, now: Timestamp) {
+        let peers = self.channels.keys().copied().filter(|&peer| self.get_silence(peer, now) >= detour_timeout);
+        Vec::from_iter(peers).into_iter().for_each(|peer| self.record_loss(peer));
+    }
+
+    pub(crate) fn take_lost_nodes(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.relays.lost_nodes)
+    }
+
+    /// Whether the messages between this node and `peer` may pass, or end at, one of `nodes`.
+    pub(crate) fn may_pass_nodes(&self, peer: NodeId, nodes: &[NodeId]) -> bool {
+        nodes.iter().any(|&node| node != self.node && self.grid.is_on_path(node, self.node, peer))
+    }
+
+    /// A moving average of the time from a ping to its pong.
+    pub(crate) fn get_pong_delay(&self) -> Duration {
+        self.relays.pong_delay
     }
 
     pub(crate) fn is_silent(&self, peer: NodeId, now: Timestamp) -> bool {
@@ -202,10 +280,11 @@ impl Router {
 
     /// How long `peer` has owed this node a pong.
     fn get_silence(&self, peer: NodeId, now: Timestamp) -> Duration {
-        self.channels
-            .get(&peer)
-            .and_then(|channel| channel.first_unanswered_ping)
-            .map_or(Duration::ZERO, |sent| now - sent)
+        match self.channels.get(&peer) {
+            Some(Channel { is_lost: true, .. }) => Duration::MAX,
+            Some(&Channel { first_unanswered_ping: Some(sent), .. }) => now - sent,
+            _ => Duration::ZERO,
+        }
     }
 
     /// Sends a ping if one is due, and returns the channel's silence.
@@ -221,16 +300,21 @@ impl Router {
 
     pub(crate) fn answer_ping(&mut self, peer: NodeId, peer_clock: Duration, now: Timestamp) {
         self.schedule.observe_clock(peer_clock, now);
+        self.record_contact(peer, now);
         self.enqueue(peer, Body::Pong.into(), now);
     }
 
-    pub(crate) fn record_pong(&mut self, peer: NodeId) {
-        self.channels.entry(peer).or_default().first_unanswered_ping = None;
+    pub(crate) fn record_pong(&mut self, peer: NodeId, now: Timestamp) {
+        let channel = self.channels.entry(peer).or_default();
+        channel.is_lost = false;
+        if let Some(sent) = channel.first_unanswered_ping.take() {
+            self.relays.record_pong_delay(now - sent);
+        }
     }
 
     /// Counts a part of a long message from `peer` as the ping and the pong that wait behind it.
     pub(crate) fn record_progress(&mut self, peer: NodeId, now: Timestamp) {
-        self.record_pong(peer);
+        self.record_pong(peer, now);
         self.enqueue(peer, Body::Pong.into(), now);
     }
 

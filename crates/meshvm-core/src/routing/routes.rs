@@ -53,6 +53,8 @@ pub(crate) struct Routes {
     last_heard: FxHashMap<NodeId, Timestamp>,
     /// The shards whose leader has changed since `take_changed`.
     changed: Vec<ShardId>,
+    /// The nodes that have lost a leadership since `take_replaced_leaders`.
+    replaced_leaders: Vec<NodeId>,
     /// A moving average of the time from an offer to its acknowledgement.
     hop_latency: Duration,
     node_count: u32,
@@ -120,6 +122,9 @@ impl Routes {
         if old.leader != leader || old.is_refuted || old.epoch != Epoch(0) {
             self.changed.push(shard);
         }
+        if old.leader != leader && !self.replaced_leaders.contains(&old.leader) {
+            self.replaced_leaders.push(old.leader);
+        }
     }
 
     /// Records that `sender` knows no serving leader of `shard`.
@@ -135,6 +140,16 @@ impl Routes {
     pub(crate) fn watch(&mut self, shard: ShardId, now: Timestamp) {
         let next_query = now + self.get_timeout();
         self.watches.entry(shard).or_insert(Watch { started: now, next_query, query_count: 0 });
+    }
+
+    /// Makes the watches of the shards that `nodes` lead due.
+    pub(crate) fn hasten_queries(&mut self, nodes: &[NodeId], map: &ClusterMap, now: Timestamp) {
+        if !nodes.is_empty() {
+            let mut watches = mem::take(&mut self.watches);
+            let affected = watches.iter_mut().filter(|(shard, _)| nodes.contains(&self.get(**shard, map).leader));
+            affected.for_each(|(_, watch)| watch.next_query = now);
+            self.watches = watches;
+        }
     }
 
     pub(crate) fn has_watches(&self) -> bool {
@@ -180,6 +195,10 @@ impl Routes {
         }
         replicas.sort_by_key(|&node| node == route.leader);
         vec![replicas[query_count as usize % replicas.len()]]
+    }
+
+    pub(crate) fn take_replaced_leaders(&mut self) -> Vec<NodeId> {
+        mem::take(&mut self.replaced_leaders)
     }
 
     pub(crate) fn take_changed(&mut self) -> Vec<ShardId> {

@@ -161,6 +161,8 @@ pub(crate) enum Body {
         is_behind: bool,
         padding: Bytes,
     },
+    /// To the neighbours in the grid: the sender is slow or stopping, and should get only its own messages.
+    RelayWithdrawal,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -424,6 +426,7 @@ impl PeerMessage {
             Body::Admission(_) | Body::FoundingRefusal(_) | Body::KnownProcess(_) => "admission",
             Body::MtuProbe { .. } => "mtu_probe",
             Body::Ping(_) | Body::Pong => "ping",
+            Body::RelayWithdrawal => "relay_withdrawal",
             Body::Custody(_, CustodyMessage::Offer { .. }) => "offer",
             Body::Custody(_, CustodyMessage::Preview { .. }) => "preview",
             Body::Custody(_, CustodyMessage::Probe(_)) => "probe",

@@ -188,6 +188,7 @@ impl Driver {
             }
             Event::TransferProgress(peer, duration) => self.node.handle(now, Input::TransferProgress(peer, duration)),
             Event::PeerUnreachable(peer) => self.node.handle(now, Input::PeerUnreachable(peer)),
+            Event::TransferRefused(peer) => self.node.handle(now, Input::TransferRefused(peer)),
             Event::PageRequest(mut request, sender) => {
                 if let Some(load) = self.node.prefetch_page(&mut request) {
                     self.delayed_events.push((load, Event::PageRequest(request, sender)));

@@ -128,8 +128,9 @@ impl ChannelTask {
             ),
             _ => true,
         };
-        if is_peer_gone && self.lane != TRANSFER_LANE {
-            self.context.inbox.push(Event::PeerUnreachable(self.peer));
+        if is_peer_gone {
+            let create_event = if self.lane == TRANSFER_LANE { Event::TransferRefused } else { Event::PeerUnreachable };
+            self.context.inbox.push(create_event(self.peer));
         }
         self.log_failure(&error);
         while let Ok(batch) = self.batches.try_recv() {

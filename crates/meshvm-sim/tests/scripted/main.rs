@@ -12,6 +12,7 @@ mod remote_input;
 mod replacements;
 mod routing;
 mod snapshots;
+mod zones;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -52,6 +53,7 @@ fn build_scenario(program_count: u32, faults: impl IntoIterator<Item = Fault>) -
         seed: 1,
         mode: Mode::WithinPromise,
         node_count: 4,
+        zone_count: 0,
         data_shard_count: 4,
         partition_count: 4,
         config: Config::default(),

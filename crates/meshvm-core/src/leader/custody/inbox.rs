@@ -24,6 +24,10 @@ const REQUEST_TIMEOUT_FACTOR: u32 = 4;
 /// A queue may have this many times its share on request, because a state that must be rebuilt is slow to arrive.
 const REQUEST_WINDOW_FACTOR: usize = 3;
 
+fn create_state_request(destination: ShardId, id: TransferId) -> Body {
+    Body::StateRequest { destination, id, is_forwarded: false, committed_stop: None }
+}
+
 enum Progress {
     /// The state is at the custodian.
     Waiting {
@@ -470,10 +474,7 @@ impl Inbox {
                     queue.requested_bytes += admission.state_bytes;
                     self.request_deadlines.push_back((deadline, id));
                     context.counters.states_requested += 1;
-                    context.send(
-                        admission.holder,
-                        Body::StateRequest { destination: shard, id, is_forwarded: false, committed_stop: None },
-                    );
+                    context.send(admission.holder, create_state_request(shard, id));
                 }
             }
             if queue.waiting.is_empty() {
@@ -483,6 +484,19 @@ impl Inbox {
             }
         }
         blocked
+    }
+
+    /// Requests the states again whose request or answer may have been lost at one of `lost_nodes`.
+    pub(crate) fn repeat_requests(&self, shard: ShardId, lost_nodes: &[NodeId], context: &mut Context) {
+        for &(time, id) in &self.request_deadlines {
+            if let Some(Admission { holder, progress: Progress::Requested { deadline, .. }, .. }) =
+                self.admissions.get(&id)
+                && *deadline == time
+                && context.router.may_pass_nodes(*holder, lost_nodes)
+            {
+                context.send(*holder, create_state_request(shard, id));
+            }
+        }
     }
 
     pub(crate) fn expire_requests(&mut self, now: Timestamp) {

@@ -296,7 +296,8 @@ impl Outbox {
                 outbound.delegate = DelegateStatus::Absent;
                 self.lost_states.push(key);
             }
-            outbound.last_offer = context.now;
+            // The acknowledgement may answer either offer, and a loss says nothing about the latency.
+            (outbound.last_offer, outbound.timed_since) = (context.now, None);
             outbound.probe_factor = (2 * outbound.probe_factor).clamp(FIRST_PROBE_FACTOR, PROBE_FACTOR_MAX);
             // A slow destination must not keep other jobs from starting programs.
             if let Some(ghost) = outbound.ghost.take_if(|ghost| !ghost.is_waiting) {

@@ -1,0 +1,53 @@
+//! Which nodes a router prefers and avoids as relays, and how long it waits for a pong (journal/decisions/lost-paths.md).
+
+use std::time::Duration;
+
+use meshvm_protocol::NodeId;
+use rustc_hash::FxHashMap;
+
+use crate::io::Timestamp;
+
+/// A node that is slow or stopping repeats its withdrawal at this interval.
+pub(super) const WITHDRAWAL_INTERVAL: Duration = Duration::from_secs(1);
+const WITHDRAWAL_DURATION: Duration = Duration::from_secs(3);
+const PONG_DELAY_SMOOTHING_DIVISOR: u32 = 16;
+/// A pong that ends a cut says nothing about the load.
+const PONG_DELAY_SAMPLE_EXCESS_MAX: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub(super) struct Relays {
+    domain_indexes: FxHashMap<NodeId, usize>,
+    withdrawal_ends: FxHashMap<NodeId, Timestamp>,
+    /// A moving average over all channels of the time from a ping to its pong.
+    pub pong_delay: Duration,
+    /// When this node may announce its own withdrawal again.
+    pub next_withdrawal: Timestamp,
+    /// The nodes that have turned out to lose messages, since `Router::take_lost_nodes`.
+    pub lost_nodes: Vec<NodeId>,
+}
+
+impl Relays {
+    pub(super) fn update_domains(&mut self, domains: &[Vec<NodeId>]) {
+        let members = domains.iter().zip(0..).flat_map(|(nodes, index)| nodes.iter().map(move |&node| (node, index)));
+        self.domain_indexes = members.collect();
+    }
+
+    pub(super) fn share_domain(&self, node: NodeId, other: NodeId) -> bool {
+        self.domain_indexes.get(&node) == self.domain_indexes.get(&other)
+    }
+
+    pub(super) fn record_withdrawal(&mut self, node: NodeId, now: Timestamp) {
+        self.withdrawal_ends.retain(|_, end| now < *end);
+        self.withdrawal_ends.insert(node, now + WITHDRAWAL_DURATION);
+    }
+
+    pub(super) fn has_withdrawn(&self, node: NodeId, now: Timestamp) -> bool {
+        self.withdrawal_ends.get(&node).is_some_and(|&end| now < end)
+    }
+
+    pub(super) fn record_pong_delay(&mut self, delay: Duration) {
+        let sample = delay.min(2 * self.pong_delay + PONG_DELAY_SAMPLE_EXCESS_MAX);
+        self.pong_delay =
+            (self.pong_delay * (PONG_DELAY_SMOOTHING_DIVISOR - 1) + sample) / PONG_DELAY_SMOOTHING_DIVISOR;
+    }
+}
