@@ -4,18 +4,25 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use futures_util::future::{join_all, select_ok};
 use meshvm_protocol::{ClusterId, ClusterMap, ClusterResponse, NodeId, NodeStatus, Request, Response};
 use meshvm_transport::{Connection, Credentials};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
+use tokio::time::sleep;
 
 use crate::ClusterHealth;
 use crate::scope::lock;
 
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const QUERY_CONCURRENCY: usize = 128;
+/// A query for a status ends after this time if `REPORTER_COUNT_MIN` other nodes report its node as silent.
+const SILENT_NODE_TIMEOUT: Duration = Duration::from_millis(500);
+const REPORTER_COUNT_MIN: usize = 2;
+/// The delay between the queries to consecutive triples of seed addresses.
+const SEED_STAGGER: Duration = Duration::from_millis(100);
+const SEED_STAGGER_COUNT_MAX: usize = 5;
 
 /// Keeps its connections to each node that it has queried.
 pub struct Monitor {
@@ -35,27 +42,25 @@ impl Monitor {
 
     /// Returns the map of the first seed node that answers.
     pub fn get_cluster_map(&self) -> Result<ClusterMap> {
-        let query_map = |address| async move {
+        let query_map = |(index, address)| async move {
+            let step_count = usize::min(index / meshvm_protocol::REPLICA_COUNT, SEED_STAGGER_COUNT_MAX);
+            if step_count > 0 {
+                sleep(SEED_STAGGER * step_count as u32).await;
+            }
             match self.call_node(address, None, Request::GetClusterMap, QUERY_TIMEOUT).await? {
                 Response::Cluster(ClusterResponse::ClusterMap(map)) => Ok(map),
                 response => bail!("{address} sent {response:?} instead of its cluster map"),
             }
         };
-        let mut last_error = None;
-        for addresses in self.seed_addresses.chunks(meshvm_protocol::REPLICA_COUNT) {
-            match self.runtime.block_on(select_ok(addresses.iter().map(|address| Box::pin(query_map(address))))) {
-                Ok((map, _)) => return Ok(map),
-                Err(error) => last_error = Some(error),
-            }
-        }
-        Err(last_error.expect("there is a seed address").context("no node of the cluster answers"))
+        let queries = self.seed_addresses.iter().map(String::as_str).enumerate().map(query_map).map(Box::pin);
+        Ok(self.runtime.block_on(select_ok(queries)).context("no node of the cluster answers")?.0)
     }
 
     pub fn get_node_status(&self, address: &str, timeout: Duration) -> Result<NodeStatus> {
         self.runtime.block_on(self.call_node(address, None, Request::GetNodeStatus, timeout)).and_then(extract_status)
     }
 
-    /// Queries all members of `map` concurrently.
+    /// Queries all members of `map` concurrently. It waits only briefly for those that their peers do not hear either.
     pub fn get_node_statuses(&self, map: &ClusterMap, timeout: Duration) -> BTreeMap<NodeId, Result<NodeStatus>> {
         let requests = map.members.keys().map(|&node| (node, Request::GetNodeStatus));
         let responses = self.call_members(map, Some(map.cluster_id), requests, timeout).into_iter();
@@ -88,11 +93,26 @@ impl Monitor {
         requests: impl IntoIterator<Item = (NodeId, Request)>,
         timeout: Duration,
     ) -> BTreeMap<NodeId, Result<Response>> {
-        // A request's timeout starts when it gets its permit.
-        let permits = &Semaphore::new(QUERY_CONCURRENCY);
+        let (permits, reporter_counts) = (&Semaphore::new(QUERY_CONCURRENCY), &Mutex::new(HashMap::new()));
         let calls = requests.into_iter().map(|(node, request)| async move {
-            let _permit = permits.acquire().await;
-            (node, self.call_node(&map.members[&node].address, cluster_id, request, timeout).await)
+            // A request's timeout starts when it gets its permit. Silent nodes do not keep theirs.
+            let (permit, address) = (permits.acquire().await, &map.members[&node].address);
+            let wait_for_reports = async {
+                sleep(SILENT_NODE_TIMEOUT).await;
+                drop(permit);
+                while lock(reporter_counts).get(&node).is_none_or(|&count| count < REPORTER_COUNT_MIN) {
+                    sleep(SILENT_NODE_TIMEOUT / 10).await;
+                }
+            };
+            let response = tokio::select! {
+                biased;
+                response = self.call_node(address, cluster_id, request, timeout) => response,
+                () = wait_for_reports => Err(anyhow!("{address} did not answer, and its peers do not hear it either")),
+            };
+            if let Ok(Response::Cluster(ClusterResponse::NodeStatus(status))) = &response {
+                status.unreachable_peers.iter().for_each(|&peer| *lock(reporter_counts).entry(peer).or_insert(0) += 1);
+            }
+            (node, response)
         });
         self.runtime.block_on(join_all(calls)).into_iter().collect()
     }

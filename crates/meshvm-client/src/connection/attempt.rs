@@ -1,7 +1,9 @@
 //! One attempt of a request at one replica: on a connection to that node, or through a gateway.
 
+use std::future::pending;
+use std::pin::pin;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::select_all;
@@ -10,6 +12,7 @@ use tokio::time::sleep;
 
 use super::Client;
 use super::channel::{PROBE_INTERVAL, PendingConnection};
+use super::stopwatch::Stopwatch;
 use super::topology::Topology;
 
 /// How long a request is outstanding before the other replicas are asked whether they lead.
@@ -20,6 +23,11 @@ const LONG_POLL_PROBE_DELAY: Duration = Duration::from_millis(100);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection that has moved a part of a large frame within this time works, even if probes time out.
 const TRANSFER_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Longer than a follower needs to suspect a leader that has failed.
+const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(450);
+/// A larger request is not repeated on a mere suspicion.
+const CUT_OFF_REQUEST_BYTES_MAX: usize = 64 << 10;
 
 /// Why an attempt must be repeated.
 pub(super) enum Retry {
@@ -36,6 +44,8 @@ pub(super) enum Retry {
     GatewayFailed(String),
     /// The node has not answered, and this replica has taken over the shard or has a new connection.
     Superseded(NodeId),
+    /// The node answers nothing, but this follower still hears it.
+    CutOff(NodeId),
 }
 
 impl Retry {
@@ -44,7 +54,7 @@ impl Retry {
             Self::NotLeader(Some(_)) => "not the leader",
             Self::NotLeader(None) => "knows no leader",
             Self::Busy { reason: cause, .. } | Self::Disconnected(cause) | Self::GatewayFailed(cause) => cause,
-            Self::Unreachable | Self::Superseded(_) => "no response",
+            Self::Unreachable | Self::Superseded(_) | Self::CutOff(_) => "no response",
         }
     }
 }
@@ -59,6 +69,8 @@ pub(super) struct Attempt<'a> {
     pub detour: Option<NodeId>,
     /// Whether unanswered probes end the attempt. A repeated one waits, in case the client's own network is slow.
     pub detects_disconnection: bool,
+    /// Whether the attempt may end with [`Retry::CutOff`].
+    pub may_seek_detour: bool,
     /// The connection that carries the request, which its channel may have replaced since. Unset with `uses_gateway`.
     pub connection: OnceLock<PendingConnection>,
 }
@@ -95,18 +107,48 @@ impl Attempt<'_> {
         let is_long_poll = request.is_long_poll();
         let delay =
             if is_long_poll { client.map().get_result_poll_timeout() + LONG_POLL_PROBE_DELAY } else { PROBE_DELAY };
+        let may_seek_detour = self.may_seek_detour
+            && self.detour.is_none()
+            && request.estimate_batch_bytes() <= CUT_OFF_REQUEST_BYTES_MAX;
         let (channel, first_node, request) = match self.detour {
             Some(gateway) => {
                 (topology.get_channel(shard, gateway, &request), gateway, Request::Forward(node, shard, request))
             }
             None => (topology.get_channel(shard, node, &request), node, Request::Shard(shard, request)),
         };
+        let has_missed_probe = &AtomicBool::new(false);
+        let probe_node = async {
+            sleep(delay).await;
+            if !may_seek_detour {
+                return pending().await;
+            }
+            loop {
+                channel.wait_for_silence(PROBE_DELAY).await;
+                let mut probe = pin!(topology.nodes[&node].control.probe_status(&client.shared.probe_pacer));
+                let mut status = Stopwatch::start().run_with_timeout(CUT_OFF_TIMEOUT, &mut probe).await;
+                if status.is_none() {
+                    has_missed_probe.store(true, Relaxed);
+                    status = Some(probe.await);
+                }
+                has_missed_probe.fetch_and(status.flatten().is_none(), Relaxed);
+                sleep(KEEPALIVE_INTERVAL).await;
+            }
+        };
         // A node that answers other requests would also answer this one if it no longer led the shard.
         let wait_until_leader = |replica| async move {
             loop {
                 channel.wait_for_silence(PROBE_DELAY).await;
-                if self.probe_leadership(replica).await {
-                    return replica;
+                match self.probe_leader(replica).await {
+                    Some(leader) if leader == replica => return Retry::Superseded(replica),
+                    Some(leader)
+                        if leader == node
+                            && has_missed_probe.load(Relaxed)
+                            && channel.get_silence() >= CUT_OFF_TIMEOUT
+                            && !self.is_transferring(TRANSFER_IDLE_TIMEOUT) =>
+                    {
+                        return Retry::CutOff(replica);
+                    }
+                    _ => {}
                 }
                 sleep(PROBE_INTERVAL).await;
             }
@@ -145,7 +187,8 @@ impl Attempt<'_> {
             response = channel.call_on_connection(connection, &request) => {
                 response.map_err(|error| Retry::Disconnected(error.to_string()))
             }
-            leader = successor => Err(Retry::Superseded(leader)),
+            retry = successor => Err(retry),
+            retry = probe_node => Err(retry),
             () = replacement => Err(match self.detour {
                 // A node whose core hangs still accepts connections, so a new one is no reason to keep the detour.
                 Some(_) => Retry::Disconnected("no response".to_owned()),
@@ -155,15 +198,17 @@ impl Attempt<'_> {
         }
     }
 
-    /// Returns whether `node` reports that it leads `shard` in the latest known epoch.
-    async fn probe_leadership(&self, node: NodeId) -> bool {
+    /// Returns the leader of `shard` that `node` reports in the latest known epoch. That is `node` only if it serves.
+    async fn probe_leader(&self, node: NodeId) -> Option<NodeId> {
         let &Self { client, topology, shard, .. } = self;
-        let status = topology.nodes[&node].control.probe_status(&client.shared.probe_pacer).await;
-        status.iter().flat_map(|replicas| replicas.iter()).find(|replica| replica.shard == shard).is_some_and(
-            |replica| {
-                let known_epoch = client.shared.routes[shard.0 as usize].epoch.fetch_max(replica.epoch.0, Relaxed);
-                replica.role == ReplicaRole::Leader && replica.epoch.0 >= known_epoch
-            },
-        )
+        let replicas = topology.nodes[&node].control.probe_status(&client.shared.probe_pacer).await?;
+        let replica = replicas.iter().find(|replica| replica.shard == shard)?;
+        let known_epoch = client.shared.routes[shard.0 as usize].epoch.fetch_max(replica.epoch.0, Relaxed);
+        let leader = if replica.role == ReplicaRole::Leader {
+            Some(node)
+        } else {
+            replica.leader.filter(|&other| other != node)
+        };
+        leader.filter(|_| replica.epoch.0 >= known_epoch)
     }
 }

@@ -1,12 +1,14 @@
 //! Getting the cluster map from the addresses that the user gave.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset, HostUnreachable, NetworkDown, NetworkUnreachable, TimedOut};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::try_join;
 use futures_util::stream::FuturesUnordered;
-use meshvm_protocol::{ClusterMap, ClusterResponse, Request, Response};
+use meshvm_protocol::{ClusterMap, ClusterResponse, NodeId, Request, Response, ShardId};
 use meshvm_transport::TransportError;
 use tokio::time::sleep;
 
@@ -23,17 +25,24 @@ const ROUND_DURATION_MIN: Duration = Duration::from_millis(250);
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(250);
 const WARNING_SECONDS: u64 = 5;
 
-/// Returns the map of whichever address answers first, unless the addresses belong to different clusters, as they do
+/// What one node knows about its cluster.
+pub(super) struct Discovery {
+    pub map: ClusterMap,
+    /// The shards that are not led by their first replica. With them, a client waits for no node that has failed earlier.
+    pub leaders: BTreeMap<ShardId, NodeId>,
+}
+
+/// Returns the answer of whichever address answers first, unless the addresses belong to different clusters, as they do
 /// when another cluster has taken the port of a stopped node. Addresses that are cut off are retried until
 /// `options.request_timeout`.
-pub(super) async fn discover_cluster(addresses: &[String], options: &ClientOptions) -> Result<ClusterMap> {
+pub(super) async fn discover_cluster(addresses: &[String], options: &ClientOptions) -> Result<Discovery> {
     let addresses: Vec<_> = addresses.iter().map(|address| address.trim()).collect();
     if addresses.is_empty() {
         return Err(ClientError::InvalidArgument("no cluster address was given".to_owned()));
     }
     let mut stopwatch = Stopwatch::start();
     let mut is_cut_off = false;
-    let (seed, map) = 'discovery: loop {
+    let (seed, discovery) = 'discovery: loop {
         let round_start = stopwatch.read_elapsed();
         let timeout = options.connect_timeout.min(options.request_timeout.saturating_sub(round_start));
         let mut queries: FuturesUnordered<_> =
@@ -41,7 +50,7 @@ pub(super) async fn discover_cluster(addresses: &[String], options: &ClientOptio
         let mut causes = Vec::new();
         while let Some((address, answer)) = stopwatch.run_with_timeout(Duration::MAX, queries.next()).await.flatten() {
             match answer {
-                Ok(map) => break 'discovery (address, map),
+                Ok(discovery) => break 'discovery (address, discovery),
                 Err(failure) => {
                     is_cut_off |= failure.is_cut_off;
                     causes.push(format!("{address}: {}", failure.cause));
@@ -60,8 +69,8 @@ pub(super) async fn discover_cluster(addresses: &[String], options: &ClientOptio
         stopwatch.sleep(next_round_start - elapsed).await;
     };
 
-    check_addresses(&addresses, seed, &map, options).await?;
-    Ok(map)
+    check_addresses(&addresses, seed, &discovery.map, options).await?;
+    Ok(discovery)
 }
 
 /// Fails if some of `addresses` do not belong to the cluster of `map`, which `seed` has sent.
@@ -87,7 +96,7 @@ async fn check_addresses(addresses: &[&str], seed: &str, map: &ClusterMap, optio
             Duration::MAX
         };
         match Stopwatch::start().run_with_timeout(timeout, queries.next()).await.flatten() {
-            Some((address, Ok(other))) if other.cluster_id != map.cluster_id => return refuse(&[address]),
+            Some((address, Ok(other))) if other.map.cluster_id != map.cluster_id => return refuse(&[address]),
             Some((address, Ok(_))) => unconfirmed_addresses.retain(|&other| other != address),
             Some((_, Err(_))) => {}
             None => break,
@@ -113,27 +122,33 @@ async fn query_map<'a>(
     index: u32,
     timeout: Duration,
     options: &ClientOptions,
-) -> (&'a str, Result<ClusterMap, QueryFailure>) {
+) -> (&'a str, Result<Discovery, QueryFailure>) {
     if index > 0 {
         sleep(SEED_STAGGER * index.min(10)).await;
     }
     let channel = Channel::new(address, None, &options.credentials);
-    let (cause, is_cut_off) =
-        match Stopwatch::start().run_with_timeout(timeout, channel.call(&Request::GetClusterMap)).await {
-            Some(Ok(Response::Cluster(ClusterResponse::ClusterMap(map)))) => return (address, Ok(map)),
-            Some(Ok(Response::Error(error))) => (error.to_string(), false),
-            Some(Ok(_)) => ("the response is not a cluster map".to_owned(), false),
-            Some(Err(TransportError::Io(error))) => (
-                error.to_string(),
-                matches!(
-                    error.kind(),
-                    TimedOut | HostUnreachable | NetworkUnreachable | NetworkDown | ConnectionReset | BrokenPipe
-                ),
+    let calls = try_join(channel.call(&Request::GetClusterMap), channel.call(&Request::GetLeaders));
+    let (cause, is_cut_off) = match Stopwatch::start().run_with_timeout(timeout, calls).await {
+        Some(Ok((
+            Response::Cluster(ClusterResponse::ClusterMap(map)),
+            Response::Cluster(ClusterResponse::Leaders(mut leaders)),
+        ))) => {
+            leaders.retain(|(shard, leader)| map.get_replicas(*shard).contains(leader));
+            return (address, Ok(Discovery { map, leaders: leaders.into_iter().collect() }));
+        }
+        Some(Ok((Response::Error(error), _) | (_, Response::Error(error)))) => (error.to_string(), false),
+        Some(Ok(_)) => ("the response is not a cluster map".to_owned(), false),
+        Some(Err(TransportError::Io(error))) => (
+            error.to_string(),
+            matches!(
+                error.kind(),
+                TimedOut | HostUnreachable | NetworkUnreachable | NetworkDown | ConnectionReset | BrokenPipe
             ),
-            // A node that lacks file descriptors closes connections.
-            Some(Err(error @ TransportError::Closed)) => (error.to_string(), true),
-            Some(Err(error)) => (error.to_string(), false),
-            None => (format!("no response within {timeout:.1?}"), true),
-        };
+        ),
+        // A node that lacks file descriptors closes connections.
+        Some(Err(error @ TransportError::Closed)) => (error.to_string(), true),
+        Some(Err(error)) => (error.to_string(), false),
+        None => (format!("no response within {timeout:.1?}"), true),
+    };
     (address, Err(QueryFailure { cause, is_cut_off }))
 }

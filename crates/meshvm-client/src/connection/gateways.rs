@@ -1,9 +1,11 @@
 //! The few nodes through which a client sends an operation on many shards, because it writes faster to few connections
 //! than to many (journal/decisions/gateways.md).
 //!
-//! The members are divided into groups of consecutive ids, which are neighbours in the nodes' grid. Each group has one
-//! gateway at a time. Any gateway reaches any node, and its own group at the lowest cost.
+//! The members are divided into groups that are consecutive in the nodes' grid. Each group has one gateway at a time.
+//! Any gateway reaches any node, and its own group at the lowest cost. A group is usually in one failure domain, so the
+//! other groups serve it while its own gateway is in doubt.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -53,6 +55,8 @@ struct Gateway {
     /// Held by the one outstanding request that sends the pings.
     ping_lock: tokio::sync::Mutex<()>,
     is_silent: AtomicBool,
+    /// It is a displaced node, or replaces a gateway and has not answered yet.
+    is_doubtful: AtomicBool,
 }
 
 impl Gateway {
@@ -104,7 +108,7 @@ impl Drop for OutstandingRequest {
 }
 
 struct Group {
-    /// With their addresses, in the order of their ids.
+    /// With their addresses, in the order of the grid.
     members: Vec<(NodeId, String)>,
     gateway: Mutex<Arc<Gateway>>,
 }
@@ -117,16 +121,21 @@ impl Group {
 
 pub(super) struct Gateways {
     groups: Vec<Group>,
+    group_indexes: BTreeMap<NodeId, usize>,
+    /// Nodes that are probably down or slow.
+    displaced_nodes: BTreeSet<NodeId>,
     cluster_id: ClusterId,
     credentials: Option<Credentials>,
 }
 
 impl Gateways {
     /// Opens no connection.
-    pub(super) fn new(map: &ClusterMap, options: &ClientOptions) -> Self {
-        let mut gateways =
-            Self { groups: Vec::new(), cluster_id: map.cluster_id, credentials: options.credentials.clone() };
-        let members: Vec<_> = map.members.iter().map(|(&node, member)| (node, member.address.clone())).collect();
+    pub(super) fn new(map: &ClusterMap, mut displaced_nodes: BTreeSet<NodeId>, options: &ClientOptions) -> Self {
+        displaced_nodes.extend(map.members.keys().filter(|&&node| !map.may_hold_replicas(node)));
+        let (groups, group_indexes, credentials) = (Vec::new(), BTreeMap::new(), options.credentials.clone());
+        let mut gateways = Self { groups, group_indexes, displaced_nodes, cluster_id: map.cluster_id, credentials };
+        let nodes = map.group_members_by_domain().into_iter().flatten();
+        let members = Vec::from_iter(nodes.map(|node| (node, map.members[&node].address.clone())));
         let default_count = if map.count_hosts() >= HOST_COUNT_MIN { DEFAULT_GATEWAY_COUNT } else { 0 };
         let group_count = options.gateway_count.unwrap_or(default_count).min(members.len());
         // Clients have different gateways, and those of one client are in different columns of the grid.
@@ -134,9 +143,11 @@ impl Gateways {
         for index in 0..group_count {
             let members = &members[index * members.len() / group_count..(index + 1) * members.len() / group_count];
             let mut candidates = (0..members.len()).map(|step| (offset + index + step) % members.len());
-            let member_index = candidates.find(|&candidate| map.may_hold_replicas(members[candidate].0)).unwrap_or(0);
-            let gateway = Mutex::new(gateways.create_gateway(members, member_index, INITIAL_PING_TIMEOUT));
-            gateways.groups.push(Group { members: members.to_vec(), gateway });
+            let member_index = candidates.find(|&candidate| !gateways.displaced_nodes.contains(&members[candidate].0));
+            let gateway = gateways.create_gateway(members, member_index.unwrap_or(0), INITIAL_PING_TIMEOUT);
+            gateway.is_doubtful.store(member_index.is_none(), Relaxed);
+            gateways.groups.push(Group { members: members.to_vec(), gateway: Mutex::new(gateway) });
+            gateways.group_indexes.extend(members.iter().map(|&(node, _)| (node, index)));
         }
         gateways
     }
@@ -170,7 +181,7 @@ impl Gateways {
     }
 
     fn choose_group(&self, node: NodeId, byte_count: usize) -> usize {
-        let own_index = self.groups.partition_point(|group| group.members[0].0 <= node).saturating_sub(1);
+        let own_index = self.choose_serving_group(node);
         if byte_count == 0 {
             return own_index;
         }
@@ -188,14 +199,32 @@ impl Gateways {
         }
     }
 
-    /// Appoints the next member other than `suspect`, if there is one. The outstanding requests keep their connection.
+    /// Returns the group of `node` or, while its gateway is doubtful, the group whose gateway has answered last.
+    fn choose_serving_group(&self, node: NodeId) -> usize {
+        let own_index = self.group_indexes.get(&node).copied().unwrap_or(0);
+        let gateway = self.groups[own_index].get_gateway();
+        if !gateway.is_doubtful.load(Relaxed) {
+            return own_index;
+        }
+        if gateway.started_at.elapsed() > PING_TIMEOUT_MAX {
+            self.replace_gateway(&self.groups[own_index], &gateway, node);
+        }
+        let gateways = self.groups.iter().map(Group::get_gateway).zip(0..);
+        let working_gateways = gateways.filter(|(gateway, _)| !gateway.is_doubtful.load(Relaxed));
+        working_gateways.min_by_key(|(gateway, _)| gateway.channel.get_silence()).map_or(own_index, |(_, index)| index)
+    }
+
+    /// Appoints the next member, if possible one that is neither `suspect` nor displaced. The outstanding requests keep
+    /// their connection.
     fn replace_gateway(&self, group: &Group, failed: &Arc<Gateway>, suspect: NodeId) {
         let mut gateway = group.gateway.lock().unwrap();
         if Arc::ptr_eq(&gateway, failed) {
-            let mut member_index = (failed.member_index + 1) % group.members.len();
-            if group.members[member_index].0 == suspect && group.members.len() > 2 {
-                member_index = (member_index + 1) % group.members.len();
-            }
+            let candidates = (1..group.members.len()).map(|step| (failed.member_index + step) % group.members.len());
+            let rank_candidate = |&index: &usize| {
+                let (node, _) = &group.members[index];
+                (self.displaced_nodes.contains(node), *node == suspect)
+            };
+            let member_index = candidates.min_by_key(rank_candidate).unwrap_or(failed.member_index);
             let ping_timeout =
                 match (failed.started_at.elapsed() < 2 * PING_TIMEOUT_MAX, failed.is_silent.load(Relaxed)) {
                     (true, true) => (2 * failed.ping_timeout).min(PING_TIMEOUT_MAX),
@@ -207,6 +236,12 @@ impl Gateways {
                 group.members[member_index].0
             );
             *gateway = self.create_gateway(&group.members, member_index, ping_timeout);
+            gateway.is_doubtful.store(true, Relaxed);
+            let successor = gateway.clone();
+            tokio::spawn(async move {
+                let has_failed = successor.channel.send_within(&Request::Ping, PING_TIMEOUT_MAX).await.is_err();
+                successor.is_doubtful.store(has_failed, Relaxed);
+            });
         }
     }
 
@@ -218,15 +253,13 @@ impl Gateways {
     ) -> Arc<Gateway> {
         let channel = Channel::new(&members[member_index].1, Some(self.cluster_id), &self.credentials);
         let (channel, started_at) = (channel.with_flush_interval(FLUSH_INTERVAL), Instant::now());
-        let (load, ping_lock, is_silent) = Default::default();
-        Arc::new(Gateway { member_index, channel, started_at, ping_timeout, load, ping_lock, is_silent })
+        let (load, ping_lock, is_silent, is_doubtful) = Default::default();
+        Arc::new(Gateway { member_index, channel, started_at, ping_timeout, load, ping_lock, is_silent, is_doubtful })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use meshvm_protocol::Member;
 
     use super::*;
@@ -235,7 +268,7 @@ mod tests {
         let create_member =
             |index| Member { address: format!("host{}:{index}", index % host_count), failure_domain: String::new() };
         let map = ClusterMap::new(ClusterId(1), (0..node_count).map(create_member).collect(), Some(1)).unwrap();
-        Gateways::new(&map, &ClientOptions::default())
+        Gateways::new(&map, BTreeSet::new(), &ClientOptions::default())
     }
 
     #[test]
@@ -247,8 +280,8 @@ mod tests {
         assert_eq!((groups.len(), rows.len(), columns.len()), (20, 20, 20));
     }
 
-    #[test]
-    fn a_failed_gateway_is_replaced_even_by_the_node_that_it_has_not_reached() {
+    #[tokio::test]
+    async fn a_failed_gateway_is_replaced_even_by_the_node_that_it_has_not_reached() {
         let mut gateways = create_gateways(80, 80);
         gateways.groups[0].members.truncate(2);
         let group = &gateways.groups[0];
@@ -256,6 +289,22 @@ mod tests {
         *group.gateway.lock().unwrap() = failed.clone();
         gateways.replace_gateway(group, &failed, group.members[1].0);
         assert_eq!(group.get_gateway().member_index, 1);
+    }
+
+    #[test]
+    fn groups_follow_the_failure_domains_and_displaced_nodes_are_no_gateways() {
+        let create_member =
+            |index: u32| Member { address: format!("host{index}:1"), failure_domain: (index % 4).to_string() };
+        let map = ClusterMap::new(ClusterId(1), (1..=400).map(create_member).collect(), Some(1)).unwrap();
+        let is_displaced = |node: &NodeId| node.0 % 4 == 1 || !node.0.is_multiple_of(3);
+        let displaced_nodes = map.members.keys().copied().filter(is_displaced).collect();
+        let gateways = Gateways::new(&map, displaced_nodes, &ClientOptions::default());
+        for &node in map.members.keys() {
+            let group = &gateways.groups[gateways.choose_group(node, 0)];
+            let gateway_node = group.members[group.get_gateway().member_index].0;
+            assert!(!is_displaced(&gateway_node), "{gateway_node} serves {node}");
+            assert_eq!(gateway_node.0 % 4 == node.0 % 4, node.0 % 4 != 1, "{gateway_node} serves {node}");
+        }
     }
 
     #[test]

@@ -24,8 +24,8 @@ use tokio::time::Instant;
 use self::call_targets::CallTargets;
 use self::catalog_fence::CatalogView;
 use self::channel::{Channel, ProbePacer};
-use self::discovery::discover_cluster;
-use self::shard_requests::Route;
+use self::discovery::{Discovery, discover_cluster};
+use self::shard_requests::{Route, list_displaced_nodes};
 pub(crate) use self::stopwatch::Stopwatch;
 use self::topology::Topology;
 use crate::connection::window::Window;
@@ -33,6 +33,8 @@ use crate::page_gate::PageGate;
 use crate::{ClientError, Result};
 
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Enough to deliver the request to a node that is probably down.
+const DISPLACED_NODE_TIMEOUT: Duration = Duration::from_millis(100);
 const SHARDS_PER_GATEWAY_MIN: u64 = 4;
 
 #[derive(Clone, Debug)]
@@ -133,14 +135,15 @@ impl NodeStatusReader {
 impl Client {
     /// Gets the cluster map from whichever of `addresses` answers first. Other connections are opened on demand.
     pub async fn connect(addresses: &[String], options: ClientOptions) -> Result<Self> {
-        let map = discover_cluster(addresses, &options).await?;
+        let Discovery { map, leaders } = discover_cluster(addresses, &options).await?;
+        let routes = Vec::from_iter(map.all_shards().map(|shard| Route::new(leaders.get(&shard).copied())));
         let catalog = Arc::<CatalogView>::default();
         let shared = Arc::new(Shared {
-            topology: Mutex::new(Topology::new(map.clone(), &BTreeMap::new(), &options)),
+            topology: Mutex::new(Topology::new(map.clone(), &BTreeMap::new(), &routes, &options)),
             last_refresh_at: Mutex::default(),
             connect_time: Instant::now(),
             seed_addresses: addresses.to_vec(),
-            routes: map.all_shards().map(|_| Route::default()).collect(),
+            routes,
             launch_window: Window::new(map.members.len(), map.count_hosts(), options.unacknowledged_bytes_max as usize),
             map,
             options,
@@ -174,8 +177,11 @@ impl Client {
     /// Asks every node to free its memtables, and waits briefly for that. Nothing depends on the outcome.
     pub async fn request_checkpoints(&self) {
         let topology = self.get_topology();
-        let requests =
-            topology.nodes.values().map(|channels| channels.data.send_within(&Request::Checkpoint, CHECKPOINT_TIMEOUT));
+        let displaced_nodes = list_displaced_nodes(&topology.map, &self.shared.routes);
+        let requests = topology.nodes.iter().map(|(node, channels)| {
+            let timeout = if displaced_nodes.contains(node) { DISPLACED_NODE_TIMEOUT } else { CHECKPOINT_TIMEOUT };
+            channels.data.send_within(&Request::Checkpoint, timeout)
+        });
         futures_util::future::join_all(requests).await;
     }
 

@@ -1,16 +1,18 @@
 //! Sends each request to the leader of its shard, and repeats it until a leader answers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshvm_protocol::{NodeId, Response, ShardId, ShardRequest};
+use meshvm_protocol::{ClusterMap, NodeId, Request, Response, ShardId, ShardRequest};
 use tokio::time::Instant;
 
 use super::Client;
 use super::attempt::{Attempt, Retry};
 use super::stopwatch::Stopwatch;
+use super::topology::NodeChannels;
 use crate::{ClientError, Result};
 
 /// How long the first attempt waits for a leader that has no successor. Doubles with each expiry.
@@ -31,12 +33,40 @@ const DETOUR_DURATION: Duration = Duration::from_secs(30);
 /// The number of concurrent requests of an operation on every shard, without gateways.
 const BROADCAST_CONCURRENCY: usize = 256;
 
-#[derive(Default)]
 pub(super) struct Route {
     /// The id of the presumed leader, or 0.
     leader: AtomicU32,
     /// The highest epoch that a probe has reported.
     pub(super) epoch: AtomicU64,
+}
+
+impl Route {
+    pub(super) fn new(leader: Option<NodeId>) -> Self {
+        Self { leader: leader.map_or(0, |node| node.0).into(), epoch: AtomicU64::default() }
+    }
+}
+
+/// Returns the nodes that should lead shards, and lead none by `routes`. They are probably down or slow.
+pub(super) fn list_displaced_nodes(map: &ClusterMap, routes: &[Route]) -> BTreeSet<NodeId> {
+    let (mut preferred_leaders, mut leaders) = (BTreeSet::new(), BTreeSet::new());
+    for (shard, route) in map.all_shards().zip(routes) {
+        let preferred_leader = map.get_replicas(shard)[0];
+        preferred_leaders.insert(preferred_leader);
+        leaders.insert(Some(NodeId(route.leader.load(Relaxed))).filter(|node| node.0 > 0).unwrap_or(preferred_leader));
+    }
+    &preferred_leaders - &leaders
+}
+
+/// Sends the requests for the node of `channels` through `gateway`, until that node answers a ping.
+fn begin_trial_detour(channels: Arc<NodeChannels>, gateway: NodeId) {
+    let detour = (gateway, Instant::now() + DETOUR_DURATION);
+    if channels.detour.lock().unwrap().replace(detour).is_none_or(|(_, end)| end <= Instant::now()) {
+        tokio::spawn(async move {
+            if channels.control.send_within(&Request::Ping, DETOUR_DURATION).await.is_ok() {
+                *channels.detour.lock().unwrap() = None;
+            }
+        });
+    }
 }
 
 fn compute_backoff(failure_count: u32, elapsed: Duration) -> Duration {
@@ -54,7 +84,7 @@ impl Client {
         let mut attempt_timeout = INITIAL_ATTEMPT_TIMEOUT;
         let (mut causes, mut progress_by_node) = (BTreeMap::new(), BTreeMap::new());
         let (mut failure_count, mut gateway_failure_count) = (0, 0);
-        let mut disconnected_nodes = BTreeSet::new();
+        let (mut disconnected_nodes, mut has_sought_detour) = (BTreeSet::new(), false);
         loop {
             let topology = self.get_topology();
             let replicas = topology.map.get_replicas(shard);
@@ -75,6 +105,7 @@ impl Client {
                 uses_gateway,
                 detour: detour.map(|(gateway, _)| gateway),
                 detects_disconnection: !disconnected_nodes.contains(&node),
+                may_seek_detour: !has_sought_detour,
                 connection: Default::default(),
             };
             // On a slow network, a request or its response waits behind the client's other ones.
@@ -99,6 +130,11 @@ impl Client {
                         *channels.detour.lock().unwrap() = Some((node, Instant::now() + DETOUR_DURATION));
                     }
                     (leader, None)
+                }
+                Retry::CutOff(follower) => {
+                    has_sought_detour = true;
+                    begin_trial_detour(topology.nodes[&node].clone(), follower);
+                    (Some(node), None)
                 }
                 Retry::Superseded(leader) => (Some(leader), None),
                 Retry::Busy { delay, .. } => (Some(node), Some(delay)),

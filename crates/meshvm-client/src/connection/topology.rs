@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::channel::Channel;
 use super::discovery::discover_cluster;
 use super::gateways::Gateways;
+use super::shard_requests::{Route, list_displaced_nodes};
 use super::{Client, ClientOptions};
 use crate::Result;
 use crate::environment::Random;
@@ -47,13 +48,15 @@ impl Topology {
     pub(super) fn new(
         map: ClusterMap,
         old_nodes: &BTreeMap<NodeId, Arc<NodeChannels>>,
+        routes: &[Route],
         options: &ClientOptions,
     ) -> Arc<Self> {
         let nodes = map.members.iter().map(|(&node, member)| {
             let create_channels = || NodeChannels::new(&member.address, map.cluster_id, options);
             (node, old_nodes.get(&node).cloned().unwrap_or_else(create_channels))
         });
-        Arc::new(Self { nodes: nodes.collect(), gateways: Gateways::new(&map, options), map })
+        let gateways = Gateways::new(&map, list_displaced_nodes(&map, routes), options);
+        Arc::new(Self { nodes: nodes.collect(), gateways, map })
     }
 
     pub(super) fn get_channel(&self, shard: ShardId, node: NodeId, request: &ShardRequest) -> &Channel {
@@ -78,14 +81,14 @@ impl Client {
 
     /// Asks the addresses that were given to `connect`, and returns the latest map that the client has seen.
     pub async fn fetch_map(&self) -> Result<ClusterMap> {
-        self.adopt_map(discover_cluster(&self.shared.seed_addresses, self.options()).await?);
+        self.adopt_map(discover_cluster(&self.shared.seed_addresses, self.options()).await?.map);
         Ok(self.get_topology().map.clone())
     }
 
     pub(crate) fn adopt_map(&self, map: ClusterMap) {
         let mut topology = self.shared.topology.lock().unwrap();
         if map.cluster_id == topology.map.cluster_id && map.version > topology.map.version {
-            *topology = Topology::new(map, &topology.nodes, &self.shared.options);
+            *topology = Topology::new(map, &topology.nodes, &self.shared.routes, &self.shared.options);
         }
     }
 
@@ -119,7 +122,7 @@ impl Client {
 async fn renewal_of_a_cut_does_not_share_the_connection_of_its_pages() {
     let member = |port| meshvm_protocol::Member { address: format!("127.0.0.1:{port}"), failure_domain: String::new() };
     let map = ClusterMap::new(ClusterId(1), [1, 2, 3].map(member).into(), Some(2)).unwrap();
-    let topology = Topology::new(map, &BTreeMap::new(), &ClientOptions::default());
+    let topology = Topology::new(map, &BTreeMap::new(), &[], &ClientOptions::default());
     let read = CutRequest::Read { partition_prefix: String::new(), start_after: None, limit: None };
     let [page_channel, renewal_channel] = [read, CutRequest::Renew].map(|request| {
         topology.get_channel(

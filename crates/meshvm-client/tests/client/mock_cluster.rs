@@ -183,6 +183,7 @@ impl State {
             Request::GetClusterMap => {
                 Response::Cluster(ClusterResponse::ClusterMap(self.later_map.as_ref().unwrap_or(map).clone()))
             }
+            Request::GetLeaders => Response::Cluster(ClusterResponse::Leaders(Vec::new())),
             Request::Checkpoint | Request::CompactStore | Request::Ping => Response::Done,
             Request::Forward(destination, shard, request) => {
                 self.forwarded_request_count += 1;

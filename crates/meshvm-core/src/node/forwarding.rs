@@ -18,6 +18,10 @@ impl Node {
         let context = &mut self.context;
         if node == context.node {
             return self.handle_request(id, Request::Shard(shard, request));
+        } else if self.gateway.has_recent_leader_change(shard, context.now)
+            && context.get_presumed_leader(shard) != node
+        {
+            context.refuse(id, RequestError::NotLeader { shard, leader: Some(context.get_presumed_leader(shard)) });
         } else if context.map.members.contains_key(&node) {
             context.counters.requests_forwarded += 1;
             let message = self.gateway.forward_request(id, (node, shard), request, &context.map, context.now);
@@ -57,8 +61,8 @@ impl Node {
     /// The former leaders of `changed_shards` may never answer.
     pub(super) fn redirect_forwarded_calls(&mut self, changed_shards: &[ShardId]) {
         let context = &mut self.context;
-        let get_new_leader = |shard| changed_shards.contains(&shard).then(|| context.get_presumed_leader(shard));
-        for (id, error) in self.gateway.redirect_calls(get_new_leader) {
+        let get_leader = |shard| context.get_presumed_leader(shard);
+        for (id, error) in self.gateway.redirect_calls(changed_shards, get_leader, context.now) {
             context.refuse(id, error);
         }
     }

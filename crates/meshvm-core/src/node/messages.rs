@@ -38,6 +38,7 @@ impl Node {
                     Body::Ping(_)
                         | Body::Pong
                         | Body::RelayWithdrawal
+                        | Body::PathLoss(_)
                         | Body::Gateway(_)
                         | Body::Membership(_)
                         | Body::FindLeader(_)
@@ -99,6 +100,7 @@ impl Node {
             Body::Ping(clock) => context.router.answer_ping(sender, clock, context.now),
             Body::Pong => context.router.record_pong(sender, context.now),
             Body::RelayWithdrawal => context.router.record_withdrawal(sender, context.now),
+            Body::PathLoss(node) => context.router.record_relay_loss(node),
             Body::Membership(message) => {
                 self.membership.handle_message(sender, message, replicas, &mut self.raft_services, context)?
             }

@@ -143,9 +143,9 @@ impl Node {
                 context.router.record_progress(node, context.now);
                 context.routes.raise_hop_latency(duration);
             }
-            Input::TransferRefused(node) => context.router.record_loss(node),
+            Input::TransferRefused(node) => context.router.record_loss(node, context.now),
             Input::PeerUnreachable(node) => {
-                context.router.record_loss(node);
+                context.router.record_loss(node, context.now);
                 self.replicas.values_mut().for_each(|replica| replica.group.suspect_node(node, context));
             }
         }

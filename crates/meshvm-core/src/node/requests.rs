@@ -30,6 +30,12 @@ impl Node {
             Request::GetReplicaStatuses => {
                 Response::Cluster(ClusterResponse::ReplicaStatuses(self.get_replica_statuses()))
             }
+            Request::GetLeaders => {
+                let (context, map) = (&self.context, &self.context.map);
+                let leaders = map.all_shards().map(|shard| (shard, context.get_presumed_leader(shard)));
+                let leaders = leaders.filter(|&(shard, leader)| leader != map.get_replicas(shard)[0]);
+                Response::Cluster(ClusterResponse::Leaders(leaders.collect()))
+            }
             Request::GetInitialization => Response::Cluster(ClusterResponse::Initialization(self.get_initialization())),
             Request::Initialize { boot_id, founding } => {
                 // A delayed request must not reach a later process, whose disk may have been emptied.

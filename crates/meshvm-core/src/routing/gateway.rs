@@ -23,6 +23,8 @@ const SLACK_PER_LATE_RESPONSE: Duration = Duration::from_millis(20);
 const SLACK_MAX: Duration = Duration::from_secs(4);
 /// The slack shrinks by this part of the time that passes.
 const SLACK_DECAY_DIVISOR: u32 = 16;
+/// For this long after a change of leader, a gateway knows better than its clients. Later it may have missed the next one.
+const REDIRECT_DURATION: Duration = Duration::from_secs(2);
 const SERVED_COUNT_MAX: usize = 1 << 14;
 /// Drivers number their requests from 0.
 const FIRST_SERVED_ID: u64 = 1 << 63;
@@ -48,6 +50,8 @@ pub(crate) struct Gateway {
     next_served_id: u64,
     /// When the slack will have shrunk to zero.
     slack_end: Timestamp,
+    /// When this node last learned of a new leader of each shard.
+    leader_changes: BTreeMap<ShardId, Timestamp>,
 }
 
 /// How long a healthy leader may keep `request` without any work.
@@ -63,6 +67,7 @@ impl Gateway {
             served: BTreeMap::new(),
             next_served_id: FIRST_SERVED_ID,
             slack_end: Timestamp::default(),
+            leader_changes: BTreeMap::new(),
         }
     }
 
@@ -114,18 +119,23 @@ impl Gateway {
         expired.map(|(id, call)| (id, RequestError::Unreachable(call.node))).collect()
     }
 
-    /// Returns the responses to the forwarded requests whose shard has a new leader. `get_new_leader` names it.
+    pub(crate) fn has_recent_leader_change(&self, shard: ShardId, now: Timestamp) -> bool {
+        self.leader_changes.get(&shard).is_some_and(|&time| now - time < REDIRECT_DURATION)
+    }
+
+    /// Returns the responses to the forwarded requests that wait for a former leader of `changed_shards`.
     pub(crate) fn redirect_calls(
         &mut self,
-        get_new_leader: impl Fn(ShardId) -> Option<NodeId>,
+        changed_shards: &[ShardId],
+        get_leader: impl Fn(ShardId) -> NodeId,
+        now: Timestamp,
     ) -> Vec<(RequestId, RequestError)> {
-        let is_misdirected = |call: &ForwardedCall| get_new_leader(call.shard).is_some_and(|node| node != call.node);
+        self.leader_changes.extend(changed_shards.iter().map(|&shard| (shard, now)));
+        let is_misdirected =
+            |call: &ForwardedCall| changed_shards.contains(&call.shard) && get_leader(call.shard) != call.node;
         let calls = self.forwarded.extract_if(.., |_, call| is_misdirected(call));
-        calls
-            .map(|(id, ForwardedCall { shard, .. })| {
-                (id, RequestError::NotLeader { shard, leader: get_new_leader(shard) })
-            })
-            .collect()
+        let create_error = |shard| RequestError::NotLeader { shard, leader: Some(get_leader(shard)) };
+        calls.map(|(id, call)| (id, create_error(call.shard))).collect()
     }
 
     /// Returns the id under which this node handles `request`, or `None` if it has too many.

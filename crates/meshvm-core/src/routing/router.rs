@@ -197,9 +197,12 @@ impl Router {
         }
         let detour = self.choose_detour(header, now);
         // The grid would lead from a node outside the line back to the silent channel, so that node is the last relay.
-        if detour.is_some_and(|node| self.grid.find_dimension(node, next_node).is_none())
-            && self.grid.find_dimension(self.node, next_node).is_some()
-        {
+        // From a third domain, it could lead back to one of the two that are cut off from each other.
+        if detour.is_some_and(|node| {
+            self.grid.find_dimension(node, next_node).is_none()
+                && (self.grid.find_dimension(self.node, next_node).is_some()
+                    || self.is_in_third_domain(node, next_node))
+        }) {
             header.relay_count = RELAY_COUNT_MAX;
         }
         Some(detour.inspect(|&node| _ = self.probe_channel(node, now)).unwrap_or(next_node))
@@ -212,10 +215,14 @@ impl Router {
         let mut detours = detours.filter(|&node| node != source && !self.is_silent(node, now)).peekable();
         let first_detour = detours.peek().copied();
         // A cut often separates whole domains. Their other nodes are then no better than the two ends.
-        let is_in_third_domain =
-            |node| [self.node, destination].iter().all(|&end| !self.relays.share_domain(node, end));
         let mut candidates = detours.take(DETOUR_CANDIDATE_COUNT_MAX);
-        candidates.find(|&node| is_in_third_domain(node) && self.is_usable_relay(node, now)).or(first_detour)
+        candidates
+            .find(|&node| self.is_in_third_domain(node, destination) && self.is_usable_relay(node, now))
+            .or(first_detour)
+    }
+
+    fn is_in_third_domain(&self, node: NodeId, destination: NodeId) -> bool {
+        [self.node, destination].iter().all(|&end| !self.relays.share_domain(node, end))
     }
 
     /// Returns the neighbours that answer pings, and are neither slow nor stopping.
@@ -242,10 +249,25 @@ impl Router {
     }
 
     /// Makes the channel to `peer` silent until its next pong.
-    pub(crate) fn record_loss(&mut self, peer: NodeId) {
-        if !std::mem::replace(&mut self.channels.entry(peer).or_default().is_lost, true) {
-            self.relays.lost_nodes.push(peer);
+    pub(crate) fn record_loss(&mut self, peer: NodeId, now: Timestamp) {
+        let channel = self.channels.entry(peer).or_default();
+        if std::mem::replace(&mut channel.is_lost, true) {
+            return;
         }
+        self.relays.lost_nodes.push(peer);
+        // The messages that this node has relayed to `peer` came from the other dimensions.
+        if let Some(dimension) = channel.dimension.filter(|_| channel.first_unanswered_ping.is_some()) {
+            let mut lines = self.grid.list_lines(self.node);
+            lines.remove(dimension);
+            for node in lines.concat() {
+                self.enqueue(node, Body::PathLoss(peer).into(), now);
+            }
+        }
+    }
+
+    /// A neighbour may have passed messages of this node to `node` in vain.
+    pub(crate) fn record_relay_loss(&mut self, node: NodeId) {
+        self.relays.lost_nodes.push(node);
     }
 
     /// `peer` runs, so its channel may work again. No other message might test that.
@@ -257,7 +279,7 @@ impl Router {
 
     pub(crate) fn detect_lost_channels(&mut self, detour_timeout: Duration, now: Timestamp) {
         let peers = self.channels.keys().copied().filter(|&peer| self.get_silence(peer, now) >= detour_timeout);
-        Vec::from_iter(peers).into_iter().for_each(|peer| self.record_loss(peer));
+        Vec::from_iter(peers).into_iter().for_each(|peer| self.record_loss(peer, now));
     }
 
     pub(crate) fn take_lost_nodes(&mut self) -> Vec<NodeId> {

@@ -163,6 +163,8 @@ pub(crate) enum Body {
     },
     /// To the neighbours in the grid: the sender is slow or stopping, and should get only its own messages.
     RelayWithdrawal,
+    /// To the neighbours in the grid: the sender has lost its channel to this node, and the messages on it.
+    PathLoss(NodeId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -427,6 +429,7 @@ impl PeerMessage {
             Body::MtuProbe { .. } => "mtu_probe",
             Body::Ping(_) | Body::Pong => "ping",
             Body::RelayWithdrawal => "relay_withdrawal",
+            Body::PathLoss(_) => "path_loss",
             Body::Custody(_, CustodyMessage::Offer { .. }) => "offer",
             Body::Custody(_, CustodyMessage::Preview { .. }) => "preview",
             Body::Custody(_, CustodyMessage::Probe(_)) => "probe",

@@ -31,9 +31,14 @@ pub enum ClusterResponse {
     Initialization(Initialization),
     RecoveryState(NodeRecoveryState),
     RecoveryProgress(RecoveryProgress),
-    StoreCompacted { old_file_bytes: u64, new_file_bytes: u64 },
+    StoreCompacted {
+        old_file_bytes: u64,
+        new_file_bytes: u64,
+    },
     EntryLost,
     ReplicaStatuses(Vec<ReplicaStatus>),
+    /// The shards that are not led by their first replica, as far as the node knows.
+    Leaders(Vec<(crate::ShardId, NodeId)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

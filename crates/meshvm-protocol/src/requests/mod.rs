@@ -64,6 +64,8 @@ pub enum Request {
     GetReplicaStatuses,
     /// Any node passes it to its worker of operations.
     Task(TaskRequest),
+    /// Any node answers with `Leaders`.
+    GetLeaders,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,6 +104,7 @@ impl Request {
             Self::GetClusterMap
             | Self::GetNodeStatus
             | Self::GetReplicaStatuses
+            | Self::GetLeaders
             | Self::GetInitialization
             | Self::GetRecoveryState
             | Self::Ping => AccessRole::Reader,
