@@ -197,3 +197,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: meshvm, instance: a}
             exp_annotations: {summary: "A program has ended with InternalError on a. Report the bug."}
+  - interval: 1m
+    input_series:
+      - series: 'meshvm_is_slow{job="meshvm", instance="a"}'
+        values: 0x20 1x30
+    alert_rule_test:
+      - {eval_time: 20m, alertname: MeshvmSlowNode}
+      - eval_time: 45m
+        alertname: MeshvmSlowNode
+        exp_alerts:
+          - exp_labels: {severity: warning, job: meshvm, instance: a}
+            exp_annotations: {summary: "a is several times slower than its peers. See `meshvm cluster status`."}

@@ -62,6 +62,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} uses more memory than its --memory-budget."
+      - alert: MeshvmSlowNode
+        expr: meshvm_is_slow == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is several times slower than its peers. See `meshvm cluster status`."
       - alert: MeshvmSlowDisk
         expr: histogram_quantile(0.99, rate(meshvm_log_sync_duration_seconds_bucket[5m])) > 0.512
         for: 10m

@@ -5,6 +5,7 @@ use std::fmt;
 
 use meshvm_protocol::{
     ClusterMap, Epoch, NodeId, NodeState, NodeStatus, REPLICA_COUNT, ReplicaRole, ReplicaStatus, RequestError, ShardId,
+    Slowness,
 };
 use serde::Serialize;
 
@@ -19,7 +20,8 @@ const REPORTED_LAG_ENTRY_COUNT_MIN: u64 = 100;
 pub struct ClusterHealth {
     /// Every shard has a leader and a quorum.
     pub is_available: bool,
-    /// In addition, every node answers, every replica takes part in its shard, and no restore is incomplete.
+    /// In addition, every node answers, none is slow at present, every replica takes part in its shard, and no restore
+    /// is incomplete.
     pub is_healthy: bool,
     /// The shards with a replica that is moving to another node.
     pub move_count: usize,
@@ -42,6 +44,7 @@ pub struct NodeHealth {
     pub state: NodeState,
     /// It was silent for the rebuild timeout.
     pub is_dead: bool,
+    pub slowness: Option<Slowness>,
     /// Includes the replicas that are moving to or from the node.
     pub replica_count: usize,
     pub leader_count: usize,
@@ -92,7 +95,7 @@ impl ClusterHealth {
                 let error = status.as_ref().err().map(|error| format!("{error:#}"));
                 let failure_domain = map.members[&id].failure_domain.clone();
                 let requested_domain = status.as_ref().ok().and_then(|status| status.requested_failure_domain.clone());
-                let (counters, gauges) = status.map(|status| (status.counters, status.gauges)).unwrap_or_default();
+                let NodeStatus { counters, gauges, slowness, .. } = status.unwrap_or_default();
                 let leader_count = shards.iter().filter(|shard| shard.leader == Some(id)).count();
                 NodeHealth {
                     id,
@@ -102,6 +105,7 @@ impl ClusterHealth {
                     error,
                     state: map.get_node_state(id),
                     is_dead: map.dead_nodes.contains(&id),
+                    slowness,
                     replica_count: replica_counts.get(&id).copied().unwrap_or(0),
                     leader_count,
                     counters,
@@ -117,7 +121,8 @@ impl ClusterHealth {
             shards,
             failure_domains,
         };
-        health.is_healthy = health.has_healthy_replicas() && !health.has_incomplete_restore();
+        let has_slow_node = health.nodes.iter().flat_map(|node| &node.slowness).any(|slowness| slowness.is_current);
+        health.is_healthy = health.has_healthy_replicas() && !health.has_incomplete_restore() && !has_slow_node;
         health
     }
 
@@ -134,9 +139,10 @@ impl ClusterHealth {
         self.move_count == 0 && self.nodes.iter().all(|node| node.pending_failure_domain.is_none())
     }
 
-    /// Whether every shard is led by its preferred replica, so that no transfer of leadership is pending.
+    /// Whether every shard is led by its preferred replica, unless that is slow, so that no transfer is pending.
     pub fn has_preferred_leaders(&self) -> bool {
-        self.shards.iter().all(|shard| shard.leader == Some(shard.replicas[0]))
+        let is_slow = |id| self.nodes.iter().any(|node| node.id == id && node.slowness.is_some());
+        self.shards.iter().all(|shard| shard.leader == Some(shard.replicas[0]) || is_slow(shard.replicas[0]))
     }
 }
 
@@ -220,6 +226,11 @@ impl fmt::Display for ClusterHealth {
         if self.has_incomplete_restore() {
             write!(formatter, "\n  {}", RequestError::RestoreIncomplete)?;
         }
+        for node in &self.nodes {
+            if let Some(slowness) = &node.slowness {
+                write!(formatter, "\n  node {} ({}) is {slowness}", node.id, node.address)?;
+            }
+        }
         if self.move_count > 0 {
             write!(formatter, "\n  {} shards are moving a replica", self.move_count)?;
         }
@@ -255,10 +266,20 @@ mod tests {
     use super::ReplicaRole::{Follower, Leader, Recovering};
     use super::*;
 
-    /// Assesses three nodes, each with the given role and epoch on every shard, or unreachable.
-    fn assess_roles(roles: [Option<(ReplicaRole, u64)>; 3]) -> ClusterHealth {
+    type Roles = [Option<(ReplicaRole, u64)>; 3];
+
+    fn create_map() -> ClusterMap {
         let members = (0..3).map(|port| Member { address: format!("host:{port}"), failure_domain: String::new() });
-        let map = ClusterMap::new(ClusterId(1), members.collect(), Some(1)).unwrap();
+        ClusterMap::new(ClusterId(1), members.collect(), Some(1)).unwrap()
+    }
+
+    fn assess_roles(roles: Roles) -> ClusterHealth {
+        ClusterHealth::assess(&create_map(), create_statuses(roles))
+    }
+
+    /// Describes three nodes, each with the given role and epoch on every shard, or unreachable.
+    fn create_statuses(roles: Roles) -> BTreeMap<NodeId, anyhow::Result<NodeStatus>> {
+        let map = create_map();
         let statuses = map.members.keys().zip(roles).map(|(&node, role)| {
             let status = role.ok_or_else(|| anyhow::anyhow!("connection refused")).map(|(role, epoch)| {
                 let replicas = map.all_shards().map(|shard| ReplicaStatus {
@@ -277,7 +298,7 @@ mod tests {
             });
             (node, status)
         });
-        ClusterHealth::assess(&map, statuses.collect())
+        statuses.collect()
     }
 
     #[test]
@@ -285,6 +306,18 @@ mod tests {
         assert!(assess_roles([Some((Leader, 2)), Some((Follower, 2)), Some((Follower, 2))]).is_healthy);
         let health = assess_roles([Some((Leader, 2)), Some((Follower, 2)), None]);
         assert!(health.is_available && !health.is_healthy);
+    }
+
+    #[test]
+    fn a_slow_node_is_named_and_degrades_the_cluster_while_its_symptom_lasts() {
+        for (is_current, expected) in [(true, "is slow: cause"), (false, "is recently slow: cause")] {
+            let mut statuses = create_statuses([Some((Leader, 2)), Some((Follower, 2)), Some((Follower, 2))]);
+            let status = statuses.get_mut(&NodeId(3)).unwrap().as_mut().unwrap();
+            status.slowness = Some(Slowness { cause: "cause".to_owned(), is_current });
+            let health = ClusterHealth::assess(&create_map(), statuses);
+            assert!(health.to_string().ends_with(&format!("node 3 (host:2) {expected}")), "{health}");
+            assert_eq!(health.is_healthy, !is_current);
+        }
     }
 
     #[test]

@@ -75,7 +75,7 @@ pub trait Log: LogReader {
     /// Ends [`Log::has_uncertain_tail`]. After a crash, this holds only if the next record and all before it are durable.
     fn clear_uncertain_tail(&mut self);
 
-    /// How long the last sync took, including its write. It only paces clients.
+    /// How long the last sync took, including its write. It paces clients, and shows a slow disk.
     fn get_last_sync_time(&self) -> Duration;
 
     /// Permits the deletion of the records before `position`.

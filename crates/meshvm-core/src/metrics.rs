@@ -202,6 +202,8 @@ define_counters! {
     leaderships_gained,
     /// Leaderships that this node has handed to a follower.
     leaderships_transferred,
+    /// How often this node has found that it is several times slower than its peers.
+    slow_periods,
     /// Checkpoints written to the store.
     checkpoints_written,
     /// Shards that this node has copied from their leader.

@@ -21,7 +21,7 @@ pub(crate) struct Overview {
 struct NodeOverview {
     id: NodeId,
     address: String,
-    /// Why the node has not answered, or why one of its replicas is not serving.
+    /// Why the node has not answered, why one of its replicas is not serving, or why it is slow.
     problem: Option<String>,
     /// `None` if the node has not answered.
     metrics: Option<NodeMetrics>,
@@ -67,6 +67,7 @@ fn find_problem(status: &NodeStatus) -> Option<String> {
         .replicas
         .iter()
         .find_map(|replica| Some(format!("shard {}: {}", replica.shard.0, replica.describe_problem()?)))
+        .or_else(|| status.slowness.as_ref().map(ToString::to_string))
 }
 
 fn select_metrics(NodeStatus { counters, gauges, .. }: &NodeStatus, sampled_at_ms: u64) -> NodeMetrics {

@@ -31,6 +31,14 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("log_syncs", "Syncs of the log."),
     ("log_zero_bytes_written", "Zeros written ahead of the log's records."),
     ("is_removed", "1 if this node was removed from the cluster."),
+    (
+        "is_slow",
+        "1 while this node avoids leaderships because it is, or recently was, several times slower than its peers.",
+    ),
+    (
+        "loop_delay_microseconds",
+        "How long an input waits on average because the machine does not run the core's thread.",
+    ),
     ("map_version", "The version of this node's cluster map."),
     ("memory_budget_bytes", "The value of --memory-budget."),
     ("memtable_bytes", "Writes that wait for a checkpoint."),

@@ -87,7 +87,9 @@ pub use requests::{
     OperationResponse, PageOrigin, Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse, Request,
     RequestError, Response, ShardRequest, WIRE_VERSION, WRITER_COUNT_MAX, WRITER_NAME_BYTES_MAX, WriterEpoch,
 };
-pub use status::{HOT_PARTITION_COUNT_MAX, HotPartition, Initialization, NodeStatus, ReplicaRole, ReplicaStatus};
+pub use status::{
+    HOT_PARTITION_COUNT_MAX, HotPartition, Initialization, NodeStatus, ReplicaRole, ReplicaStatus, Slowness,
+};
 pub use storage_url::{LocationTable, Scheme, StorageUrl};
 pub use tokens::{CLUSTER_TOKEN_NAME, NamedToken, TokenHash, TokenRequest, TokenTable};
 pub use trace::{

@@ -20,12 +20,28 @@ pub struct NodeStatus {
     pub histograms: BTreeMap<String, Histogram>,
     /// The silent nodes among those with which this one shares a shard.
     pub unreachable_peers: Vec<NodeId>,
+    /// Present while the node avoids leaderships because it is several times slower than its peers.
+    pub slowness: Option<Slowness>,
     /// The node's `--failure-domain`, which the cluster map may not list yet.
     pub requested_failure_domain: Option<String>,
     /// Of the shards that the node leads, averaged over about 10 s.
     pub stops_per_second: f64,
     /// The partitions with the most of those stops, hottest first.
     pub hot_partitions: Vec<HotPartition>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slowness {
+    /// What the node has last measured, and what to check.
+    pub cause: String,
+    /// Otherwise the node has shown no symptom for some seconds, and waits before it leads again.
+    pub is_current: bool,
+}
+
+impl std::fmt::Display for Slowness {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}: {}", if self.is_current { "slow" } else { "recently slow" }, self.cause)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

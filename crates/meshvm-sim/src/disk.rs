@@ -84,6 +84,7 @@ pub(crate) struct DiskState {
     pub(crate) misuse: Option<String>,
     /// The first keys and log positions that have been loaded, or `None` if everything is resident.
     pub(crate) page_cache: Option<BTreeSet<Vec<u8>>>,
+    pub(crate) last_sync_duration: Duration,
     pub(crate) last_load: LoadSequence,
     /// That of the last start.
     pub(crate) record_writer: Option<RecordWriter>,
@@ -213,7 +214,7 @@ impl Log for Disk {
     }
 
     fn get_last_sync_time(&self) -> Duration {
-        Duration::ZERO
+        self.0.borrow().last_sync_duration
     }
 
     fn discard_before(&mut self, position: LogPosition) {

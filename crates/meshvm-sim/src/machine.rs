@@ -69,6 +69,7 @@ struct Process {
     inputs: Vec<Input>,
     wake_time: Duration,
     is_syncing: bool,
+    sync_duration: Duration,
     sync_position: u64,
     sync_map_version: u64,
     checkpoint: Option<Checkpoint>,
@@ -222,6 +223,7 @@ impl Machine {
             inputs: Vec::new(),
             wake_time: Duration::MAX,
             is_syncing: false,
+            sync_duration: Duration::ZERO,
             sync_position,
             sync_map_version: 0,
             checkpoint: None,
@@ -335,6 +337,7 @@ impl Machine {
             _ if !stall_duration.is_zero() => process.schedule_event(scheduler, self.id, stall_duration, event),
             ProcessEvent::SyncLog(position) => {
                 process.is_syncing = false;
+                self.disk.0.borrow_mut().last_sync_duration = process.sync_duration;
                 self.synced_map_version = if scenario.has_lying_disks { 0 } else { process.sync_map_version };
                 self.disk.sync_log(position, !scenario.has_lying_disks || scheduler.random.random_bool(0.02));
                 self.enqueue_input(scheduler, Input::LogSynced(position));
@@ -396,6 +399,7 @@ impl Machine {
             let delay = period.saturating_sub(phase + THROTTLED_RUN_DURATION);
             if !delay.is_zero() {
                 self.paused_until = scheduler.now + delay;
+                process.inputs.push(Input::ThreadInterrupted(delay));
                 process.wake_by(scheduler, self.id, delay);
                 return Ok(());
             }
@@ -436,6 +440,7 @@ impl Machine {
             (process.sync_position, process.sync_map_version) = (self.disk.end(), process.node.map().version);
             let fault_delay = if scheduler.now < self.sync_delay.1 { self.sync_delay.0 } else { Duration::ZERO };
             let delay = scheduler.draw_duration(scenario.sync_duration_max) + fault_delay;
+            process.sync_duration = delay;
             process.schedule_event(scheduler, self.id, delay, ProcessEvent::SyncLog(process.sync_position));
         }
         let last_load = self.disk.0.borrow().last_load;

@@ -42,7 +42,7 @@ pub(super) struct Outgoing {
     local_messages: VecDeque<Body>,
     /// See `Body::Consensus`.
     is_stopping: bool,
-    has_lasting_lag: bool,
+    is_slow: bool,
     is_idle: bool,
     is_lagging: bool,
     /// For the batches of this step.
@@ -136,7 +136,7 @@ impl Context {
         bypasses_entries: bool,
         messages: Vec<(ShardId, GroupMessage)>,
     ) -> Body {
-        let is_stopping = self.outgoing.is_stopping || self.outgoing.has_lasting_lag;
+        let is_stopping = self.outgoing.is_stopping || self.outgoing.is_slow;
         Body::Consensus {
             process: self.process,
             recipient: self.get_process(node),
@@ -157,8 +157,8 @@ impl Context {
         self.outgoing.is_stopping = true;
     }
 
-    pub(crate) fn announce_lasting_lag(&mut self, has_lasting_lag: bool) {
-        self.outgoing.has_lasting_lag = has_lasting_lag;
+    pub(crate) fn announce_slowness(&mut self, is_slow: bool) {
+        self.outgoing.is_slow = is_slow;
     }
 
     pub(crate) fn announce_idleness(&mut self, is_idle: bool) {

@@ -36,6 +36,8 @@ pub enum Input {
     ConsensusProgress(NodeId, usize),
     /// The same on the transfer lane, where pings wait. The message has been arriving for this long.
     TransferProgress(NodeId, Duration),
+    /// An optional measurement: the machine has just not run the core's thread for this long, although it had work.
+    ThreadInterrupted(Duration),
     /// An optional measurement of the node's anonymous memory in bytes. Near the budget, the queues shrink.
     MemoryMeasured(usize),
 }

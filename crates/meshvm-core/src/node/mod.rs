@@ -5,6 +5,7 @@ mod checkpoint;
 mod driver_interface;
 mod forwarding;
 mod founding;
+mod health;
 mod idle;
 mod inspection;
 mod messages;
@@ -121,7 +122,13 @@ impl Node {
         match input {
             Input::Message { sender, message } => self.receive_message(sender, message)?,
             Input::Request { id, request } => self.handle_request(id, request)?,
-            Input::LogSynced(position) => context.disk.record_sync(position, context.now),
+            Input::LogSynced(position) => {
+                if position > context.disk.synced_position {
+                    self.raft_services.health.record_sync(context.disk.log.0.borrow().get_last_sync_time());
+                }
+                context.disk.record_sync(position, context.now)
+            }
+            Input::ThreadInterrupted(duration) => self.raft_services.health.record_interruption(duration, context.now),
             Input::CheckpointWritten(store) => {
                 self.checkpointer.finish(store, &mut self.replicas, &self.raft_services, context)
             }
@@ -134,8 +141,8 @@ impl Node {
                 context.memory.scale_limits(context.config.memory_budget_bytes, record_file_bytes, bytes)
             }
             Input::ConsensusProgress(node, byte_count) => {
-                self.raft_services.node_lag.record_progress(byte_count);
-                self.raft_services.liveness.record_keepalive(node, context.now);
+                self.raft_services.health.record_progress(byte_count, context.now);
+                self.raft_services.liveness.record_progress(node, context.now);
                 self.replicas.values_mut().for_each(|replica| replica.group.extend_leader_contact(node, context.now));
                 self.answer_delayed_mtu_probes(node);
             }
@@ -155,9 +162,6 @@ impl Node {
     /// Does a bounded amount of work, appends to `effects`, and returns the latest time for the next call.
     pub fn step(&mut self, now: Timestamp, effects: &mut Effects) -> Result<Timestamp, FatalError> {
         self.advance_clock(now);
-        let groups = self.replicas.values().map(|replica| &replica.group);
-        self.raft_services.node_lag.update_state(groups, self.mtu_check.has_failed(), now);
-        self.context.announce_lasting_lag(self.raft_services.node_lag.is_lasting);
         self.fire_timers()?;
         for replica in self.replicas.values_mut() {
             replica.advance(&mut self.services, &self.raft_services, &mut self.context)?;

@@ -2,7 +2,6 @@
 //! (journal/bugs/B112-mtu-black-hole.md).
 //!
 //! The live peers take turns at returning a padded message, so the fault of one peer or link does not count against this node.
-//! Each message also tells whether its sender is behind, because it takes a connection on which no entries wait.
 
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::Node;
 use crate::io::Timestamp;
-use crate::wire::{Body, STALL_TIMEOUT};
+use crate::wire::Body;
 
 /// Fills a jumbo frame.
 static PADDING: [u8; 9 << 10] = [0; _];
@@ -36,21 +35,12 @@ impl MtuCheck {
 
 impl Node {
     fn send_padded_message(&mut self, peer: NodeId, is_answer: bool) {
-        let context = &self.context;
-        let is_behind = self.replicas.values().any(|replica| replica.group.is_behind_third_node(peer, context.now))
-            || self.raft_services.node_lag.has_late_commits(context.now)
-            || context.disk.estimate_sync_duration() > STALL_TIMEOUT / 4
-            || context.memory.must_await_checkpoint();
-        self.context.send(peer, Body::MtuProbe { is_answer, is_behind, padding: Bytes::from_static(&PADDING) });
+        self.context.send(peer, Body::MtuProbe { is_answer, padding: Bytes::from_static(&PADDING) });
     }
 
-    pub(super) fn handle_mtu_probe(&mut self, peer: NodeId, is_answer: bool, is_behind: bool) {
-        if is_behind {
-            self.raft_services.node_lag.record_peer_lag();
-        }
+    pub(super) fn handle_mtu_probe(&mut self, peer: NodeId, is_answer: bool) {
         if is_answer {
-            let interval = if self.raft_services.node_lag.is_behind { RETRY_INTERVAL } else { PROBE_INTERVAL };
-            (self.mtu_check.next_probe, self.mtu_check.unanswered_count) = (self.context.now + interval, 0);
+            (self.mtu_check.next_probe, self.mtu_check.unanswered_count) = (self.context.now + PROBE_INTERVAL, 0);
         } else {
             self.send_padded_message(peer, true);
         }

@@ -74,6 +74,7 @@ impl Node {
     }
 
     fn handle_heartbeat(&mut self) -> Result<()> {
+        self.update_health();
         let (now, context) = (self.context.now, &mut self.context);
         self.timers.schedule_timer(Timer::Heartbeat, Some(now + context.config.heartbeat_interval));
         if self.idle_detector.is_heartbeat_due(&self.replicas, &self.raft_services, context) {
@@ -85,9 +86,6 @@ impl Node {
         self.membership.tick(&mut self.replicas, &mut self.raft_services, context)?;
         context.routes.age_hop_latency();
         context.router.detect_lost_channels(context.get_detour_timeout(), now);
-        if self.raft_services.is_stopping || self.raft_services.node_lag.is_lasting {
-            context.router.withdraw_as_relay(now);
-        }
         context.memory.link_count = self.replicas.values().map(|replica| replica.shard.ledger.count_links()).sum();
         self.services.quotas.remove_unused();
         self.services.runtime.modules.remove_unused(context.config.memory_budget_bytes);

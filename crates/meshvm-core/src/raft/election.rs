@@ -132,6 +132,13 @@ impl Group {
         }
     }
 
+    /// Returns the leader if its heartbeat is overdue, but it has not stopped or resigned.
+    pub(crate) fn get_late_leader(&self, context: &Context) -> Option<NodeId> {
+        let silence = context.now - self.election.last_leader_contact?;
+        let is_late = self.is_follower() && silence >= context.config.heartbeat_interval;
+        is_late.then_some(NodeId(self.raw.raft.leader_id as u32))
+    }
+
     /// This node could not hear the leader while it was paused, so the silence proves nothing.
     pub(crate) fn discount_pause(&mut self, pause: Duration) {
         self.election.last_leader_contact = self.election.last_leader_contact.map(|contact| contact + pause);
@@ -238,7 +245,10 @@ impl Group {
         }
         let timeout = match self.election.has_seen_outdated_candidate {
             true => raft_services.liveness.get_confirmation_timeout(),
-            false => raft_services.liveness.get_timeout() + FAILOVER_STAGGER * self.get_successor_rank(context),
+            false => {
+                let rank = self.get_successor_rank(context) + 2 * u32::from(raft_services.health.avoids_leadership);
+                raft_services.liveness.get_timeout() + FAILOVER_STAGGER * rank
+            }
         };
         if self.get_leader_silence(raft_services, context.now) > timeout
             && context.now >= self.election.next_campaign
@@ -293,8 +303,8 @@ impl Group {
         })
     }
 
-    /// Whether a node with a lasting lag gets acknowledgements too late to drain for a handover, as behind a slow
-    /// link, while followers without such a lag form a quorum.
+    /// Whether a slow node gets acknowledgements too late to drain for a handover, as behind a slow
+    /// link, while followers that are not slow form a quorum.
     fn is_handover_stalled(&self, raft_services: &RaftServices, context: &Context) -> bool {
         let (log, configuration) = (&self.raw.raft.raft_log, self.configurations.get_effective());
         let is_late = |node| {
@@ -306,9 +316,9 @@ impl Group {
                 && raft_services.liveness.is_alive(node, context.now)
                 && !raft_services.stopping_peers.contains(&node)
         };
-        raft_services.node_lag.is_continuous
+        raft_services.health.is_slow()
             && log.committed < log.last_index()
-            && (raft_services.node_lag.is_commit_late(self.shard, context.now)
+            && (raft_services.health.is_commit_late(self.shard, context.now)
                 || !configuration.has_quorum(|&node: &NodeId| !is_late(node)))
             && configuration.has_quorum(is_healthy_follower)
     }
@@ -356,16 +366,22 @@ impl Group {
         silence.is_some_and(|silence| silence > context.config.rebuild_timeout)
     }
 
-    /// The preferred replica or, if this one is next to be removed, any voter that stays. A node that is stopping or lags
+    /// The preferred replica or, if this one is next to be removed, any voter that stays. A node that is stopping or slow
     /// chooses the voter with the longest log. The voters take turns at a move whose destination the leader cannot reach.
     pub(crate) fn choose_successor(&self, raft_services: &RaftServices, context: &Context) -> Option<NodeId> {
-        if raft_services.is_stopping || raft_services.node_lag.is_lasting {
+        if raft_services.is_stopping || raft_services.health.avoids_leadership {
             let voters = self.configurations.get_effective().iter_voters().filter(|&node| {
                 node != context.node
                     && raft_services.liveness.is_alive(node, context.now)
                     && !raft_services.stopping_peers.contains(&node)
             });
-            return voters.min_by_key(|&node| (Reverse(self.get_match_index(node)), self.get_rank(node, context)));
+            return voters.min_by_key(|&node| {
+                (
+                    raft_services.health.is_peer_slow(node),
+                    Reverse(self.get_match_index(node)),
+                    self.get_rank(node, context),
+                )
+            });
         }
         let target = context.map.get_replica_set(self.shard).target;
         if self.has_disputed_move(raft_services, context) {
@@ -414,6 +430,12 @@ impl Group {
         };
         let raft = &mut self.raw.raft;
         match self.election.handover_deadline {
+            // A slow node may need longer to drain than its successor needs to run those stops again.
+            Some(deadline) if now > deadline && raft.lead_transferee.is_none() && raft_services.health.is_slow() => {
+                context.counters.leaderships_transferred += 1;
+                self.election.handover_deadline = Some(now + HANDOVER_TIMEOUT);
+                self.raw.transfer_leader(preferred.0.into());
+            }
             Some(deadline) if now > deadline => {
                 raft.abort_leader_transfer();
                 self.election.handover_deadline = None;

@@ -3,24 +3,23 @@
 //! Under load a follower always lacks the newest entries, so the measure is time: how long the replica takes to reach
 //! the index that was committed at a heartbeat.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use meshvm_protocol::{NodeId, ShardId};
-use raft::INVALID_ID;
 use rustc_hash::FxHashMap;
 
-use super::Group;
+use super::{Group, Liveness};
+use crate::context::Context;
 use crate::io::Timestamp;
 
-const LAG_MAX: Duration = Duration::from_secs(2);
+pub(super) const LAG_MAX: Duration = Duration::from_secs(2);
 /// For this long after a silence, heartbeats may be old ones from the queues of their connection.
 const STALE_HEARTBEAT_DURATION: Duration = Duration::from_secs(1);
-const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
-const LASTING_LAG_DURATION: Duration = Duration::from_secs(10);
 /// Above the size of any batch of small entries.
 const LARGE_MESSAGE_BYTES: usize = 2 << 20;
-/// A node whose commits were late leads nothing for this long, because as a follower it cannot tell whether its link has recovered.
-const LEADERSHIP_BACKOFF: Duration = Duration::from_secs(60);
+/// The rate of commits is the mean over this many updates.
+const RATE_UPDATE_COUNT: usize = 4;
 /// A follower that takes longer to acknowledge an entry may have a backlog on its connection.
 const BACKLOG_DELAY_MIN: Duration = Duration::from_millis(200);
 
@@ -31,6 +30,8 @@ pub(super) struct LagDetector {
     /// The replica is behind until it has reached, in time, a target that was reported from this time on.
     first_valid_time: Option<Timestamp>,
     has_reached_target: bool,
+    /// How long the replica took to reach the previous target.
+    previous_duration: Duration,
 }
 
 impl LagDetector {
@@ -41,7 +42,13 @@ impl LagDetector {
             Some((_, time)) => _ = self.first_valid_time.take_if(|first_time| time >= *first_time),
             None => {}
         }
+        self.previous_duration = self.target.map_or(Duration::ZERO, |(_, time)| now - time);
         self.has_reached_target = self.target.replace((committed_index, now)).is_some();
+    }
+
+    /// The longer of the current wait and the previous one.
+    fn get_duration(&self, now: Timestamp) -> Duration {
+        self.previous_duration.max(self.target.map_or(Duration::ZERO, |(_, time)| now - time))
     }
 
     pub(super) fn keeps_pace(&self, now: Timestamp) -> bool {
@@ -64,84 +71,100 @@ impl Group {
         peers.map(|peer| peer.node)
     }
 
-    /// Whether this replica is behind a leader other than `peer`, so that no fault of `peer` is the cause.
-    pub(crate) fn is_behind_third_node(&self, peer: NodeId, now: Timestamp) -> bool {
-        !self.is_leader() && ![INVALID_ID, peer.0.into()].contains(&self.raw.raft.leader_id) && self.lag.is_behind(now)
+    /// Returns the leader that this replica follows, unless its process is silent.
+    fn get_running_leader(&self, liveness: &Liveness, now: Timestamp) -> Option<NodeId> {
+        Some(NodeId(self.raw.raft.leader_id as u32)).filter(|&node| !self.is_leader() && liveness.is_alive(node, now))
     }
 }
 
-/// A node that is behind in most shards which it follows, commits late in most that it leads, or loses large packets,
-/// has a fault that heartbeats do not show. If that lasts, the node hands its own shards over until it has caught up in all.
+/// Returns the longest duration that more than half of `durations` reach.
+fn find_majority_duration(durations: impl Iterator<Item = Duration>) -> Duration {
+    let mut durations = Vec::from_iter(durations);
+    durations.sort_unstable();
+    durations.get(durations.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+}
+
+/// The lag of all replicas of a node, which shows the faults of its links that heartbeats do not show.
 #[derive(Default)]
-pub(crate) struct NodeLag {
-    next_update: Timestamp,
-    start_time: Option<Timestamp>,
+pub(super) struct NodeLag {
     /// By led shard, whether its commits keep up with its log.
     commit_lags: FxHashMap<ShardId, LagDetector>,
-    backoff_end: Timestamp,
-    /// In most shards that it follows, or in most that it leads.
-    pub is_behind: bool,
-    pub is_lasting: bool,
-    /// Behind in most shards throughout the last `LASTING_LAG_DURATION`, in which no large message has arrived and no peer
-    /// was behind too. It stays set for `LEADERSHIP_BACKOFF` after late commits.
-    pub is_continuous: bool,
+    /// The leader and the lag of each followed shard.
+    follower_lags: Vec<(NodeId, Duration)>,
+    /// Until then, the parts of a large message explain the lag.
+    large_message_end: Timestamp,
+    /// The bytes that this node had committed as a leader, at the last updates with the same led shards.
+    committed_totals: VecDeque<(Timestamp, u64)>,
+    /// What most followed shards have. It is zero while a large message arrives, which delays every follower.
+    pub inbound_lag: Duration,
+    /// What most led shards have. It is zero while one has a large entry, which any leader would commit late.
+    pub outbound_lag: Duration,
+    pub is_behind_in_any_shard: bool,
+    /// In bytes per second.
+    pub commit_rate: u64,
+    pub commit_rate_max: u64,
 }
 
 impl NodeLag {
-    /// `byte_count` bytes of one message have arrived. A large entry delays every follower, so it shows no fault of this one.
-    pub(crate) fn record_progress(&mut self, byte_count: usize) {
+    /// `byte_count` bytes of one message have arrived.
+    pub(super) fn record_progress(&mut self, byte_count: usize, now: Timestamp) {
         if byte_count >= LARGE_MESSAGE_BYTES {
-            self.start_time = None;
+            self.large_message_end = now + LAG_MAX;
         }
-    }
-
-    /// A peer is behind too, so it would be no better leader.
-    pub(crate) fn record_peer_lag(&mut self) {
-        self.start_time = None;
-    }
-
-    pub(crate) fn has_late_commits(&self, now: Timestamp) -> bool {
-        self.commit_lags.values().any(|lag| lag.is_behind(now))
     }
 
     pub(super) fn is_commit_late(&self, shard: ShardId, now: Timestamp) -> bool {
         self.commit_lags.get(&shard).is_some_and(|lag| lag.is_behind(now))
     }
 
-    /// Returns whether most of `leaders` commit late, and none has a large entry, which any leader would commit late.
-    fn update_commit_lags<'a>(&mut self, leaders: impl Iterator<Item = &'a Group>, now: Timestamp) -> bool {
-        let (earlier_lags, mut has_large_entry) = (std::mem::take(&mut self.commit_lags), false);
+    /// Returns the longest lag of which no fault of `peer` is the cause.
+    pub(super) fn find_longest_lag(&self, peer: NodeId, now: Timestamp) -> Duration {
+        let follower_lags = self.follower_lags.iter().filter(|(leader, _)| *leader != peer).map(|&(_, lag)| lag);
+        follower_lags.chain(self.commit_lags.values().map(|lag| lag.get_duration(now))).max().unwrap_or_default()
+    }
+
+    fn update_commit_lags<'a>(&mut self, leaders: impl Iterator<Item = &'a Group>, context: &Context) {
+        let (earlier_lags, now) = (std::mem::take(&mut self.commit_lags), context.now);
+        let (mut uncommitted_bytes, mut has_large_entry) = (0, false);
         for group in leaders {
             let (log, mut lag) =
                 (&group.raw.raft.raft_log, earlier_lags.get(&group.shard).copied().unwrap_or_default());
             lag.record_heartbeat(log.last_index(), log.committed, now);
-            has_large_entry |= group.entries().iter_unapplied().any(|(_, data)| data.len() >= LARGE_MESSAGE_BYTES / 2);
+            for (_, data) in group.entries().iter_unapplied() {
+                uncommitted_bytes += data.len() as u64;
+                has_large_entry |= data.len() >= LARGE_MESSAGE_BYTES / 2;
+            }
             self.commit_lags.insert(group.shard, lag);
         }
-        let late_count = self.commit_lags.values().filter(|lag| lag.is_behind(now)).count();
-        2 * late_count > self.commit_lags.len() && !has_large_entry
+        let lags = self.commit_lags.values().filter(|_| !has_large_entry);
+        self.outbound_lag = find_majority_duration(lags.map(|lag| lag.get_duration(now)));
+
+        // The entries of a lost leadership are not committed, and a large one was on its way for longer than it seems.
+        if has_large_entry || earlier_lags.keys().any(|shard| !self.commit_lags.contains_key(shard)) {
+            self.committed_totals.clear();
+        }
+        let total = context.counters.entry_bytes_proposed.saturating_sub(uncommitted_bytes);
+        if self.committed_totals.len() == RATE_UPDATE_COUNT
+            && let Some((time, earlier_total)) = self.committed_totals.pop_front()
+        {
+            self.commit_rate = (total.saturating_sub(earlier_total) as f64 / (now - time).as_secs_f64()) as u64;
+            self.commit_rate_max = self.commit_rate_max.max(self.commit_rate);
+        }
+        self.committed_totals.extend((!has_large_entry).then_some((now, total)));
     }
 
-    pub(crate) fn update_state<'a>(
+    pub(super) fn update_lags<'a>(
         &mut self,
         groups: impl Iterator<Item = &'a Group> + Clone,
-        loses_large_packets: bool,
-        now: Timestamp,
+        liveness: &Liveness,
+        context: &Context,
     ) {
-        if now < self.next_update {
-            return;
-        }
-        self.next_update = now + UPDATE_INTERVAL;
-        let commits_late = self.update_commit_lags(groups.clone().filter(|group| group.is_leader()), now);
-        let followers = groups.filter(|group| !group.is_leader());
-        let behind_count = followers.clone().filter(|group| group.lag.is_behind(now)).count();
-        self.is_behind = commits_late || 2 * behind_count > followers.count();
-        self.start_time = self.is_behind.then(|| self.start_time.unwrap_or(now));
-        self.is_continuous = self.start_time.is_some_and(|time| now - time > LASTING_LAG_DURATION);
-        if self.is_continuous && commits_late {
-            self.backoff_end = now + LEADERSHIP_BACKOFF;
-        }
-        self.is_continuous |= now < self.backoff_end;
-        self.is_lasting = loses_large_packets || (self.is_lasting && behind_count > 0) || self.is_continuous;
+        let now = context.now;
+        self.update_commit_lags(groups.clone().filter(|group| group.is_leader()), context);
+        let get_lag = |group: &Group| Some((group.get_running_leader(liveness, now)?, group.lag.get_duration(now)));
+        self.follower_lags = groups.clone().filter_map(get_lag).collect();
+        let lags = self.follower_lags.iter().filter(|_| now >= self.large_message_end);
+        self.inbound_lag = find_majority_duration(lags.map(|&(_, lag)| lag));
+        self.is_behind_in_any_shard = { groups }.any(|group| !group.is_leader() && group.lag.is_behind(now));
     }
 }

@@ -22,6 +22,11 @@ const TOLERATED_DELAY: Duration = Duration::from_millis(50);
 const REPETITION_COUNT: usize = 3;
 const REPETITION_WINDOW: Duration = Duration::from_secs(10);
 
+/// The next interruption of a thread may be several times as long as those that have recurred.
+const JITTER_FACTOR: u32 = 2;
+/// For this long after a part of a long message, the sender's link counts as congested rather than broken.
+const CONGESTION_DURATION: Duration = Duration::from_secs(10);
+
 struct Peer {
     boot_id: u64,
     /// Later than the last message by the heartbeats that the peer will skip.
@@ -54,6 +59,8 @@ pub(crate) struct Liveness {
     /// By peer: when it was last late, and by how much.
     lateness: FxHashMap<NodeId, (Timestamp, Duration)>,
     last_step: Timestamp,
+    /// By peer: when a part of a long message last arrived.
+    progress_times: FxHashMap<NodeId, Timestamp>,
 }
 
 impl Liveness {
@@ -65,6 +72,7 @@ impl Liveness {
             scheduling_delay: Duration::ZERO,
             lateness: FxHashMap::default(),
             last_step: now,
+            progress_times: FxHashMap::default(),
         }
     }
 
@@ -89,6 +97,21 @@ impl Liveness {
             self.peers.values_mut().for_each(|peer| peer.last_heard = peer.last_heard + delay);
             delay
         })
+    }
+
+    /// This node or a peer is interrupted repeatedly, for `excess` beyond the normal. That precedes late heartbeats.
+    pub(super) fn record_jitter(&mut self, excess: Duration) {
+        self.scheduling_delay = self.scheduling_delay.max((JITTER_FACTOR * excess).min(DELAY_SAMPLE_MAX / 2));
+    }
+
+    /// A part of a long message from `node` has arrived.
+    pub(crate) fn record_progress(&mut self, node: NodeId, now: Timestamp) {
+        self.progress_times.insert(node, now);
+        self.record_keepalive(node, now);
+    }
+
+    pub(crate) fn is_congested(&self, node: NodeId, now: Timestamp) -> bool {
+        self.progress_times.get(&node).is_some_and(|&time| now - time < CONGESTION_DURATION)
     }
 
     /// One late peer was probably paused. Two at about the same time mean overload.

@@ -11,6 +11,7 @@ mod divergence;
 mod election;
 mod failover_priority;
 mod group;
+mod health;
 mod lag;
 mod liveness;
 mod log_record;
@@ -21,6 +22,7 @@ mod rejoin;
 mod salvage;
 mod snapshot;
 mod snapshot_reader;
+mod speed_meter;
 mod watermarks;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,7 +31,7 @@ use meshvm_protocol::NodeId;
 
 use self::failover_priority::FailoverPriority;
 pub(crate) use self::group::Group;
-use self::lag::NodeLag;
+use self::health::NodeHealth;
 use self::liveness::Liveness;
 pub(crate) use self::log_record::{LogRecord, Vote};
 pub(crate) use self::raft_log::RaftLog;
@@ -45,8 +47,8 @@ pub(crate) struct RaftServices {
     pub liveness: Liveness,
     /// A node that is stopping hands its leaderships over, and takes none.
     pub is_stopping: bool,
-    pub node_lag: NodeLag,
-    /// Includes the peers that have a lasting [`NodeLag`].
+    pub health: NodeHealth,
+    /// Includes the peers that avoid leaderships because of their [`NodeHealth`].
     stopping_peers: BTreeSet<NodeId>,
     /// The peers that must take over before this node hears them, or the reverse, each with the expiry of that observation.
     pub disputed_peers: BTreeMap<NodeId, Timestamp>,
@@ -65,7 +67,7 @@ impl RaftServices {
         Self {
             liveness: Liveness::new(&context.config, context.now),
             is_stopping: false,
-            node_lag: NodeLag::default(),
+            health: NodeHealth::default(),
             stopping_peers: BTreeSet::new(),
             disputed_peers: BTreeMap::new(),
             failover_priority: FailoverPriority::default(),

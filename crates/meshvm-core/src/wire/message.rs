@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::audit::AuditResponse;
 use super::delegation::{DelegateMessage, DelegateRequest, UpdateCause};
 use super::gateway::GatewayMessage;
+use super::health::HealthReport;
 use super::membership::MembershipMessage;
 use super::offered_state::OfferedState;
 use super::process::{AdmissionMessage, FoundingRefusal, ProcessId};
@@ -36,7 +37,7 @@ pub enum Lane {
     Transfer,
     /// Served by a thread of its own, which sends while the core's thread is late.
     Keepalive,
-    /// MTU probes, and the acknowledgements and resignations for a peer whose `Consensus` lane has a backlog of entries.
+    /// MTU probes, health reports, and the acknowledgements and resignations for a peer whose `Consensus` lane has a backlog of entries.
     Bypass,
 }
 
@@ -157,14 +158,17 @@ pub(crate) enum Body {
     /// See `node::mtu_check`.
     MtuProbe {
         is_answer: bool,
-        /// The sender is slow too: behind in a shard that a third node leads, in its own commits, or on its disk.
-        is_behind: bool,
         padding: Bytes,
     },
     /// To the neighbours in the grid: the sender is slow or stopping, and should get only its own messages.
     RelayWithdrawal,
     /// To the neighbours in the grid: the sender has lost its channel to this node, and the messages on it.
     PathLoss(NodeId),
+    /// The recipient answers a query with its own report.
+    Health {
+        report: HealthReport,
+        is_query: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -288,7 +292,9 @@ impl CustodyMessage {
 impl Body {
     pub(crate) fn get_lane(&self) -> Lane {
         match self {
-            Body::Consensus { bypasses_entries: true, .. } | Body::MtuProbe { .. } => Lane::Bypass,
+            Body::Consensus { bypasses_entries: true, .. } | Body::MtuProbe { .. } | Body::Health { .. } => {
+                Lane::Bypass
+            }
             Body::Consensus { .. }
             | Body::Admission(_)
             | Body::FoundingRefusal(_)
@@ -427,6 +433,7 @@ impl PeerMessage {
             Body::Keepalive => "keepalive",
             Body::Admission(_) | Body::FoundingRefusal(_) | Body::KnownProcess(_) => "admission",
             Body::MtuProbe { .. } => "mtu_probe",
+            Body::Health { .. } => "health",
             Body::Ping(_) | Body::Pong => "ping",
             Body::RelayWithdrawal => "relay_withdrawal",
             Body::PathLoss(_) => "path_loss",

@@ -3,6 +3,7 @@
 mod audit;
 mod delegation;
 mod gateway;
+mod health;
 mod membership;
 mod message;
 mod offered_state;
@@ -18,6 +19,7 @@ pub(crate) use self::delegation::{
     UpdateCause,
 };
 pub(crate) use self::gateway::{CallKey, GatewayMessage};
+pub(crate) use self::health::HealthReport;
 pub(crate) use self::membership::{MembershipMessage, Report};
 pub(crate) use self::message::{
     Acknowledgement, Body, CommitQuery, CustodyMessage, GroupMessage, IDLE_HEARTBEAT_PERIOD, InputRange, PayloadId,

@@ -1,5 +1,6 @@
 //! The core's thread: take the queued events, step, and hand the effects to the other threads.
 
+mod interruptions;
 mod rounds;
 
 use std::cell::RefCell;

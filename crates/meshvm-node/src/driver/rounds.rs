@@ -4,13 +4,15 @@
 use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
 
-use meshvm_core::{Effects, FatalError, PeerMessage, Timestamp};
+use meshvm_core::{Effects, FatalError, Input, PeerMessage, Timestamp};
+use rustix::time::ClockId;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::Driver;
+use super::interruptions::InterruptionMeter;
 use crate::NodeError;
 use crate::inbox::Event;
-use crate::io_runtime::{IoMode, IoRuntime};
+use crate::io_runtime::{IoMode, IoRuntime, read_cpu_time};
 
 /// A shorter sleep would save less than it costs.
 const SLEEP_DURATION_MIN: Duration = Duration::from_micros(200);
@@ -38,6 +40,7 @@ impl Driver {
         let (mut effects, mut events) = (Effects::default(), Vec::new());
         let mut load_meter = runtime.create_load_meter(mode);
         let mut timer = pin!(tokio::time::sleep_until(self.clock_origin.into()));
+        let mut interruption_meter = InterruptionMeter::new(self.read_clock(), read_cpu_time(ClockId::ThreadCPUTime));
         while load_meter.choose_mode(self.node.leads_hot_shard()) == mode {
             self.node.set_clock_origin(UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(self.read_clock().0));
             let round_end = self.read_clock() + self.node.get_batching_delay();
@@ -54,6 +57,7 @@ impl Driver {
                 let mut log = self.log.0.borrow_mut();
                 if is_idle { log.submit_inline() } else { log.submit() }
             }
+            let sleep_period = [self.read_clock(), round_end.max(deadline)];
             while round_end - self.read_clock() >= SLEEP_DURATION_MIN {
                 if mode == IoMode::Inline {
                     // The socket tasks write this round's messages.
@@ -107,6 +111,10 @@ impl Driver {
             // The events keep their permits until they are handled, so producers cannot prolong this round.
             events.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
             let now = self.read_clock();
+            let cpu_time = read_cpu_time(ClockId::ThreadCPUTime);
+            if let Some(duration) = interruption_meter.finish_round(sleep_period, now, cpu_time) {
+                self.node.handle(now, Input::ThreadInterrupted(duration))?;
+            }
             self.measure_memory(now)?;
             for event in events.drain(..) {
                 if self.handle_event(now, event)?.is_break() {

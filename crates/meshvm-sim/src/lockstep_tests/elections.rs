@@ -248,7 +248,7 @@ fn lagging_leader_resigns_if_its_acknowledgements_wait_behind_a_backlog() {
     let request = Request::Shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetRetention));
     cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(2), request });
     for is_replaced in [false, true] {
-        for _ in 0..80 {
+        for _ in 0..35 {
             for sender in [CANDIDATE, VOTER] {
                 cluster.pass_input(FIRST_LEADER, Input::ConsensusProgress(sender, 256 << 10));
             }
@@ -321,7 +321,6 @@ fn leader_with_a_slow_outbound_link_is_replaced_and_does_not_return_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "B398: a leadership has moved")]
 fn leader_stays_while_its_own_load_fills_a_link_as_fast_as_the_others() {
     const BYTES_PER_STEP: isize = 50;
     let mut cluster = Cluster::initialize(1, Config::default());
@@ -352,7 +351,6 @@ fn leader_stays_while_its_own_load_fills_a_link_as_fast_as_the_others() {
             }
         }
         let has_moved = cluster.sum_counter("elections_started") > election_count;
-        assert!(!has_moved || step_index > 2000, "an election precedes the 10 s of a lasting lag");
         assert!(!has_moved, "B398: a leadership has moved");
     }
 }
@@ -370,7 +368,6 @@ fn leaders_stay_while_all_links_have_backlogs_of_small_entries() {
 }
 
 #[test]
-#[should_panic(expected = "B312: an election has started")]
 fn leader_stays_while_packet_loss_delays_one_part_of_a_long_message() {
     let mut cluster = Cluster::initialize(3, Config::default());
     let election_count = cluster.sum_counter("elections_started");
@@ -398,7 +395,6 @@ fn leader_commits_while_the_entries_of_other_shards_wait_on_its_inbound_link() {
 }
 
 #[test]
-#[should_panic(expected = "B303: the slow node still leads")]
 fn node_with_a_slow_inbound_link_leads_nothing_after_seven_seconds() {
     let mut cluster = Cluster::initialize(3, Config::default());
     simulate_inbound_backlog(&mut cluster, Duration::from_secs(7));

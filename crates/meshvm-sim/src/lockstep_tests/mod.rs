@@ -30,6 +30,7 @@ mod replacements;
 mod replica_problems;
 mod requests;
 mod slow_disks;
+mod slow_nodes;
 mod snapshots;
 mod stalled_loads;
 mod tokens;
@@ -183,6 +184,7 @@ impl Cluster {
                 pending_sync.take().filter(|_| !sync_duration.is_zero()).unwrap_or((now, disk.end()));
             if !*is_disk_stalled && now - start_time >= *sync_duration {
                 disk.sync_log(position, true);
+                disk.0.borrow_mut().last_sync_duration = now - start_time;
                 node.handle(now, Input::LogSynced(position)).unwrap();
                 *synced_position = position;
             } else if position != *synced_position {

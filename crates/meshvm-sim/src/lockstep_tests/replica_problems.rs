@@ -87,7 +87,7 @@ fn node_that_receives_no_large_messages_leads_nothing_until_it_does() {
         ShardRequest::Records(RecordRequest::Import { import_id, batch_index: 0, known_index: 0, records }),
         is_delivered,
     );
-    cluster.run_for(Duration::from_secs(8), is_delivered);
+    cluster.run_for(Duration::from_secs(3), is_delivered);
     assert!(cluster.is_leader(FIRST_LEADER));
 
     cluster.run_until(|cluster| cluster.is_leader(CANDIDATE), is_delivered);
