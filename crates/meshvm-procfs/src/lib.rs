@@ -40,10 +40,15 @@ pub fn read_host_disk_counters() -> Option<[u64; 4]> {
 
 /// Returns the time that the host's cores have spent on any process or interrupt.
 pub fn read_host_cpu_time() -> Option<Duration> {
+    read_busy_and_stolen_time().map(|[busy_time, _]| busy_time)
+}
+
+/// Returns [`read_host_cpu_time`], and the time for which a hypervisor has not run the cores although they had work.
+pub fn read_busy_and_stolen_time() -> Option<[Duration; 2]> {
     let text = read_to_string("/proc/stat").ok()?;
     let ticks: Vec<u64> = text.split_whitespace().skip(1).map_while(|field| field.parse().ok()).collect();
-    let [user, nice, system, _idle, _io_wait, interrupts, soft_interrupts] = ticks.first_chunk()?;
-    Some(convert_ticks(user + nice + system + interrupts + soft_interrupts))
+    let [user, nice, system, _idle, _io_wait, interrupts, soft_interrupts, steal] = ticks.first_chunk()?;
+    Some([user + nice + system + interrupts + soft_interrupts, *steal].map(convert_ticks))
 }
 
 /// Returns the TCP segments that the host has sent and received.

@@ -38,6 +38,8 @@ pub enum Input {
     TransferProgress(NodeId, Duration),
     /// An optional measurement: the machine has just not run the core's thread for this long, although it had work.
     ThreadInterrupted(Duration),
+    /// An optional measurement, twice per second under load: the percentage of the machine's work time that its host has taken.
+    StealMeasured(u32),
     /// An optional measurement of the node's anonymous memory in bytes. Near the budget, the queues shrink.
     MemoryMeasured(usize),
 }

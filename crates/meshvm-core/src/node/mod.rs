@@ -128,6 +128,7 @@ impl Node {
                 }
                 context.disk.record_sync(position, context.now)
             }
+            Input::StealMeasured(percent) => self.raft_services.health.record_steal(percent, context.now),
             Input::ThreadInterrupted(duration) => self.raft_services.health.record_interruption(duration, context.now),
             Input::CheckpointWritten(store) => {
                 self.checkpointer.finish(store, &mut self.replicas, &self.raft_services, context)

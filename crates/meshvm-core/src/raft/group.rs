@@ -24,7 +24,7 @@ use crate::io::{LogPosition, Timestamp};
 use crate::state::{ControlEntry, EntryId};
 use crate::wire::{GroupMessage, Mark, RaftKind, RaftMessage};
 
-const APPEND_BYTES_MAX: u64 = 256 << 10;
+pub(super) const APPEND_BYTES_MAX: u64 = 256 << 10;
 const IN_FLIGHT_APPEND_COUNT_MAX: usize = 32;
 const REPLICATION_LOG_INTERVAL: Duration = Duration::from_secs(1);
 

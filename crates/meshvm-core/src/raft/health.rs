@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use itertools::Itertools;
 use meshvm_protocol::{NodeId, ShardId, Slowness};
 
 use super::lag::{LAG_MAX, NodeLag};
@@ -22,10 +23,15 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(1800);
 const SLOWNESS_FACTOR: u32 = 3;
 /// A node with a shorter delay costs less than uneven leaders do.
 const DELAY_MIN: Duration = Duration::from_millis(10);
+/// From this share of stolen CPU time on, a node should not lead, and from the second on it should not relay.
+const STEAL_PERCENT_MIN: u32 = 40;
+const RELAY_STEAL_PERCENT_MIN: u32 = 25;
 /// One of this many peers may be slow too. A node with two peers must be worse than both.
 const PEERS_PER_EXCEPTION: usize = 4;
 /// Late commits show a slow link only if some node has committed this many times as fast. Otherwise they show a hot shard.
 const COMMIT_RATE_FACTOR: u64 = 2;
+/// In bytes per second. Any link that carries the heartbeats has this rate.
+const COMMIT_RATE_MIN: u64 = 4000;
 /// A verdict needs this much evidence: 2.5 s, or 10 s during checkpoints, which slow the nodes down in turn.
 const EVIDENCE_THRESHOLD: u32 = 20;
 const EVIDENCE_PER_UPDATE: u32 = 4;
@@ -42,6 +48,8 @@ const BACKOFF_MAX: Duration = Duration::from_secs(960);
 enum Symptom {
     SlowSyncs,
     LoopDelay,
+    /// With the node's percentage, and that of its peers.
+    StolenTime(u32, u32),
     InboundLag,
     OutboundLag,
 }
@@ -58,12 +66,24 @@ impl Evidence {
     fn describe_symptom(&self) -> String {
         let (subject, advice) = match self.symptom {
             Symptom::SlowSyncs => ("its log syncs take", "check its disk"),
-            Symptom::LoopDelay => ("it waits for a CPU for", "check the load and the stolen time of its machine"),
+            Symptom::LoopDelay => ("it waits for a CPU for", "check the load and the CPU limit of its machine"),
+            Symptom::StolenTime(own, peer) => {
+                return format!(
+                    "its host takes {own}% of its CPU time, against {peer}% on its peers; replace its machine"
+                );
+            }
             Symptom::InboundLag => ("its replicas are behind by", "check its network and its disk"),
             Symptom::OutboundLag => ("its commits take", "check its network"),
         };
         format!("{subject} {:.1?}, against {:.1?} on its peers; {advice}", self.own_duration, self.peer_duration)
     }
+}
+
+/// Returns the worst of `reports` by `measure`, apart from the exceptions. A peer that avoids leaderships counts as worse than
+/// any, however fast it is now.
+fn find_reference<T: Ord>(reports: &[HealthReport], measure: impl Fn(&HealthReport) -> T) -> Option<&HealthReport> {
+    let sorted_reports = reports.iter().sorted_by_key(|report| (report.is_slow, measure(report)));
+    sorted_reports.rev().nth(reports.len() / PEERS_PER_EXCEPTION).filter(|report| !report.is_slow)
 }
 
 #[derive(Default)]
@@ -82,6 +102,9 @@ pub(crate) struct NodeHealth {
     last_verdict_end: Timestamp,
     /// Since when a peer has been much worse than this node, and waits for the end of its verdict.
     worse_peer_start: Option<Timestamp>,
+    /// The consecutive updates in which the host has taken too much CPU time for a relay.
+    steal_count: u32,
+    withdrawal_end: Timestamp,
     /// The node is slow or loses large packets, or has not caught up since.
     pub avoids_leadership: bool,
 }
@@ -94,6 +117,10 @@ impl NodeHealth {
     /// The machine has not run the core's thread for `duration`, although it had work.
     pub(crate) fn record_interruption(&mut self, duration: Duration, now: Timestamp) {
         self.meter.record_interruption(duration, now);
+    }
+
+    pub(crate) fn record_steal(&mut self, percent: u32, now: Timestamp) {
+        self.meter.steal_percent = (percent, now);
     }
 
     /// `byte_count` bytes of one message have arrived.
@@ -127,6 +154,10 @@ impl NodeHealth {
         self.verdict.is_some()
     }
 
+    pub(crate) fn avoids_relaying(&self, now: Timestamp) -> bool {
+        self.avoids_leadership || now < self.withdrawal_end
+    }
+
     pub(super) fn is_commit_late(&self, shard: ShardId, now: Timestamp) -> bool {
         self.lag.is_commit_late(shard, now)
     }
@@ -134,7 +165,9 @@ impl NodeHealth {
     /// Whether `peer` has reported a delay that makes it hardly a better leader than this node.
     pub(super) fn is_peer_slow(&self, peer: NodeId) -> bool {
         let delay_max = (self.estimate.get_delay() / SLOWNESS_FACTOR).max(DELAY_MIN);
-        self.peer_reports.get(&peer).is_some_and(|(_, report)| report.get_delay() > delay_max)
+        self.peer_reports
+            .get(&peer)
+            .is_some_and(|(_, report)| report.get_delay() > delay_max || report.steal_percent >= STEAL_PERCENT_MIN)
     }
 
     pub(crate) fn get_loop_delay(&self) -> Duration {
@@ -168,35 +201,51 @@ impl NodeHealth {
         self.update_estimate(context);
         self.peer_reports.retain(|_, (time, _)| now - *time < REPORT_LIFETIME);
         let peers = groups.flat_map(Group::iter_peers).filter(|&peer| liveness.is_alive(peer, now));
-        self.update_verdict(self.compare_with_peers(peers.collect(), now), context);
+        // There is no evidence unless all of them have reported.
+        let reports = BTreeSet::from_iter(peers).into_iter().map(|peer| Some(self.peer_reports.get(&peer)?.1));
+        let reports = reports.collect::<Option<Vec<_>>>().unwrap_or_default();
+        let has_steal = self.compare_steal(&reports, RELAY_STEAL_PERCENT_MIN).is_some();
+        self.steal_count = if has_steal { self.steal_count + 1 } else { 0 };
+        if self.steal_count > 1 {
+            self.withdrawal_end = now + BACKOFF_MIN;
+        }
+        self.update_verdict(self.compare_with_peers(&reports, now), context);
         self.avoids_leadership =
             self.is_slow() || loses_large_packets || (self.avoids_leadership && self.lag.is_behind_in_any_shard);
         self.estimate.get_delay() >= DELAY_MIN
             || self.lag.inbound_lag.max(self.lag.outbound_lag) > LAG_MAX / 2
+            || self.estimate.steal_percent >= RELAY_STEAL_PERCENT_MIN
             || !jitter.is_zero()
     }
 
     fn update_estimate(&mut self, context: &Context) {
         let (finished_sync_duration, loop_delay) = self.meter.close_window(context.now);
         let sync_duration = finished_sync_duration.unwrap_or(context.disk.get_sync_delay(context.now));
-        let previous = std::mem::replace(&mut self.estimate, HealthReport { sync_duration, loop_delay, ..self.report });
+        let (percent, time) = self.meter.steal_percent;
+        let steal_percent = if context.now - time < 2 * UPDATE_INTERVAL { percent } else { 0 };
+        let estimate = HealthReport { sync_duration, loop_delay, steal_percent, ..self.report };
+        let previous = std::mem::replace(&mut self.estimate, estimate);
         // A disk without work is as fast as it last was.
         let earlier = if finished_sync_duration.is_some() { previous } else { self.report };
         self.report.sync_duration = sync_duration.max(earlier.sync_duration);
         self.report.loop_delay = loop_delay.max(previous.loop_delay);
+        self.report.steal_percent = steal_percent.max(previous.steal_percent);
     }
 
-    /// Finds no evidence unless all of `peers` have reported.
-    fn compare_with_peers(&self, peers: BTreeSet<NodeId>, now: Timestamp) -> Option<Evidence> {
-        let reports = peers.iter().map(|peer| Some(self.peer_reports.get(peer)?.1));
-        let mut reports = reports.collect::<Option<Vec<_>>>()?;
-        // A peer that avoids leaderships takes none, however fast it is now.
-        reports.sort_by_key(|report| (report.is_slow, report.get_delay()));
-        let reference =
-            reports.iter().nth_back(reports.len() / PEERS_PER_EXCEPTION).filter(|report| !report.is_slow)?;
+    fn compare_steal(&self, reports: &[HealthReport], percent_min: u32) -> Option<Symptom> {
+        let (own, peer) =
+            (self.estimate.steal_percent, find_reference(reports, |report| report.steal_percent)?.steal_percent);
+        (own >= percent_min.max(SLOWNESS_FACTOR * peer)).then_some(Symptom::StolenTime(own, peer))
+    }
+
+    fn compare_with_peers(&self, reports: &[HealthReport], now: Timestamp) -> Option<Evidence> {
+        let reference = find_reference(reports, HealthReport::get_delay)?;
         let HealthReport { sync_duration, loop_delay, .. } = self.estimate;
         let create_evidence =
             |symptom, own_duration, peer_duration| Some(Evidence { symptom, own_duration, peer_duration, time: now });
+        if let Some(symptom) = self.compare_steal(reports, STEAL_PERCENT_MIN) {
+            return create_evidence(symptom, Duration::ZERO, Duration::ZERO);
+        }
         if self.estimate.get_delay() >= DELAY_MIN.max(SLOWNESS_FACTOR * reference.get_delay()) {
             return match sync_duration > 2 * loop_delay {
                 true => create_evidence(Symptom::SlowSyncs, sync_duration, reference.sync_duration),
@@ -205,10 +254,13 @@ impl NodeHealth {
         }
         let peer_lag = reports.iter().map(|report| report.lag + report.get_delay()).max()?;
         let lag_min = LAG_MAX.max(SLOWNESS_FACTOR * peer_lag);
-        let rate_max = reports.iter().map(|report| report.commit_rate_max).fold(self.lag.commit_rate_max, u64::max);
+        let rate_max = reports
+            .iter()
+            .map(|report| report.commit_rate_max)
+            .fold(self.lag.commit_rate_max.max(COMMIT_RATE_MIN), u64::max);
         if reports.iter().any(|report| report.is_slow) {
             None
-        } else if self.lag.outbound_lag > lag_min && COMMIT_RATE_FACTOR * self.lag.commit_rate <= rate_max {
+        } else if self.lag.outbound_lag > lag_min && COMMIT_RATE_FACTOR * self.lag.commit_rate_bound <= rate_max {
             create_evidence(Symptom::OutboundLag, self.lag.outbound_lag, peer_lag)
         } else if self.lag.inbound_lag > lag_min {
             create_evidence(Symptom::InboundLag, self.lag.inbound_lag, peer_lag)

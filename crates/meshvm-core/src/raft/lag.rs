@@ -9,6 +9,7 @@ use std::time::Duration;
 use meshvm_protocol::{NodeId, ShardId};
 use rustc_hash::FxHashMap;
 
+use super::group::APPEND_BYTES_MAX;
 use super::{Group, Liveness};
 use crate::context::Context;
 use crate::io::Timestamp;
@@ -100,8 +101,9 @@ pub(super) struct NodeLag {
     /// What most led shards have. It is zero while one has a large entry, which any leader would commit late.
     pub outbound_lag: Duration,
     pub is_behind_in_any_shard: bool,
-    /// In bytes per second.
-    pub commit_rate: u64,
+    /// In bytes per second, if the appends on their way have almost arrived.
+    pub commit_rate_bound: u64,
+    /// The highest rate of finished commits so far.
     pub commit_rate_max: u64,
 }
 
@@ -147,8 +149,11 @@ impl NodeLag {
         if self.committed_totals.len() == RATE_UPDATE_COUNT
             && let Some((time, earlier_total)) = self.committed_totals.pop_front()
         {
-            self.commit_rate = (total.saturating_sub(earlier_total) as f64 / (now - time).as_secs_f64()) as u64;
-            self.commit_rate_max = self.commit_rate_max.max(self.commit_rate);
+            let compute_rate = |bytes: u64| (bytes as f64 / (now - time).as_secs_f64()) as u64;
+            let committed_bytes = total.saturating_sub(earlier_total);
+            let arriving_bytes = uncommitted_bytes.min(APPEND_BYTES_MAX * self.commit_lags.len() as u64);
+            self.commit_rate_bound = compute_rate(committed_bytes + arriving_bytes);
+            self.commit_rate_max = self.commit_rate_max.max(compute_rate(committed_bytes));
         }
         self.committed_totals.extend((!has_large_entry).then_some((now, total)));
     }

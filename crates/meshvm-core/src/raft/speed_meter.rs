@@ -19,6 +19,8 @@ pub(super) struct SpeedMeter {
     /// In square seconds. A random instant meets an interruption in proportion to its length, and waits for half of it.
     interruption_square_sum: f64,
     long_interruptions: VecDeque<(Timestamp, Duration)>,
+    /// The last measurement, and its time.
+    pub steal_percent: (u32, Timestamp),
 }
 
 impl SpeedMeter {
@@ -46,7 +48,7 @@ impl SpeedMeter {
         let loop_delay = Duration::from_secs_f64(self.interruption_square_sum / 2.0 / window.as_secs_f64());
         let sync_duration = self.sync_duration_sum.checked_div(self.sync_count);
         let long_interruptions = std::mem::take(&mut self.long_interruptions);
-        *self = Self { window_start: now, long_interruptions, ..Self::default() };
+        *self = Self { window_start: now, long_interruptions, steal_percent: self.steal_percent, ..Self::default() };
         (sync_duration, loop_delay)
     }
 }

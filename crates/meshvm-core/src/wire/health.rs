@@ -12,6 +12,8 @@ pub(crate) struct HealthReport {
     pub loop_delay: Duration,
     /// The longest such interruption that has recurred in the last seconds.
     pub jitter: Duration,
+    /// The share of the machine's work time that its host has taken away.
+    pub steal_percent: u32,
     /// How long replication takes in the sender's slowest shard, without the shards that the recipient leads.
     pub lag: Duration,
     /// The most bytes per second that the sender has committed as a leader, which its links can therefore carry.

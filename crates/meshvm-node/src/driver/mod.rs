@@ -17,6 +17,7 @@ use meshvm_storage::{
 };
 use rustc_hash::FxHashMap;
 
+use self::interruptions::StealMeter;
 use crate::clients::Responder;
 use crate::disk::{BackgroundLogReader, SharedLog};
 use crate::inbox::{Event, Inbox};
@@ -52,6 +53,7 @@ pub(crate) struct Driver {
     metrics: Arc<Metrics>,
     memory_monitor: Option<MemoryMonitor>,
     shared_files: Option<Rc<HostFiles>>,
+    steal_meter: StealMeter,
     node_id: NodeId,
     data_directory: PathBuf,
     credentials: Option<meshvm_transport::Credentials>,
@@ -123,6 +125,7 @@ impl Driver {
             metrics,
             memory_monitor: MemoryMonitor::open(options),
             shared_files,
+            steal_meter: StealMeter::default(),
             node_id: options.node,
             data_directory: options.data_directory.clone(),
             credentials: options.credentials.clone(),

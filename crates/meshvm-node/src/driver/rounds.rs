@@ -115,6 +115,9 @@ impl Driver {
             if let Some(duration) = interruption_meter.finish_round(sleep_period, now, cpu_time) {
                 self.node.handle(now, Input::ThreadInterrupted(duration))?;
             }
+            if let Some(percent) = self.steal_meter.poll(now, cpu_time, meshvm_procfs::read_busy_and_stolen_time) {
+                self.node.handle(now, Input::StealMeasured(percent))?;
+            }
             self.measure_memory(now)?;
             for event in events.drain(..) {
                 if self.handle_event(now, event)?.is_break() {

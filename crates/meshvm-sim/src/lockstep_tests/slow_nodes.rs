@@ -110,6 +110,21 @@ fn node_that_rarely_gets_a_cpu_hands_over_unless_its_peers_are_alike() {
 }
 
 #[test]
+fn node_with_stolen_cpu_time_hands_over_and_stays_without_shards_between_jobs() {
+    for (percents, expected) in [([60, 15, 2], &ALL_NODES[..1]), ([60, 50, 50], &[]), ([30, 2, 2], &[])] {
+        let mut cluster = Cluster::initialize(3, Config::default());
+        run_load(&mut cluster, 4, |cluster| {
+            ALL_NODES
+                .into_iter()
+                .zip(percents)
+                .for_each(|(id, percent)| cluster.pass_input(id, Input::StealMeasured(percent)))
+        });
+        (0..6).for_each(|_| cluster.run_for(Duration::from_secs(9), |_, _, _| true));
+        assert_eq!(list_idle_nodes(&cluster), expected);
+    }
+}
+
+#[test]
 fn recurring_interruptions_of_a_leader_lengthen_the_timeouts_before_a_heartbeat_is_late() {
     for (interruption_count, is_replaced) in [(1, true), (3, false)] {
         let mut cluster = Cluster::initialize(3, Config::default());

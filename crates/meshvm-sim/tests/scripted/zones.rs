@@ -31,7 +31,7 @@ fn build_zone_fault(time_ms: u32, kind: FaultKind) -> Fault {
 
 #[test]
 fn silent_zone_delays_a_job_on_a_grid_by_little_more_than_the_elections() {
-    let build = |faults: &[Fault]| Scenario { uses_gateways: true, ..build_zoned_scenario(150, 600, 30, faults) };
+    let build = |faults: &[Fault]| Scenario { uses_gateways: true, ..build_zoned_scenario(48, 300, 30, faults) };
     let baseline = measure_job(&build(&[]));
     let duration = measure_job(&build(&[build_zone_fault(300, FaultKind::Pause)]));
     let mut next_job = build(&[build_zone_fault(0, FaultKind::Pause)]);
@@ -55,5 +55,27 @@ fn hops_between_two_zones_pass_the_third_while_their_link_is_cut() {
         let fault = build_zone_fault(100, FaultKind::CutDomainOf(NodeId(2)));
         let duration = measure_job(&build_zoned_scenario(node_count, 300, 30, &[fault]));
         assert!(duration < baseline + Duration::from_secs(1), "{duration:?} against {baseline:?}");
+    }
+}
+
+#[test]
+fn slow_node_stops_delaying_jobs_as_a_leader_and_as_a_relay() {
+    let build = |faults: &[Fault]| {
+        let mut scenario = build_zoned_scenario(18, 60, 30, faults);
+        // The first job runs long enough for a verdict, and the second is measured.
+        let mut first_job = scenario.jobs[0].clone();
+        first_job.name = "first".into();
+        first_job.batches[0].1.truncate(20);
+        for program in &mut first_job.batches[0].1 {
+            (program.id, program.stop_count) = (format!("first-{}", program.id), 150);
+        }
+        scenario.jobs[0].batches[0].0 = get_time(15_000);
+        scenario.jobs.push(first_job);
+        scenario
+    };
+    let baseline = measure_job(&build(&[]));
+    for kind in [FaultKind::ThrottleCpu(Duration::from_millis(100)), FaultKind::SlowDisk(Duration::from_millis(200))] {
+        let duration = measure_job(&build(&[build_fault(0, Target::Node(NodeId(4)), kind, 20_000)]));
+        assert!(duration < baseline.div_f64(0.7), "{duration:?} against {baseline:?}");
     }
 }
