@@ -448,4 +448,61 @@ mod tests {
             }
         }
     }
+
+    /// Node N is in zone N % `zone_count`. The router is that of node 1.
+    fn create_router(node_count: u32, zone_count: u32) -> Router {
+        let create_member = |id: u32| meshvm_protocol::Member {
+            address: format!("host{id}:1"),
+            failure_domain: (id % zone_count).to_string(),
+        };
+        let map = ClusterMap::new(Default::default(), (1..=node_count).map(create_member).collect(), Some(1)).unwrap();
+        Router::new(NodeId(1), &map, &Config { spans_hosts: true, ..Config::default() })
+    }
+
+    fn choose_first_leg(router: &mut Router, destination: NodeId, now: Timestamp) -> NodeId {
+        let mut header = RelayHeader { source: router.node, destination, relay_count: 0 };
+        router.choose_next_node(&mut header, Duration::from_secs(1), now).unwrap_or(destination)
+    }
+
+    #[test]
+    fn few_relays_are_outside_the_zones_of_both_ends() {
+        let (mut router, mut relay_count, mut foreign_count) = (create_router(400, 3), 0, 0);
+        for (source, destination) in (1..=400).step_by(7).flat_map(|source| (1..=400).map(move |id| (source, id))) {
+            let mut header = RelayHeader { source: NodeId(source), destination: NodeId(destination), relay_count: 0 };
+            router.node = header.source;
+            while let Some(node) = router.choose_next_node(&mut header, Duration::MAX, Timestamp::default())
+                && node != header.destination
+            {
+                router.node = node;
+                relay_count += 1;
+                foreign_count += u32::from(![source % 3, destination % 3].contains(&(node.0 % 3)));
+            }
+        }
+        assert!(relay_count > 20_000 && 50 * foreign_count < relay_count, "{foreign_count} of {relay_count}");
+    }
+
+    #[test]
+    fn refused_or_withdrawn_relay_is_avoided_at_once_and_only_for_a_time() {
+        let (now, destination) = (Timestamp::default(), NodeId(6));
+        let mut router = create_router(16, 1);
+        assert_eq!(choose_first_leg(&mut router, destination, now), NodeId(2));
+        router.record_loss(NodeId(2), now);
+        assert_eq!(choose_first_leg(&mut router, destination, now), NodeId(5));
+        let lost_nodes = router.take_lost_nodes();
+        assert_eq!([2, 6, 7].map(|id| router.may_pass_nodes(NodeId(id), &lost_nodes)), [true, true, false]);
+        router.record_withdrawal(NodeId(5), now);
+        assert_eq!(choose_first_leg(&mut router, destination, now), destination);
+        assert_eq!(choose_first_leg(&mut router, NodeId(5), now), NodeId(5));
+        router.record_pong(NodeId(5), now);
+        assert_eq!(choose_first_leg(&mut router, destination, now + Duration::from_secs(3)), NodeId(5));
+    }
+
+    #[test]
+    fn broadcast_enters_a_row_through_another_node_if_the_neighbour_is_lost() {
+        let (now, mut router, mut messages) = (Timestamp::default(), create_router(16, 1), Vec::new());
+        router.record_loss(NodeId(5), now);
+        router.broadcast(u8::MAX, |_| Body::FindLeader(meshvm_protocol::ShardId::METADATA), now);
+        router.drain_due(&mut messages, now);
+        assert_eq!(Vec::from_iter(messages.iter().map(|(node, _)| node.0)), [2, 3, 4, 6, 9, 13]);
+    }
 }

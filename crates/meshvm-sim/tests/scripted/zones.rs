@@ -8,7 +8,7 @@ use meshvm_sim::{Fault, FaultKind, ProgramInput, Scenario, Target, run_scenario}
 use crate::{build_fault, build_programs, build_scenario, get_time};
 
 /// Three zones of hosts, and one job whose programs have `stop_count` stops each.
-pub(crate) fn build_zoned_scenario(node_count: u32, program_count: u32, stop_count: u32, faults: &[Fault]) -> Scenario {
+fn build_zoned_scenario(node_count: u32, program_count: u32, stop_count: u32, faults: &[Fault]) -> Scenario {
     let (mut scenario, partition_count) = (build_scenario(0, faults.to_vec()), 8 * node_count);
     let mut programs = build_programs(program_count, ProgramInput { stop_count, ..Default::default() });
     programs.iter_mut().for_each(|program| program.partition_count = partition_count);
@@ -37,15 +37,8 @@ fn silent_zone_delays_a_job_on_a_grid_by_little_more_than_the_elections() {
     let mut next_job = build(&[build_zone_fault(0, FaultKind::Pause)]);
     next_job.jobs[0].batches[0].0 = get_time(3000);
     let next_duration = measure_job(&next_job);
-    assert!(duration < baseline + Duration::from_millis(1500), "{duration:?} against {baseline:?}");
+    assert!(duration < baseline + Duration::from_millis(600), "{duration:?} against {baseline:?}");
     assert!(next_duration < baseline.mul_f64(1.6), "{next_duration:?} against {baseline:?}");
-}
-
-#[test]
-fn offers_in_crashed_relays_are_repeated_at_once() {
-    let baseline = measure_job(&build_zoned_scenario(18, 300, 30, &[]));
-    let duration = measure_job(&build_zoned_scenario(18, 300, 30, &[build_zone_fault(200, FaultKind::Crash)]));
-    assert!(duration < baseline + Duration::from_millis(400), "{duration:?} against {baseline:?}");
 }
 
 #[test]
