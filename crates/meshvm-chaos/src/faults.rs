@@ -6,11 +6,11 @@ use std::io::Write;
 use std::path::Path;
 use std::process::Command;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use meshvm_admin::{LocalCluster, LocalNode, wait_until};
+use meshvm_admin::{LocalCluster, LocalNode, QUERY_TIMEOUT, wait_until};
 use meshvm_protocol::{AuditState, NodeId, ShardId};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -21,6 +21,8 @@ use crate::PeerBlocker;
 
 const FAULT_DURATION_MIN: Duration = Duration::from_millis(200);
 const FAULT_DURATION_MAX: Duration = Duration::from_secs(2);
+/// A node whose peers are hardly faster keeps its leaderships.
+const SLOW_NODE_DURATION_MAX: Duration = Duration::from_secs(12);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -49,6 +51,12 @@ pub enum FaultKind {
     Restart,
     /// Restart one node while another is dead, and end the stall with `cluster accept-disks --without-node`
     RestartBesideDead,
+    /// Let one node run a tenth of the time, until its leaderships have moved
+    SlowNode,
+    /// SIGKILL, SIGTERM or SIGSTOP all nodes of a zone
+    ZoneLoss,
+    /// Cut the links between two zones
+    ZonePartition,
     /// SIGKILL client commands and run them again
     ClientKill,
     /// SIGSTOP client commands for up to 3 s
@@ -78,6 +86,8 @@ impl fmt::Display for Fault {
         let kind = self.kind.to_possible_value().expect("no kind is skipped");
         let target = if matches!(self.kind, FaultKind::ClusterKill | FaultKind::PowerCut) {
             "all nodes".into()
+        } else if matches!(self.kind, FaultKind::ZoneLoss | FaultKind::ZonePartition) {
+            format!("the zone of node {}", self.node)
         } else {
             format!("node {}", self.node)
         };
@@ -95,7 +105,7 @@ pub(crate) struct Injector<'a> {
     pub rng: SmallRng,
 }
 
-impl Injector<'_> {
+impl<'a> Injector<'a> {
     /// Chooses the node, which is the hot shard's leader half of the time, and does what must precede the load.
     pub(crate) fn prepare_fault(&mut self, kind: FaultKind) -> Result<Fault> {
         let random_node = self.cluster.nodes().choose(&mut self.rng).expect("a cluster has nodes").id;
@@ -153,9 +163,44 @@ impl Injector<'_> {
                     _ if self.rng.random() => outbound.collect(),
                     _ => inbound.collect(),
                 };
-                self.peer_blocker.block_peers(cluster, &links)?;
-                thread::sleep(duration);
-                self.peer_blocker.block_peers(cluster, &[])
+                self.cut_links(&links, duration)
+            }
+            FaultKind::SlowNode => {
+                let deadline = Instant::now() + SLOW_NODE_DURATION_MAX;
+                let is_leading = || {
+                    let status = cluster.monitor().get_node_status(&target.address, QUERY_TIMEOUT);
+                    status.is_ok_and(|status| status.gauges.get("led_shards") > Some(&0))
+                };
+                target.throttle_during(|| {
+                    while Instant::now() < deadline && is_leading() {
+                        thread::sleep(FAULT_DURATION_MIN);
+                    }
+                    thread::sleep(duration);
+                })
+            }
+            FaultKind::ZoneLoss => {
+                let zone = self.list_zone(node);
+                match self.rng.random_range(0..3) {
+                    0 => {
+                        zone.iter().try_for_each(|node| node.pause())?;
+                        thread::sleep(duration);
+                        return zone.iter().try_for_each(|node| node.resume());
+                    }
+                    1 => thread::scope(|threads| {
+                        let stops = Vec::from_iter(zone.iter().map(|node| threads.spawn(|| node.stop())));
+                        stops.into_iter().try_for_each(|stop| stop.join().expect("a stop does not panic").map(drop))
+                    })?,
+                    _ => {}
+                }
+                self.restart_nodes(zone, duration)
+            }
+            FaultKind::ZonePartition => {
+                let zone = Vec::from_iter(self.list_zone(node).into_iter().map(|node| node.id));
+                let peer = peers().filter(|peer| !zone.contains(&peer.id)).choose(&mut self.rng);
+                let other_zone = self.list_zone(peer.expect("a cluster has several zones").id);
+                let pairs = zone.iter().flat_map(|&node| other_zone.iter().map(move |peer| (node, peer.id)));
+                let links = Vec::from_iter(pairs.flat_map(|(node, peer)| [(node, peer), (peer, node)]));
+                self.cut_links(&links, duration)
             }
             FaultKind::Wipe => target.wipe().and_then(|()| self.restart_nodes([target], duration)),
             FaultKind::Rollback => self.restore_old_copy(target).and_then(|()| self.restart_nodes([target], duration)),
@@ -178,6 +223,19 @@ impl Injector<'_> {
                 unreachable!("clients inject their own faults")
             }
         }
+    }
+
+    /// In a cluster without zones, each node counts as one.
+    fn list_zone(&self, node: NodeId) -> Vec<&'a LocalNode> {
+        let domains = self.cluster.map().group_members_by_domain();
+        let zone = domains.iter().find(|nodes| domains.len() > 1 && nodes.contains(&node));
+        zone.unwrap_or(&vec![node]).iter().map(|&id| self.cluster.get_node(id)).collect()
+    }
+
+    fn cut_links(&self, links: &[(NodeId, NodeId)], duration: Duration) -> Result<()> {
+        self.peer_blocker.block_peers(self.cluster, links)?;
+        thread::sleep(duration);
+        self.peer_blocker.block_peers(self.cluster, &[])
     }
 
     fn restore_old_copy(&self, node: &LocalNode) -> Result<()> {
@@ -215,8 +273,8 @@ impl Injector<'_> {
         Ok(())
     }
 
-    fn restart_nodes<'a>(&self, nodes: impl IntoIterator<Item = &'a LocalNode> + Copy, delay: Duration) -> Result<()> {
-        nodes.into_iter().try_for_each(LocalNode::kill)?;
+    fn restart_nodes(&self, nodes: impl IntoIterator<Item = &'a LocalNode> + Clone, delay: Duration) -> Result<()> {
+        nodes.clone().into_iter().try_for_each(LocalNode::kill)?;
         thread::sleep(delay);
         nodes.into_iter().try_for_each(|node| self.cluster.start_node(node.id).map(drop))
     }

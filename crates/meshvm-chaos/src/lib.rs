@@ -58,6 +58,8 @@ pub use crate::report::Report;
 use crate::transactions::Transactions;
 use crate::workload::Workload;
 
+/// A cluster has zones if each gets two nodes.
+const ZONE_COUNT: usize = 3;
 const CHECKPOINT_OPTION: &str = "--checkpoint-log-size";
 /// With a node's default, a run would end before its first checkpoint, and so before any merge of record files.
 const CHECKPOINT_LOG_SIZE: &str = "4MiB";
@@ -75,7 +77,8 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
             if !node_arguments.iter().any(|argument| argument.starts_with(CHECKPOINT_OPTION)) {
                 node_arguments.push(format!("{CHECKPOINT_OPTION}={CHECKPOINT_LOG_SIZE}"));
             }
-            let cluster_options = ClusterOptions { node_arguments, ..ClusterOptions::new(*node_count) };
+            let zone_count = if *node_count >= 2 * ZONE_COUNT { ZONE_COUNT } else { 0 };
+            let cluster_options = ClusterOptions { node_arguments, zone_count, ..ClusterOptions::new(*node_count) };
             let cluster = LocalCluster::start_temporary(&options.executable, &scope, cluster_options)?;
             let addresses = cluster.nodes().iter().map(|node| node.address.clone()).collect();
             (Some(cluster), addresses, None)

@@ -23,6 +23,9 @@ const MEMORY_BYTES_PER_NODE: u64 = 1 << 30;
 pub struct ClusterOptions {
     pub node_count: usize,
     pub shard_count: Option<u32>,
+    /// The nodes are in this many failure domains, in turn. With 0, all are in that of their host.
+    #[serde(default)]
+    pub zone_count: usize,
     /// A credentials directory, to turn TLS on.
     pub credentials: Option<PathBuf>,
     /// Where the nodes' logs go instead of the cluster's directory.
@@ -33,7 +36,14 @@ pub struct ClusterOptions {
 
 impl ClusterOptions {
     pub fn new(node_count: usize) -> Self {
-        Self { node_count, shard_count: None, credentials: None, log_directory: None, node_arguments: Vec::new() }
+        Self {
+            node_count,
+            shard_count: None,
+            zone_count: 0,
+            credentials: None,
+            log_directory: None,
+            node_arguments: Vec::new(),
+        }
     }
 }
 
@@ -81,15 +91,29 @@ impl ClusterManifest {
     }
 
     pub(super) fn store(&self, directory: &Path) -> Result<()> {
-        replace_file(directory, MEMBERS_FILE, &self.addresses.join("\n"))?;
+        let lines =
+            self.list_members().into_iter().map(|member| format!("{} {}", member.address, member.failure_domain));
+        replace_file(
+            directory,
+            MEMBERS_FILE,
+            &Vec::from_iter(lines.map(|line| line.trim_end().to_owned())).join("\n"),
+        )?;
         replace_file(directory, MANIFEST_FILE, &serde_json::to_string_pretty(self)?)
     }
 
-    /// Returns the nodes' map, except for its cluster id. All members are in one failure domain.
+    fn list_members(&self) -> Vec<Member> {
+        let create_member = |(index, address): (usize, &String)| Member {
+            address: address.clone(),
+            failure_domain: index
+                .checked_rem(self.options.zone_count)
+                .map_or(String::new(), |zone| format!("zone-{zone}")),
+        };
+        self.addresses.iter().enumerate().map(create_member).collect()
+    }
+
+    /// Returns the nodes' map, except for its cluster id.
     pub(super) fn build_map(&self) -> Result<ClusterMap> {
-        let to_member = |address: &String| Member { address: address.clone(), failure_domain: String::new() };
-        let members = self.addresses.iter().map(to_member).collect();
-        Ok(ClusterMap::new(ClusterId::default(), members, self.options.shard_count)?)
+        Ok(ClusterMap::new(ClusterId::default(), self.list_members(), self.options.shard_count)?)
     }
 }
 

@@ -10,6 +10,8 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -22,6 +24,7 @@ use crate::scope::lock;
 use crate::{TemporaryScope, wait_until};
 
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);
+const THROTTLED_RUN_DURATION: Duration = Duration::from_millis(15);
 const LOG_TAIL_LINE_COUNT: usize = 10;
 
 pub struct LocalNode {
@@ -77,6 +80,24 @@ impl LocalNode {
     pub fn pause(&self) -> Result<()> {
         ensure!(self.send_signal(Signal::STOP)?, "cannot pause node {}: it is not running", self.id);
         Ok(())
+    }
+
+    /// Lets the node run only a tenth of the time while `action` runs.
+    pub fn throttle_during<T>(&self, action: impl FnOnce() -> T) -> Result<T> {
+        thread::scope(|threads| {
+            let (stop_sender, stop_receiver) = mpsc::channel::<()>();
+            let throttler = threads.spawn(move || {
+                while stop_receiver.recv_timeout(THROTTLED_RUN_DURATION) == Err(RecvTimeoutError::Timeout) {
+                    self.pause()?;
+                    thread::sleep(9 * THROTTLED_RUN_DURATION);
+                    self.resume()?;
+                }
+                anyhow::Ok(())
+            });
+            let output = action();
+            drop(stop_sender);
+            throttler.join().expect("the throttler does not panic").map(|()| output)
+        })
     }
 
     /// Sends SIGCONT.

@@ -2,15 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshvm_protocol::{ClusterMap, NodeId, Request, Response, ShardId, ShardRequest};
-use tokio::time::Instant;
+use meshvm_protocol::{NodeId, Request, Response, ShardId, ShardRequest};
+use tokio::time::{Instant, sleep_until};
 
 use super::Client;
 use super::attempt::{Attempt, Retry};
+use super::channel::Channel;
 use super::stopwatch::Stopwatch;
 use super::topology::NodeChannels;
 use crate::{ClientError, Result};
@@ -33,28 +35,13 @@ const DETOUR_DURATION: Duration = Duration::from_secs(30);
 /// The number of concurrent requests of an operation on every shard, without gateways.
 const BROADCAST_CONCURRENCY: usize = 256;
 
-pub(super) struct Route {
-    /// The id of the presumed leader, or 0.
-    leader: AtomicU32,
-    /// The highest epoch that a probe has reported.
-    pub(super) epoch: AtomicU64,
-}
-
-impl Route {
-    pub(super) fn new(leader: Option<NodeId>) -> Self {
-        Self { leader: leader.map_or(0, |node| node.0).into(), epoch: AtomicU64::default() }
+/// Returns whether `channel` answers a ping. After a partition, TCP's retransmission backoff keeps the old connection silent.
+async fn test_channel(channel: &Channel) -> bool {
+    let has_answered = channel.send_within(&Request::Ping, DETOUR_DELAY).await.is_ok();
+    if !has_answered && channel.get_silence() >= DETOUR_DELAY {
+        channel.replace_connection().await;
     }
-}
-
-/// Returns the nodes that should lead shards, and lead none by `routes`. They are probably down or slow.
-pub(super) fn list_displaced_nodes(map: &ClusterMap, routes: &[Route]) -> BTreeSet<NodeId> {
-    let (mut preferred_leaders, mut leaders) = (BTreeSet::new(), BTreeSet::new());
-    for (shard, route) in map.all_shards().zip(routes) {
-        let preferred_leader = map.get_replicas(shard)[0];
-        preferred_leaders.insert(preferred_leader);
-        leaders.insert(Some(NodeId(route.leader.load(Relaxed))).filter(|node| node.0 > 0).unwrap_or(preferred_leader));
-    }
-    &preferred_leaders - &leaders
+    has_answered
 }
 
 /// Sends the requests for the node of `channels` through `gateway`, until that node answers a ping.
@@ -62,8 +49,13 @@ fn begin_trial_detour(channels: Arc<NodeChannels>, gateway: NodeId) {
     let detour = (gateway, Instant::now() + DETOUR_DURATION);
     if channels.detour.lock().unwrap().replace(detour).is_none_or(|(_, end)| end <= Instant::now()) {
         tokio::spawn(async move {
-            if channels.control.send_within(&Request::Ping, DETOUR_DURATION).await.is_ok() {
-                *channels.detour.lock().unwrap() = None;
+            while Instant::now() < detour.1 {
+                let round_end = Instant::now() + DETOUR_DELAY;
+                if let [true, true] = join_all([&channels.control, &channels.data].map(test_channel)).await[..] {
+                    *channels.detour.lock().unwrap() = None;
+                    return;
+                }
+                sleep_until(round_end).await;
             }
         });
     }
@@ -105,7 +97,7 @@ impl Client {
                 uses_gateway,
                 detour: detour.map(|(gateway, _)| gateway),
                 detects_disconnection: !disconnected_nodes.contains(&node),
-                may_seek_detour: !has_sought_detour,
+                may_seek_detour: !has_sought_detour && !disconnected_nodes.contains(&node),
                 connection: Default::default(),
             };
             // On a slow network, a request or its response waits behind the client's other ones.

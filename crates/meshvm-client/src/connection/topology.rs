@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use super::channel::Channel;
 use super::discovery::discover_cluster;
 use super::gateways::Gateways;
-use super::shard_requests::{Route, list_displaced_nodes};
+use super::routes::{Route, list_displaced_nodes};
 use super::{Client, ClientOptions};
 use crate::Result;
 use crate::environment::Random;

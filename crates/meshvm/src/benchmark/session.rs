@@ -57,6 +57,7 @@ impl Session {
             let options = ClusterOptions {
                 node_count,
                 shard_count: settings.shard_count,
+                zone_count: 0,
                 credentials,
                 log_directory: settings.log_directory.clone(),
                 node_arguments: settings.node_arguments.clone(),

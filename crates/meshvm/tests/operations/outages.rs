@@ -84,3 +84,32 @@ fn a_drain_avoids_a_target_that_the_leaders_cannot_reach() {
     test.run_client(&["node", "drain", "4", "--no-wait"]).assert_success();
     test.wait_for_health("node 4 is drained", |health| health.nodes[3].replica_count == 0);
 }
+
+#[test]
+fn a_throttled_node_hands_its_shards_over_and_every_interface_names_it() {
+    let test = &TestCluster::start(ClusterOptions::new(3));
+    let wait_for_handover = || {
+        test.wait_for_health("node 3 is slow and leads nothing", |health| {
+            health.is_available && health.nodes[2].slowness.is_some() && health.nodes[2].leader_count == 0
+        });
+    };
+    test.cluster.get_node(NodeId(3)).throttle_during(wait_for_handover).unwrap();
+    let status = test.cluster.get_health().to_string();
+    assert!(status.contains("node 3 (") && status.contains("slow: "), "{status}");
+    assert!(send_request(test, 2, "GET /metrics", "").1.contains("\nmeshvm_is_slow 1\n"));
+    let overview: serde_json::Value = serde_json::from_str(&send_request(test, 0, "GET /v1/overview", "").1).unwrap();
+    assert!(overview["nodes"][2]["problem"].as_str().is_some_and(|text| text.contains("slow: ")), "{overview}");
+}
+
+#[test]
+fn status_queries_do_not_wait_for_a_silent_zone() {
+    let test = &TestCluster::start(ClusterOptions { zone_count: 3, ..ClusterOptions::new(6) });
+    let silent_nodes = [NodeId(1), NodeId(4)];
+    silent_nodes.iter().for_each(|&id| test.cluster.get_node(id).pause().unwrap());
+    test.wait_for_health("the other zones lead", |health| health.is_available);
+    let statuses = test.cluster.monitor().get_node_statuses(test.cluster.map(), TIMEOUT);
+    for id in silent_nodes {
+        let error = statuses[&id].as_ref().unwrap_err().to_string();
+        assert!(error.contains("its peers do not hear it"), "{error}");
+    }
+}
