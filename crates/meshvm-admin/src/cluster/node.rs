@@ -24,7 +24,7 @@ use crate::scope::lock;
 use crate::{TemporaryScope, wait_until};
 
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);
-const THROTTLED_RUN_DURATION: Duration = Duration::from_millis(15);
+const THROTTLED_RUN_DURATION: Duration = Duration::from_millis(20);
 const LOG_TAIL_LINE_COUNT: usize = 10;
 
 pub struct LocalNode {
