@@ -21,3 +21,8 @@
 - **Test:** `leader_commits_while_the_entries_of_other_shards_wait_on_its_inbound_link`.
 - **Open:** The handover still takes 12 s or more. `node_with_a_slow_inbound_link_leads_nothing_after_seven_seconds` is expected to fail.
 - **Failed attempt:** A lag of 3 s instead of 10 s passes that test, but `leaders_stay_while_all_logs_are_equally_slow` and two tests of the handover then fail.
+
+## Closed by the health estimate
+
+A node now [compares its lag with that of its peers](../decisions/slow-nodes.md), which include their sync times, so equally slow logs no longer need a long wait
+to be told apart. It hands over after about 5 s. `node_with_a_slow_inbound_link_leads_nothing_after_seven_seconds` passes. This was not repeated on throttled real links.

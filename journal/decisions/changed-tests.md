@@ -174,3 +174,10 @@ refuse; `restore_of_only_records_resumes_nothing` has that check. The fixture of
 
 `url_is_refused_as_a_path` no longer includes `export --output`, which now takes URLs. `test_no_url_leaves_the_locations` requires that the same URL is refused
 without a location. The count of described HTTP operations has grown by the seven new ones, and `Api.send_request` also validates responses with the status 202.
+
+## Slow nodes
+
+Two tests required that a lagging node still leads after 8 s, which was the fixed threshold that B303 reports. `lagging_leader_resigns_if_its_acknowledgements_wait_behind_a_backlog` now
+requires that it leads after 3.5 s and is replaced after 7 s instead of 16. `node_that_receives_no_large_messages_leads_nothing_until_it_does` requires that it leads after 3 s.
+The expected failures of B303, B312 and B398 are ordinary tests. The last lost one assertion, that an election is not early, because it allows none.
+`promises_hold_under_every_kind_of_fault` has 15 rounds instead of 12, one for each kind of fault. `a_failed_gateway_is_replaced_even_by_the_node_that_it_has_not_reached` now has a runtime.
