@@ -51,8 +51,8 @@ A stop decodes only its own partition. Scans were first kept in layers of disjoi
 the structure that replaced them. Any valid covering entry is not enough: a record can return to the content
 of an older read, so entries have sequence numbers.
 
-The log is a value without references to the heap or a shard. Concatenating two logs gives the second one's `get` of a key precedence. A
-merge must also renumber the scans, and apply one program's writes to the other's digests.
+The log is a value without references to the heap or a shard. Concatenating two logs gives the second one's `get` of a key precedence. The
+merge at the join of [children](children.md) also renumbers the scans, and applies their writes to the parent's digests.
 
 ## Cost
 

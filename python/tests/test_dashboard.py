@@ -533,3 +533,17 @@ def test_overview_that_waits_for_another_node_does_not_dim_the_page(page: Page, 
     page.clock.run_for(1000)
     expect(page.locator("#health")).to_contain_text("Not updated")
     routes[0].continue_()
+
+
+def test_trace_shows_the_tree_of_children(page: Page, address: str, tmp_path: Path) -> None:
+    source = "from meshvm import map_parallel\ndef main(depth):\n    return map_parallel(main, [depth - 1] * depth)"
+    (tmp_path / "tree.py").write_text(source)
+    list(Client(address).run(tmp_path / "tree.py", input=2, job_id="tree"))
+    page.goto(f"http://{address}/")
+    page.get_by_label("Job").fill("tree")
+    page.get_by_label("Program").fill("0")
+    page.get_by_role("button", name="Show").click()
+    page.get_by_role("link", name="0/0.1/0.0").click()
+    expect(page.get_by_label("Program")).to_have_value("0/0.1/0.0")
+    expect(page.locator("#trace-summary")).to_contain_text("completed")
+    assert page.evaluate(LIST_CLIPPED_ELEMENTS) == []

@@ -22,6 +22,7 @@ pub(crate) struct History {
     /// The number of imports of URLs, or the violation that has ended them.
     pub url_import_outcome: Option<Result<usize, String>>,
     pub backup_rounds: Vec<BackupRound>,
+    pub tree_rounds: Vec<TreeRound>,
     pub commands: Vec<CommandRun>,
     pub reads: Vec<HeadRead>,
     pub faults: Vec<FaultRun>,
@@ -174,4 +175,11 @@ pub(crate) struct FencedFeed {
     pub has_succeeded: bool,
     /// Of the records of its partitions, after its end.
     pub values: Vec<Value>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct TreeRound {
+    /// Includes the children.
+    pub program_count: usize,
+    pub violation: Option<String>,
 }

@@ -13,7 +13,7 @@
 //! | `workload`, `history`, `checks` | The main workload, what its clients received, and its checkers |
 //! | `clients` | Runs commands, and records them in the history |
 //! | `url_exports` | Exports that the nodes write, for the checker of `transactions` |
-//! | `backups`, `bad_programs`, `repeats`, `transactions`, `undo`, `url_imports`, `writers` | The other workloads, each with its checker |
+//! | `backups`, `bad_programs`, `repeats`, `transactions`, `trees`, `undo`, `url_imports`, `writers` | The other workloads, each with its checker |
 //! | `report`, `load` | The outcome of a run, and the rounds that start the workloads |
 
 mod backups;
@@ -31,6 +31,7 @@ mod reference;
 mod repeats;
 mod report;
 mod transactions;
+mod trees;
 mod undo;
 mod url_exports;
 mod url_imports;
@@ -120,6 +121,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     report.verdicts.push(writers::check_fenced_feeds(&history.fenced_feeds));
     report.verdicts.push(url_imports::check_url_imports(history.url_import_outcome.as_ref()));
     report.verdicts.push(backups::check_backup_rounds(&history.backup_rounds));
+    report.verdicts.push(trees::check_tree_rounds(&history.tree_rounds));
     report.passed = report.problems.is_empty() && report.verdicts.iter().all(|verdict| verdict.violation_count == 0);
     report.log_directory = options.log_directory.clone();
     if !report.passed && report.log_directory.is_none() {

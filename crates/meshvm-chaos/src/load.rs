@@ -16,6 +16,7 @@ use crate::clients::Clients;
 use crate::faults::{FaultKind, Injector};
 use crate::history::{CommandKind, FaultRun, Operation, RepeatedCommand};
 use crate::transactions::Transactions;
+use crate::trees::run_tree_round;
 use crate::undo::run_undo_round;
 use crate::url_imports::run_url_imports;
 use crate::writers::run_fenced_feed;
@@ -172,6 +173,10 @@ impl<'a> Rounds<'a, '_> {
         let undo_prefix = format!("{}{round_index}-undo-", clients.repeat_prefix);
         let undo_rng = SmallRng::seed_from_u64(self.options.seed.rotate_left(48) ^ round_index as u64);
         threads.push(scope.spawn(move || run_undo_round(&undo_prefix, clients, undo_rng)));
+
+        let tree_name = format!("{}{round_index}-tree", clients.repeat_prefix);
+        let tree_rng = SmallRng::seed_from_u64(self.options.seed.rotate_left(40) ^ round_index as u64);
+        threads.push(scope.spawn(move || run_tree_round(&tree_name, clients, tree_rng)));
 
         let writer = format!("{}{round_index}-feed-", clients.repeat_prefix);
         threads.push(scope.spawn(move || run_fenced_feed(writer, clients)));

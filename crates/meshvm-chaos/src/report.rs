@@ -87,6 +87,7 @@ fn describe_promise(promise: Promise) -> &'static str {
         Promise::LowerEpochsStoreNothing => "A superseded import stores no row",
         Promise::UrlImportsAreExact => "A URL is imported whole or not at all",
         Promise::RestoredProgramsContinueOnce => "Restored programs continue once",
+        Promise::TreesRunOnce => "Each child runs exactly once",
         Promise::RepeatsRunOnce => "A repeated command runs programs once",
     }
 }

@@ -17,12 +17,12 @@ use crate::lines::Record;
 
 const PROGRAM_COUNT: usize = 20;
 /// Enough for a stop to run on a worker.
-const SPIN_COUNT: u32 = 600_000;
+pub(crate) const SPIN_COUNT: u32 = 600_000;
 const KILL_COUNT: usize = 3;
 const KILL_DELAY_MAX: Duration = Duration::from_millis(300);
 
 /// Returns the output of the last attempt, which is incomplete if the deadline has passed.
-fn read_output<T: DeserializeOwned + Send>(
+pub(crate) fn read_output<T: DeserializeOwned + Send>(
     clients: &Clients<'_>,
     command_line: &str,
     exit_code_max: i32,
@@ -56,7 +56,7 @@ fn undo_job(clients: &Clients<'_>, job_id: &str, rng: &mut SmallRng) -> Result<V
     read_output(clients, &format!("job undo --yes {job_id}"), 1)
 }
 
-fn export_values<T: FromIterator<(RecordName, Value)>>(clients: &Clients<'_>, prefix: &str) -> Result<T> {
+pub(crate) fn export_values<T: FromIterator<(RecordName, Value)>>(clients: &Clients<'_>, prefix: &str) -> Result<T> {
     let records = read_output(clients, &format!("export --partitions {prefix}"), 0)?.into_iter();
     Ok(records.map(|Record { partition, key, value }| (RecordName { partition, key }, value)).collect())
 }

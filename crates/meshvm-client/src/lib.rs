@@ -73,6 +73,7 @@ pub use jobs::retention::{Retention, enforce_retention};
 pub use jobs::run::{JobRun, RunEnding, RunProgress, RunSummary};
 pub use jobs::run_options::{JobRetry, RetryOptions, RunOptions, RunPlan};
 pub use jobs::trace::{Position, ProgramTrace, TracedStop};
+pub use jobs::trace_tree::{TracedChild, TracedFork};
 pub use jobs::undo::{JobUndo, UndoSummary};
 pub use meshvm_formats::{
     ColumnType, CsvOptions, DecimalSeparator, FileArguments, FileFormat, FileOptions, FormatError, ImportArguments,

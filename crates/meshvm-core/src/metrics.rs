@@ -68,6 +68,10 @@ define_counters! {
     programs_launched,
     /// Programs that this node has continued from the state that a restore has loaded.
     programs_resumed,
+    /// Children of `map_parallel` that this node has proposed as their home.
+    children_proposed,
+    /// Parents that this node has handed on with the results of their children.
+    joins_proposed,
     /// Stops on a partition that this node proposed and saw committed.
     stops_committed,
     /// Final results that this node has committed as their home.

@@ -69,6 +69,10 @@ pub(crate) enum TransferKind {
     Result(Status),
     /// From the home of an attempt to a shard on which it has locks. It has no state.
     Decision { commits: bool },
+    /// The state has called `map_parallel`, and the destination is the home shard, which parks it.
+    Fork { input: InputReference },
+    /// The state continues at its home shard, because it has called `map_parallel` before its first `hop()`.
+    Join { input: InputReference },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -163,7 +167,10 @@ impl Transfer {
     }
 
     pub(crate) fn get_input(&self) -> InputReference {
-        if let TransferKind::Hop { input } = self.kind { input } else { InputReference::Absent }
+        match self.kind {
+            TransferKind::Hop { input } | TransferKind::Fork { input } | TransferKind::Join { input } => input,
+            TransferKind::Result(_) | TransferKind::Decision { .. } => InputReference::Absent,
+        }
     }
 
     pub(crate) fn get_next_stop_index(&self) -> u32 {

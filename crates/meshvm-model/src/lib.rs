@@ -18,6 +18,7 @@
 //! [`LateBatchModel`] checks the batches of a killed import, and [`DelayedConfirmationModel`] the messages of a lost history.
 //! [`WriterFenceModel`] checks the fencing tokens of imports, and [`RunningCutModel`] the running programs of a backup.
 //! [`InstallationModel`] checks the installation of record files.
+//! [`forks`] checks the children of `map_parallel`.
 //! [`pins`] and [`stalled_witness`] check designs for restarts beside a dead node.
 
 mod atomic;
@@ -25,6 +26,7 @@ mod confirmation;
 mod delayed_confirmation;
 pub mod delegates;
 mod fetch;
+pub mod forks;
 mod founding;
 mod installation;
 mod late_batch;

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    HistoryBlock, HistoryPosition, Incarnation, JobDefinition, JobNumber, JobPhase, ProgramIdBlock, RetryOrigin, Status,
+    HistoryBlock, HistoryPosition, Incarnation, JobDefinition, JobNumber, JobPhase, ProgramIdBlock, ProgramPath,
+    RetryOrigin, Status,
 };
 
 /// Random for each backup.
@@ -39,6 +40,8 @@ pub enum JobEntry {
     IncompleteHistory(Range<u64>),
     /// Of a retry that is older than a recovery, which the catalog may therefore lack. Every data shard stores it.
     RetryOrigin(RetryOrigin),
+    /// A child of `map_parallel` that has started. It belongs to the home of its root.
+    Child(JobNumber, ProgramPath, ChildState),
 }
 
 /// A key of the metadata shard, and its value.
@@ -76,6 +79,24 @@ pub enum ProgramState {
     Abandoned,
     /// A plain program between two stops. The cut has the writes of exactly those before `state`.
     Suspended { packed_input: Bytes, state: SuspendedState },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChildState {
+    /// It continues once its parent has repeated its call of `map_parallel`, which supplies the item.
+    Suspended(SuspendedState),
+    Finished {
+        packed_outcome: Bytes,
+        trace: Bytes,
+    },
+}
+
+impl ChildState {
+    pub fn get_trace(&self) -> &Bytes {
+        match self {
+            Self::Suspended(SuspendedState { trace, .. }) | Self::Finished { trace, .. } => trace,
+        }
+    }
 }
 
 /// What a program needs besides its input to continue in any cluster. The image has its partition, its gas and its hops.
@@ -150,7 +171,7 @@ pub enum RestoreRequest {
     LoadResults(Vec<(LaunchedProgram, Option<RestoredResult>)>),
     /// Like `RecordRequest::OpenImport`. The end of `RestorePhase::Loading` closes the import.
     OpenImport { nonce: u64 },
-    /// Stores `JobEntry::ProgramIds`, `JobEntry::History` and `JobEntry::IncompleteHistory` entries, and returns `Done`.
+    /// Stores the entries `ProgramIds`, `History`, `IncompleteHistory` and `Child`, and returns `Done`.
     LoadHistory(Vec<JobEntry>),
     /// Metadata shard. Returns `Done`. If the catalog has no job yet, a restore that is abandoned before `EndCatalog`
     /// deletes it, because its keys refer to each other.

@@ -36,7 +36,8 @@ pub enum TransferRequest {
     ListUnacknowledged { start_after: Option<TransferName> },
     /// To their destination. Returns `Transfers`: those that it has not consumed.
     SelectUnconsumed(Vec<CutTransfer>),
-    /// Returns `Transfers`: the next page of those that the shard has consumed since it has reached the cut.
+    /// Returns `Transfers`: the next page of those that the shard has consumed since it has reached the cut. The
+    /// transfer of a parent of `map_parallel` counts as consumed by its join, and is listed while the parent is parked.
     ListConsumedLater { start_after: Option<TransferName> },
     /// To their home. Returns `RebuiltPrograms` with any number of them.
     RebuildStates(Vec<CutTransfer>),

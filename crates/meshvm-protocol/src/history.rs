@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{JobNumber, RecordCursor, ShardId};
+use crate::{ChildRange, JobNumber, ProgramPath, RecordCursor, ShardId};
 
 /// The limit on the replaced or deleted bytes that the history keeps of one stop, or of one atomic program on a shard.
 pub const REPLACED_BYTES_MAX: usize = 16 << 20;
@@ -21,16 +21,21 @@ pub struct ProgramReference {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProgramIdBlock {
     pub first_program: ProgramReference,
+    /// With `children`, only the id of their root.
     pub ids: Vec<String>,
+    #[serde(deserialize_with = "crate::format::deserialize_since::<4, _, _>")]
+    pub children: Option<ChildRange>,
 }
 
 impl ProgramIdBlock {
-    /// Returns the id of `program`. `blocks` is sorted by `first_program`.
-    pub fn find_id(blocks: &[Self], program: ProgramReference) -> Option<&str> {
-        let Self { first_program, ids } =
+    /// Returns the id of the root of `program` and, if it is a child, its path. `blocks` is sorted by `first_program`.
+    pub fn find_id(blocks: &[Self], program: ProgramReference) -> Option<(&str, Option<ProgramPath>)> {
+        let Self { first_program, ids, children } =
             blocks[..blocks.partition_point(|block| block.first_program <= program)].last()?;
         let has_same_home = ProgramReference { serial: program.serial, ..*first_program } == program;
-        has_same_home.then(|| ids.get((program.serial - first_program.serial) as usize))?.map(String::as_str)
+        let index = has_same_home.then(|| program.serial - first_program.serial)?;
+        let Some(children) = children else { return Some((ids.get(index as usize)?, None)) };
+        (index < children.child_count.into()).then_some((ids.first()?, Some(children.get_child(index))))
     }
 }
 

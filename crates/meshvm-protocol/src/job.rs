@@ -120,12 +120,15 @@ impl ProgramResult {
     }
 
     pub fn pack_outcome(outcome: &Outcome) -> Bytes {
-        pack_quickly(&postcard::to_stdvec(outcome).expect("an outcome is serializable"))
+        let mut encoded = postcard::to_stdvec(outcome).expect("an outcome is serializable");
+        encoded.extend_from_slice(&outcome.reads);
+        pack_quickly(&encoded)
     }
 
     pub fn unpack_outcome(&self) -> Result<Outcome, RequestError> {
         let describe = |cause: String| RequestError::Invalid(format!("result of {:?}: {cause}", self.program_id));
         let encoded = unpack(&self.packed_outcome, OUTCOME_BYTES_MAX).map_err(|error| describe(error.to_string()))?;
-        postcard::from_bytes(&encoded).map_err(|error| describe(error.to_string()))
+        let (outcome, reads) = postcard::take_from_bytes(&encoded).map_err(|error| describe(error.to_string()))?;
+        Ok(Outcome { reads: encoded.slice_ref(reads), ..outcome })
     }
 }

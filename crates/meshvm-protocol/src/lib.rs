@@ -6,6 +6,7 @@ mod access;
 mod backup;
 mod catalog;
 mod catalog_fence;
+mod children;
 mod cluster_map;
 mod cut;
 mod cut_transfers;
@@ -31,8 +32,8 @@ mod trace;
 
 pub use access::AccessRole;
 pub use backup::{
-    BackupId, CatalogEntry, JobCursor, JobEntry, JobPage, JobSummary, LaunchedProgram, ProgramState, RestorePhase,
-    RestoreRequest, RestoreRun, RestoreScope, RestoreStatus, RestoredResult, SuspendedState,
+    BackupId, CatalogEntry, ChildState, JobCursor, JobEntry, JobPage, JobSummary, LaunchedProgram, ProgramState,
+    RestorePhase, RestoreRequest, RestoreRun, RestoreScope, RestoreStatus, RestoredResult, SuspendedState,
 };
 pub use catalog::{
     HistoryState, ID_BLOCK_BYTES_MAX, IdBlock, IdList, IdUpload, JobClaim, JobCounts, JobEvent, JobPhase, JobRecord,
@@ -41,6 +42,7 @@ pub use catalog::{
     UndoCounts,
 };
 pub use catalog_fence::{CatalogId, FencedRequest};
+pub use children::{ChildPosition, ChildRange, ChildSummary, ProgramPath};
 pub use cluster_map::{ClusterMap, ClusterMapError, Member, NodeState, REPLICA_COUNT, extract_host};
 pub use cut::{
     CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, CutSettings,
@@ -93,6 +95,6 @@ pub use status::{
 pub use storage_url::{LocationTable, Scheme, StorageUrl};
 pub use tokens::{CLUSTER_TOKEN_NAME, NamedToken, TokenHash, TokenRequest, TokenTable};
 pub use trace::{
-    StopExit, StopWait, TraceEntry, TraceRequest, TraceResponse, TransferLocation, append_trace_entry,
+    StopExit, StopWait, TraceEntry, TraceRequest, TraceResponse, TransferLocation, TreeRequest, append_trace_entry,
     has_unknown_shards, mark_unknown_shards, read_trace,
 };

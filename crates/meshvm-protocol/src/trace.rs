@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, LockWait, NodeId, ShardId};
+use crate::{ChildSummary, Epoch, LockWait, NodeId, ProgramPath, ShardId};
 
 /// A trace that exceeds this length loses its middle, except for the slowest stops there.
 const TRACE_BYTES_MAX: usize = 4096;
@@ -58,6 +58,11 @@ pub enum StopExit<'a> {
     Forward,
     /// As the first entry: the partitions of the stops do not show their shards. `read_trace` never yields it.
     UnknownShards,
+    /// The stop has called `map_parallel`, and the program goes to its home.
+    Fork { call_index: u32, child_count: u32 },
+    /// The home has handed the program on, to this partition if it has one. The entry has the index of the stop that
+    /// forked, and its totals include the children.
+    Join(Option<&'a str>),
 }
 
 /// Returns the finished `trace` for a cluster that may have another shard count than the one which made it.
@@ -140,7 +145,9 @@ fn iterate_entries(trace: &[u8]) -> impl Iterator<Item = (u64, TraceEntry<'_>, u
                 StopExit::CachingShard(shard) => caching_shard = Some(shard),
                 StopExit::Forward => source_epoch = Some(entry.source_epoch),
                 StopExit::UnknownShards => {}
-                StopExit::Hop(_) | StopExit::Finish | StopExit::Store => break (offset, entry),
+                StopExit::Hop(_) | StopExit::Finish | StopExit::Store | StopExit::Fork { .. } | StopExit::Join(_) => {
+                    break (offset, entry);
+                }
             }
         };
         let source_epoch = source_epoch.unwrap_or(entry.source_epoch);
@@ -173,6 +180,21 @@ pub enum TraceRequest {
     ReadTraces { first_index: u64 },
     /// To a home shard. Returns `Running`: the first few launches that have started and have no result.
     ListRunning,
+    /// To the home shard of the tree.
+    Tree(TreeRequest),
+}
+
+/// Each may also return `NotFound`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TreeRequest {
+    /// Returns `Finished` or `Unfinished`.
+    FindChild(ProgramPath),
+    /// Returns `Parked` if one of these programs waits for its children.
+    FindParked { serials: Vec<u64> },
+    /// Returns `Children` with up to 100 of those of the program, preferably those that have not completed.
+    ListChildren(ProgramPath),
+    /// Returns `ChildTraces`: a page of the finished children of the job; empty at the end.
+    ReadChildTraces { start_after: Option<ProgramPath> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -201,6 +223,13 @@ pub enum TraceResponse {
     /// Pairs of a program id and its trace.
     Traces(Vec<(String, Bytes)>),
     Running(Vec<String>),
+    Parked {
+        trace: Bytes,
+        child_count: u32,
+        unfinished_count: u32,
+    },
+    Children(Vec<ChildSummary>),
+    ChildTraces(Vec<(ProgramPath, Bytes)>),
     NotFound,
 }
 

@@ -5,7 +5,7 @@
 //! the dependencies, and requires the same reads and the same final records. So a history that passes is strictly
 //! serializable, whatever the first step may have missed. Each export is a further transaction that reads all records.
 //!
-//! [`undo`] is a second workload with its own checker.
+//! [`undo`] and [`trees`] are further workloads, each with its own checker.
 
 mod history;
 mod order;
@@ -13,6 +13,7 @@ mod replay;
 #[cfg(test)]
 mod tests;
 mod transaction;
+pub mod trees;
 pub mod undo;
 pub mod undo_pipeline;
 mod visibility;

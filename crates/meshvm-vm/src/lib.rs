@@ -26,6 +26,7 @@ mod read_set;
 mod registry;
 mod signature;
 mod subscript;
+mod tree;
 mod value;
 
 pub use fingerprint::EXECUTION_FINGERPRINT;
@@ -33,7 +34,9 @@ pub use gas_reserve::Interruption;
 pub use host::{Host, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, RecordVisitor};
 pub use input::{InputPart, InputSource, MissingInput};
 pub use library::find_unsupported_pattern_feature;
-pub use machine::{Machine, StateError, Summary, append_snapshot, read_output, read_summary, unpack_image};
+pub use machine::{Fork, Join, Machine, StateError, Summary, append_snapshot, read_output, read_summary, unpack_image};
 pub use module::{LoadError, Module};
 pub use outcome::{AttemptSummary, Budget, Outcome, ProgramError, State, Status, Step, TracebackFrame, Usage};
-pub use registry::{attribute_names, builtin_names, is_attribute, is_builtin, is_exception_class};
+pub use registry::{
+    CHILD_ERROR_ATTRIBUTES, attribute_names, builtin_names, is_attribute, is_builtin, is_exception_class,
+};

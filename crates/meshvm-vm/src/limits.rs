@@ -18,6 +18,12 @@ pub const STOP_PARTITION_NAME_BYTES_MAX: usize = 32 << 20;
 pub const WRITE_OVERHEAD_BYTES: usize = 32;
 /// The maximum length of an encoded return value.
 pub const RESULT_BYTES_MAX: usize = 8 << 20;
+/// The maximum number of items of one call of `map_parallel`.
+pub const CHILD_COUNT_MAX: usize = 100_000;
+/// The maximum number of ancestors of a child.
+pub const CHILD_DEPTH_MAX: usize = 4;
+/// The maximum length of all items of one call of `map_parallel`, and of all its results.
+pub const CHILD_DOCUMENTS_BYTES_MAX: usize = 16 << 20;
 /// The length after which the output of `print` is truncated.
 pub const OUTPUT_BYTES_MAX: usize = 64 << 10;
 /// The maximum length of an identifier, and of the name of a module or class.

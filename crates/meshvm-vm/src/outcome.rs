@@ -26,7 +26,7 @@ pub struct Usage {
     pub write_count: u64,
 }
 
-/// A program that is suspended in `hop()`.
+/// A program that is suspended in `hop()` or `map_parallel()`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
     /// Counters, call stack and heap, position-independent.
@@ -42,7 +42,7 @@ pub struct State {
 pub enum Step {
     /// The slice is used up. The next call of `run` continues the same stop.
     Yielded,
-    /// The stop ended in `hop()`.
+    /// The stop ended in `hop()` or, if [`crate::Summary::child_count`] is present, in a [`crate::Fork`].
     Hopped(State),
     Finished(Outcome),
 }
@@ -73,11 +73,14 @@ pub struct Outcome {
     pub output: String,
     /// Present for an atomic program. `usage` is then that of the last attempt.
     pub attempts: Option<AttemptSummary>,
+    /// What a child has added to the read set of its parent.
+    #[serde(skip)]
+    pub reads: Bytes,
 }
 
 impl Outcome {
     pub fn new(status: Status, usage: Usage) -> Self {
-        Self { status, value: None, error: None, usage, output: String::new(), attempts: None }
+        Self { status, value: None, error: None, usage, output: String::new(), attempts: None, reads: Bytes::new() }
     }
 
     /// Whether none of the program's writes is applied.

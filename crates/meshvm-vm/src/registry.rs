@@ -7,10 +7,14 @@ use rustc_hash::FxHashMap;
 use crate::builtins::{self, StopFunction};
 use crate::heap::Heap;
 use crate::library;
+use crate::machine::ChildNative;
 use crate::native::{NATIVE_PARAMETER_COUNT_MAX, NativeFunction, get_builtin_value};
 use crate::objects::{ExceptionClass, get_kind_name};
 use crate::signature::Signature;
 use crate::value::{KINDS, Kind, Value};
+
+/// The names of the arguments of a `ChildError`.
+pub const CHILD_ERROR_ATTRIBUTES: [&str; 3] = ["index", "type", "message"];
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Implementation {
@@ -20,6 +24,7 @@ pub(crate) enum Implementation {
     /// An attribute of an instance (parameters `@property`) or of a type (`@constant`).
     Property(NativeFunction),
     Hop,
+    Children(ChildNative),
     /// The end of the `Reply` hook.
     RepeatInstruction,
     /// A type without a constructor.
@@ -84,6 +89,13 @@ impl Registry {
         }
         registry.add_builtin("meshvm.hop", "partition", Implementation::Hop);
         registry.add_builtin("_native.repeat_instruction", "replies", Implementation::RepeatInstruction);
+        for (name, parameters, native) in [
+            ("_native.fork", "function, items, returns_exceptions", ChildNative::Fork),
+            ("_native.get_child_initializer", "", ChildNative::GetInitializer),
+            ("_native.get_child_entry", "main", ChildNative::GetEntry),
+        ] {
+            registry.add_builtin(name, parameters, Implementation::Children(native));
+        }
         for name in type_names {
             if !registry.builtins.contains_key(&get_builtin_value(name)) {
                 registry.add_builtin(name, "*args, **kwargs", Implementation::Abstract);

@@ -4,6 +4,8 @@
 mod availability;
 #[path = "export/backup.rs"]
 mod backup;
+#[path = "export/children.rs"]
+mod children;
 #[path = "export/credits.rs"]
 mod credits;
 #[path = "export/history.rs"]

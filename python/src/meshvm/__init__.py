@@ -4,6 +4,7 @@ A program imports `hop` and the data functions from this package. `meshvm.testin
 runs it on a cluster.
 """
 
+from meshvm._children import ChildError, map_parallel
 from meshvm._client import Client, Job, Partitions, Record, Run
 from meshvm._error import MeshvmError
 from meshvm._program import (
@@ -24,6 +25,7 @@ from meshvm._result import Result
 from meshvm._stream import Stream
 
 __all__ = [
+    "ChildError",
     "Client",
     "ConflictError",
     "Job",
@@ -40,6 +42,7 @@ __all__ = [
     "get_many",
     "get_parameters",
     "hop",
+    "map_parallel",
     "put",
     "put_many",
     "scan",

@@ -5,8 +5,10 @@ On a cluster the VM implements them. Here they act on the in-memory store of the
 
 import json
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import AbstractContextManager
 from contextvars import ContextVar
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any, TypeVar
 
 from meshvm._document import measure_document
@@ -14,6 +16,7 @@ from meshvm._document import measure_document
 PARTITION_BYTES_MAX = 512
 KEY_BYTES_MAX = 1024
 RECORD_BYTES_MAX = 4 << 20
+RESULT_BYTES_MAX = 8 << 20
 STOP_WRITE_BYTES_MAX = 16 << 20
 STOP_PARTITION_NAME_BYTES_MAX = 32 << 20
 WRITE_OVERHEAD_BYTES = 32
@@ -30,6 +33,10 @@ class ConflictError(Exception):
 class HopsExhausted(BaseException):
     """Unwinds a program that called `hop` more often than its budget allows."""
 
+    def __init__(self, message: str, limit: int) -> None:
+        super().__init__(message)
+        self.limit = limit
+
 
 @dataclass
 class Execution:
@@ -38,7 +45,7 @@ class Execution:
     partitions: dict[str, dict[str, str]]
     """Maps a partition and a key to JSON text."""
     max_hops: int
-    parameters: Any = None
+    parameter_text: str = "null"
     partition: str | None = None
     hop_count: int = 0
     write_count: int = 0
@@ -47,6 +54,23 @@ class Execution:
     written_name_bytes: int = 0
     """The length of `partition`, once for each write of the current stop."""
     exhaustion: HopsExhausted | None = None
+    is_atomic: bool = False
+    depth: int = 0
+    """The number of ancestors."""
+    load_function: Callable[[Callable[[Any], Any]], AbstractContextManager[Callable[[Any], Any]]] | None = None
+    """Gives a child its function, with fresh globals if the program is a file. `None` while a top level runs."""
+
+    @cached_property
+    def parameters(self) -> Any:
+        return json.loads(self.parameter_text)
+
+    def end_stop(self) -> None:
+        """Count one hop, unless the budget forbids it."""
+        if self.hop_count >= self.max_hops:
+            self.exhaustion = HopsExhausted(f"the budget of {self.max_hops} hops is exhausted", self.max_hops)
+            raise self.exhaustion
+        self.hop_count += 1
+        self.written_bytes = self.written_name_bytes = 0
 
     def get_records(self) -> dict[str, str]:
         if self.partition is None:
@@ -76,7 +100,7 @@ class Execution:
 current_execution: ContextVar[Execution] = ContextVar("meshvm_execution")
 
 
-def _get_execution() -> Execution:
+def get_execution() -> Execution:
     execution = current_execution.get(None)
     if execution is None:
         raise RuntimeError("no meshvm program is running: use meshvm.testing.Store.run or meshvm.Client.launch")
@@ -119,7 +143,7 @@ def atomic(main: Main) -> Main:
 
 def get_parameters() -> Any:
     """Return the job's parameters, or `None` if it has none. Every call of one program returns the same object."""
-    return _get_execution().parameters
+    return get_execution().parameters
 
 
 def hop(partition: str) -> None:
@@ -127,18 +151,15 @@ def hop(partition: str) -> None:
 
     Every call costs one hop, also the first and one to the current partition. Other programs may run in between.
     """
-    execution = _get_execution()
+    execution = get_execution()
     _check_name("partition", partition, PARTITION_BYTES_MAX)
-    if execution.hop_count >= execution.max_hops:
-        execution.exhaustion = HopsExhausted(f"the budget of {execution.max_hops} hops is exhausted")
-        raise execution.exhaustion
-    execution.hop_count += 1
-    execution.partition, execution.written_bytes, execution.written_name_bytes = partition, 0, 0
+    execution.end_stop()
+    execution.partition = partition
 
 
 def get(key: str) -> Any:
     """Return a copy of the record `key` of the current partition, or `None` if there is none."""
-    return _get_execution().read_record(_check_name("key", key, KEY_BYTES_MAX))
+    return get_execution().read_record(_check_name("key", key, KEY_BYTES_MAX))
 
 
 def get_many(keys: Iterable[str]) -> list[Any]:
@@ -155,7 +176,7 @@ def scan(
 
     Selects the first `limit` keys that start with `prefix` and lie strictly between `start_after` and `end_before`.
     """
-    records = _get_execution().get_records()
+    records = get_execution().get_records()
     _check_name("prefix", prefix, KEY_BYTES_MAX)
     for parameter, bound in ("start_after", start_after), ("end_before", end_before):
         if bound is not None:
@@ -169,7 +190,7 @@ def scan(
         and (start_after is None or key > start_after)
         and (end_before is None or key < end_before)
     )
-    return [(key, _get_execution().read_record(key)) for key in keys[:limit]]
+    return [(key, get_execution().read_record(key)) for key in keys[:limit]]
 
 
 def put(key: str, value: Any) -> None:
@@ -182,7 +203,7 @@ def put(key: str, value: Any) -> None:
 
 def put_many(records: Mapping[str, Any]) -> None:
     """Store several records of the current partition. Either all of the writes execute or none."""
-    execution = _get_execution()
+    execution = get_execution()
     encoded = {_check_name("key", key, KEY_BYTES_MAX): encode_value(value) for key, value in records.items()}
     execution.count_writes({key: measure_document(text, RECORD_BYTES_MAX) for key, text in encoded.items()})
     execution.get_records().update(encoded)
@@ -200,7 +221,7 @@ def update(key: str, fields: dict[str, Any]) -> None:
 
 def delete(key: str) -> None:
     """Remove the record `key` from the current partition if it exists."""
-    execution = _get_execution()
+    execution = get_execution()
     records = execution.get_records()
     execution.count_writes({_check_name("key", key, KEY_BYTES_MAX): 0})
     records.pop(key, None)

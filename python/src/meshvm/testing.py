@@ -3,6 +3,7 @@
 Gas is not metered, and CPython accepts more than a cluster does: `Client.check` finds unsupported constructs.
 """
 
+import importlib
 import io
 import itertools
 import json
@@ -11,20 +12,29 @@ import runpy
 import sys
 import traceback
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, redirect_stdout
+from contextlib import contextmanager, nullcontext, redirect_stdout
+from functools import partial
 from pathlib import Path
 from types import ModuleType
 from typing import Any
 
+from meshvm._children import find_definition
 from meshvm._document import measure_document
-from meshvm._program import ATOMIC_ATTRIBUTE, ConflictError, Execution, HopsExhausted, current_execution, encode_value
+from meshvm._program import (
+    ATOMIC_ATTRIBUTE,
+    RESULT_BYTES_MAX,
+    ConflictError,
+    Execution,
+    HopsExhausted,
+    current_execution,
+    encode_value,
+)
 from meshvm._result import Result, Status
 
 __all__ = ["Store"]
 
 Program = Callable[[Any], Any] | str | os.PathLike[str]
 DEFAULT_MAX_HOPS = 10_000
-RESULT_BYTES_MAX = 8 << 20
 BUILTINS = {"ConflictError": ConflictError}
 """What the VM defines without an import, and CPython does not."""
 MAIN_MODULE_NAME = "<run_path>"
@@ -58,9 +68,10 @@ class Store:
     ) -> Result:
         """Run one program to its end. If it ends early, its writes remain unless it is `@atomic`.
 
-        `program` is the path of a program file or its `main` function. Only a path gives each run fresh globals.
+        `program` is the path of a program file or its `main` function. Only a path gives each run, and each child of
+        `map_parallel`, fresh globals. Children run one after another.
         """
-        execution = Execution(self._partitions, max_hops, json.loads(encode_value(parameters)))
+        execution = Execution(self._partitions, max_hops, encode_value(parameters))
         request = json.loads(encode_value(request))
         output = io.StringIO()
         value = None
@@ -73,7 +84,9 @@ class Store:
                 if not callable(program):
                     namespace.update(runpy.run_path(os.fspath(program), BUILTINS, MAIN_MODULE_NAME))
                 main = program if callable(program) else namespace["main"]
-                if hasattr(main, ATOMIC_ATTRIBUTE):
+                execution.load_function = nullcontext if callable(program) else partial(_reload_function, program)
+                execution.is_atomic = hasattr(main, ATOMIC_ATTRIBUTE)
+                if execution.is_atomic:
                     backup = {partition: dict(records) for partition, records in self._partitions.items()}
                 result_text = encode_value(main(request))
                 measure_document(result_text, RESULT_BYTES_MAX)
@@ -103,6 +116,20 @@ class Store:
             attempt_count=None if backup is None else 1,
             total_gas_used=None if backup is None else 0,
         )
+
+
+@contextmanager
+def _reload_function(program: str | os.PathLike[str], function: Callable[[Any], Any]) -> Iterator[Callable[[Any], Any]]:
+    """Run the top level of `program` again for a child, and yield the new definition of `function`."""
+    definition = find_definition(function)
+    assert definition is not None
+    parent_module = sys.modules[MAIN_MODULE_NAME]
+    try:
+        with _isolate_modules(Path(program).resolve()) as namespace:
+            namespace.update(runpy.run_path(os.fspath(program), BUILTINS, MAIN_MODULE_NAME))
+            yield getattr(importlib.import_module(definition[0]), definition[1])
+    finally:
+        sys.modules[MAIN_MODULE_NAME] = parent_module
 
 
 @contextmanager
@@ -160,7 +187,7 @@ def _describe_failure(failure: BaseException, execution: Execution, program_path
         "traceback": [
             _describe_frame(frame, program_path) for frame in frames if not frame.filename.startswith("<frozen")
         ],
-        "limit": execution.max_hops if execution.exhaustion else None,
+        "limit": execution.exhaustion.limit if execution.exhaustion else None,
         "partition": execution.partition,
         "hop": execution.hop_count,
     }

@@ -38,6 +38,7 @@ pub enum Promise {
     LowerEpochsStoreNothing,
     UrlImportsAreExact,
     RestoredProgramsContinueOnce,
+    TreesRunOnce,
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -34,11 +34,14 @@ fn write_change_line(
     let (Author::Program(program), WriteEffect::Changed { before, after }) = (write.author, &write.effect) else {
         return Ok(ControlFlow::Continue(()));
     };
-    let id = ProgramIdBlock::find_id(&ids.blocks, program);
+    let (id, child) = ProgramIdBlock::find_id(&ids.blocks, program).unzip();
     if id.is_none() && program.restore_count == 0 && !job.is_some_and(|job| ids.abandoned_jobs.contains(&job)) {
         return Ok(ControlFlow::Break(()));
     }
     write_member(br#"{"id":"#, &id, output);
+    if let Some(child) = child.flatten() {
+        write_member(br#","child":"#, &child.to_string(), output);
+    }
     write_member(br#","partition":"#, &write.record.partition, output);
     write_member(br#","key":"#, &write.record.key, output);
     for (prefix, document) in [(r#","before":"#, before), (r#","after":"#, after)] {

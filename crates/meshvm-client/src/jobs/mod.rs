@@ -6,7 +6,7 @@
 //! | Running it | `run_options`, `run`, `call`, `dry_run`, `latency` |
 //! | Repeated and concurrent runs | `submission`, `code_hash`, `retry`, `retry_counts`, `lost_retries` |
 //! | Results | `results`, `result_cursor`, `rollback_check`, `job_results`, `result_groups` |
-//! | Existing jobs | `catalog`, `job_list`, `job_control`, `duration`, `retention`, `trace`, `profile`, `changes`, `undo` |
+//! | Existing jobs | `catalog`, `job_list`, `job_control`, `duration`, `retention`, `trace`, `trace_tree`, `profile`, `changes`, `undo` |
 
 pub(crate) mod call;
 pub(crate) mod catalog;
@@ -38,4 +38,5 @@ pub(crate) mod run;
 pub(crate) mod run_options;
 pub(crate) mod submission;
 pub(crate) mod trace;
+pub(crate) mod trace_tree;
 pub(crate) mod undo;

@@ -6,7 +6,8 @@ use std::sync::Mutex;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
-    JobRecord, JobRequest, JobResponse, Response, ShardId, ShardRequest, TraceRequest, TraceResponse,
+    JobRecord, JobRequest, JobResponse, ProgramPath, Response, ShardId, ShardRequest, TraceRequest, TraceResponse,
+    TreeRequest,
 };
 use serde::Serialize;
 
@@ -29,6 +30,8 @@ pub struct JobProfile {
     pub id: String,
     /// Includes the programs that a retry has replaced.
     pub finished_count: u64,
+    /// The finished children of `map_parallel`. `times`, `partitions` and `slowest_programs` include them.
+    pub finished_child_count: u64,
     pub running_count: u64,
     /// The programs that wait at their homes to start.
     pub queued_count: u64,
@@ -117,7 +120,8 @@ impl Profiler {
             return;
         };
         let end_us = finished_at_us.unwrap_or_else(|| 1000 * get_unix_time_ms());
-        if let Some(position) = &position {
+        // The stops of the children have the time for which a parent waits.
+        if let Some(position) = position.as_ref().filter(|position| position.waits_for != "children") {
             let mut times = StopTimes { stop_count: 1, ..Default::default() };
             *if position.waits_for == "execution" { &mut times.running_us } else { &mut times.queueing_us } =
                 end_us.saturating_sub(last.time_us);
@@ -194,8 +198,10 @@ impl Client {
     /// Omits a program that has finished meanwhile.
     async fn trace_oldest_running(&self, job: &JobRecord, homes: Vec<ShardId>) -> Result<Vec<ProgramTrace>> {
         let ids = self.list_oldest_running(job, homes).await?;
-        let searches: Vec<_> =
-            ids.into_iter().map(|id| async move { self.trace_launch(job.clone(), &id).await }).collect();
+        let searches: Vec<_> = ids
+            .into_iter()
+            .map(|id| async move { self.trace_launch(job.clone(), &ProgramPath::from_root(&id)).await })
+            .collect();
         let mut traces: Vec<_> = stream::iter(searches).buffer_unordered(CONCURRENT_SEARCH_COUNT).try_collect().await?;
         traces.retain(|trace| trace.position.is_some());
         Ok(traces)
@@ -226,7 +232,26 @@ impl Client {
                 first_index += 1;
             }
         }
-        Ok(())
+        self.profile_children(job, home, profiler).await
+    }
+
+    async fn profile_children(&self, job: &JobRecord, home: ShardId, profiler: &Mutex<Profiler>) -> Result<()> {
+        let mut start_after = None;
+        loop {
+            let request = TreeRequest::ReadChildTraces { start_after };
+            let TraceResponse::ChildTraces(page) = self.send_tree_request(job.number, home, request).await? else {
+                return Err(ClientError::unexpected_response("the traces of children"));
+            };
+            let profiler = &mut profiler.lock().unwrap();
+            for (child, entries) in &page {
+                let mut trace = ProgramTrace::new(job.name.clone(), child.to_string(), home);
+                trace.add_stops(entries, self.map());
+                profiler.add_trace(trace);
+                profiler.profile.finished_child_count += 1;
+            }
+            let Some((last_child, _)) = page.into_iter().next_back() else { return Ok(()) };
+            start_after = Some(last_child);
+        }
     }
 
     /// Returns the oldest running program of each of `homes`, then the second oldest of each, and so on.

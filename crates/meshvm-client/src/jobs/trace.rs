@@ -5,16 +5,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use meshvm_protocol::{
-    ClusterMap, Epoch, JobRecord, JobRequest, JobResponse, NodeId, ProgramError, ProgramResult, Response, ShardId,
-    ShardRequest, Status, StopExit, StopWait, TraceRequest, TraceResponse, TransferLocation, has_unknown_shards,
-    read_trace,
+    ClusterMap, Epoch, JobRecord, JobRequest, JobResponse, NAME_BYTES_MAX, NodeId, ProgramError, ProgramPath,
+    ProgramResult, Response, ShardId, ShardRequest, Status, StopExit, StopWait, TraceRequest, TraceResponse,
+    TransferLocation, TreeRequest, has_unknown_shards, read_trace,
 };
 use serde::Serialize;
 
 use crate::connection::Stopwatch;
 use crate::jobs::catalog::refuse_deleted;
 use crate::jobs::lost_retries::is_failure;
-use crate::{Client, ClientError, Result};
+use crate::{Client, ClientError, Result, TracedChild, TracedFork};
 
 /// A trace is needed most when a shard is down, so it does not wait for one as long as other requests do.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -39,6 +39,12 @@ pub struct ProgramTrace {
     pub finished_at_us: Option<u64>,
     /// Present until the home shard has the result.
     pub position: Option<Position>,
+    /// Present for a child of `map_parallel`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub parent_id: Option<String>,
+    /// Some of its children, preferably those that have not completed, and some of theirs.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub children: Vec<TracedChild>,
     /// The stops that `stops` lacks.
     #[serde(skip)]
     pub(crate) gaps: Vec<TraceGap>,
@@ -57,7 +63,7 @@ pub(crate) struct TraceGap {
 #[derive(Clone, Debug, Serialize)]
 pub struct TracedStop {
     pub index: u32,
-    /// `None` for stop 0, which runs at the home shard.
+    /// `None` before the first `hop()`, which runs at the home shard.
     pub partition: Option<String>,
     /// `None` if the stop ran in a cluster whose shard count was, or may have been, another one.
     pub shard: Option<ShardId>,
@@ -74,6 +80,9 @@ pub struct TracedStop {
     pub running_us: u64,
     /// If the shard changed its leader before the program had left it, the epoch of the leader that handed it on.
     pub revived_in_epoch: Option<Epoch>,
+    /// Present if the stop has ended in `map_parallel`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fork: Option<TracedFork>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -88,7 +97,7 @@ pub struct Position {
 
 impl ProgramTrace {
     pub(crate) fn new(job_id: String, program_id: String, home_shard: ShardId) -> Self {
-        let (status, error, attempt, finished_at_us, position, gaps) = Default::default();
+        let (status, error, attempt, finished_at_us, position, parent_id, children, gaps) = Default::default();
         Self {
             job_id,
             program_id,
@@ -99,6 +108,8 @@ impl ProgramTrace {
             stops: Vec::new(),
             finished_at_us,
             position,
+            parent_id,
+            children,
             gaps,
         }
     }
@@ -118,7 +129,12 @@ impl ProgramTrace {
                     self.finished_at_us = Some(time_us);
                     continue;
                 }
+                // It is no stop, but the next one starts from its time and its totals.
+                _ if matches!(entry.exit, StopExit::Join(_)) => continue,
                 Some(StopExit::Hop(partition)) => Some(partition),
+                Some(StopExit::Join(partition)) => partition,
+                // The home has cancelled the program instead of parking it.
+                Some(StopExit::Fork { .. }) => None,
                 None if entry.stop_index == 0 => None,
                 // The first entry after a gap only tells where the next stop began.
                 _ => {
@@ -153,6 +169,10 @@ impl ProgramTrace {
                 write_count: entry.write_count.saturating_sub(previous.map_or(0, |previous| previous.write_count)),
                 time_us,
                 revived_in_epoch: get_neighbor(1).map(|next| next.source_epoch).filter(|&epoch| epoch > entry.epoch),
+                fork: match entry.exit {
+                    StopExit::Fork { call_index, child_count } => Some(TracedFork { call_index, child_count }),
+                    _ => None,
+                },
             });
         }
     }
@@ -160,20 +180,14 @@ impl ProgramTrace {
 
 impl Client {
     /// Returns the committed stops of a program and, unless it has finished, where it is. If it was retried, the latest
-    /// retry counts.
+    /// retry counts. Unless the job has launched `program_id`, that may name a child.
     pub async fn trace_program(&self, job_id: &str, program_id: &str) -> Result<ProgramTrace> {
         let job = refuse_deleted(self.get_job(job_id).await?)?;
-        let mut latest = job.clone();
-        for retry in self.get_retries(&job).await?.into_iter().rev() {
-            if !self.find_launches(retry.number, vec![program_id.to_owned()]).await?.is_empty() {
-                latest = retry;
-                break;
-            }
-        }
-        let (source, trace) = (latest.number, self.trace_launch(latest, program_id).await);
+        let (latest, path) = self.find_latest_launch(&job, program_id).await?;
+        let (source, trace) = (latest.number, self.trace_tree(latest, &path).await);
         self.refuse_new_deletion(&job).await?;
         let mut trace = trace?;
-        if let Some(status) = trace.status.filter(is_failure)
+        if let Some(status) = trace.status.filter(|status| path.positions.is_empty() && is_failure(status))
             && let Some(outcome) =
                 self.find_lost_retries(&job).await?.find_replacement(source, status, trace.error.as_ref())
         {
@@ -182,9 +196,35 @@ impl Client {
         Ok(trace)
     }
 
-    pub(crate) async fn trace_launch(&self, job: JobRecord, program_id: &str) -> Result<ProgramTrace> {
-        let home = self.map().locate_program(job.number, program_id);
-        let search = Search { client: self, job, program_id, home };
+    /// Returns the last of `job` and its retries that has launched the root of the program, and the program's path.
+    async fn find_latest_launch(&self, job: &JobRecord, program_id: &str) -> Result<(JobRecord, ProgramPath)> {
+        let (root, mut jobs) = (ProgramPath::from_root(program_id), self.get_retries(job).await?);
+        let children: Vec<_> = ProgramPath::iter_readings(program_id).collect();
+        // Without another reading, the search itself shows whether `job` has the program.
+        jobs.splice(..0, (!children.is_empty()).then(|| job.clone()));
+        for path in [root.clone()].into_iter().chain(children).filter(|path| path.root_id.len() <= NAME_BYTES_MAX) {
+            for job in jobs.iter().rev() {
+                if !self.find_launches(job.number, vec![path.root_id.clone()]).await?.is_empty() {
+                    return Ok((job.clone(), path));
+                }
+            }
+        }
+        Ok((job.clone(), root))
+    }
+
+    async fn trace_tree(&self, job: JobRecord, path: &ProgramPath) -> Result<ProgramTrace> {
+        let number = job.number;
+        let mut trace = self.trace_launch(job, path).await?;
+        if trace.stops.iter().any(|stop| stop.fork.is_some()) || !trace.gaps.is_empty() {
+            trace.children = self.list_descendants(number, path).await?;
+        }
+        Ok(trace)
+    }
+
+    /// The trace has no `children`.
+    pub(crate) async fn trace_launch(&self, job: JobRecord, path: &ProgramPath) -> Result<ProgramTrace> {
+        let home = self.map().locate_program(job.number, &path.root_id);
+        let search = Search { client: self, job, path, program_id: &path.to_string(), home };
         for _ in 0..SEARCH_COUNT_MAX {
             if let Some(trace) = search.try_trace().await? {
                 return Ok(trace);
@@ -199,13 +239,16 @@ impl Client {
 struct Search<'a> {
     client: &'a Client,
     job: JobRecord,
+    path: &'a ProgramPath,
+    /// The text of `path`.
     program_id: &'a str,
     home: ShardId,
 }
 
 impl Search<'_> {
     fn create_trace(&self) -> ProgramTrace {
-        ProgramTrace::new(self.job.name.clone(), self.program_id.to_owned(), self.home)
+        let parent_id = self.path.get_parent().map(|parent| parent.to_string());
+        ProgramTrace { parent_id, ..ProgramTrace::new(self.job.name.clone(), self.program_id.to_owned(), self.home) }
     }
 
     async fn send_request(&self, shard: ShardId, request: TraceRequest) -> Result<TraceResponse> {
@@ -231,10 +274,21 @@ impl Search<'_> {
     /// Returns `None` if the program moved on during the search.
     async fn try_trace(&self) -> Result<Option<ProgramTrace>> {
         // In this order, a program that finishes meanwhile is found by the second search.
-        let (serials, is_queued) = self.find_unfinished().await?;
-        if let Some(trace) = self.find_result().await? {
-            return Ok(Some(trace));
-        }
+        let (serials, is_queued) = if self.path.positions.is_empty() {
+            let unfinished = self.find_unfinished().await?;
+            if let Some(trace) = self.find_result().await? {
+                return Ok(Some(trace));
+            }
+            unfinished
+        } else {
+            match self.send_request(self.home, TraceRequest::Tree(TreeRequest::FindChild(self.path.clone()))).await? {
+                TraceResponse::Finished { packed_outcome, trace } => {
+                    return self.describe_result(packed_outcome, &trace).map(Some);
+                }
+                TraceResponse::Unfinished { serials, is_queued, .. } => (serials, is_queued),
+                _ => (Vec::new(), false),
+            }
+        };
         if is_queued {
             let description = "it is queued at its home shard until there is room to start it".to_owned();
             let position = Position { partition: None, shard: self.home, waits_for: "start", description };
@@ -243,6 +297,16 @@ impl Search<'_> {
         if serials.is_empty() {
             let (job_id, program_id) = (self.job.name.clone(), self.program_id.to_owned());
             return Err(ClientError::ProgramNotFound { job_id, program_id });
+        }
+        let request = TraceRequest::Tree(TreeRequest::FindParked { serials: serials.clone() });
+        if let TraceResponse::Parked { trace: entries, child_count, unfinished_count } =
+            self.send_request(self.home, request).await?
+        {
+            let description = format!("it waits for {unfinished_count} of its {child_count} children");
+            let position = Position { partition: None, shard: self.home, waits_for: "children", description };
+            let mut trace = ProgramTrace { position: Some(position), ..self.create_trace() };
+            trace.add_stops(&entries, self.client.map());
+            return Ok(Some(trace));
         }
         let request = TraceRequest::FindTransfer { home: self.home, serials };
         let shards: Vec<_> = self.client.map().data_shards().collect();
@@ -286,21 +350,24 @@ impl Search<'_> {
     async fn find_result(&self) -> Result<Option<ProgramTrace>> {
         let mut first_index = 0;
         loop {
-            let program_id = self.program_id.to_owned();
-            let request = TraceRequest::FindResult { program_id: program_id.clone(), first_index };
+            let request = TraceRequest::FindResult { program_id: self.program_id.to_owned(), first_index };
             match self.send_request(self.home, request).await? {
                 TraceResponse::NextIndex(index) => first_index = index,
-                TraceResponse::Finished { packed_outcome, trace: entries } => {
-                    let outcome = ProgramResult { program_id, packed_outcome }.unpack_outcome()?;
-                    let attempt = outcome.attempts.map(|attempts| attempts.attempt_count);
-                    let (status, error) = (Some(outcome.status), outcome.error);
-                    let mut trace = ProgramTrace { status, error, attempt, ..self.create_trace() };
-                    trace.add_stops(&entries, self.client.map());
-                    return Ok(Some(trace));
+                TraceResponse::Finished { packed_outcome, trace } => {
+                    return self.describe_result(packed_outcome, &trace).map(Some);
                 }
                 _ => return Ok(None),
             }
         }
+    }
+
+    fn describe_result(&self, packed_outcome: Bytes, entries: &[u8]) -> Result<ProgramTrace> {
+        let outcome = ProgramResult { program_id: self.program_id.to_owned(), packed_outcome }.unpack_outcome()?;
+        let attempt = outcome.attempts.map(|attempts| attempts.attempt_count);
+        let mut trace =
+            ProgramTrace { status: Some(outcome.status), error: outcome.error, attempt, ..self.create_trace() };
+        trace.add_stops(entries, self.client.map());
+        Ok(trace)
     }
 
     /// Returns `None` if the links of `transfer` are collected already.
@@ -337,7 +404,7 @@ impl Search<'_> {
             entries.extend_from_slice(suffix);
         }
         let partition = match read_trace(&entries).last().map(|(_, entry)| entry.exit) {
-            Some(StopExit::Hop(partition)) => Some(partition.to_owned()),
+            Some(StopExit::Hop(partition) | StopExit::Join(Some(partition))) => Some(partition.to_owned()),
             _ => None,
         };
         let position = Some(Position { partition, shard, waits_for, description });

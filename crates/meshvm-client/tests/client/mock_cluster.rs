@@ -290,8 +290,15 @@ impl State {
                     new_count += 1;
                     let value = Some(unpack(&launch.packed_input, INPUT_BYTES_MAX).unwrap());
                     let (usage, output) = Default::default();
-                    let outcome =
-                        Outcome { status: Status::Completed, value, error: None, usage, output, attempts: None };
+                    let outcome = Outcome {
+                        status: Status::Completed,
+                        value,
+                        error: None,
+                        usage,
+                        output,
+                        attempts: None,
+                        reads: Default::default(),
+                    };
                     let packed_outcome = ProgramResult::pack_outcome(&outcome);
                     let result = ProgramResult { program_id: launch.program_id, packed_outcome };
                     self.results.entry((job, shard)).or_default().push(result);

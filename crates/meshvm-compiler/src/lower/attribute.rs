@@ -90,6 +90,8 @@ impl<'a> Lowerer<'a> {
                 && (self.survey.may_define_attribute(name)
                     || self.survey.defines_attribute(private_name)
                     || self.linker.survey.defines_attribute(name));
+            let is_defined =
+                is_defined || (self.linker.has_children && meshvm_vm::CHILD_ERROR_ATTRIBUTES.contains(&name.as_str()));
             // A class that was refused may have left the class runtime unlinked.
             let is_consequence = !self.refusals.is_empty() && self.survey.defines_attribute(name);
             if !is_defined && !is_consequence && self.is_below_refusal_limit() {

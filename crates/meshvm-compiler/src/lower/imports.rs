@@ -8,7 +8,7 @@ use ruff_text_size::Ranged;
 
 use super::library::list_public_modules;
 use super::scope::{ScopeKind, Symbol};
-use super::unit::{CodeSource, Phase};
+use super::unit::{CodeSource, MAIN_FILE, Phase};
 use super::{Lowerer, hints};
 use crate::bindings::{Bindings, find_first_reads, get_bound_name};
 use crate::files::{Reassignments, list_module_chain};
@@ -19,8 +19,13 @@ use crate::source::{Refusal, Result};
 const ANNOTATION_MODULES: [&str; 2] = ["collections.abc", "__future__"];
 
 /// The module and the name of each member that only `resolve_member` knows.
-pub(super) const COMPILED_MEMBERS: [(&str, &str); 4] =
-    [("__future__", "annotations"), ("collections", "abc"), ("meshvm", "atomic"), ("meshvm", "get_parameters")];
+pub(super) const COMPILED_MEMBERS: [(&str, &str); 5] = [
+    ("__future__", "annotations"),
+    ("collections", "abc"),
+    ("meshvm", "atomic"),
+    ("meshvm", "get_parameters"),
+    ("meshvm", "map_parallel"),
+];
 
 /// Returns the names of the library modules that a program can import.
 pub(super) fn list_modules() -> Vec<&'static str> {
@@ -124,6 +129,17 @@ impl<'a> Lowerer<'a> {
             ("typing", "cast") => Ok(Symbol::Cast),
             ("meshvm", "atomic") => Ok(Symbol::Atomic),
             ("meshvm", "get_parameters") if let Some(symbol) = self.link_definition("_parameters", name) => Ok(symbol),
+            ("meshvm", "map_parallel") if let Some(symbol) = self.link_definition("_children", name) => {
+                if self.code_source == CodeSource::File(MAIN_FILE) {
+                    self.linker.fork_range.get_or_insert(name.range);
+                }
+                self.linker.has_children = true;
+                Ok(symbol)
+            }
+            ("meshvm", "ChildError") if let Some(symbol) = self.link_member(module, name) => {
+                self.linker.has_children = true;
+                Ok(symbol)
+            }
             ("collections", "abc") => Ok(Symbol::Module("collections.abc".into())),
             _ if let Some(symbol) = self.link_member(module, name) => Ok(symbol),
             ("typing" | "collections.abc", _) => Ok(Symbol::Annotation),

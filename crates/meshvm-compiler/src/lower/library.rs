@@ -7,6 +7,7 @@ use indexmap::IndexMap;
 use ruff_python_ast::helpers::any_over_expr;
 use ruff_python_ast::visitor::Visitor;
 use ruff_python_ast::{Expr, Stmt, StmtFunctionDef};
+use ruff_text_size::TextRange;
 use rustc_hash::FxHashSet;
 
 use super::Lowerer;
@@ -25,7 +26,7 @@ macro_rules! include_modules {
 }
 
 /// In the order of initialization: the top level of a module uses only earlier ones.
-static MODULES: [(&str, LazyLock<LibraryModule>); 26] = include_modules![
+static MODULES: [(&str, LazyLock<LibraryModule>); 27] = include_modules![
     "_generators",
     "_patterns",
     "_classes",
@@ -35,6 +36,7 @@ static MODULES: [(&str, LazyLock<LibraryModule>); 26] = include_modules![
     "_methods",
     "_borrowed_methods",
     "_parameters",
+    "_children",
     "builtins",
     "_slots",
     "abc",
@@ -142,6 +144,10 @@ pub(super) struct Linker {
     /// The statements that create the linked classes and variables, with the keys of `symbols`.
     pub(super) initializers: BTreeMap<(usize, usize), Statement>,
     pub(super) has_class_runtime: bool,
+    /// Whether any file names `map_parallel` or `ChildError`.
+    pub(super) has_children: bool,
+    /// Where the main file first names `map_parallel`.
+    pub(super) fork_range: Option<TextRange>,
     /// The registered names of the methods that `link_checked_method` has copied, and the names that all types have a copy of.
     checked_methods: FxHashSet<String>,
     /// Of the classes and functions that were lowered.

@@ -13,7 +13,7 @@ use super::scope::Symbol;
 use super::unit::{CodeSource, MAIN_FILE, Phase};
 use crate::bindings::{Bindings, find_first_reads, get_bound_name, get_clauses, get_defaults, is_script_guard};
 use crate::fold::is_worth_propagating;
-use crate::ir::{Constant, ExpressionKind, Function, Signature, Statement, StatementKind, VariableId};
+use crate::ir::{Constant, Expression, ExpressionKind, Function, Signature, Statement, StatementKind, VariableId};
 use crate::source::{Refusal, Result};
 
 const MAIN_HINT: &str = "define `def main(request):` at the top level; its return value is the program's result";
@@ -65,10 +65,11 @@ impl<'a> Lowerer<'a> {
         }
         let request = self.create_temporary("request");
         // Line 0 keeps this frame out of the tracebacks of `main`.
-        if let Some(main) = self.recover_from(Self::resolve_main) {
-            body.push(StatementKind::Return(main.at_line(0).call_with(vec![request.read_at(0)])).at_line(0));
-        }
+        let main = self.recover_from(Self::resolve_main);
         let flag_initializers = self.lower_imported_files();
+        if let Some(main) = main {
+            body.push(StatementKind::Return(self.call_entry(main.at_line(0), request.read_at(0))).at_line(0));
+        }
         if self.survey.mentions_any(&["getattr", "attrgetter", "methodcaller"]) {
             for name in std::mem::take(&mut self.survey.special_name_literals) {
                 self.link_checked_methods(name);
@@ -96,6 +97,19 @@ impl<'a> Lowerer<'a> {
         let (name, signature) = ("<module>".to_owned(), Signature::unary());
         self.module.functions[MAIN_FILE] =
             Function { name, line: 1, signature, locals: vec![request], body, ..Function::default() };
+    }
+
+    /// Returns the call of `main`. In a child of `map_parallel`, the library calls the child's function instead.
+    fn call_entry(&mut self, main: Expression, request: Expression) -> Expression {
+        if let Some(range) = self.linker.fork_range.filter(|_| self.module.is_atomic) {
+            let refusal = Refusal::new(range, "`map_parallel` cannot be used in an `@atomic` program");
+            self.record_refusal(refusal.with_help("use a loop, or remove `@atomic`"));
+        }
+        if self.linker.has_children {
+            self.call_library("_children", "call_entry", vec![main, request], 0)
+        } else {
+            main.call_with(vec![request])
+        }
     }
 
     /// Runs the modules that `main` begins by importing just before its call, so that they are part of the snapshot.

@@ -13,6 +13,7 @@
 //! | `payloads` | Requests modules, inputs and links from other shards, with retries |
 //! | `tail` | Uncommitted commands, and the one write path |
 //! | `custody` | Inbox, outbox, rebuilds and the collection of links |
+//! | `children` | Parks the parents of `map_parallel`, and joins them with the results of their children |
 //! | `atomic` | Locks at the data, and decisions at the home |
 //! | `delegation` | Assigns delegates to hot partitions, and commits their stops |
 //! | `execution` | Runs stops, and requests the modules and inputs that they lack |
@@ -24,6 +25,7 @@
 //! | `messages`, `requests` | Dispatch |
 
 mod atomic;
+mod children;
 mod custody;
 mod delegation;
 mod execution;
@@ -44,6 +46,7 @@ use bytes::Bytes;
 use meshvm_protocol::{Epoch, JobNumber, JobProgress, JobResponse, NodeId, RecordResponse, RequestError, Response};
 
 use self::atomic::{Coordinator, Participant};
+use self::children::Joins;
 use self::custody::{Custody, LinkCollector};
 use self::delegation::{Delegation, DelegationServer};
 pub(crate) use self::execution::read_input_part;
@@ -78,6 +81,7 @@ pub(crate) struct Leader {
     executor: Executor,
     delegation: Delegation,
     launcher: Launcher,
+    joins: Joins,
     result_readers: ResultReaders,
     calls: Calls,
     purger: Purger,
@@ -110,6 +114,7 @@ impl Leader {
             executor: Executor::new(shard, context),
             delegation: Delegation::default(),
             launcher: Launcher::new(shard),
+            joins: Joins::new(shard),
             result_readers: ResultReaders::default(),
             calls: Calls::default(),
             purger: Purger::default(),
@@ -216,7 +221,7 @@ impl Leader {
     }
 
     /// Proposes the workers' results, wakes what waited for released locks, and starts queued launches. Returns whether it
-    /// started any.
+    /// started any, or has more parents to join.
     pub(crate) fn start_programs(
         &mut self,
         services: &mut LeaderServices,
@@ -230,7 +235,8 @@ impl Leader {
         self.undos.resume_requests(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;
         self.cut_requests.resume_reads(&mut self.tail, shard, context)?;
         self.reads.resume_reads(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;
-        self.launcher.start_programs(services, shard, &mut self.custody.inbox, context)
+        let has_more_joins = self.joins.join_parents(&mut self.tail, shard, context)?;
+        Ok(self.launcher.start_programs(services, shard, &mut self.custody.inbox, context)? || has_more_joins)
     }
 
     pub(crate) fn borrow_runner<'a>(&'a mut self, services: &'a mut LeaderServices) -> StopRunner<'a> {
@@ -297,9 +303,11 @@ impl Leader {
             match completion {
                 Completion::Respond(request, _) | Completion::RespondWithProgress(request, _) => requests.push(request),
                 Completion::Launch { request, .. } => requests.extend(request),
-                Completion::Stop(_) | Completion::Result(..) | Completion::Decision(_) => {
-                    context.counters.fenced_stops += 1
-                }
+                Completion::Stop(_)
+                | Completion::Result(..)
+                | Completion::Decision(_)
+                | Completion::Fork(..)
+                | Completion::ChildResult(..) => context.counters.fenced_stops += 1,
                 Completion::Nothing
                 | Completion::Send(..)
                 | Completion::Wound(_)
@@ -360,6 +368,15 @@ impl Leader {
                     }
                     self.custody.acknowledge_inbound(inbound, context);
                 }
+                (Completion::Fork(inbound, parent), Applied::Other) => {
+                    self.launcher.enqueue_children(parent, shard);
+                    self.joins.enqueue_if_joinable(parent, shard);
+                    self.custody.acknowledge_inbound(inbound, context);
+                }
+                (Completion::ChildResult(inbound, parent), Applied::Other) => {
+                    self.joins.enqueue_if_joinable(parent, shard);
+                    self.custody.acknowledge_inbound(inbound, context);
+                }
                 (Completion::NotCommitted(query, reply_to), Applied::Other) => {
                     context.send_to_leader(reply_to, CustodyMessage::NotCommitted(query))
                 }
@@ -389,6 +406,7 @@ impl Leader {
             self.executor.get_deadline(),
             self.delegation.get_deadline(&self.tail),
             self.launcher.get_deadline(),
+            self.joins.get_deadline(),
             self.result_readers.get_deadline(),
             self.calls.get_deadline(),
             self.reads.get_deadline(),

@@ -84,6 +84,8 @@ impl Shard {
     fn apply_command(&mut self, command: Command<'_>, block: &BlockReader<'_>) -> Result<Applied> {
         match command {
             Command::Stop(stop) => return self.apply_stop(stop, block),
+            Command::Fork(fork) => return self.apply_fork(fork),
+            Command::ChildResult { inbound, child, writes } => return self.apply_child_result(inbound, child, writes),
             Command::Decide { decision, .. } if decision.program.serial >= self.ledger.next_serial => {
                 self.report_lost_launch(decision.program)
             }
@@ -149,7 +151,7 @@ impl Shard {
         let program = stop.outbound.program;
         let has_custody = match stop.inbound {
             Some(inbound) => self.ledger.consume(inbound),
-            None => self.dequeue_launch(program),
+            None => self.dequeue_launch(program) || self.dequeue_tree_program(program),
         };
         if !has_custody {
             return Ok(Applied::Fenced);
@@ -278,7 +280,7 @@ impl Shard {
         if !launches.is_empty() && self.table.read().get(&keys::encode_retains_inputs(job))?.is_some() {
             let first_program = ProgramReference { restore_count: 0, home: self.id, serial: first_serial };
             let ids = launches.iter().map(|launch| launch.program_id.to_owned()).collect();
-            let block = encode(&ProgramIdBlock { first_program, ids });
+            let block = encode(&ProgramIdBlock { first_program, ids, children: None });
             self.table.active.insert_new(keys::encode_program_id_block(job, first_program), block[..].into());
         }
         let home_job = self.ledger.jobs.entry(job).or_default();

@@ -12,7 +12,7 @@ use meshvm_protocol::{Epoch, JobNumber, ShardId, Status, pack_quickly};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::ControlEntry;
+use super::{ControlEntry, ForkRecord};
 use crate::codec::{decode_next, encode_into};
 use crate::error::{FatalError, Result};
 use crate::io::LogPosition;
@@ -117,6 +117,13 @@ pub(crate) enum Command<'a> {
         file: Payload<'a>,
         writes: Slice<'a>,
     },
+    Fork(ForkRecord<'a>),
+    /// At the home shard: consumes the transfer that carries the outcome of a child, which `writes` store.
+    ChildResult {
+        inbound: TransferId,
+        child: ProgramKey,
+        writes: Slice<'a>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -158,7 +165,7 @@ impl Decision {
 /// Taking custody, writing and naming the successor, as one atomic command.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct StopRecord<'a> {
-    /// `None` for stop 0, which consumes the queued launch.
+    /// `None` for stop 0, which consumes the queued launch, and for a join, which consumes the parked parent.
     pub inbound: Option<TransferId>,
     pub destination: ShardId,
     pub outbound: Transfer,
@@ -243,7 +250,10 @@ impl EntryBuilder {
 impl Command<'_> {
     /// Whether the command runs or ends a program. Another leader could have done that with another outcome.
     fn has_program_effects(&self) -> bool {
-        matches!(self, Self::Stop(_) | Self::Result { .. } | Self::Decide { .. })
+        matches!(
+            self,
+            Self::Stop(_) | Self::Result { .. } | Self::Decide { .. } | Self::Fork(_) | Self::ChildResult { .. }
+        )
     }
 
     /// Whether anyone relies on the command once it is applied. A shard that loses one of the others only repeats it.

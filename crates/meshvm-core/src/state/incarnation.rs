@@ -64,6 +64,7 @@ impl Shard {
     }
 
     fn abandon_programs(&mut self, incarnation: Incarnation) -> Result<()> {
+        self.abandon_forks();
         let ledger = &mut self.ledger;
         ledger.outbox.unacknowledged.retain(|_, transfer| matches!(transfer.kind, TransferKind::Decision { .. }));
         for job in ledger.jobs.values_mut() {

@@ -6,6 +6,7 @@
 mod apply;
 mod command;
 mod control;
+mod forks;
 pub(crate) mod history;
 mod home_jobs;
 mod incarnation;
@@ -29,6 +30,7 @@ pub(crate) use self::command::{
     needs_commit_record,
 };
 pub(crate) use self::control::{ControlEntry, EncodedMap};
+pub(crate) use self::forks::{ForkRecord, JobForks};
 pub(crate) use self::outbox::OutboxKey;
 use self::outbox::ReplicatedOutbox;
 use self::sequence_set::SequenceSet;
@@ -85,6 +87,8 @@ pub(crate) struct Ledger {
     /// The last entry of each recent epoch and the epoch that followed it, latest first (see `receipts`).
     #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<3, _, _>")]
     epoch_changes: VecDeque<(EntryId, Epoch)>,
+    #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<4, _, _>")]
+    pub forks: BTreeMap<JobNumber, JobForks>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -172,10 +176,11 @@ impl Ledger {
         self.outbox.add_transfer(destination, transfer, self.incarnation.get_first_number())
     }
 
-    /// Returns the programs of this home that are neither queued nor finished.
+    /// Returns the programs of this home that are neither queued nor finished, without children.
     pub(crate) fn list_running_serials(&self) -> RangeSet<u64> {
         let mut serials: RangeSet<_> = self.finished_serials.gaps(&(0..self.next_serial)).collect();
         self.jobs.values().flat_map(|job| job.queued_serials.iter()).for_each(|range| serials.remove(range.clone()));
+        self.forks.values().flat_map(JobForks::iter_parents).for_each(|(_, children)| serials.remove(children));
         serials
     }
 

@@ -77,12 +77,17 @@ pub(crate) struct RunningStop {
 }
 
 impl RunningStop {
-    /// Begins stop 0. The error says why the input is unusable.
-    pub(crate) fn start(job: &LoadedJob, packed_input: &[u8], runtime: &mut Runtime) -> Result<Self, String> {
-        let input = unpack(packed_input, INPUT_BYTES_MAX).map_err(|error| error.to_string())?;
+    /// Begins stop 0. `launch` has the packed input and, for a child, `meshvm_vm::Fork::child_start` as its image. The error
+    /// says why the input is unusable.
+    pub(crate) fn start(job: &LoadedJob, launch: &State, runtime: &mut Runtime) -> Result<Self, String> {
+        let input = unpack(&launch.input, INPUT_BYTES_MAX).map_err(|error| error.to_string())?;
         // The VM refuses data access before the first hop, so the partition is not used.
         let mut stop = Self::new(job, "", 0, runtime);
-        catch_vm_panic(|| stop.machine.start(&job.module, job.budget, input))?.map_err(|error| error.to_string())?;
+        catch_vm_panic(|| match &launch.image[..] {
+            [] => stop.machine.start(&job.module, job.budget, input),
+            child_start => stop.machine.start_child(&job.module, child_start, input),
+        })?
+        .map_err(|error| error.to_string())?;
         // The gas of the module's top-level code is charged, but that code does not run.
         stop.initial_gas = stop.machine.get_usage().gas_used;
         Ok(stop)

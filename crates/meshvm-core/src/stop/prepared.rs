@@ -51,14 +51,26 @@ impl PreparedStop {
     ) -> (Self, State) {
         let (inbound, map, usage) = (tracer.inbound, &tracer.context.map, ending.get_usage());
         let is_forwarded = tracer.mode == StopMode::Forwarded;
+        let is_joined = tracer.mode == StopMode::Joined;
         let stop_index = inbound.map_or(0, |(token, _)| {
-            if is_forwarded { token.transfer.stop_index } else { token.transfer.get_next_stop_index() }
+            if is_forwarded || is_joined { token.transfer.stop_index } else { token.transfer.get_next_stop_index() }
         });
         let (mut state, destination, queue, kind, inbound) = match ending {
             Ending::Hopped(state) => {
-                let partition = summarize(&state).partition;
-                let (destination, queue) = (map.locate_partition(partition), QueueKey::hash(partition.as_bytes()));
-                let kind = TransferKind::Hop { input: input.derive_next(&state.input) };
+                let input = input.derive_next(&state.input);
+                let (destination, queue, kind) = match summarize(&state) {
+                    Summary { child_count: Some(_), .. } => {
+                        (program.home, program.get_queue_key(), TransferKind::Fork { input })
+                    }
+                    Summary { has_partition: false, .. } => {
+                        (program.home, program.get_queue_key(), TransferKind::Join { input })
+                    }
+                    Summary { partition, .. } => (
+                        map.locate_partition(partition),
+                        QueueKey::hash(partition.as_bytes()),
+                        TransferKind::Hop { input },
+                    ),
+                };
                 (state, destination, queue, kind, inbound)
             }
             Ending::Finished(mut outcome) => {
@@ -73,10 +85,16 @@ impl PreparedStop {
                 (state, program.home, program.get_queue_key(), TransferKind::Result(outcome.status), inbound)
             }
         };
-        let is_hop = matches!(kind, TransferKind::Hop { .. });
+        let is_result = matches!(kind, TransferKind::Result(_));
         let exit = match kind {
             _ if is_forwarded => StopExit::Forward,
+            TransferKind::Hop { .. } if is_joined => StopExit::Join(Some(summarize(&state).partition)),
             TransferKind::Hop { .. } => StopExit::Hop(summarize(&state).partition),
+            TransferKind::Join { .. } => StopExit::Join(None),
+            TransferKind::Fork { .. } => {
+                let Summary { fork_count, child_count, .. } = summarize(&state);
+                StopExit::Fork { call_index: fork_count - 1, child_count: child_count.unwrap_or(0) }
+            }
             _ => StopExit::Finish,
         };
         let atomic_image = attempt.as_ref().map(|attempt| attempt.append_to(&state.image));
@@ -84,7 +102,7 @@ impl PreparedStop {
         let state_bytes = measure_state(&state);
         let predecessor =
             inbound.map(|(token, image)| Predecessor { link: token.get_link(), image, chain: token.transfer.chain });
-        let allowance_bytes = if is_hop { state_bytes } else { RESULT_CHAIN_BYTES_MAX };
+        let allowance_bytes = if is_result { RESULT_CHAIN_BYTES_MAX } else { state_bytes };
         let (link, chain) = build_link(predecessor, &state.image, allowance_bytes);
         let is_long_program = stop_index >= EARLY_COLLECTION_STOP_COUNT_MIN;
         let superseded_link = inbound

@@ -80,6 +80,7 @@ pub(crate) struct StopRun {
     pub running_us: Option<u64>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every run ends with the large variant")]
 pub(crate) enum RunEnd {
     Ended(Ending),
     MissingInput(MissingInput),

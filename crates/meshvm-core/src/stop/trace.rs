@@ -16,6 +16,8 @@ pub(crate) enum StopMode {
     Cached(ShardId),
     /// It could not use that cache, and passes the unchanged state to the shard of the partition.
     Forwarded,
+    /// The home hands a parked parent on, with the results of its children.
+    Joined,
 }
 
 impl StopMode {
@@ -39,7 +41,10 @@ impl Tracer<'_> {
         const ENTRY_CAPACITY: usize = 64;
         let (token, trace) = self.inbound.map_or((None, &[][..]), |(token, image)| (Some(token), split_trace(image).1));
         let entry = TraceEntry {
-            stop_index: token.map_or(0, |token| token.transfer.get_next_stop_index()),
+            stop_index: token.map_or(0, |token| match self.mode {
+                StopMode::Joined => token.transfer.stop_index,
+                _ => token.transfer.get_next_stop_index(),
+            }),
             node: self.context.node,
             epoch: self.epoch,
             source_epoch: token.map_or(Epoch(0), |token| token.source_epoch),

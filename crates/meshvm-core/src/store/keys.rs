@@ -3,7 +3,10 @@
 use std::ops::Range;
 
 use bytes::Buf;
-use meshvm_protocol::{HistoryPosition, JobNumber, PARTITION_BYTES_MAX, ProgramReference, ShardId, SubmissionKey};
+use meshvm_protocol::{
+    ChildPosition, HistoryPosition, JobNumber, PARTITION_BYTES_MAX, ProgramPath, ProgramReference, ShardId,
+    SubmissionKey,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -92,7 +95,7 @@ enum Space {
     Writer = 80,
     /// Only within a `BeforeImage`. Source, sequence number: a `CutTransfer` that was consumed after the cut.
     CutTransfer = 118,
-    /// Job, program id: the `SuspendedState` from which a restored program continues. Its stop 0 deletes it.
+    /// Job, program id or path of a child: the `SuspendedState` from which a restored program continues. Its stop 0 deletes it.
     RestoredState = 119,
     /// The id of an installation: the number of its records that the shard has. It stays, so a late part is never applied.
     Installation = 104,
@@ -106,6 +109,12 @@ enum Space {
     ActiveOperation = 99,
     /// An operation's number, the length of a step's name, that name, task index: the `TaskOutput`.
     StepOutput = 100,
+    /// Serial of a parked parent: its `StoredFork`.
+    Fork = 120,
+    /// The same: its `ParkedState`.
+    ParkedState = 121,
+    /// Job, the path of a child (see `join_path`): its `ChildResult`.
+    ChildResult = 122,
 }
 
 #[inline(always)]
@@ -207,7 +216,7 @@ pub(crate) fn get_short_lived_range() -> Range<Key> {
 }
 
 /// The keys of which a shard has none once all jobs are deleted and all exports have ended.
-pub(crate) fn list_temporary_prefixes() -> [Key; 25] {
+pub(crate) fn list_temporary_prefixes() -> [Key; 28] {
     use Space::{Attempt, BeforeImage, Footprint, InputHash, JobDefinition, LaunchInput, Link, ProgramId};
     [
         Link,
@@ -235,6 +244,9 @@ pub(crate) fn list_temporary_prefixes() -> [Key; 25] {
         Space::ProgramIdBlock,
         Space::UndoPlan,
         Space::RestoredState,
+        Space::Fork,
+        Space::ParkedState,
+        Space::ChildResult,
     ]
     .map(|space| join(space, &[]))
 }
@@ -609,4 +621,58 @@ pub(crate) fn encode_undo_plan(jobs: &[JobNumber]) -> Key {
     /// Plans of format versions 2 and 3 have another encoding. They are ignored, and purged with their job.
     const VERSION_4_FLAG: u16 = 1 << 15;
     extend(&encode_undo_plan_prefix(jobs[0]), &(VERSION_4_FLAG | (jobs.len() as u16 - 1)).to_be_bytes())
+}
+
+pub(crate) fn encode_fork(parent_serial: u64) -> Key {
+    join(Space::Fork, &[&parent_serial.to_be_bytes()])
+}
+
+pub(crate) fn encode_parked_state(parent_serial: u64) -> Key {
+    join(Space::ParkedState, &[&parent_serial.to_be_bytes()])
+}
+
+/// Ends the id of the root in the path of a child. UTF-8 lacks this byte.
+const ROOT_ID_END: u8 = 0xff;
+
+/// The depth precedes the positions, so the children of one parent are adjacent, without their own children.
+fn join_path(space: Space, job: JobNumber, path: &ProgramPath, depth: usize) -> Key {
+    let mut key = join(space, &[&job.0.to_be_bytes(), path.root_id.as_bytes(), &[ROOT_ID_END, depth as u8]]);
+    for ChildPosition { call_index, item_index } in &path.positions {
+        key.extend([call_index, item_index].into_iter().flat_map(|index| index.to_be_bytes()));
+    }
+    key
+}
+
+/// Returns the child that a key names after its job.
+pub(crate) fn decode_path(key: &[u8]) -> Result<ProgramPath> {
+    let split_key = || {
+        let rest = key.get(1 + size_of::<u64>()..)?;
+        let (root_id, rest) = rest.split_at(rest.iter().position(|&byte| byte == ROOT_ID_END)?);
+        let positions = rest.get(2..)?.chunks_exact(2 * size_of::<u32>());
+        let positions =
+            positions.map(|mut bytes| ChildPosition { call_index: bytes.get_u32(), item_index: bytes.get_u32() });
+        Some(ProgramPath { root_id: str::from_utf8(root_id).ok()?.to_owned(), positions: positions.collect() })
+    };
+    split_key().ok_or_else(|| FatalError::ViolatedInvariant(format!("{key:?} is not the key of a child")))
+}
+
+pub(crate) fn encode_job_child_result_prefix(job: JobNumber) -> Key {
+    join(Space::ChildResult, &[&job.0.to_be_bytes()])
+}
+
+pub(crate) fn get_child_result_prefix() -> Key {
+    join(Space::ChildResult, &[])
+}
+
+pub(crate) fn encode_restored_child_state(job: JobNumber, child: &ProgramPath) -> Key {
+    join_path(Space::RestoredState, job, child, child.positions.len())
+}
+
+/// The call index and the item index follow it.
+pub(crate) fn encode_child_result_prefix(job: JobNumber, parent: &ProgramPath) -> Key {
+    join_path(Space::ChildResult, job, parent, parent.positions.len() + 1)
+}
+
+pub(crate) fn encode_child_result(job: JobNumber, child: &ProgramPath) -> Key {
+    join_path(Space::ChildResult, job, child, child.positions.len())
 }

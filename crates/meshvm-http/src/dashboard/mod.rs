@@ -41,6 +41,7 @@ const SCRIPTS: &[(&str, &str, &str)] = include_scripts![
     "shards",
     "trace",
     "traceback",
+    "tree",
     "widgets"
 ];
 

@@ -1,6 +1,7 @@
 //! The protocol passes an exhaustive search, and fails it when a mechanism is removed.
 
 mod delegates;
+mod forks;
 mod founding;
 mod installation;
 mod late_batch;

@@ -12,11 +12,13 @@ mod transactions;
 use std::collections::BTreeMap;
 
 use meshvm_protocol::Status;
+use meshvm_serializability::trees::check_records;
+use meshvm_serializability::undo::RecordName;
 
 pub(crate) use self::restores::check_restore;
 use crate::history::{History, ProgramHistory};
-use crate::violation::require;
-use crate::workload::{encode_document, list_initial_records, list_partitions};
+use crate::violation::{require, violation};
+use crate::workload::{decode_document, encode_document, list_initial_records, list_partitions};
 use crate::{JobPlan, Scenario, Violation};
 
 /// Checks a run in which every client finished.
@@ -56,6 +58,7 @@ pub(crate) fn check_after_recovery(scenario: &Scenario, history: &History) -> Re
 pub(crate) fn check_no_duplicates(scenario: &Scenario, history: &History) -> Result<(), Violation> {
     trail::check_stops_ran_once(history)?;
     check_run_counts(history)?;
+    check_tree_records(history)?;
     check_results_are_unique(history)?;
     check_budgets(scenario, history)
 }
@@ -77,6 +80,17 @@ fn check_run_counts(history: &History) -> Result<(), Violation> {
         for (key, value) in records.iter().filter(|&(key, _)| key != "seed") {
             require!(*value == one_run, WritesApplyOnce, "{partition} has {key} = {value:?}");
         }
+    }
+    Ok(())
+}
+
+/// No stop of a tree has run twice.
+fn check_tree_records(history: &History) -> Result<(), Violation> {
+    for (partition, records) in history.final_records.iter().filter(|(partition, _)| partition.starts_with("fork")) {
+        let records = records.iter().map(|(key, value)| {
+            (RecordName { partition: partition.clone(), key: key.clone() }, decode_document(value))
+        });
+        check_records(&records.collect()).map_err(|description| violation!(WritesApplyOnce, "{description}"))?;
     }
     Ok(())
 }

@@ -23,6 +23,7 @@ mod recovery;
 mod restores;
 mod settings;
 mod transactions;
+mod trees;
 mod undo;
 mod undo_pipelines;
 mod url_exports;
@@ -42,6 +43,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 pub(crate) use self::job_rounds::JobRound;
+pub(crate) use self::trees::TreeRound;
 pub(crate) use self::workers::NewWorker;
 use crate::history::History;
 use crate::object_store::SimulatedStore;
@@ -116,6 +118,7 @@ impl Context {
             Box::pin(self.run_import_rounds(scenario)),
             Box::pin(self.run_installation_rounds(scenario)),
             Box::pin(self.run_undo_rounds(scenario)),
+            Box::pin(self.run_tree_rounds(scenario)),
             Box::pin(self.send_late_requests(scenario)),
             Box::pin(self.change_settings(scenario)),
             Box::pin(self.send_late_claims(scenario)),

@@ -37,6 +37,8 @@ pub(crate) const STOP_FUNCTIONS: &[(&str, &str, StopFunction)] = &[
 #[derive(Debug, Default)]
 pub(crate) struct Stop {
     pub partition: String,
+    /// False before the first `hop()`.
+    pub has_partition: bool,
     pub hop_count: u32,
     pub write_count: u64,
     /// The lengths of the keys and values that this stop wrote.
@@ -62,8 +64,16 @@ impl Stop {
             + self.read_set.get_buffer_bytes()
     }
 
+    pub(crate) fn append_output(&mut self, text: &str) {
+        if let Some(room) = OUTPUT_BYTES_MAX.checked_sub(self.output_bytes) {
+            self.output.push_str(&text[..text.floor_char_boundary(room)]);
+            self.output.push_str(if text.len() > room { TRUNCATION_MARKER } else { "" });
+            self.output_bytes += text.len();
+        }
+    }
+
     fn begin_access(&self, heap: &Heap) -> Result<()> {
-        if self.hop_count == 0 {
+        if !self.has_partition {
             return Err(exception!(RuntimeError, "data access before the first hop; call hop(partition) first"));
         }
         heap.charge(ACCESS_GAS)
@@ -364,10 +374,6 @@ fn print_values(
     }
     text.push_str(&end);
     heap.charge(20 + text.len() / 4)?;
-    if let Some(room) = OUTPUT_BYTES_MAX.checked_sub(stop.output_bytes) {
-        stop.output.push_str(&text[..text.floor_char_boundary(room)]);
-        stop.output.push_str(if text.len() > room { TRUNCATION_MARKER } else { "" });
-        stop.output_bytes += text.len();
-    }
+    stop.append_output(&text);
     Ok(Value::NONE)
 }

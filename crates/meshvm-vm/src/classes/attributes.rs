@@ -9,7 +9,7 @@ use crate::module::QualifiedName;
 use crate::native::NATIVE_PARAMETER_COUNT_MAX;
 use crate::objects::{ExceptionClass, is_type};
 use crate::omissions::new_missing_attribute_error;
-use crate::registry::{Implementation, REGISTRY};
+use crate::registry::{CHILD_ERROR_ATTRIBUTES, Implementation, REGISTRY};
 use crate::value::{Kind, Value};
 
 /// An attribute, and the receiver that it is bound to if it is a method.
@@ -217,6 +217,12 @@ fn compute_intrinsic_attribute(heap: &mut Heap, object: Value, name: Value) -> R
         (b"__cause__", Kind::Exception) | (b"__doc__", Kind::Function | Kind::Closure) => Some(Value::NONE),
         (b"value", Kind::Exception) if heap.is_subclass(class, ExceptionClass::StopIteration.to_value())? => {
             Some(heap.read(heap.get_exception_parts(object)?.1.to_block())?.first().copied().unwrap_or(Value::NONE))
+        }
+        (text, Kind::Exception)
+            if let Some(index) = CHILD_ERROR_ATTRIBUTES.iter().position(|name| name.as_bytes() == text)
+                && heap.is_subclass(class, ExceptionClass::ChildError.to_value())? =>
+        {
+            heap.read(heap.get_exception_parts(object)?.1.to_block())?.get(index).copied()
         }
         (text, Kind::BoundMethod) => match (text, heap.read_fields(object)?) {
             (b"__func__", [value, _]) | (b"__self__", [_, value]) => Some(value),

@@ -198,6 +198,7 @@ impl Interpreter {
                 result
             }
             Implementation::Hop => return Ok(Flow::Hop { partition: heap.unwrap_instance(arguments[0]) }),
+            Implementation::Children(native) => return self.call_child_native(module, native, &arguments),
             Implementation::RepeatInstruction => Err(new_corruption_error()),
             Implementation::Abstract => Err(unsupported!("cannot create '{}' instances in meshvm", builtin.name)),
         };

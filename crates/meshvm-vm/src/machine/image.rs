@@ -1,6 +1,7 @@
 //! The format of an image: a [`Header`], followed by the [packed](crate::packing) words of the heap and the name of the
 //! destination. Each segment of those words begins with a part of the [read set](crate::read_set). The earlier format
-//! versions are still read: 2 has no read set, and 1 has the plain words.
+//! versions are still read: 2 has no read set, and 1 has the plain words. Version 4 is version 3 with a [`Trailer`] after
+//! the name, and only the programs of a [tree](super::children) use it.
 //!
 //! Objects keep their offsets. One of them is the root area, which holds the stack. It is rewritten in place at each
 //! hop, so consecutive heaps differ only where the program changed something. If the module has a snapshot, the root
@@ -11,6 +12,7 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 
+use super::children::{Lineage, PendingFork, Suspension, Trailer};
 use super::{FRAME_HEADER_LENGTH, Frame, GLOBALS_START, Interpreter, OUTPUT_SLOT, WINDOW_LENGTH};
 use crate::bytecode::Instruction;
 use crate::heap::{HEAP_WORDS_MAX, WORD_BYTES};
@@ -19,12 +21,13 @@ use crate::limits::{CALL_DEPTH_MAX, INPUT_BYTES_MAX, STATE_BYTES_MAX};
 use crate::module::Module;
 use crate::packing::{AppendedLog, PackedWords};
 use crate::value::Value;
-use crate::{State, Usage};
+use crate::{Budget, State, Usage};
 
 const _: () = assert!(cfg!(target_endian = "little") && usize::BITS == 64, "images are little-endian 64-bit words");
 
 /// The last byte is the format version.
 const MAGIC: [u8; 4] = *b"MSI\x03";
+const TRAILER_MAGIC: [u8; 4] = *b"MSI\x04";
 const VERSION_2_MAGIC: [u8; 4] = *b"MSI\x02";
 const FLAT_MAGIC: [u8; 4] = *b"MSI\x01";
 pub(super) const HEADER_WORDS: usize = size_of::<Header>() / WORD_BYTES;
@@ -38,7 +41,7 @@ pub enum StateError {
     InputTooLong { length: usize },
     #[error("the input is not a document")]
     MalformedInput,
-    #[error("the state is not an image of format version 1 to {}", MAGIC[3])]
+    #[error("the state is not an image of format version 1 to {}", TRAILER_MAGIC[3])]
     UnknownFormat,
     #[error("the state belongs to another module")]
     ModuleMismatch,
@@ -46,6 +49,8 @@ pub enum StateError {
     InputMismatch { expected_length: usize, actual_length: usize },
     #[error("the state has used {gas_used} gas, which exceeds the budget of {gas_budget}")]
     BudgetExceeded { gas_used: u64, gas_budget: u64 },
+    #[error("the state waits for the children of map_parallel")]
+    AwaitsChildren,
     #[error("the state is corrupt: its {part} is invalid")]
     Corrupt { part: &'static str },
 }
@@ -53,8 +58,14 @@ pub enum StateError {
 /// What an image tells without its module.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Summary<'a> {
-    /// The destination of the pending hop.
+    /// The destination of the pending hop, or the partition at which `map_parallel` returns.
     pub partition: &'a str,
+    /// False if the program has called `map_parallel` before its first `hop()`. `partition` is then empty.
+    pub has_partition: bool,
+    /// Present if the image is a [`crate::Fork`].
+    pub child_count: Option<u32>,
+    /// The calls of `map_parallel`, including a pending one.
+    pub fork_count: u32,
     /// The counters, including the pending hop.
     pub usage: Usage,
 }
@@ -96,10 +107,12 @@ fn get_fingerprint(module: &Module) -> u32 {
 }
 
 /// An image whose lengths are consistent.
-struct Image<'a> {
+pub(super) struct Image<'a> {
     header: Header,
     partition: &'a str,
     body: Body<'a>,
+    pub trailer: Trailer,
+    pub payload: &'a [u8],
 }
 
 enum Body<'a> {
@@ -117,14 +130,21 @@ impl Header {
 }
 
 impl<'a> Image<'a> {
-    fn parse(image: &'a [u8]) -> Result<Self, StateError> {
+    pub(super) fn parse(image: &'a [u8]) -> Result<Self, StateError> {
         let (header, rest) = image.split_at_checked(size_of::<Header>()).ok_or(StateError::UnknownFormat)?;
         let header: Header = bytemuck::pod_read_unaligned(header);
         let (image_bytes, partition_range) = (header.image_bytes as usize, header.locate_partition());
+        let (mut trailer, mut payload) = (Trailer::PLAIN, &[][..]);
         let parts = match header.magic {
             FLAT_MAGIC => (image.len() == image_bytes).then(|| (image.get(partition_range.clone()), Body::Flat(rest))),
-            MAGIC | VERSION_2_MAGIC => PackedWords::parse(rest, partition_range.len(), header.magic == MAGIC)
+            MAGIC | VERSION_2_MAGIC => PackedWords::parse(rest, header.magic == MAGIC)
+                .filter(|(_, partition)| partition.len() == partition_range.len())
                 .map(|(words, partition)| (Some(partition), Body::Packed(words))),
+            TRAILER_MAGIC => PackedWords::parse(rest, true).and_then(|(words, suffix)| {
+                let (partition, rest) = suffix.split_at_checked(partition_range.len())?;
+                (trailer, payload) = postcard::take_from_bytes(rest).ok()?;
+                Some((Some(partition), Body::Packed(words)))
+            }),
             _ => return Err(StateError::UnknownFormat),
         };
         let is_valid_length =
@@ -134,7 +154,21 @@ impl<'a> Image<'a> {
         let partition = (partition.filter(|_| partition_range.end <= roots_end && roots_end <= image_bytes))
             .and_then(|bytes| std::str::from_utf8(bytes).ok())
             .ok_or(StateError::Corrupt { part: "root area" })?;
-        Ok(Self { header, partition, body })
+        Ok(Self { header, partition, body, trailer, payload })
+    }
+
+    pub(super) fn get_usage(&self) -> Usage {
+        let Header { gas_used, hop_count, write_count, .. } = self.header;
+        Usage { gas_used, hop_count, write_count }
+    }
+
+    /// Returns a copy of an image that has a trailer, with the same heap.
+    pub(super) fn replace_trailer(&self, usage: Usage, trailer: Trailer, payload: &[u8]) -> Bytes {
+        let (Usage { gas_used, hop_count, write_count }, Body::Packed(words)) = (usage, &self.body) else {
+            unreachable!("an image with a trailer is packed")
+        };
+        let header = Header { gas_used, hop_count, write_count, ..self.header };
+        words.repack(bytemuck::bytes_of(&header), &trailer.encode_suffix(self.partition, payload))
     }
 
     /// Makes `words` the first `start` of its words, followed by those of the image. The header's words are zero.
@@ -155,8 +189,9 @@ impl<'a> Image<'a> {
 
 /// Reads the destination and the counters of an image, in constant time.
 pub fn read_summary(image: &[u8]) -> Result<Summary<'_>, StateError> {
-    let Image { header: Header { gas_used, hop_count, write_count, .. }, partition, .. } = Image::parse(image)?;
-    Ok(Summary { partition, usage: Usage { gas_used, hop_count, write_count } })
+    let image @ Image { partition, trailer: Trailer { lineage, has_partition, suspension }, .. } = Image::parse(image)?;
+    let child_count = if let Suspension::Fork { child_count, .. } = suspension { Some(child_count) } else { None };
+    Ok(Summary { partition, has_partition, child_count, fork_count: lineage.fork_count, usage: image.get_usage() })
 }
 
 /// Converts `image` to format version 1, whose length is what [`STATE_BYTES_MAX`] limits. It has no read set.
@@ -198,7 +233,13 @@ impl Interpreter {
         module: &Module,
         partition: &str,
         unchanged_read_bytes: Option<usize>,
+        fork: Option<PendingFork>,
     ) -> Bytes {
+        let suffix = (fork.is_some() || self.lineage != Lineage::default()).then(|| {
+            let has_partition = fork.is_none() || self.stop.has_partition;
+            let (suspension, payload) = fork.map(|fork| self.encode_fork(fork)).unwrap_or_default();
+            Trailer { lineage: self.lineage, has_partition, suspension }.encode_suffix(partition, &payload)
+        });
         for frame in &self.frames {
             self.stack[frame.base - FRAME_HEADER_LENGTH] =
                 Value::from_usize(frame.address << ADDRESS_SHIFT | frame.function);
@@ -210,7 +251,7 @@ impl Interpreter {
         let image = &mut self.heap.words[module.shared_words.len()..];
         image[self.layout.root_offset as usize..][..stack_length].copy_from_slice(&self.stack[..stack_length]);
         let header = Header {
-            magic: MAGIC,
+            magic: if suffix.is_some() { TRAILER_MAGIC } else { MAGIC },
             module_fingerprint: get_fingerprint(module),
             gas_used: usage.gas_used,
             write_count: usage.write_count,
@@ -224,7 +265,12 @@ impl Interpreter {
             image_start: module.shared_words.len() as u32,
         };
         let log = AppendedLog { bytes: &self.stop.read_set.log, previous_length: unchanged_read_bytes };
-        self.packer.pack(bytemuck::bytes_of(&header), &image[HEADER_WORDS..], log, partition.as_bytes())
+        self.packer.pack(
+            bytemuck::bytes_of(&header),
+            &image[HEADER_WORDS..],
+            log,
+            suffix.as_deref().unwrap_or(partition.as_bytes()),
+        )
     }
 
     /// Unpacks an image. Only the header and the frames are checked; objects are checked when they are accessed.
@@ -234,7 +280,15 @@ impl Interpreter {
         state: &State,
         parts: Option<&[InputPart]>,
     ) -> Result<(), StateError> {
-        let image @ Image { header, partition, .. } = Image::parse(&state.image)?;
+        let image @ Image { header, partition, trailer, payload, .. } = Image::parse(&state.image)?;
+        let has_read_set = header.magic[3] >= MAGIC[3];
+        if let Suspension::Fork { .. } = trailer.suspension {
+            return Err(StateError::AwaitsChildren);
+        }
+        (self.lineage, self.stop.has_partition) = (trailer.lineage, trailer.has_partition);
+        if let Some(child) = self.lineage.child {
+            self.budget = Budget { gas: child.budget.gas.min(self.budget.gas), ..child.budget };
+        }
         let image_start = module.shared_words.len();
         let heap_length = image_start + header.image_bytes as usize / WORD_BYTES;
         if header.module_fingerprint != get_fingerprint(module) || heap_length > HEAP_WORDS_MAX {
@@ -251,7 +305,7 @@ impl Interpreter {
             gas_budget.checked_sub(gas_used).ok_or(StateError::BudgetExceeded { gas_used, gas_budget })?;
 
         image.unpack_into(&mut self.heap.words, image_start, &mut self.stop.read_set.log)?;
-        if let (Body::Packed(packed), MAGIC) = (&image.body, header.magic) {
+        if let (Body::Packed(packed), true) = (&image.body, has_read_set) {
             self.packer.set_previous(&state.image, packed, &self.heap.words[image_start + HEADER_WORDS..]);
         }
         self.begin_stop(input, gas_remaining);
@@ -269,13 +323,17 @@ impl Interpreter {
         let stack = &self.heap.words[image_start + header.layout.root_offset as usize..][..stack_length];
         self.stack[..stack_length].copy_from_slice(stack);
         self.load_frames(module, stack_length).ok_or(StateError::Corrupt { part: "call stack" })?;
-        if header.magic != MAGIC {
+        if !has_read_set {
             self.heap.gas_remaining.set(u64::MAX);
             super::legacy_etags::remove_indirect_etags(&mut self.heap, &self.stack[..stack_length])
                 .map_err(|_| StateError::Corrupt { part: "heap" })?;
             self.heap.gas_remaining.set(gas_remaining);
         }
-        self.complete_call(Value::NONE);
+        if trailer.suspension == Suspension::Join {
+            self.pending_join = Some(state.image.slice_ref(payload));
+        } else {
+            self.complete_call(Value::NONE);
+        }
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 mod attribute;
 mod call;
+mod children;
 mod delegation;
 mod fast_path;
 mod frames;
@@ -21,6 +22,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+pub(crate) use children::ChildNative;
+pub use children::{Fork, Join};
 pub(crate) use generator::NATIVES as GENERATOR_NATIVES;
 pub use image::{StateError, Summary, read_output, read_summary, unpack_image};
 pub use top_level::append_snapshot;
@@ -87,6 +90,11 @@ struct Interpreter {
     packer: Packer,
     /// The heap length beyond which garbage is collected after the current instruction.
     collection_threshold: usize,
+    lineage: children::Lineage,
+    /// Present between `Flow::Fork` and the suspension.
+    pending_fork: Option<children::PendingFork>,
+    /// The payload of the join from which the stop has resumed, until it runs.
+    pending_join: Option<Bytes>,
 }
 
 /// What follows an instruction.
@@ -96,6 +104,7 @@ enum Flow {
     Hop {
         partition: Value,
     },
+    Fork,
     Finish {
         result: Value,
     },
@@ -117,6 +126,7 @@ impl Machine {
         stop.read_set.clear();
         (stop.written_bytes, stop.written_name_bytes) = (0, 0);
         self.interpreter.packer.reset();
+        (self.interpreter.lineage, self.interpreter.pending_join) = Default::default();
         // The interpreter loop counts gas in an `i64`.
         self.interpreter.budget = Budget { gas: budget.gas.min(i64::MAX as u64), ..budget };
     }
@@ -183,7 +193,10 @@ impl Machine {
     fn run_interpreter(&mut self, host: &mut dyn Host, slice_gas: u64) -> Step {
         let module = self.module.as_deref().filter(|_| !self.interpreter.frames.is_empty());
         let module = module.expect("Machine::run needs a successful call of start or resume for each stop");
-        let step = self.interpreter.run(module, host, slice_gas);
+        let step = match self.interpreter.run(module, host, slice_gas) {
+            Step::Finished(outcome) => Step::Finished(self.interpreter.attach_reads(outcome)),
+            step => step,
+        };
         self.missing_input = self.interpreter.heap.input.get_missing();
         step
     }
@@ -238,6 +251,7 @@ impl Interpreter {
         self.layout = image::Layout::default();
         (self.stop.hop_count, self.stop.write_count, self.stop.output_bytes) = (0, 0, 0);
         self.stop.partition.clear();
+        self.stop.has_partition = false;
         let document = Span { offset: 0, length: input.len(), is_in_input: true, is_known_ascii: false };
         // The setup is free, so that even a budget of zero ends in an exhaustion result.
         self.begin_stop(input.into(), u64::MAX);
@@ -271,9 +285,15 @@ impl Interpreter {
     fn run(&mut self, module: &Module, host: &mut dyn Host, slice_gas: u64) -> Step {
         let slice_end = self.heap.gas_remaining.get().saturating_sub(slice_gas.max(1));
         loop {
-            let step = match self.execute_until_flow(module, host, slice_end) {
+            let flow = match self.pending_join.take().map(|payload| self.complete_join(module, &payload)) {
+                None | Some(Ok(None)) => self.execute_until_flow(module, host, slice_end),
+                Some(Ok(Some(outcome))) => return Step::Finished(outcome),
+                Some(Err(fault)) => Err(fault),
+            };
+            let step = match flow {
                 Ok(Flow::Continue) => Ok(Step::Yielded),
-                Ok(Flow::Hop { partition }) => self.suspend(module, partition).map(Step::Hopped),
+                Ok(Flow::Hop { partition }) => self.suspend_in_hop(module, partition).map(Step::Hopped),
+                Ok(Flow::Fork) => self.suspend_in_fork(module).map(Step::Hopped),
                 Ok(Flow::Finish { result }) => return Step::Finished(self.finish(module, result)),
                 Err(fault) => Err(fault),
             };

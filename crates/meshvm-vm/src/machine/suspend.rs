@@ -1,5 +1,6 @@
-//! `hop()`: deciding what travels.
+//! `hop()` and `map_parallel()`: deciding what travels.
 
+use super::children::PendingFork;
 use super::image::HEADER_WORDS;
 use super::{Interpreter, Machine, OUTPUT_SLOT, new_limit_error};
 use crate::collector::CopyOptions;
@@ -41,7 +42,7 @@ impl Machine {
 }
 
 impl Interpreter {
-    pub(super) fn suspend(&mut self, module: &Module, partition: Value) -> Result<State> {
+    pub(super) fn suspend_in_hop(&mut self, module: &Module, partition: Value) -> Result<State> {
         if !partition.has_tag(Kind::Str) {
             return Err(exception!(TypeError, "partition must be a str, not {}", self.heap.get_type_name(partition)));
         }
@@ -52,14 +53,23 @@ impl Interpreter {
                 "partition has {partition_bytes} bytes, and the limit is {PARTITION_BYTES_MAX}"
             ));
         }
-        if self.stop.hop_count >= self.budget.hops {
-            return Err(Fault::HopsExhausted.into());
-        }
         let mut buffer = [0; PARTITION_BYTES_MAX];
         buffer[..partition_bytes].copy_from_slice(self.heap.get_bytes(partition)?);
         let partition =
             std::str::from_utf8(&buffer[..partition_bytes]).map_err(|_| crate::fault::new_corruption_error())?;
+        self.suspend(module, partition, None)
+    }
 
+    #[cold]
+    pub(super) fn suspend_in_fork(&mut self, module: &Module) -> Result<State> {
+        let fork = self.pending_fork.take();
+        self.suspend(module, &self.stop.partition.clone(), fork)
+    }
+
+    fn suspend(&mut self, module: &Module, partition: &str, fork: Option<PendingFork>) -> Result<State> {
+        if self.stop.hop_count >= self.budget.hops {
+            return Err(Fault::HopsExhausted.into());
+        }
         let stack_length = self.get_stack_length(module);
         self.heap.charge(HOP_GAS + stack_length)?;
         self.save_output()?;
@@ -87,7 +97,10 @@ impl Interpreter {
         self.heap.charge(image_bytes / IMAGE_BYTES_PER_GAS)?;
         let unchanged_read_bytes = self.stop.read_set.finish_stop(&self.heap, image_bytes)?;
         self.stop.hop_count = hop_count;
-        let image = self.write_image(module, partition, unchanged_read_bytes);
+        if unchanged_read_bytes.is_none() {
+            self.lineage.record_compaction();
+        }
+        let image = self.write_image(module, partition, unchanged_read_bytes, fork);
         Ok(self.heap.input.build_state(image, hop_count))
     }
 

@@ -77,8 +77,11 @@ impl Interpreter {
         let mut document = Vec::new();
         match self.heap.encode_document(result, RESULT_BYTES_MAX, &mut document).map_err(|fault| *fault) {
             Ok(()) => Outcome { value: Some(document.into()), ..self.build_outcome(Status::Completed) },
-            Err(Fault::Exception { class, message }) => self
-                .fail(module, Fault::Exception { class, message: format!("invalid return value of main: {message}") }),
+            Err(Fault::Exception { class, message }) => {
+                let subject = if self.lineage.child.is_some() { "a child" } else { "main" };
+                let message = format!("invalid return value of {subject}: {message}");
+                self.fail(module, Fault::Exception { class, message })
+            }
             Err(fault) => self.fail(module, fault),
         }
     }
@@ -115,7 +118,7 @@ impl Interpreter {
             message.truncate(message.floor_char_boundary(MESSAGE_BYTES_MAX));
             message.push_str(" [truncated]");
         }
-        let partition = (self.stop.hop_count > 0).then(|| self.stop.partition.clone());
+        let partition = self.stop.has_partition.then(|| self.stop.partition.clone());
         Outcome { error: Some(ProgramError { type_name, message, traceback, limit, partition }), ..outcome }
     }
 
@@ -138,7 +141,7 @@ impl Interpreter {
         message
     }
 
-    fn build_outcome(&self, status: Status) -> Outcome {
+    pub(super) fn build_outcome(&self, status: Status) -> Outcome {
         Outcome { output: self.collect_output(), ..Outcome::new(status, self.get_usage()) }
     }
 

@@ -62,6 +62,7 @@ define_exception_classes! {
     ConflictError as "meshvm.ConflictError": Exception,
     GeneratorExit: BaseException,
     ZoneNotFoundError as "zoneinfo.ZoneInfoNotFoundError": KeyError,
+    ChildError as "meshvm.ChildError": Exception,
 }
 
 /// The payload of the first class that a module defines.

@@ -50,11 +50,17 @@ pub(crate) struct AppendedLog<'a> {
 
 impl<'a> PackedWords<'a> {
     /// Splits what [`Packer::pack`] wrote after its prefix into the words and the suffix.
-    pub(crate) fn parse(bytes: &'a [u8], suffix_bytes: usize, has_log: bool) -> Option<(Self, &'a [u8])> {
+    pub(crate) fn parse(bytes: &'a [u8], has_log: bool) -> Option<(Self, &'a [u8])> {
         let (rest, footer) = bytes.split_last_chunk::<{ size_of::<Footer>() }>()?;
         let footer: Footer = bytemuck::pod_read_unaligned(footer);
-        let suffix = rest.get(footer.segment_bytes as usize..).filter(|suffix| suffix.len() == suffix_bytes)?;
+        let suffix = rest.get(footer.segment_bytes as usize..)?;
         Some((Self { bytes, footer, has_log }, suffix))
+    }
+
+    /// Returns what [`Packer::pack`] would have written with another `prefix` and `suffix`.
+    pub(crate) fn repack(&self, prefix: &[u8], suffix: &[u8]) -> Bytes {
+        let segments = &self.bytes[..self.footer.segment_bytes as usize];
+        [prefix, segments, suffix, bytemuck::bytes_of(&self.footer)].concat().into()
     }
 
     /// `words` must be zero. `None` if a segment is corrupt.

@@ -4,8 +4,10 @@
 //! the entries of its partition that it has added or changed. So consecutive images share all earlier bytes. Compaction
 //! leaves one record per partition, and evicts partitions beyond the limit (journal/decisions/vm-read-set.md).
 
+mod entry;
 mod gets;
 mod key_range;
+mod merge;
 mod own_writes;
 mod partition;
 mod scans;
@@ -14,6 +16,7 @@ use meshvm_document::hash_bytes;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::key_range::KeyRange;
+pub(crate) use self::merge::ChildLogs;
 pub(crate) use self::partition::PartitionReads;
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;

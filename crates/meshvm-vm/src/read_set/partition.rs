@@ -1,18 +1,16 @@
 //! The entries of a read set for one partition.
-//!
-//! An entry is encoded as a varint of its sequence number and its kind, the key's hash or the range, and the digest.
 
 use meshvm_document::hash_bytes;
 
+use super::Read;
+use super::entry::{Entry, Subject};
 use super::gets::Gets;
 use super::key_range::KeyRange;
 use super::own_writes::OwnWrites;
 use super::scans::{Scan, Scans};
-use super::{Read, take_hash};
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
 use crate::limits::READ_SET_BYTES_MAX;
-use crate::packing::{append_varint, take_varint};
 
 const GET_BYTES: usize = 17;
 /// Bounds the memory of a stop. The hop would evict a partition with half as many reads anyway.
@@ -115,14 +113,10 @@ impl PartitionReads {
 
     fn encode_selected(&mut self, heap: &Heap, is_selected: fn(&Read) -> bool, output: &mut Vec<u8>) -> Result<()> {
         for (key_hash, read) in self.gets.iterate().filter(|(_, read)| is_selected(read)) {
-            append_varint(read.sequence_number << 1, output);
-            output.extend_from_slice(&key_hash.to_le_bytes());
-            output.extend_from_slice(&read.digest.to_le_bytes());
+            Entry::append_get(read.sequence_number, *key_hash, read.digest, output);
         }
         for Scan { range, read } in self.scans.finish(heap, is_selected)? {
-            append_varint(read.sequence_number << 1 | 1, output);
-            range.append_to(output);
-            output.extend_from_slice(&read.digest.to_le_bytes());
+            Entry::append_scan(read.sequence_number, range, read.digest, output);
         }
         Ok(())
     }
@@ -130,19 +124,13 @@ impl PartitionReads {
     /// Adds the entries of `bytes`, which replace earlier ones.
     pub(super) fn decode_entries(&mut self, heap: &Heap, mut bytes: &[u8]) -> Result<()> {
         while !bytes.is_empty() {
-            let number_and_kind = take_varint(&mut bytes).ok_or_else(new_corruption_error)?;
-            let sequence_number = number_and_kind >> 1;
-            let take_read = |bytes: &mut &[u8]| {
-                let digest = take_hash(bytes).ok_or_else(new_corruption_error);
-                digest.map(|digest| Read { digest, is_current: false, is_changed: false, sequence_number })
-            };
+            let Entry { sequence_number, subject, digest } =
+                Entry::take(&mut bytes).ok_or_else(new_corruption_error)?;
+            let read = Read { digest, is_current: false, is_changed: false, sequence_number };
             self.scan_count = self.scan_count.max(sequence_number);
-            if number_and_kind & 1 == 0 {
-                let key_hash = take_hash(&mut bytes).ok_or_else(new_corruption_error)?;
-                self.gets.insert_decoded(heap, key_hash, take_read(&mut bytes)?)?;
-            } else {
-                let range = KeyRange::take(&mut bytes).ok_or_else(new_corruption_error)?;
-                self.scans.insert_decoded(heap, Scan { range, read: take_read(&mut bytes)? })?;
+            match subject {
+                Subject::Key(key_hash) => self.gets.insert_decoded(heap, key_hash, read)?,
+                Subject::Range(range) => self.scans.insert_decoded(heap, Scan { range, read })?,
             }
         }
         Ok(())

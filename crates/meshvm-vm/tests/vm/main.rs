@@ -2,6 +2,7 @@
 
 mod budgets;
 mod buffered_generators;
+mod children;
 mod classes;
 mod conflicts;
 mod copies;

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use meshvm_client::{ProgramTrace, TracedStop};
+use meshvm_client::{ProgramTrace, TracedChild, TracedFork, TracedStop};
 use serde::Serialize;
 
 use super::block_on;
@@ -32,6 +32,7 @@ enum Command {
     Trace {
         #[arg(value_name = "JOB")]
         job_id: String,
+        /// The program's id, or that of a child of map_parallel, such as invoice-7/0.12
         #[arg(value_name = "ID")]
         program_id: String,
     },
@@ -46,6 +47,23 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
 
 #[derive(Serialize)]
 struct TraceReport(ProgramTrace);
+
+fn write_children(children: &[TracedChild], depth: usize, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+    for TracedChild { id, status, error_type, usage, children } in children {
+        let status = status.as_ref().map_or("not finished".to_owned(), format_variant);
+        let counts = usage.map(|usage| [usage.gas_used, usage.hop_count.into(), usage.write_count]);
+        let [gas_used, hop_count, write_count] =
+            counts.map_or(["-"; 3].map(str::to_owned), |counts| counts.map(|count| count.to_string()));
+        let (indentation, id) = ("  ".repeat(depth), id.escape_debug());
+        let error = error_type.as_ref().map(|name| format!("  {name}")).unwrap_or_default();
+        writeln!(
+            formatter,
+            "{status:<14}  {gas_used:>10}  {hop_count:>5}  {write_count:>6}  {indentation}{id}{error}"
+        )?;
+        write_children(children, depth + 1, formatter)?;
+    }
+    Ok(())
+}
 
 impl fmt::Display for TraceReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -70,7 +88,8 @@ impl fmt::Display for TraceReport {
                 writeln!(formatter, "      ({} not recorded)", format_count(index - next_index, "stop"))?;
             }
             next_index = index + 1;
-            let partition = stop.partition.as_ref().map_or("(launch)".to_owned(), |name| name.escape_debug().collect());
+            let home_label = if index == 0 { "(launch)" } else { "(home)" };
+            let partition = stop.partition.as_ref().map_or(home_label.to_owned(), |name| name.escape_debug().collect());
             let time_ms = get_elapsed_ms(stop.time_us);
             writeln!(
                 formatter,
@@ -79,8 +98,24 @@ impl fmt::Display for TraceReport {
             if let Some(epoch) = stop.revived_in_epoch {
                 writeln!(formatter, "      (revived by the leader of shard {shard} in epoch {epoch})")?;
             }
+            if let Some(TracedFork { call_index, child_count }) = stop.fork {
+                writeln!(
+                    formatter,
+                    "      (call {call_index} of map_parallel, with {})",
+                    format_count(child_count, "item")
+                )?;
+            }
         }
         writeln!(formatter)?;
+        if !trace.children.is_empty() {
+            writeln!(formatter, "STATUS                 GAS   HOPS  WRITES  CHILD")?;
+            write_children(&trace.children, 0, formatter)?;
+            let child_count: u32 = trace.stops.iter().filter_map(|stop| stop.fork).map(|fork| fork.child_count).sum();
+            if let omitted_count @ 1.. = child_count.saturating_sub(trace.children.len() as u32) {
+                writeln!(formatter, "      ({omitted_count} more; `meshvm program trace` takes the id of any child)")?;
+            }
+            writeln!(formatter)?;
+        }
         if let Some(position) = &trace.position {
             let partition = position.partition.as_ref().map(|name| format!("partition {name:?} on "));
             let partition = partition.unwrap_or_default();

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
-    CutRequest, CutTransfer, JobPage, OperationResponse, RequestError, Response, ShardId, TRANSFER_PAGE_LENGTH,
-    TransferName, TransferRequest,
+    CutRequest, CutTransfer, JobEntry, JobPage, OperationResponse, RequestError, Response, ShardId,
+    TRANSFER_PAGE_LENGTH, TransferName, TransferRequest,
 };
 use tokio::time::Instant;
 
@@ -82,13 +82,14 @@ async fn request_transfers(cut: &Cut, shard: ShardId, request: TransferRequest) 
     }
 }
 
-/// Passes the programs of `transfers` to `send_page`, each one once.
+/// Passes the programs of `transfers` to `send_page`, each one once. Returns the number of those that are no children.
 pub(super) async fn rebuild_states<F: Future<Output = Result<()>>>(
     cut: &Cut,
     client: &Client,
     (home, mut transfers): (ShardId, HomeTransfers),
     send_page: impl Fn(JobPage) -> F,
-) -> Result<()> {
+) -> Result<usize> {
+    let mut root_count = 0;
     let (timeout, mut progress_time) = (client.options().request_timeout, Instant::now());
     while !transfers.is_empty() {
         let request = TransferRequest::RebuildStates(transfers.values().take(REBUILD_COUNT_MAX).cloned().collect());
@@ -97,6 +98,7 @@ pub(super) async fn rebuild_states<F: Future<Output = Result<()>>>(
         else {
             return Err(ClientError::unexpected_response("the states of programs"));
         };
+        root_count += page.entries.iter().filter(|entry| matches!(entry, JobEntry::Program(..))).count();
         send_page(page).await?;
         serials.iter().for_each(|serial| drop(transfers.remove(serial)));
         if !serials.is_empty() {
@@ -113,5 +115,5 @@ pub(super) async fn rebuild_states<F: Future<Output = Result<()>>>(
             return Err(ClientError::ShardUnavailable { shard: home, timeout, causes });
         }
     }
-    Ok(())
+    Ok(root_count)
 }

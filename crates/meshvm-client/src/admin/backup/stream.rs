@@ -67,7 +67,7 @@ impl Client {
                 }
                 JobPart::RunningPrograms { home, transfers, catalog } => {
                     let reader = JobReader::new(cut, &output, Some(&catalog));
-                    rebuild_states(cut, &client, (home, transfers), |page| reader.send_page(page)).await
+                    rebuild_states(cut, &client, (home, transfers), |page| reader.send_page(page)).await.map(drop)
                 }
                 JobPart::Home { shard, running_count, catalog } => {
                     JobReader::new(cut, &output, Some(&catalog)).send_shard_jobs(shard, None, running_count).await
@@ -136,7 +136,9 @@ impl EntryFilter {
         match entry {
             JobEntry::Summary(job) if job.phase == JobPhase::Deleted => _ = self.deleted_jobs.insert(job.number),
             JobEntry::Definition(job, _) => return self.defined_jobs.insert(*job),
-            JobEntry::Program(LaunchedProgram { job, .. }, _) | JobEntry::ProgramIds(job, _) => {
+            JobEntry::Program(LaunchedProgram { job, .. }, _)
+            | JobEntry::ProgramIds(job, _)
+            | JobEntry::Child(job, ..) => {
                 return !self.deleted_jobs.contains(job);
             }
             JobEntry::RetryOrigin(origin) => {
@@ -178,17 +180,13 @@ impl<'a> JobReader<'a> {
         Ok(())
     }
 
-    /// Returns their number by home. Precedes the release of any shard, because all may have their links.
+    /// Returns their number by home, without children. Precedes the release of any shard, because all may have their links.
     async fn send_running_programs(&self, client: &Client) -> Result<BTreeMap<ShardId, usize>> {
-        let homes = find_transfers(self.cut, client).await?;
-        let counts = homes.iter().map(|(&home, transfers)| (home, transfers.len())).collect();
-        stream::iter(homes)
-            .map(Ok)
-            .try_for_each_concurrent(EXPORT_CONCURRENCY, |home| {
-                rebuild_states(self.cut, client, home, |page| self.send_page(page))
-            })
-            .await?;
-        Ok(counts)
+        let send_home = |(home, transfers)| async move {
+            Ok((home, rebuild_states(self.cut, client, (home, transfers), |page| self.send_page(page)).await?))
+        };
+        let homes = stream::iter(find_transfers(self.cut, client).await?);
+        homes.map(send_home).buffer_unordered(EXPORT_CONCURRENCY).try_collect().await
     }
 
     /// `saved_count` is the number of the shard's programs that `send_running_programs` has sent.

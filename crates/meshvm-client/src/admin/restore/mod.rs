@@ -17,10 +17,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{TryStreamExt, stream};
 use meshvm_protocol::{
-    BackupId, ClusterMap, ClusterRequest, HistoryBlock, Incarnation, JobEntry, JobNumber, JobPhase, JobRecord,
-    JobRequest, Launch, LaunchedProgram, OperationRequest, OperationResponse, ProgramResult, ProgramState,
+    BackupId, ChildState, ClusterMap, ClusterRequest, HistoryBlock, Incarnation, JobEntry, JobNumber, JobPhase,
+    JobRecord, JobRequest, Launch, LaunchedProgram, OperationRequest, OperationResponse, ProgramResult, ProgramState,
     RecoveryStep, RequestError, Response, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, RestoreStatus,
-    RestoredResult, RetryOrigin, ShardId, ShardRequest, mark_unknown_shards,
+    RestoredResult, RetryOrigin, ShardId, ShardRequest, SuspendedState, mark_unknown_shards,
 };
 use tokio::time::sleep;
 
@@ -422,6 +422,14 @@ impl Client {
                         let shard = self.map().locate_program(job, block.ids.first().map_or("", String::as_str));
                         let byte_count = block.ids.iter().map(|id| size_of_val(id) + id.len()).sum::<usize>();
                         history.push((shard, size_of::<JobEntry>() + byte_count, JobEntry::ProgramIds(job, block)));
+                    }
+                    JobEntry::Child(job, path, mut state) => {
+                        let (ChildState::Suspended(SuspendedState { packed_image: body, trace, .. })
+                        | ChildState::Finished { packed_outcome: body, trace }) = &mut state;
+                        *trace = self.convert_trace(backup, std::mem::take(trace));
+                        let byte_count = size_of::<JobEntry>() + path.root_id.len() + body.len() + trace.len();
+                        let home = self.map().locate_program(job, &path.root_id);
+                        history.push((home, byte_count, JobEntry::Child(job, path, state)));
                     }
                     JobEntry::History(block) => history.extend(split_history_block(block, self.map())),
                     JobEntry::IncompleteHistory(ref numbers) => {

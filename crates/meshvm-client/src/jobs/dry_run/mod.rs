@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use meshvm_protocol::{
     AttemptSummary, Budget, INPUT_BYTES_MAX, JobDefinition, Launch, Outcome, Record, RecordQuery, unpack,
 };
-use meshvm_vm::{Host, Machine, Module, RecordVisitor, Step, read_summary};
+use meshvm_vm::{Host, Machine, Module, RecordVisitor, StateError, Step};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -34,7 +34,8 @@ type Writes = BTreeMap<String, Option<Vec<u8>>>;
 
 impl Client {
     /// Yields one batch per input, in input order. Its JSON line has the additional member `writes`. A program sees
-    /// the current records and its own writes, but not those of other programs.
+    /// the current records and its own writes, but not those of other programs. Its children run one after another,
+    /// and count as a part of it.
     pub fn start_dry_run(&self, definition: &JobDefinition, inputs: Inputs) -> Result<TaskStream<ResultBatch>> {
         let module = Arc::new(Module::load(&definition.module).map_err(create_argument_error)?);
         let (client, budget) = (self.clone(), definition.budget);
@@ -64,6 +65,12 @@ fn create_argument_error(error: impl ToString) -> ClientError {
     ClientError::InvalidArgument(error.to_string())
 }
 
+impl From<StateError> for ClientError {
+    fn from(error: StateError) -> Self {
+        create_argument_error(error)
+    }
+}
+
 fn run_program(
     client: &Client,
     module: &Arc<Module>,
@@ -72,34 +79,22 @@ fn run_program(
     large_programs: &Semaphore,
 ) -> Result<ResultBatch> {
     let input = unpack(&launch.packed_input, INPUT_BYTES_MAX).map_err(create_argument_error)?;
-    let (mut machine, mut partition) = (Machine::new(), String::new());
-    let mut writes = BTreeMap::<String, Writes>::new();
-    machine.start(module, budget, input).map_err(create_argument_error)?;
-    let (mut permit, mut read_ahead) = (None, ReadAhead::default());
-    let outcome = loop {
-        if permit.is_none() && machine.memory_bytes() > SMALL_PROGRAM_BYTES_MAX {
-            permit = Handle::current().block_on(large_programs.acquire()).ok();
-        }
-        let own_writes = writes.entry(partition.clone()).or_default();
-        let mut host = OverlayHost {
-            client,
-            partition: &partition,
-            writes: own_writes,
-            read_ahead: &mut read_ahead,
-            failure: None,
-        };
-        let step = machine.run(&mut host, SLICE_GAS);
-        host.failure.map_or(Ok(()), Err)?;
-        match step {
-            Step::Yielded => {}
-            Step::Hopped(state) => {
-                read_ahead = ReadAhead::default();
-                read_summary(&state.image).map_err(create_argument_error)?.partition.clone_into(&mut partition);
-                machine.resume(module, budget, &state).map_err(create_argument_error)?;
+    let (mut machine, mut writes, mut permit) = (Machine::new(), BTreeMap::<String, Writes>::new(), None);
+    machine.start(module, budget, input)?;
+    let outcome = machine.run_tree(module, budget, &mut |machine, partition| {
+        let (writes, read_ahead) = (writes.entry(partition.to_owned()).or_default(), &mut ReadAhead::default());
+        let mut host = OverlayHost { client, partition, writes, read_ahead, failure: None };
+        loop {
+            if permit.is_none() && machine.memory_bytes() > SMALL_PROGRAM_BYTES_MAX {
+                permit = Handle::current().block_on(large_programs.acquire()).ok();
             }
-            Step::Finished(outcome) => break outcome,
+            match (machine.run(&mut host, SLICE_GAS), host.failure.take()) {
+                (_, Some(error)) => return Err(error),
+                (Step::Yielded, None) => {}
+                (step, None) => return Ok(step),
+            }
         }
-    };
+    })?;
     let attempts = AttemptSummary { attempt_count: 1, total_gas_used: outcome.usage.gas_used };
     let outcome = Outcome { attempts: module.is_atomic().then_some(attempts), ..outcome };
     if outcome.is_aborted() {

@@ -6,7 +6,9 @@ use meshvm_vm::{InputPart, State};
 
 use crate::context::Context;
 use crate::flow::{Pool, Reservation};
-use crate::token::{AttemptId, FencingToken, InputReference, ProgramKey, QueueKey, TransferId, measure_state};
+use crate::token::{
+    AttemptId, FencingToken, InputReference, ProgramKey, QueueKey, TransferId, TransferKind, measure_state,
+};
 
 /// The memory of a queued item beyond its state.
 pub(super) const ITEM_BYTES: usize = 192;
@@ -99,6 +101,11 @@ impl Arrival {
             ArrivalCause::Launch(program) => program,
             ArrivalCause::Transfer { token, .. } => token.transfer.program,
         }
+    }
+
+    /// Whether the stop is at a partition.
+    pub(crate) fn is_hop(&self) -> bool {
+        matches!(self.cause, ArrivalCause::Transfer { token, .. } if matches!(token.transfer.kind, TransferKind::Hop { .. }))
     }
 
     pub(crate) fn is_transfer(&self, id: TransferId) -> bool {

@@ -97,15 +97,15 @@ impl Custody {
                 self.delegated_stops.entry(holder).or_default().push(committed);
             }
         }
+        if let Some(LinkLocation { shard, index }) = stop.superseded_link {
+            let ProgramKey { home, serial, .. } = stop.outbound.program;
+            context.send_to_leader(shard, CustodyMessage::DropLink(LinkId { index, home, serial }));
+        }
         let Some(inbound) = stop.inbound else { return };
         context.counters.stops_committed += u64::from(!stop.is_forwarded);
         // A delegate gets the next token instead of an acknowledgement.
         let holder = if is_delegated { context.get_presumed_leader(inbound.id.source) } else { inbound.holder };
         self.acknowledge_inbound(Inbound { holder, ..inbound }, context);
-        if let Some(LinkLocation { shard, index }) = stop.superseded_link {
-            let ProgramKey { home, serial, .. } = stop.outbound.program;
-            context.send_to_leader(shard, CustodyMessage::DropLink(LinkId { index, home, serial }));
-        }
     }
 
     /// Sends each delegate the next tokens of its committed stops.

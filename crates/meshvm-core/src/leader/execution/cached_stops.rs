@@ -69,7 +69,7 @@ pub(super) fn find_foreign_partition<'a>(
     shard: &Shard,
     context: &Context,
 ) -> Option<(ShardId, &'a str)> {
-    let ArrivalCause::Transfer { .. } = arrival.cause else { return None };
+    arrival.is_hop().then_some(())?;
     let name = read_summary(image).ok()?.partition;
     Some((context.map.locate_partition(name), name)).filter(|&(owner, _)| owner != shard.id)
 }

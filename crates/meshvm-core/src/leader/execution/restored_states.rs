@@ -7,10 +7,12 @@ use meshvm_protocol::{Epoch, INPUT_BYTES_MAX, SuspendedState, unpack};
 use meshvm_vm::State;
 
 use super::StopRunner;
+use crate::codec::decode;
 use crate::context::Context;
 use crate::error::{FatalError, Result};
+use crate::leader::children::read_path;
 use crate::leader::custody::{Arrival, ArrivalCause, FinishedStop, propose_stop};
-use crate::leader::tail::{Successor, read_restored_state};
+use crate::leader::tail::Successor;
 use crate::state::link::IMAGE_BYTES_MAX;
 use crate::state::{Shard, close_trace};
 use crate::stop::{Ending, StopMode, Tracer};
@@ -51,14 +53,16 @@ impl StopRunner<'_> {
         if !self.tail.resumed_jobs.contains(program.job) {
             return Ok(false);
         }
-        let reader = shard.table.read();
-        let Some(stored_id) = reader.get_inline(&keys::encode_program_id(program.serial))? else { return Ok(false) };
-        let program_id = keys::decode_program_id_value(stored_id)?.1;
-        let Some(SuspendedState { stop_index, packed_image, trace }) =
-            read_restored_state(program.job, program_id, &reader)?
-        else {
-            return Ok(false);
+        let Some(path) = read_path(program, shard)? else { return Ok(false) };
+        let key = match path.positions[..] {
+            [] => keys::encode_restored_state(program.job, &path.root_id),
+            _ => keys::encode_restored_child_state(program.job, &path),
         };
+        let Some(stored) = shard.table.read().get_inline(&key)? else { return Ok(false) };
+        if !path.positions.is_empty() {
+            self.tail.log_job_image(&key, stored, 0, context);
+        }
+        let SuspendedState { stop_index, packed_image, trace } = decode(stored)?;
         let unpack_part = |packed, bytes_max| {
             unpack(packed, bytes_max).map_err(|error| FatalError::ViolatedInvariant(format!("{program:?}: {error}")))
         };
@@ -75,7 +79,7 @@ impl StopRunner<'_> {
         stop.superseded_link = None;
 
         let mut writes = Memtable::default();
-        writes.delete(keys::encode_restored_state(program.job, program_id));
+        writes.delete(key);
         let successor = Successor::Local(state, None);
         let stop = FinishedStop { inbound: None, stop, writes, footprint: None, successor, is_forwarded: true };
         context.counters.programs_resumed += 1;

@@ -13,6 +13,7 @@ use super::previews::send_preview;
 use crate::context::Context;
 use crate::error::Result;
 use crate::leader::atomic::{AttemptResult, Coordinator, Participant, create_size_error};
+use crate::leader::children::{propose_child_result, propose_fork};
 use crate::leader::custody::{Arrival, ArrivalCause, FinishedStop, Inbox, propose_result, propose_stop};
 use crate::leader::delegation::HotPartitions;
 use crate::leader::payloads::PayloadRequests;
@@ -98,7 +99,9 @@ impl StopRunner<'_> {
                 let tracer =
                     Tracer { inbound: Some((&token, image)), epoch: self.tail.epoch, context, mode: StopMode::INLINE };
                 let result = tracer.finish_trace(split_trace(image).0);
-                propose_result(inbound, program, status, &result, self.tail, shard, context)?;
+                if !propose_child_result(inbound, (program, status), &result, self.tail, shard, context)? {
+                    propose_result(inbound, program, status, &result, self.tail, shard, context)?;
+                }
             }
             return Ok(0);
         }
@@ -110,6 +113,19 @@ impl StopRunner<'_> {
         if is_cancelled || self.participant.must_abort(arrival.get_attempt_id()) {
             let status = if is_cancelled { Status::Cancelled } else { Status::Conflict };
             return self.end_program(arrival, attempt, status, None, shard, context).map(|()| 0);
+        }
+        if let ArrivalCause::Transfer { token, holder } = arrival.cause
+            && let TransferKind::Fork { .. } = token.transfer.kind
+        {
+            // A parked parent holds no quota.
+            self.executor.remote_inputs.release(program.serial);
+            return propose_fork(
+                (token, Inbound::new(&token, holder)),
+                &arrival.state.image,
+                self.tail,
+                shard,
+                context,
+            );
         }
         if !self.services.runtime.modules.request_turn(program.job) {
             self.queue_for_worker(arrival, true, context);
@@ -129,7 +145,7 @@ impl StopRunner<'_> {
             }
         };
 
-        let is_at_partition = matches!(arrival.cause, ArrivalCause::Transfer { .. });
+        let is_at_partition = arrival.is_hop();
         let is_contended = self.participant.locks.index_partition(arrival.get_queue_key())?;
         let needs_tracker = is_at_partition && (is_contended || attempt.is_some());
         let mut tracker = needs_tracker.then(|| create_tracker(&arrival, attempt.as_ref(), is_contended));
@@ -154,7 +170,7 @@ impl StopRunner<'_> {
         if is_at_partition {
             job.scanned_bytes.set(stop.scanned_bytes);
         }
-        if ending.is_some() && tracker.is_none() && job.placement != Placement::Move {
+        if ending.is_some() && is_at_partition && tracker.is_none() && job.placement != Placement::Move {
             self.record_delegable_stop(&arrival, &stop, shard, context)?;
         }
         let (end, gas) = (RunEnd::new(ending, &stop), stop.slice_gas_used);
@@ -170,7 +186,7 @@ impl StopRunner<'_> {
         context: &Context,
     ) -> Result<RunningStop, ProgramError> {
         let stop = match arrival.cause {
-            ArrivalCause::Launch(_) => RunningStop::start(job, &state.input, &mut self.services.runtime),
+            ArrivalCause::Launch(_) => RunningStop::start(job, state, &mut self.services.runtime),
             ArrivalCause::Transfer { .. } => RunningStop::resume(job, state, &mut self.services.runtime),
         };
         let mut stop = stop.map_err(|message| create_error("InvalidState", message))?;
@@ -358,7 +374,7 @@ impl StopRunner<'_> {
         let (predecessor, inbound) = match &arrival.cause {
             ArrivalCause::Launch(_) => (None, None),
             ArrivalCause::Transfer { token, holder } => {
-                if !is_forwarded {
+                if !is_forwarded && arrival.is_hop() {
                     context
                         .distributions
                         .partitions

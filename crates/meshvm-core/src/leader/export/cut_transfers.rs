@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    BATCH_BYTES, CutId, CutTransfer, INPUT_BYTES_MAX, JobEntry, JobPage, OperationResponse, ProgramState, RequestError,
-    Response, ShardId, Status, SuspendedState, TRANSFER_PAGE_LENGTH, TransferName, TransferRequest, pack_quickly,
-    unpack,
+    BATCH_BYTES, ChildState, CutId, CutTransfer, INPUT_BYTES_MAX, JobEntry, JobPage, OperationResponse, ProgramState,
+    RequestError, Response, ShardId, Status, SuspendedState, TRANSFER_PAGE_LENGTH, TransferName, TransferRequest,
+    pack_quickly, unpack,
 };
 use rustc_hash::FxHashSet;
 
@@ -18,6 +18,7 @@ use crate::codec::decode;
 use crate::context::Context;
 use crate::error::{FatalError, Result};
 use crate::io::{RequestId, Timestamp, find_earliest};
+use crate::leader::children::{UnfinishedChild, add_parked_transfers};
 use crate::leader::custody::{Custody, Rebuilder};
 use crate::leader::failure::{Failure, create_invalid_failure};
 use crate::leader::payloads::PayloadRequests;
@@ -25,8 +26,22 @@ use crate::leader::tail::{
     Tail, UnfinishedProgram, describe_transfer, is_running_transfer, list_logged_transfers, read_unfinished_program,
 };
 use crate::state::{Shard, split_trace};
-use crate::token::{Transfer, TransferId, TransferKind};
+use crate::token::{ProgramKey, Transfer, TransferId, TransferKind};
 use crate::wire::PayloadId;
+
+enum RunningProgram {
+    Root(UnfinishedProgram),
+    Child(UnfinishedChild),
+}
+
+impl RunningProgram {
+    fn read(clock: u32, program: ProgramKey, shard: &Shard, context: &Context) -> Result<Option<Self>> {
+        Ok(match read_unfinished_program(clock, program, shard, context)? {
+            Some(root) => Some(Self::Root(root)),
+            None => UnfinishedChild::read_in_cut(clock, program, shard, context)?.map(Self::Child),
+        })
+    }
+}
 
 /// One `TransferRequest::RebuildStates`. Two cuts can need different states of a program, so none shares its rebuilds.
 struct PendingRequest {
@@ -34,7 +49,7 @@ struct PendingRequest {
     rebuilder: Rebuilder,
     payloads: PayloadRequests,
     /// By serial, the programs whose state is not rebuilt yet.
-    programs: BTreeMap<u64, (UnfinishedProgram, Transfer)>,
+    programs: BTreeMap<u64, (RunningProgram, Transfer)>,
     page: JobPage,
     page_bytes: usize,
     rebuilt_serials: Vec<u64>,
@@ -73,7 +88,8 @@ impl TransferRequests {
                 transfers
             }
             TransferRequest::ListConsumedLater { start_after } => {
-                list_logged_transfers(clock, start_after, &tail.read(shard))?
+                let logged = list_logged_transfers(clock, start_after, &tail.read(shard))?;
+                add_parked_transfers(logged, clock, start_after, shard)?
             }
             TransferRequest::RebuildStates(transfers) => {
                 self.0.push(PendingRequest::start(id, clock, transfers, shard, context)?);
@@ -167,19 +183,21 @@ impl PendingRequest {
             })?;
             let serial = transfer.program.serial;
             // Only a recovery drops a program, and the page's incarnation shows that.
-            let Some(program) = read_unfinished_program(clock, transfer.program, shard, context)? else { continue };
+            let Some(program) = RunningProgram::read(clock, transfer.program, shard, context)? else { continue };
+            let (job, program_id, packed_input) = match &program {
+                RunningProgram::Root(root) => (root.launch.job, &root.launch.program_id, &root.packed_input),
+                RunningProgram::Child(child) => (transfer.program.job, &child.path.root_id, &child.packed_item),
+            };
             let mut input = Bytes::new();
             if transfer.get_input().is_carried() {
-                input = unpack(&program.packed_input, INPUT_BYTES_MAX)
+                input = unpack(packed_input, INPUT_BYTES_MAX)
                     .map_err(|error| FatalError::ViolatedInvariant(format!("the input of {transfer:?}: {error}")))?;
             }
-            if defined_jobs.insert(program.launch.job) {
-                pending.page_bytes += add_definition(program.launch.job, shard, &mut pending.page.entries)?;
+            if defined_jobs.insert(job) {
+                pending.page_bytes += add_definition(job, shard, &mut pending.page.entries)?;
             }
-            pending.page_bytes += size_of::<JobEntry>()
-                + program.launch.program_id.len()
-                + program.packed_input.len()
-                + transfer.state_bytes as usize;
+            pending.page_bytes +=
+                size_of::<JobEntry>() + program_id.len() + packed_input.len() + transfer.state_bytes as usize;
             pending.rebuilder.start(
                 (shard.id, serial),
                 name.source,
@@ -194,23 +212,29 @@ impl PendingRequest {
     }
 
     fn add_program(&mut self, serial: u64, image: &Bytes) {
-        let Some((UnfinishedProgram { launch, packed_input, .. }, transfer)) = self.programs.remove(&serial) else {
-            return;
-        };
+        let Some((program, transfer)) = self.programs.remove(&serial) else { return };
         let (body, trace) = split_trace(image);
         let trace = image.slice_ref(trace);
-        let state = match transfer.kind {
-            TransferKind::Hop { .. } => {
-                let state = SuspendedState { stop_index: transfer.stop_index, packed_image: pack_quickly(body), trace };
-                ProgramState::Suspended { packed_input, state }
-            }
-            TransferKind::Result(status) => {
+        let suspend =
+            |trace| SuspendedState { stop_index: transfer.stop_index, packed_image: pack_quickly(body), trace };
+        let entry = match (program, transfer.kind) {
+            (RunningProgram::Root(UnfinishedProgram { launch, packed_input, .. }), TransferKind::Result(status)) => {
                 let retained_input = (status != Status::Completed).then_some(packed_input);
-                ProgramState::Finished { packed_outcome: image.slice_ref(body), trace, retained_input }
+                let state = ProgramState::Finished { packed_outcome: image.slice_ref(body), trace, retained_input };
+                JobEntry::Program(launch, state)
             }
-            TransferKind::Decision { .. } => unreachable!("a plain program has no decision"),
+            (RunningProgram::Root(UnfinishedProgram { launch, packed_input, .. }), _) => {
+                JobEntry::Program(launch, ProgramState::Suspended { packed_input, state: suspend(trace) })
+            }
+            (RunningProgram::Child(child), TransferKind::Result(_)) => {
+                let state = ChildState::Finished { packed_outcome: image.slice_ref(body), trace };
+                JobEntry::Child(transfer.program.job, child.path, state)
+            }
+            (RunningProgram::Child(child), _) => {
+                JobEntry::Child(transfer.program.job, child.path, ChildState::Suspended(suspend(trace)))
+            }
         };
-        self.page.entries.push(JobEntry::Program(launch, state));
+        self.page.entries.push(entry);
         self.rebuilt_serials.push(serial);
     }
 }

@@ -7,16 +7,17 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    BATCH_BYTES, CatalogEntry, HistoryBlock, HistoryPosition, JobCursor, JobEntry, JobNumber, JobPage, JobRecord,
-    JobSummary, ProgramIdBlock, ProgramReference, ProgramState, RetryOrigin, ShardId,
+    BATCH_BYTES, CatalogEntry, ChildState, HistoryBlock, HistoryPosition, JobCursor, JobEntry, JobNumber, JobPage,
+    JobRecord, JobSummary, ProgramReference, ProgramState, RetryOrigin, ShardId,
 };
 use rustc_hash::FxHashSet;
 
 use crate::codec::decode;
 use crate::context::Context;
 use crate::error::{FatalError, Result, create_busy_error};
+use crate::leader::children::describe_child_result;
 use crate::leader::failure::{Failure, check_length};
-use crate::leader::history::{list_incomplete_jobs, read_backup_blocks};
+use crate::leader::history::{decode_id_block, list_incomplete_jobs, read_backup_blocks};
 use crate::leader::jobs::{decode_job, read_retained_input};
 use crate::leader::tail::{CutValue, UnfinishedProgram, read_launch, scan_cut};
 use crate::state::{Shard, split_trace};
@@ -40,6 +41,8 @@ const HOME_SECTIONS: &[Section] = &[
     add_history,
     add_retry_origins,
     add_incomplete_jobs,
+    add_child_results,
+    add_restored_children,
 ];
 
 struct PageBuilder<'a> {
@@ -227,6 +230,31 @@ fn add_results(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failu
     })
 }
 
+fn add_child_results(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
+    page.scan_keys(&keys::get_child_result_prefix(), first_key, |page, key, value| {
+        let job = JobNumber(keys::decode_first_number(key)?);
+        if !page.shard.has_job(job)? {
+            return Ok(Visit::SkipTo(keys::encode_job_child_result_prefix(JobNumber(job.0 + 1))));
+        }
+        page.entries.extend(describe_child_result(key, value.expect_inline(), page.clock)?);
+        Ok(Visit::Read { value_bytes: value.expect_inline().len() })
+    })
+}
+
+/// Adds the children that have not continued since a restore. The states of other programs are in their own entries.
+fn add_restored_children(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
+    let reader = page.shard.table.read();
+    let _ = scan_cut(&reader, page.clock, &keys::get_restored_state_prefix(), first_key, |key, value| {
+        let (CutValue::Image(state) | CutValue::Current(state), job) =
+            (value, JobNumber(keys::decode_first_number(key)?));
+        if let Ok(path) = keys::decode_path(key) {
+            page.entries.push(JobEntry::Child(job, path, ChildState::Suspended(decode(state)?)));
+        }
+        Ok(page.finish_key(key, state.len()))
+    })?;
+    Ok(())
+}
+
 fn add_abandoned_programs(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
     let shard = page.shard;
     for (&job, home_job) in shard.ledger.jobs.iter().take_while(|(job, _)| shard.ledger.is_abandoned(**job)) {
@@ -245,8 +273,7 @@ fn add_abandoned_programs(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Resul
 /// The block of a launch after the cut is omitted, because the cut may lack its job.
 fn add_program_ids(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
     page.scan_keys(&keys::get_program_id_block_prefix(), first_key, |page, key, value| {
-        let (job, block) =
-            (JobNumber(keys::decode_first_number(key)?), decode::<ProgramIdBlock>(value.expect_inline())?);
+        let (job, block) = (JobNumber(keys::decode_first_number(key)?), decode_id_block(value.expect_inline())?);
         let first_id = block.ids.first().map_or("", String::as_str);
         if block.first_program.restore_count == 0 && page.is_launched_after_cut(job, first_id)? {
             let last_program = ProgramReference { serial: u64::MAX, ..block.first_program };

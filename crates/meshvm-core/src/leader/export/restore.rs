@@ -4,9 +4,9 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    BackupId, CatalogEntry, CatalogResponse, JobPhase, JobRecord, LaunchedProgram, NAME_BYTES_MAX, OperationResponse,
-    RequestError, Response, RestorePhase, RestoreRequest, RestoreScope, RestoreStatus, RestoredResult, RunPhase,
-    ShardId, SuspendedState, read_trace, unpack,
+    BackupId, CatalogEntry, CatalogResponse, JobEntry, JobPhase, JobRecord, LaunchedProgram, NAME_BYTES_MAX,
+    OperationResponse, RequestError, Response, RestorePhase, RestoreRequest, RestoreScope, RestoreStatus,
+    RestoredResult, RunPhase, ShardId, SuspendedState, read_trace, unpack,
 };
 use meshvm_vm::read_summary;
 
@@ -15,6 +15,7 @@ use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::error::{Result, create_busy_error, create_progress_error};
 use crate::io::RequestId;
+use crate::leader::children::load_child;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
 use crate::leader::history::{load_history, mark_incomplete_jobs};
 use crate::leader::jobs::decode_job;
@@ -210,8 +211,16 @@ pub(crate) fn handle_restore_request(
             tail.update_ledger(&Command::RecordLastJob(job), Completion::Respond(request_id, Response::Done));
             return Ok(());
         }
-        RestoreRequest::LoadHistory(entries) if !is_metadata => {
+        RestoreRequest::LoadHistory(mut entries) if !is_metadata => {
+            let children = Vec::from_iter(entries.extract_if(.., |entry| matches!(entry, JobEntry::Child(..))));
             writes = load_history(entries, shard.id, &tail.read(shard), context)?;
+            for entry in children {
+                let JobEntry::Child(job, path, state) = entry else { continue };
+                check_length("a trace", state.get_trace().len(), TRACE_BYTES_MAX)?;
+                // Excludes the last child, because a single one may be larger.
+                check_length("the batch of children", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
+                load_child((job, path, state), &mut writes, tail, shard, context)?;
+            }
         }
         RestoreRequest::LoadStates(states) if !is_metadata => writes = load_states(states, tail, shard, context)?,
         _ => return Err(create_refusal("the shard does not expect this part of a restore")),

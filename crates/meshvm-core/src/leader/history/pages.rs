@@ -94,6 +94,11 @@ pub(crate) fn read_backup_blocks(
     read_page(&scan, if cursor.is_empty() { &first_cursor } else { cursor }, Some(clock), reader)
 }
 
+/// A block from before format version 4 ends after its ids.
+pub(crate) fn decode_id_block(value: &[u8]) -> Result<ProgramIdBlock> {
+    decode(value).or_else(|_| meshvm_protocol::format::decode_as_version(3, || decode(value)))
+}
+
 /// See `HistoryRequest::ReadProgramIds`.
 pub(crate) fn read_program_ids(
     job: JobNumber,
@@ -103,7 +108,7 @@ pub(crate) fn read_program_ids(
     let first_key = start_after.map(|program| keys::get_successor(&keys::encode_program_id_block(job, program)));
     let (mut blocks, mut byte_count) = (Vec::new(), 0);
     reader.scan(&keys::encode_program_id_block_prefix(job), &first_key.unwrap_or_default(), |key, value| {
-        blocks.push(decode(value.expect_inline())?);
+        blocks.push(decode_id_block(value.expect_inline())?);
         byte_count += key.len() + value.expect_inline().len();
         Ok(if byte_count < BATCH_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
     })?;

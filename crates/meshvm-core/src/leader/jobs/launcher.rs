@@ -1,11 +1,15 @@
 //! Starts the acknowledged launches of a home shard as memory allows. Until then they wait on disk.
+//!
+//! The children of `map_parallel` go first, the deepest first, and their parked parents do not count as running. So trees
+//! finish before new ones begin, and no parent keeps its own children from starting.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use bytes::Bytes;
 use meshvm_protocol::{ClusterMap, JobNumber};
 use meshvm_vm::State;
+use meshvm_vm::limits::CHILD_DEPTH_MAX;
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 
@@ -14,6 +18,7 @@ use crate::error::{FatalError, Result};
 use crate::flow::Reservation;
 use crate::io::LoadSequence;
 use crate::io::{NEXT_TICK, Timestamp};
+use crate::leader::children::read_child_start;
 use crate::leader::custody::{Arrival, ArrivalCause, Inbox};
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::DecisionCompletion;
@@ -50,13 +55,23 @@ struct Window {
 
 #[derive(Default)]
 struct Backlog {
-    serials: RangeSet<u64>,
+    /// By the number of their ancestors.
+    serials: [RangeSet<u64>; CHILD_DEPTH_MAX + 1],
     count: u64,
+}
+
+impl Backlog {
+    /// Yields the depth and the serial of each program, in the order in which they start.
+    fn iter_serials(&self) -> impl Iterator<Item = (usize, u64)> {
+        let levels = self.serials.iter().enumerate().rev();
+        levels.flat_map(|(depth, serials)| serials.iter().cloned().flatten().map(move |serial| (depth, serial)))
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Launcher {
     backlogs: BTreeMap<JobNumber, Backlog>,
+    /// Without children, which do not count against the limit on queued launches.
     queued_count: u64,
     /// By atomic job, the limit on its running programs, if it differs from `INITIAL_WINDOW`.
     windows: FxHashMap<JobNumber, Window>,
@@ -70,23 +85,28 @@ pub(crate) struct Launcher {
 
 /// Returns how many programs of a job may run at a home at which the job has `launched_count` launches.
 fn compute_running_limit(launched_count: u64, map: &ClusterMap) -> u64 {
+    // The children of a single tree cannot spread over the other homes of the node.
+    if launched_count == 1 {
+        return RUNNING_PROGRAMS_PER_NODE_MAX;
+    }
     let is_large = launched_count > map.scale_to_shard(LARGE_JOB_LAUNCHES_PER_NODE);
     map.scale_to_shard(if is_large { LARGE_JOB_RUNNING_PROGRAMS_PER_NODE_MAX } else { RUNNING_PROGRAMS_PER_NODE_MAX })
 }
 
 impl Launcher {
     pub(crate) fn new(shard: &Shard) -> Self {
-        let queued_jobs = shard.ledger.jobs.iter().filter(|(_, job)| job.progress.queued_count > 0);
-        let backlogs: BTreeMap<_, _> = queued_jobs
-            .map(|(&number, job)| {
-                (number, Backlog { serials: job.queued_serials.clone(), count: job.progress.queued_count })
-            })
-            .collect();
-        Self { queued_count: backlogs.values().map(|backlog| backlog.count).sum(), backlogs, ..Self::default() }
+        let mut launcher = Self::default();
+        for (&job, home_job) in &shard.ledger.jobs {
+            let children = shard.ledger.forks.get(&job).into_iter().flat_map(|forks| &forks.queued_serials);
+            for (depth, serials) in [&home_job.queued_serials].into_iter().chain(children).enumerate() {
+                serials.iter().for_each(|serials| launcher.enqueue_serials(job, depth, serials.clone()));
+            }
+        }
+        launcher
     }
 
     pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
-        (self.queued_count > 0).then_some(NEXT_TICK)
+        (!self.backlogs.is_empty()).then_some(NEXT_TICK)
     }
 
     pub(super) fn queued_count(&self) -> u64 {
@@ -96,25 +116,39 @@ impl Launcher {
     /// Adds committed launches, whose serials are consecutive.
     pub(crate) fn enqueue(&mut self, job: JobNumber, first_serial: u64, packed_inputs: Vec<Bytes>, context: &Context) {
         for (serial, input) in (first_serial..).zip(packed_inputs) {
-            self.enqueue_serial(job, serial);
+            self.enqueue_serials(job, 0, serial..serial + 1);
             if let Some(reservation) = context.memory.launch_inputs.try_reserve(size_of::<Arrival>() + input.len()) {
                 self.cached_inputs.insert(serial, (input, reservation));
             }
         }
     }
 
-    /// The lowest serial starts first, so a repeated attempt goes ahead of new programs.
-    fn enqueue_serial(&mut self, job: JobNumber, serial: u64) {
-        let backlog = self.backlogs.entry(job).or_default();
-        backlog.serials.insert(serial..serial + 1);
-        backlog.count += 1;
-        self.queued_count += 1;
+    /// Adds the children of `parent`, whose fork has just been committed.
+    pub(crate) fn enqueue_children(&mut self, parent: ProgramKey, shard: &Shard) {
+        let Some(children) = shard.ledger.find_children(parent) else { return };
+        for (depth, queued) in (1..).zip(&shard.ledger.forks[&parent.job].queued_serials) {
+            for serials in queued.overlapping(&children) {
+                self.enqueue_serials(
+                    parent.job,
+                    depth,
+                    serials.start.max(children.start)..serials.end.min(children.end),
+                );
+            }
+        }
+    }
+
+    /// The lowest serial of a depth starts first, so a repeated attempt goes ahead of new programs.
+    fn enqueue_serials(&mut self, job: JobNumber, depth: usize, serials: Range<u64>) {
+        let (backlog, count) = (self.backlogs.entry(job).or_default(), serials.end - serials.start);
+        backlog.serials[depth].insert(serials);
+        backlog.count += count;
+        self.queued_count += if depth == 0 { count } else { 0 };
     }
 
     pub(crate) fn finish_attempt(&mut self, completion: &DecisionCompletion, shard: &Shard) {
         let program = completion.decision.program;
         if !completion.is_final {
-            self.enqueue_serial(program.job, program.serial);
+            self.enqueue_serials(program.job, 0, program.serial..program.serial + 1);
         }
         self.adjust_window(program.job, completion.has_waited || !completion.is_final, shard);
     }
@@ -141,13 +175,16 @@ impl Launcher {
         inbox: &mut Inbox,
         context: &Context,
     ) -> Result<bool> {
-        let queued_count = self.queued_count;
+        let mut has_started = false;
         for _ in 0..ATTEMPTS_PER_STEP {
             let mut later_jobs = self.backlogs.range((Bound::Excluded(self.last_job), Bound::Unbounded));
             let Some((&job, backlog)) = later_jobs.next().or(self.backlogs.first_key_value()) else { break };
             self.last_job = job;
             let HomeJob { progress, is_atomic, .. } = &shard.ledger.jobs[&job];
-            let running_count = progress.launched_count - progress.finished_count() - backlog.count;
+            let (child_count, parked_count) =
+                shard.ledger.forks.get(&job).map_or((0, 0), |forks| (forks.unfinished_count, forks.count_parents()));
+            let unfinished_count = progress.launched_count - progress.finished_count() + child_count;
+            let running_count = unfinished_count - parked_count - backlog.count;
             // More programs would only join the queue of a bottleneck, and push the ghosts there out of memory.
             let has_capacity = !services.quotas.is_exceeded(job, &context.memory)
                 && running_count < compute_running_limit(progress.launched_count, &context.map)
@@ -163,18 +200,20 @@ impl Launcher {
                 && self.prefetch_inputs(job, shard, context)
             {
                 let program = ProgramKey { job, home: shard.id, serial: self.dequeue(job) };
-                let state = State { input: self.take_input(program, shard, context)?, ..State::default() };
+                let image = read_child_start(program, shard)?;
+                let state = State { image, input: self.take_input(program, shard, context)?, ..State::default() };
+                has_started = true;
                 inbox.enqueue(Arrival::new(ArrivalCause::Launch(program), state, context));
             } else if self.backlogs.len() == 1 {
                 break;
             }
         }
-        Ok(self.queued_count < queued_count)
+        Ok(has_started)
     }
 
     /// Returns whether the next input of `job` can be read without waiting for the disk.
     fn prefetch_inputs(&mut self, job: JobNumber, shard: &Shard, context: &Context) -> bool {
-        let mut serials = self.backlogs[&job].serials.iter().cloned().flatten().take(PREFETCHED_INPUT_COUNT);
+        let mut serials = self.backlogs[&job].iter_serials().map(|(_, serial)| serial).take(PREFETCHED_INPUT_COUNT);
         let Some(serial) = serials.next().filter(|serial| !self.cached_inputs.contains_key(serial)) else {
             return true;
         };
@@ -192,10 +231,10 @@ impl Launcher {
 
     fn dequeue(&mut self, job: JobNumber) -> u64 {
         let backlog = self.backlogs.get_mut(&job).expect("the job has a backlog");
-        let serial = backlog.serials.first().expect("a backlog is not empty").start;
-        backlog.serials.remove(serial..serial + 1);
+        let (depth, serial) = backlog.iter_serials().next().expect("a backlog is not empty");
+        backlog.serials[depth].remove(serial..serial + 1);
         backlog.count -= 1;
-        self.queued_count -= 1;
+        self.queued_count -= u64::from(depth == 0);
         if backlog.count == 0 {
             self.backlogs.remove(&job);
         }

@@ -94,6 +94,7 @@ impl Purger {
             keys::encode_program_id_block_prefix(job),
             keys::encode_undo_plan_prefix(job),
             keys::encode_restored_state(job, ""),
+            keys::encode_job_child_result_prefix(job),
         ] {
             tail.read(shard).scan(&prefix, &purge.next_key, |key, value| {
                 if deletions.len() >= KEY_COUNT_MIN && deletions.memory_bytes() > bytes_max {

@@ -10,6 +10,7 @@ use meshvm_protocol::{JobNumber, ShardId, StopWait, TraceRequest, TraceResponse,
 use crate::codec::decode;
 use crate::context::Context;
 use crate::error::Result;
+use crate::leader::children::answer_tree_request;
 use crate::state::link::{get_previous_link, read_trace_change};
 use crate::state::{Shard, split_trace};
 use crate::store::{LinkId, UnpackedCommands, keys};
@@ -49,6 +50,7 @@ pub(crate) fn answer_trace_request(
         TraceRequest::ReadTraces { first_index } => {
             Some(TraceResponse::Traces(read_traces(job, first_index, shard, context)?))
         }
+        TraceRequest::Tree(request) => answer_tree_request(job, request, shard)?,
         TraceRequest::ListRunning => Some(TraceResponse::Running(list_running(job, shard)?)),
         TraceRequest::DescribeWait { source, sequence } => {
             let id = TransferId { source, sequence };

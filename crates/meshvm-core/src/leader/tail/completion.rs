@@ -66,6 +66,10 @@ pub(crate) enum Completion {
     },
     Stop(StopCompletion),
     Result(Inbound, ProgramKey, ProgramEnd),
+    /// With the parent.
+    Fork(Inbound, ProgramKey),
+    /// With the parent.
+    ChildResult(Inbound, ProgramKey),
     Wound(AttemptId),
     NotCommitted(CommitQuery, ShardId),
     Decision(DecisionCompletion),
@@ -87,9 +91,11 @@ impl Completion {
     pub(super) fn get_inbound(&self) -> Option<&Inbound> {
         match self {
             Self::Stop(stop) => stop.inbound.as_ref(),
-            Self::Result(inbound, ..) | Self::Release(inbound) | Self::Decision(DecisionCompletion { inbound, .. }) => {
-                Some(inbound)
-            }
+            Self::Result(inbound, ..)
+            | Self::Fork(inbound, _)
+            | Self::ChildResult(inbound, _)
+            | Self::Release(inbound)
+            | Self::Decision(DecisionCompletion { inbound, .. }) => Some(inbound),
             _ => None,
         }
     }

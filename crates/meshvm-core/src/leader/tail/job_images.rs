@@ -17,7 +17,8 @@ use meshvm_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::cuts::get_copy_limit;
-use super::{Inbound, Tail, read_restored_state};
+use super::restores::read_restored_state;
+use super::{Inbound, Tail};
 use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::error::{FatalError, Result, create_progress_error};
@@ -122,7 +123,7 @@ pub(crate) fn list_logged_transfers(
 impl Tail {
     /// Precedes the command that consumes `inbound`. Its source may drop it before that has reached the cut.
     #[inline]
-    pub(super) fn log_cut_transfer(&mut self, Inbound { id, transfer, .. }: &Inbound, context: &mut Context) {
+    pub(crate) fn log_cut_transfer(&mut self, Inbound { id, transfer, .. }: &Inbound, context: &mut Context) {
         if !self.cuts.has_open_cuts() {
             return;
         }
@@ -131,6 +132,15 @@ impl Tail {
             let name = TransferName { source: id.source, destination: self.shard, sequence: id.sequence };
             let key = keys::encode_before_image(clock, &keys::encode_cut_transfer(id.source, id.sequence));
             images.put(key, encode(&describe_transfer(name, transfer))[..].into());
+        }
+        self.propose_before_images(images, context);
+    }
+
+    /// Logs `image` as the value of `key` in each cut of jobs that is above `creation_clock`.
+    pub(crate) fn log_job_image(&mut self, key: &[u8], image: &[u8], creation_clock: u32, context: &mut Context) {
+        let mut images = Memtable::default();
+        for clock in self.cuts.list_job_clocks().into_iter().filter(|&clock| clock > creation_clock) {
+            images.put(keys::encode_before_image(clock, key), image.into());
         }
         self.propose_before_images(images, context);
     }

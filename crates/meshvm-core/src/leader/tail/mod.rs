@@ -33,7 +33,7 @@ pub(crate) use self::job_images::{
 };
 use self::proposals::Proposals;
 pub(crate) use self::recent_writes::BatchVersion;
-pub(crate) use self::restores::{ResumedJobs, StoredRestore, read_restored_state, refuse_during_restore};
+pub(crate) use self::restores::{ResumedJobs, StoredRestore, refuse_during_restore};
 use self::versions::Versions;
 use self::watches::Watches;
 pub(crate) use self::write_prefetch::WritePrefetch;

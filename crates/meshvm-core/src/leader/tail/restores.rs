@@ -120,7 +120,7 @@ impl ResumedJobs {
     }
 }
 
-pub(crate) fn read_restored_state(
+pub(super) fn read_restored_state(
     job: JobNumber,
     program_id: &str,
     reader: &TableReader<'_>,

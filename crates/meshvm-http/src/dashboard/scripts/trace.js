@@ -6,6 +6,7 @@ import { formatCount } from "./format.js";
 import { getResultRevision } from "./job-details.js";
 import { Poller } from "./poller.js";
 import { formatRoute, readRoute, watchRoute } from "./route.js";
+import { renderTree } from "./tree.js";
 import { fetchSource, formatTraceback } from "./traceback.js";
 import { addSubmitListener, createBar, createTable, getStatusClass, renderMessage } from "./widgets.js";
 
@@ -19,11 +20,12 @@ function createStopTable(stops, startUs, durationUs) {
   const formatNote = (stop, index) => {
     const omittedCount = stop.index - getPrevious(index).index - 1;
     const revival = stop.revived_in_epoch && `revived in epoch ${stop.revived_in_epoch}`;
-    return [omittedCount && `after ${omittedCount} unrecorded stops`, revival].filter(Boolean).join("; ");
+    const fork = stop.fork && `map_parallel with ${formatCount(stop.fork.child_count)} items`;
+    return [omittedCount && `after ${omittedCount} unrecorded stops`, fork, revival].filter(Boolean).join("; ");
   };
   const columns = [
     { heading: "Stop", className: "number", createCell: (stop) => stop.index },
-    { heading: "Partition", className: "text", createCell: (stop) => stop.partition ?? "(launch)" },
+    { heading: "Partition", className: "text", createCell: (stop) => stop.partition ?? (stop.index ? "(home)" : "(launch)") },
     { heading: "Shard", className: "number", createCell: (stop) => stop.shard ?? "-" },
     { heading: "Epoch", className: "number", createCell: (stop) => stop.epoch },
     { heading: "Node", className: "number", createCell: (stop) => stop.node },
@@ -87,6 +89,7 @@ async function refreshTrace(signal) {
   const source = trace.error && (await fetchSource(trace.job_id, signal));
   signal.throwIfAborted();
   renderTrace(trace);
+  renderTree(job, trace);
   renderError(trace.error, source);
   if (needsScroll) revealTrace();
   needsScroll = false;
@@ -97,6 +100,7 @@ async function refreshTrace(signal) {
 function clearTrace() {
   renderChildren(getElement("trace"));
   renderError(null);
+  renderTree(null, {});
 }
 
 function markStale(reason, error) {

@@ -149,6 +149,14 @@ impl Writer<'_> {
                 self.write("] ")?;
                 self.write_str(message)
             }
+            [index, type_name, message] if is_instance(ExceptionClass::ChildError)? => {
+                [("child ", index), (" raised ", type_name), (": ", message)].into_iter().try_for_each(
+                    |(text, value)| {
+                        self.write(text)?;
+                        self.write_str(value)
+                    },
+                )
+            }
             _ if is_instance(ExceptionClass::OSError)? => Err(unsupported!("an OSError takes at most two arguments")),
             _ => self.write_repr(arguments),
         }

@@ -6,6 +6,7 @@ mod dense;
 mod failover;
 mod full_size;
 mod isolation;
+mod large_invoice;
 mod large_job;
 mod lone;
 mod memory;
@@ -92,6 +93,8 @@ pub(crate) enum Case {
     AtomicCounter,
     /// @atomic transfers among 16 accounts, with 1 to 50,000 in flight
     AtomicConflict,
+    /// One invoice with lines in 2,000 manifests and one child for each, against the same invoice split by the client
+    LargeInvoice,
 }
 
 impl Case {
@@ -153,6 +156,7 @@ impl Case {
                 atomic::compare_with_plain(settings, options.seed, options.program_count, self == Self::AtomicCounter)
             }
             Self::AtomicConflict => atomic::measure_conflict(settings, options.seed, options.program_count),
+            Self::LargeInvoice => large_invoice::compare_with_split(settings, options.seed, options.program_count),
             _ => run_single_job(settings, &options, self.get_shape()),
         };
         Ok(Report { case: Some(self), ..report? })
@@ -183,6 +187,7 @@ impl Case {
             Self::BadPrograms | Self::LargeJob => 100,
             Self::Atomic | Self::AtomicCounter => 200_000,
             Self::LargeState => 4_000,
+            Self::LargeInvoice => 2_000,
             Self::SharedPartition => 30_000,
             Self::Scan | Self::ReadMostly | Self::RewrittenState => 10_000,
             Self::GroupedRows | Self::RangeScans | Self::GraphWalk | Self::TextReport | Self::RateTable => 10_000,

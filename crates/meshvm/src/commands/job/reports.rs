@@ -146,7 +146,11 @@ pub(super) struct ProfileReport(pub(super) JobProfile);
 impl fmt::Display for ProfileReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let JobProfile { id, finished_count, running_count, queued_count, .. } = &self.0;
-        writeln!(formatter, "job {id}: {finished_count} finished, {running_count} running, {queued_count} queued\n")?;
+        writeln!(formatter, "job {id}: {finished_count} finished, {running_count} running, {queued_count} queued")?;
+        if let child_count @ 1.. = self.0.finished_child_count {
+            writeln!(formatter, "finished children of map_parallel: {child_count}")?;
+        }
+        writeln!(formatter)?;
         let format_times = |times: &StopTimes, name: &str| {
             let [queueing, running] = [times.queueing_us, times.running_us].map(format_milliseconds);
             [times.stop_count.to_string(), queueing, running, times.gas_used.to_string(), name.to_owned()]

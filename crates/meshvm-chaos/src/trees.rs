@@ -1,0 +1,44 @@
+//! Jobs of `map_parallel` (see `meshvm_serializability::trees`).
+
+use anyhow::Result;
+use meshvm_serializability::trees::{SOURCE, TreeJob, check_changes};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use serde_json::{Value, json};
+
+use crate::checks::{Promise, Verdict};
+use crate::clients::Clients;
+use crate::history::TreeRound;
+use crate::undo::{SPIN_COUNT, export_values, read_output};
+
+const ROOT_COUNT: usize = 30;
+
+/// Runs one job, whose partitions and files start with `name`, and adds its verdict to the history.
+pub(crate) fn run_tree_round(name: &str, clients: &Clients<'_>, mut rng: SmallRng) -> Result<()> {
+    let job = TreeJob::generate(name, ROOT_COUNT, SPIN_COUNT, &mut rng);
+    clients.write_lines(&format!("{name}.py"), [SOURCE.to_owned()].into_iter())?;
+    let lines = job.iter_inputs().map(|(id, input)| json!({"id": id, "input": input}).to_string());
+    clients.write_lines(&format!("{name}.jsonl"), lines)?;
+    let placement = if rng.random() { "auto" } else { "fetch" };
+    let command_line = format!("run {name}.py --inputs {name}.jsonl --gas {} --placement {placement}", job.gas_budget);
+    // Some trees fail, which makes the exit code 1.
+    let predictions: Vec<Value> = read_output(clients, &format!("{command_line} --dry-run"), 1)?;
+    let results: Vec<Value> = read_output(clients, &format!("{command_line} --job-id {name}"), 1)?;
+    let records = export_values(clients, &format!("{name}/"))?;
+    let changes: Vec<Value> = read_output(clients, &format!("job changes {name}"), 0)?;
+    let outcome =
+        job.check_outcome(false, &predictions, &results, &records).and_then(|()| check_changes(&changes, &records));
+    clients
+        .lock_history()
+        .tree_rounds
+        .push(TreeRound { program_count: job.list_nodes().len(), violation: outcome.err() });
+    Ok(())
+}
+
+pub(crate) fn check_tree_rounds(rounds: &[TreeRound]) -> Verdict {
+    let mut verdict = Verdict::new(Promise::TreesRunOnce);
+    rounds.iter().filter_map(|round| round.violation.clone()).for_each(|violation| verdict.report(violation));
+    let program_count: usize = rounds.iter().map(|round| round.program_count).sum();
+    verdict.evidence = format!("{} jobs, {program_count} parents and children", rounds.len());
+    verdict
+}

@@ -1,0 +1,295 @@
+//! `map_parallel`: values, errors, budgets, limits, and the read sets that cross a fork.
+
+use meshvm_vm::{Budget, Outcome, StateError, Status};
+
+use crate::support::{Runner, format_result, parse_json};
+
+const HEADER: &str = "
+from meshvm import ChildError, ConflictError, add, delete, get, hop, map_parallel, put, scan, update
+
+def double(item):
+    return 2 * item
+
+def check(item):
+    if item < 0:
+        raise ValueError(f'negative {item}')
+    return item
+
+def execute(statements):
+    for name, *arguments in statements:
+        result = {'hop': hop, 'get': get, 'put': put, 'add': add, 'scan': scan, 'print': print}[name](*arguments)
+    return result
+
+def run_writer(statements):
+    hop('writer: ' + statements)
+    hop('a')
+
+def conflicts(key):
+    try:
+        put(key, {'n': 0})
+    except ConflictError:
+        return True
+    return False
+";
+
+fn create_runner(body: &str) -> Runner {
+    Runner::new(&format!("{HEADER}\ndef main(request):{body}"))
+}
+
+/// For `run_writer(statements)`, another program executes those at the partition `a`.
+fn run_tree(runner: &mut Runner) -> Outcome {
+    let Runner { machine, module, budget, partitions, .. } = runner;
+    machine.start(module, *budget, parse_json("null")).unwrap();
+    let outcome = machine.run_tree(module, *budget, &mut |machine, partition| {
+        if let Some(statements) = partition.strip_prefix("writer: ") {
+            let mut writer = crate::new_runner(&format!("hop('a'); {statements}"));
+            writer.partitions = std::mem::take(partitions);
+            assert_eq!(format_result(&writer.run("null")), "null");
+            *partitions = writer.partitions;
+        }
+        Ok::<_, StateError>(machine.run(partitions.entry(partition.to_owned()).or_default(), u64::MAX))
+    });
+    outcome.unwrap()
+}
+
+fn evaluate(body: &str) -> String {
+    format_result(&run_tree(&mut create_runner(body)))
+}
+
+#[test]
+fn values_are_in_the_order_of_the_items() {
+    assert_eq!(evaluate(" return map_parallel(double, [1, 'a', [None]])"), r#"[2,"aa",[null,null]]"#);
+    assert_eq!(
+        evaluate(" return map_parallel(double, (n for n in range(3))), map_parallel(double, {})"),
+        "[[0,2,4],[]]"
+    );
+    assert_eq!(evaluate(" return sum(map_parallel(function=double, items=range(100_000)))"), "9999900000");
+}
+
+#[test]
+fn parent_resumes_at_its_partition_and_child_starts_without_one() {
+    assert_eq!(evaluate("\n hop('a'); put('k', 1); map_parallel(double, [1])\n return get('k')"), "1");
+    let refusal = "data access before the first hop; call hop(partition) first";
+    assert_eq!(evaluate(" map_parallel(double, [1]); get('k')"), format!("RuntimeError: {refusal}"));
+    let child_error = format!("ChildError: child 0 raised RuntimeError: {refusal}");
+    assert_eq!(evaluate(" hop('a'); map_parallel(execute, [[['get', 'k']]])"), child_error);
+}
+
+#[test]
+fn error_names_the_lowest_failed_index_also_in_a_program_with_classes() {
+    for classes in ["", "\nclass Row: pass\nROW = Row()"] {
+        let body = "
+    first, second = map_parallel(check, [1, -2], return_exceptions=True)
+    try:
+        map_parallel(check, [1, 2, -3, -4])
+    except ChildError as error:
+        return first, isinstance(second, ChildError), second.index, error.index, error.type, error.message, str(error)";
+        let expected = r#"[1,true,1,2,"ValueError","negative -3","child 2 raised ValueError: negative -3"]"#;
+        assert_eq!(evaluate(&format!("{body}{classes}")), expected);
+    }
+}
+
+#[test]
+fn usage_and_output_include_all_children() {
+    let outcome = run_tree(&mut create_runner(
+        "
+    print('before')
+    map_parallel(execute, [[['hop', 'a'], ['put', str(n), n], ['print', n]] * n for n in (3, 1)])
+    print('after')",
+    ));
+    assert_eq!((outcome.usage.hop_count, outcome.usage.write_count), (4, 4));
+    assert_eq!(outcome.output, "before\n3\n3\n3\n1\nafter\n");
+    let count_gas = |count: u32| {
+        let body = format!(" map_parallel(spin, [{count}] * 10)\ndef spin(count):\n for _ in range(count): pass");
+        run_tree(&mut create_runner(&body)).usage.gas_used
+    };
+    assert!((10 * 1000..10 * 3000).contains(&(count_gas(2000) - count_gas(1000))));
+}
+
+#[test]
+fn exhausted_child_ends_the_program_and_cannot_be_caught() {
+    let body = "
+    try:
+        map_parallel(run_forever, ['raise', None, request, request], return_exceptions=True)
+    except BaseException:
+        return 'caught'
+def run_forever(kind):
+    assert kind != 'raise'
+    while kind:
+        if kind == 'hops':
+            hop('a')";
+    for (kind, status) in [("gas", Status::GasExhausted), ("hops", Status::HopsExhausted)] {
+        let mut runner = create_runner(&body.replace("request", &format!("'{kind}'")));
+        runner.budget = Budget { gas: 1_000_000, hops: 8 };
+        let Outcome { status: actual, error: Some(error), usage, .. } = run_tree(&mut runner) else { panic!() };
+        let limit = error.limit.unwrap();
+        assert!(actual == status && error.message.starts_with("child 2 of 4: the "), "{error:?}");
+        assert!(error.message.contains(&format!("budget of {limit} ")), "{error:?}");
+        assert_eq!(Vec::from_iter(error.traceback.iter().map(|frame| &frame.function)), ["main", "run_forever"]);
+        if kind == "gas" {
+            assert!((245_000..250_000).contains(&limit) && (2 * limit..520_000).contains(&usage.gas_used), "{usage:?}");
+        } else {
+            assert_eq!((limit, usage.hop_count), (7, 8));
+        }
+    }
+}
+
+#[test]
+fn no_budget_is_exceeded_wherever_it_runs_out() {
+    let mut runner =
+        create_runner(" hop('a'); get('k'); return map_parallel(execute, [[['hop', 'a'], ['put', 'j', 1]]] * 2)");
+    let needed_gas = run_tree(&mut runner).usage.gas_used;
+    for gas in 0..needed_gas {
+        (runner.budget.gas, runner.partitions) = (gas, Default::default());
+        let outcome = run_tree(&mut runner);
+        assert!(outcome.status == Status::GasExhausted && outcome.usage.gas_used <= gas, "{gas}: {outcome:?}");
+    }
+}
+
+#[test]
+fn invalid_calls_say_what_to_do() {
+    let function_hint = "define it with def at the top level of a file, and pass the values that it needs in each item";
+    for (body, expected_parts) in [
+        (" map_parallel(lambda item: item, [1])", ["TypeError: ", function_hint]),
+        ("\n def inner(item): return request\n map_parallel(inner, [])", ["not 'main.<locals>.inner'", function_hint]),
+        (" map_parallel(len, [1])", ["not 'len'", function_hint]),
+        (" map_parallel(None, [1])", ["not a 'NoneType' object", function_hint]),
+        ("\n global check\n check = lambda item: request\n map_parallel(check, [1])", ["TypeError: ", function_hint]),
+        (
+            " map_parallel(double, [1, {2}])",
+            ["TypeError: invalid item 1 of map_parallel()", "such as with str() or list()"],
+        ),
+        (
+            " map_parallel(f, [1])\ndef f(item): return {item}",
+            ["invalid return value of a child", "such as with str()"],
+        ),
+        (" map_parallel(double, range(100_001))", ["ValueError: map_parallel() got 100001 items", "several calls"]),
+        (" map_parallel(double, ['x' * 6_000_000] * 3)", ["ValueError: the items of map_parallel()", "pass keys"]),
+        (" map_parallel(f, [6_000_000] * 3)\ndef f(n): return 'x' * n", ["ValueError: the results of", "in records"]),
+        (" pass\nmap_parallel(double, [1])", ["RuntimeError: ", "call it from main"]),
+    ] {
+        let message = evaluate(body);
+        assert!(expected_parts.iter().all(|part| message.contains(part)), "{body}: {message}");
+    }
+}
+
+#[test]
+fn tree_has_four_levels_of_children() {
+    let descend =
+        |depth| evaluate(&format!(" return f({depth})\ndef f(n): return map_parallel(f, [n - 1]) if n else 0"));
+    assert_eq!(descend(4), "[[[[0]]]]");
+    assert!(
+        descend(5)
+            .ends_with("RecursionError: map_parallel() is nested more than 4 levels deep; use a loop in this child")
+    );
+}
+
+#[test]
+fn child_finds_decorated_and_imported_functions_with_fresh_globals() {
+    let source = "
+import functools
+from meshvm import map_parallel
+SEEN = []
+@functools.cache
+def square(item): return item * item
+def record(item, seen=SEEN):
+    seen.append(item)
+    return seen
+def main(request):
+    SEEN.append('parent')
+    import rates
+    return [map_parallel(function, [2, 3]) for function in (square, record, rates.convert, rates.cached)]";
+    let rates = "import functools\nTABLE = {n: 10 * n for n in range(5)}\ndef convert(item): return TABLE[item]\n\
+                 @functools.cache\ndef cached(item): return -TABLE[item]";
+    let outcome = run_tree(&mut Runner::with_modules(source, &[("rates.py", rates)]));
+    assert_eq!(format_result(&outcome), "[[4,9],[[2],[3]],[20,30],[-20,-30]]");
+}
+
+#[test]
+fn atomic_program_cannot_fork() {
+    let source = "from meshvm import atomic, map_parallel\n@atomic\ndef main(request): pass";
+    let message = meshvm_compiler::compile(source).unwrap_err().render("test.py", source);
+    assert!(message.contains("cannot be used in an `@atomic` program"), "{message}");
+    let source = "from meshvm import atomic\nimport parts\n@atomic\ndef main(request): parts.fork()";
+    let parts = "from meshvm import map_parallel\ndef fork(): map_parallel(fork, [])";
+    let message = format_result(&run_tree(&mut Runner::with_modules(source, &[("parts.py", parts)])));
+    assert_eq!(
+        message,
+        "RuntimeError: map_parallel() cannot be used in an @atomic program; use a loop, or remove @atomic"
+    );
+}
+
+/// Finding 13 of the design review.
+#[test]
+fn child_cannot_put_over_a_version_that_its_parent_has_not_read() {
+    for read in ["get('k')", "scan()"] {
+        for (writer, expected) in [("pass", "[false]"), ("put('k', 5)", "[true]")] {
+            let body = format!(
+                " hop('a'); {read}; run_writer({writer:?}); return map_parallel(f, ['k'])\n\
+                 def f(key): hop('a'); return conflicts(key)"
+            );
+            assert_eq!(evaluate(&body), expected, "{body}");
+        }
+    }
+}
+
+#[test]
+fn parent_cannot_put_over_a_version_that_no_descendant_has_read() {
+    for read in ["['get', 'k']", "['scan', 'k']"] {
+        for function in ["execute", "delegate", "read_and_raise"] {
+            for (writer, expected) in [("put('other', 1)", "false"), ("put('k', 5)", "true")] {
+                let body = format!(
+                    " hop('a'); scan('x'); map_parallel({function}, [[['hop', 'a'], ['scan', 'y']], [['hop', 'a'], {read}]], True); \
+                     run_writer({writer:?}); return conflicts('k')\n\
+                     def delegate(item): return map_parallel(execute, [item])\n\
+                     def read_and_raise(item): raise KeyError(execute(item))"
+                );
+                assert_eq!(evaluate(&body), expected, "{body}");
+            }
+        }
+    }
+}
+
+#[test]
+fn writes_of_children_neither_cause_nor_hide_a_conflict() {
+    for read in ["get('k')", "scan()"] {
+        for (writer, expected) in [("pass", "false"), ("add('k', 'n', 100)", "true")] {
+            let body = format!(
+                " hop('a'); {read}; run_writer({writer:?}); \
+                 map_parallel(execute, [[['hop', 'a'], ['add', 'k', 'n', n]] for n in range(1, 4)]); return conflicts('k')"
+            );
+            assert_eq!(evaluate(&body), expected, "{body}");
+        }
+    }
+}
+
+#[test]
+fn parent_must_read_a_record_again_of_which_its_children_saw_different_versions() {
+    let read = "[['hop', 'a'], ['get', 'k']]";
+    let rewrite = "[['hop', 'a'], ['get', 'k'], ['put', 'k', 1]]";
+    for (items, reread, expected) in [
+        ([read, read], "", "false"),
+        ([rewrite, read], "", "false"),
+        ([read, rewrite], "", "true"),
+        ([read, rewrite], "get('k');", "false"),
+    ] {
+        let body = format!(" map_parallel(execute, [{}]); hop('a'); {reread} return conflicts('k')", items.join(", "));
+        assert_eq!(evaluate(&body), expected, "{body}");
+    }
+}
+
+#[test]
+fn reads_beyond_the_limit_make_only_their_partitions_conflict() {
+    let body = "
+    map_parallel(read_many, range(40))
+    results = []
+    for partition in '0', '39', 'unread':
+        hop(partition)
+        results.append(conflicts('5'))
+    return results
+def read_many(index):
+    hop(str(index))
+    for key in range(10_000):
+        get(str(key))";
+    assert_eq!(evaluate(body), "[true,true,false]");
+}
