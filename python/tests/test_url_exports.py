@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from contextlib import suppress
 
 import polars
 import pyarrow.dataset
@@ -199,3 +200,21 @@ def test_http_reports_refusals_and_failures(address, root):
     api.send_request("POST /v1/exports", {"url": "s3://bucket/path"}, 403)
     api.send_request("POST /v1/exports", {"url": f"{url}/.."}, 400)
     api.send_request("GET /v1/operations/missing", expected_status=404)
+
+
+def test_export_survives_damaged_record_files_of_one_node(start_cluster, tmp_path, tmp_path_factory):
+    earlier_directories = set(tmp_path_factory.getbasetemp().glob("cluster*"))
+    address = start_cluster()[0]["address"]
+    (directory,) = set(tmp_path_factory.getbasetemp().glob("cluster*")) - earlier_directories
+    client = Client(address)
+    client.import_records(PARCELS)
+    client.add_location("shared", tmp_path.as_uri())
+    assert run_meshvm(address, "cluster", "compact").returncode == 0
+    paths = list(directory.glob("node-2/records/*"))
+    assert paths
+    for path in paths:
+        with suppress(FileNotFoundError), path.open("r+b") as file:
+            file.write(bytes(16))
+    client.export_records(output=tmp_path.as_uri(), format="jsonl")
+    lines = [line for path in tmp_path.glob("*.jsonl") for line in path.read_text().splitlines()]
+    assert list_lines(map(json.loads, lines)) == list_lines(PARCELS)

@@ -24,4 +24,10 @@ impl LocalNode {
         (self.send_call)(Box::new(move |node| drop(sender.send(function(node)))));
         receiver.await.map_err(|_| Error::unavailable(format!("node {} is stopping", self.id)))
     }
+
+    /// For a damaged record file of this node. Returns the error with which the task goes to another replica.
+    pub(crate) async fn report_damage(&self, cause: String) -> Error {
+        let error = Error::unavailable(&cause);
+        self.call(|node| node.report_damage(cause)).await.err().unwrap_or(error)
+    }
 }

@@ -128,8 +128,12 @@ impl PinnedShard {
                 merge.images = self.read_images().await?.unwrap_or_default().into();
                 merge.has_last_images = self.next_image_key.is_none();
             }
-            let is_complete;
-            (is_complete, merge, sink) = run_blocking(move || Ok((merge.pass_slice(&mut sink)?, merge, sink))).await?;
+            let outcome;
+            (outcome, merge, sink) = run_blocking(move || Ok((merge.pass_slice(&mut sink), merge, sink))).await?;
+            if let Some(cause) = merge.damage.take() {
+                return Err(context.node.report_damage(cause).await);
+            }
+            let is_complete = outcome?;
             context.add_progress(std::mem::take(&mut merge.record_count), 0);
             drain_sink(&mut sink).await?;
             if is_complete {
@@ -150,6 +154,8 @@ struct ImageMerge {
     has_last_images: bool,
     /// The records that have been passed on, and not yet reported.
     record_count: u64,
+    /// Describes a damaged file, which has failed the last slice.
+    damage: Option<String>,
 }
 
 impl ImageMerge {
@@ -182,7 +188,10 @@ impl ImageMerge {
         while self.key.is_empty()
             && let Some(cursor) = self.cursors.front_mut()
         {
-            match cursor.read_next()? {
+            let record_damage = |error: &meshvm_sorted_files::Error| {
+                self.damage = matches!(error, meshvm_sorted_files::Error::Damaged { .. }).then(|| error.to_string())
+            };
+            match cursor.read_next().inspect_err(record_damage)? {
                 Some(record) => {
                     record.get_key().clone_into(&mut self.key);
                     record.get_value().clone_into(&mut self.document);

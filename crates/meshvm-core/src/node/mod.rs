@@ -134,7 +134,7 @@ impl Node {
                 self.checkpointer.finish(store, &mut self.replicas, &self.raft_services, context)
             }
             Input::TaskFinished(result) => self.handle_task_result(*result),
-            Input::Call(call) => call(self),
+            Input::Call(call) => self.run_call(call)?,
             Input::StoreReplaced(store) => replace_store(store, &mut self.replicas, context),
             Input::PagesLoaded(load) => self.handle_loaded_pages(load)?,
             Input::MemoryMeasured(bytes) => {

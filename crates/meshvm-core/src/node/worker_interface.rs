@@ -4,6 +4,7 @@ use meshvm_protocol::{Epoch, Response, ShardId, TaskRequest};
 use meshvm_sorted_files::FileSet;
 
 use super::Node;
+use crate::error::FatalError;
 use crate::io::RequestId;
 
 pub enum WorkerEvent {
@@ -28,6 +29,8 @@ pub(super) struct WorkerQueue {
     pub events: Vec<WorkerEvent>,
     /// The epoch and the leader's number of starts at the last `WorkerEvent::Coordinate`.
     announcement: Option<(Epoch, u64)>,
+    /// From `Node::report_damage`.
+    damage: Option<String>,
 }
 
 impl Node {
@@ -46,6 +49,16 @@ impl Node {
             }
             _ => PinStatus::Behind,
         }
+    }
+
+    /// Stops the node as a damaged read of its own would, so that it rebuilds its replicas and others lead meanwhile.
+    pub fn report_damage(&mut self, cause: String) {
+        self.worker_queue.damage = Some(cause);
+    }
+
+    pub(super) fn run_call(&mut self, call: NodeCall) -> Result<(), FatalError> {
+        call(self);
+        self.worker_queue.damage.take().map_or(Ok(()), |cause| Err(FatalError::Damaged(cause)))
     }
 
     pub(super) fn drain_worker_events(&mut self, events: &mut Vec<WorkerEvent>) {
