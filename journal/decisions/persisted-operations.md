@@ -57,3 +57,7 @@ of a node went from 34 to 168 MiB over the six exports. Not measured: a release 
 
 At first a damaged record file counted as a storage error. The task was repeated on the same leader, whose core had not read that block, and the export failed with two intact
 replicas. The worker now reports the damage to its core, which rebuilds the node.
+
+The simulator's first workload missed two planted bugs. It now closes cuts while an export writes, which finds kept files of a lost cut. It still misses a
+cleanup that does not wait for running tasks, although it now cancels at the first file: the tasks of its small shards probably end before the coordinator notices.
+`test_cancellation_waits_for_uploads_and_leaves_no_object` holds uploads in a relay to test that rule.

@@ -295,7 +295,10 @@ def test_cancellation_waits_for_uploads_and_leaves_no_object(start_cluster, serv
         cluster.client.remove_location("data")
     cancellation = threading.Thread(target=cluster.client.cancel_operation, args=["cancelled"])
     cancellation.start()
-    wait_until(lambda: cluster.client.get_operation_status("cancelled")["state"] == "aborting")
+    wait_until(lambda: cluster.client.get_operation_status("cancelled")["state"] != "running")
+    # A coordinator that does not wait for the uploads ends within this time.
+    cancellation.join(timeout=2)
+    assert cluster.client.get_operation_status("cancelled")["state"] == "aborting"
     relay.is_open.set()
     cancellation.join()
     assert server.list_names("cancelled") == []

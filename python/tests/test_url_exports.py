@@ -203,14 +203,14 @@ def test_http_reports_refusals_and_failures(address, root):
 
 
 def test_export_survives_damaged_record_files_of_one_node(start_cluster, tmp_path, tmp_path_factory):
-    earlier_directories = set(tmp_path_factory.getbasetemp().glob("cluster*"))
+    earlier_directories = set(tmp_path_factory.getbasetemp().glob("cluster[0-9]*"))
     address = start_cluster()[0]["address"]
-    (directory,) = set(tmp_path_factory.getbasetemp().glob("cluster*")) - earlier_directories
+    (directory,) = set(tmp_path_factory.getbasetemp().glob("cluster[0-9]*")) - earlier_directories
     client = Client(address)
     client.import_records(PARCELS)
     client.add_location("shared", tmp_path.as_uri())
     assert run_meshvm(address, "cluster", "compact").returncode == 0
-    paths = list(directory.glob("node-2/records/*"))
+    paths = list(directory.glob("node-2/store/records/*"))
     assert paths
     for path in paths:
         with suppress(FileNotFoundError), path.open("r+b") as file:

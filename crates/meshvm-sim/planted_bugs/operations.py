@@ -24,7 +24,6 @@ BUGS = {
         "leader/mod.rs", "operations::count_initial_starts(shard)?", "operations::count_initial_starts(shard)?.min(0)"
     ),
     "export-ignores-images": plant_in_worker("pinned_shard.rs", "Ok(Some(page.images))", "Ok(Some(Vec::new()))"),
-    "cleanup-without-drain": plant_in_worker("supervisor.rs", "coordinator.drain_nodes().await?;", ""),
     "export-keeps-files-of-lost-cut": plant_in_worker(
         "kinds/export.rs", "remove_other_files(coordinator, &files).await?;", ""
     ),

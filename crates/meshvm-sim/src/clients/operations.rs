@@ -13,15 +13,29 @@ use crate::violation::require;
 
 const LOCATION_URL: &str = "s3://bucket";
 const CANCELLATION_DELAY_MAX: Duration = Duration::from_millis(1500);
+const FIRST_FILE_TIMEOUT: Duration = Duration::from_secs(5);
+const FILE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+fn get_directory(id: &str) -> StorageUrl {
+    format!("{LOCATION_URL}/{id}").parse().expect("the id is a valid name")
+}
 
 impl Context {
     /// Returns a new operation id that starts with `name`, and the URL of a new directory within a location.
     pub(super) async fn prepare_operation(&self, name: &str) -> Result<(String, StorageUrl), Violation> {
         let id = format!("{name}-{}", self.operation_count.replace(self.operation_count.get() + 1));
-        let location: StorageUrl = LOCATION_URL.parse().expect("the URL is valid");
+        let location = get_directory("");
         let add_location = async |client: Client| client.add_location("bucket".to_owned(), location.clone()).await;
         self.prepare_command("location add").repeat(add_location).await?;
-        Ok((id.clone(), location.join(&id).expect("the id is a valid name")))
+        Ok((id.clone(), get_directory(&id)))
+    }
+
+    /// Returns once the directory of the operation `id` has a file, or after a timeout.
+    pub(super) async fn wait_for_first_file(&self, id: &str) {
+        let deadline = self.get_time() + FIRST_FILE_TIMEOUT;
+        while self.get_time() < deadline && self.object_store.read_directory(&get_directory(id)).is_empty() {
+            self.sleep_until(self.get_time() + FILE_POLL_INTERVAL).await;
+        }
     }
 
     /// Runs the operation that `start` starts with `id`, and cancels it with `cancellation_probability`. Returns its last
@@ -36,7 +50,10 @@ impl Context {
         let mut cancelled_status = None;
         if is_cancelled {
             command.repeat(async |client| start(&client).await).await?;
-            self.sleep_randomly(CANCELLATION_DELAY_MAX).await;
+            match self.draw_bool(0.3) {
+                true => self.sleep_randomly(CANCELLATION_DELAY_MAX).await,
+                false => self.wait_for_first_file(id).await,
+            }
             cancelled_status = match command.repeat(async |client| client.cancel_operation_and_wait(id).await).await {
                 Err(CommandError { cause: ClientError::Refused(RequestError::OperationConflict(_)), .. }) => None,
                 status => Some(status?),

@@ -1,9 +1,12 @@
 //! Exports that the nodes write to the object store.
 
 use bytes::Bytes;
+use futures::future::{join, join_all};
 use meshvm_client::{Client, ExportPlan, ExportSummary, OperationPhase, PartFormat};
 use meshvm_formats::{FileOptions, JsonLines, RowShape, Source};
-use meshvm_protocol::{KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record};
+use meshvm_protocol::{
+    CutRequest, KEY_BYTES_MAX, OperationRequest, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, Request, ShardRequest,
+};
 use serde_json::{Value, json};
 
 use super::Context;
@@ -11,6 +14,7 @@ use crate::Violation;
 use crate::violation::{require, violation};
 
 const CANCELLATION_PROBABILITY: f64 = 0.25;
+const CUT_LOSS_PROBABILITY: f64 = 0.3;
 const MANIFEST_NAME: &str = "_manifest.json";
 const RECORD_SHAPE: RowShape<2> = RowShape {
     names: [("partition", PARTITION_BYTES_MAX), ("key", KEY_BYTES_MAX)],
@@ -41,7 +45,7 @@ impl Context {
         let format = if self.draw_bool(0.3) { PartFormat::Parquet } else { PartFormat::Jsonl };
         let plan = ExportPlan { format, partition_prefix: partition_prefix.to_owned(), schema: None };
         let start = async |client: &Client| client.start_url_export(url.clone(), &plan, Some(id.clone())).await;
-        let status = self.run_operation(&id, CANCELLATION_PROBABILITY, start).await?;
+        let status = join(self.run_operation(&id, CANCELLATION_PROBABILITY, start), self.lose_cut(&id)).await.0?;
         let mut files = self.object_store.read_directory(&url);
         self.history.borrow_mut().final_directories.push((url.clone(), files.clone()));
         if status.state != OperationPhase::Succeeded {
@@ -75,6 +79,21 @@ impl Context {
         );
         self.count_event(&format!("exports to a URL as {format:?}"));
         Ok(Some(records))
+    }
+
+    /// May close the cut that a worker has read last while the export `id` writes, as a timeout would.
+    async fn lose_cut(&self, id: &str) {
+        if !self.draw_bool(CUT_LOSS_PROBABILITY) {
+            return;
+        }
+        self.wait_for_first_file(id).await;
+        let find_cut = |encoded: &Vec<u8>| match postcard::from_bytes(encoded).ok()? {
+            Request::Shard(_, ShardRequest::Operations(OperationRequest::ReadImages(cut, _))) => Some(cut),
+            _ => None,
+        };
+        let Some(cut) = self.history.borrow().client_requests.iter().rev().find_map(find_cut) else { return };
+        let request = ShardRequest::Operations(OperationRequest::Cut(cut, CutRequest::Close));
+        join_all(self.map.data_shards().map(|shard| self.call_shard(shard, request.clone()))).await;
     }
 
     /// No late task has changed the directory of an operation that had ended.
