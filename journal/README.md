@@ -8,11 +8,14 @@ describes the present. `scripts/index_journal.py` writes this index.
 
 - [Atomic programs](decisions/atomic.md)
 - [Jobs in backups](decisions/backup-jobs.md)
+- [Running programs in backups](decisions/backup-running-programs.md)
 - [Batching rounds](decisions/batching.md)
 - [The benchmark harness and the baseline](decisions/benchmarks.md)
+- [Imports on the nodes](decisions/bulk-import.md)
 - [Calls](decisions/calls.md)
 - [Second reading of tests that were changed after they failed](decisions/changed-tests.md)
 - [Checking the promises from outside](decisions/chaos.md)
+- [Children](decisions/children.md)
 - [Classes, special methods and the library in Python](decisions/classes.md)
 - [Typing CSV cells](decisions/client-csv.md)
 - [The client through failovers and crashes](decisions/client-failover.md)
@@ -24,6 +27,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [When `put` conflicts: the cases](decisions/conflict-cases.md)
 - [Consistent export](decisions/consistent-export.md)
 - [The structure of the core](decisions/core-structure.md)
+- [The cost of a stop between hosts](decisions/cost-between-hosts.md)
 - [CPU per stop, and the roofline of the main job](decisions/cpu-per-stop.md)
 - [The custody chain, and what a checkpoint writes](decisions/custody-chain.md)
 - [The hop: one replicated commit per stop](decisions/custody-protocol.md)
@@ -48,6 +52,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Small jobs beside millions of programs](decisions/large-jobs.md)
 - [Stores that are larger than memory](decisions/large-stores.md)
 - [Late copies of requests](decisions/late-requests.md)
+- [Launching the longest programs first](decisions/launch-order.md)
 - [The launch window](decisions/launch-window.md)
 - [Moving leaders away from a hot shard](decisions/leader-balancing.md)
 - [Deterministic floating-point functions](decisions/library-math.md)
@@ -60,6 +65,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Replacing an output file](decisions/output-files.md)
 - [Parquet and compressed files](decisions/parquet.md)
 - [One-machine measurements of the first release](decisions/performance-first-release.md)
+- [Persisted operations](decisions/persisted-operations.md)
 - [Pins: a restart beside a dead node](decisions/pins.md)
 - [Retries, parameters, the job list and profiles](decisions/pipelines.md)
 - [Moving the state or fetching the partition](decisions/placement.md)
@@ -75,6 +81,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Scale: relays and retry rates](decisions/scale.md)
 - [Scans, the library, and the three interfaces](decisions/scans-and-library.md)
 - [Several input files](decisions/several-files.md)
+- [Launch inputs in shared memory](decisions/shared-inputs.md)
 - [The deterministic simulator](decisions/simulator.md)
 - [Slices that overrun](decisions/slice-overruns.md)
 - [An audit beside a stalled shard](decisions/stalled-witnesses.md)
@@ -470,7 +477,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B395: a dropped copy of the current list is a reread if that list survives a hop](bugs/B395-dropped-copy-hides-conflict.md)
 - [B396: garbage made a stop drop origins and their keys](bugs/B396-garbage-drops-origin-keys.md)
 - [B397: a running sum of two accumulators exhausts the merges of a stop after about 130 records](bugs/B397-merge-budget-loses-small-values.md)
-- [B398: a hot shard on equal links makes healthy leaders resign (open)](bugs/B398-hot-shard-leaders-resign.md)
+- [B398: a hot shard on equal links makes healthy leaders resign](bugs/B398-hot-shard-leaders-resign.md)
 - [B399: on a slow link to many nodes, an import or export timed out](bugs/B399-slow-link-many-nodes.md)
 - [B400: an upload that waited for a paused node overwrote later writes](bugs/B400-upload-to-paused-node.md)
 - [B401: a copy of a merge with a reduced stale record overwrote newer entries](bugs/B401-reduced-stale-record-loses-update.md)
@@ -616,3 +623,4 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B740: a client kept a detour through a node that answered nothing](bugs/B740-detour-through-hung-node.md)
 - [B741: A late copy of a cancellation refuses a later retry](bugs/B741-late-cancellation-refuses-retry.md)
 - [B742: Claims and refusals answer each other without end](bugs/B742-claims-and-refusals-repeat.md)
+- [B760: record files exhaust a node's descriptors](bugs/B760-record-files-exhaust-descriptors.md)
