@@ -41,6 +41,7 @@ Release build, data in memory, on 32 cores with a load average of 80 to 130, so 
 |---|---|
 | `meshvm bench large-invoice`, 5 nodes | 1.13 to 1.75 times the split version in five rounds, median 1.27 |
 | The same with `meshvm run`, six rounds | 1.24 to 1.89, median 1.41. The home's node used 175 to 236 ms of CPU time, and the busiest node of the split version 109 to 115 ms. |
+| `meshvm bench main` with 5,000 programs on 3 nodes, three alternating runs | 102 to 106 µs of CPU time per stop without this change, and 96 to 102 µs with it. The bytes per stop are the same. |
 | One call with 100,000 items of one hop, 3 nodes | 13 s, and 71 MiB of anonymous memory on the largest node |
 | 50,000 parents with 100 such children each, 3 nodes | 545 s, and at most 209 MiB of the budget of 512 MiB. The three replicas took 3.1 GB of disk in total. |
 
