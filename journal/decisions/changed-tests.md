@@ -181,3 +181,6 @@ Two tests required that a lagging node still leads after 8 s, which was the fixe
 requires that it leads after 3.5 s and is replaced after 7 s instead of 16. `node_that_receives_no_large_messages_leads_nothing_until_it_does` requires that it leads after 3 s.
 The expected failures of B303, B312 and B398 are ordinary tests. The last lost one assertion, that an election is not early, because it allows none.
 `promises_hold_under_every_kind_of_fault` has 15 rounds instead of 12, one for each kind of fault. `a_failed_gateway_is_replaced_even_by_the_node_that_it_has_not_reached` now has a runtime.
+## Imports on the nodes
+
+`verify_sparsely` now takes its verdict from the digests, as `bench full-size` does, and requires that the export agrees with them.

@@ -189,7 +189,7 @@ impl SortedEntries {
 
 #[test]
 fn equal_keys_stay_in_file_order_through_several_levels_of_runs() {
-    let sizes = ImportSizes { sort_buffer_bytes: 100, ..ImportSizes::new(1 << 20) };
+    let sizes = ImportSizes { sort_buffer_bytes: 45, ..ImportSizes::new(1 << 20) };
     let (mut sorter, mut expected) = (Sorter::new(std::env::temp_dir(), sizes), Vec::new());
     for (split_index, row_index) in [2, 0, 1].into_iter().flat_map(|split| (0..5000_u32).map(move |row| (split, row))) {
         let key = (row_index * 7919 % 1000).to_string();
