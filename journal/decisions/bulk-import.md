@@ -45,3 +45,7 @@ Exporting only the touched partitions would still pass up to 380 million records
 
 `bench full-size --nodes 4 --records-per-node 1000000`, in a development build on a loaded machine, with three replicas: the import takes 7.7 s of node CPU
 per million records (17 to 22 s through the client), and the digest 4.5 s. The nodes write 329 MB of log and 317 MB of files, and merge nothing.
+With 1.9 million records per shard, as at full size, it takes 7.2 s, and a node has at most 111 MB of anonymous memory. With 1,600 shards on 8 nodes, each node sends the 6,400 requests
+of the full size, and needs 17 s in all. Wall times there say little: tasks have a low priority, and waited 44 s for 1.8 s of CPU time.
+
+The simulator caught an import without a decision only at seed 289, because a random cancellation rarely falls into the installation. It now also cancels at that step, and catches that at seed 28.

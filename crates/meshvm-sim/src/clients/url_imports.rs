@@ -1,8 +1,10 @@
 //! Imports of directories that the nodes read: with equal keys in several files, with an invalid row, or cancelled.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use meshvm_client::{Client, ClientError, FileOptions, OperationPhase, StorageUrl, UrlImportSummary};
+use meshvm_protocol::RequestError;
 use rand::Rng;
 use serde_json::json;
 
@@ -13,7 +15,9 @@ use crate::object_store::INJECTED_FAILURE;
 use crate::violation::require;
 
 const CANCELLATION_PROBABILITY: f64 = 0.2;
+const LATE_CANCELLATION_PROBABILITY: f64 = 0.3;
 const INVALID_ROW_PROBABILITY: f64 = 0.2;
+const POLL_INTERVAL_MAX: Duration = Duration::from_millis(50);
 
 impl Context {
     /// Imports `lines` from a URL, and returns whether that has stored them. Otherwise it has stored none.
@@ -36,6 +40,9 @@ impl Context {
             return self.expect_invalid_row(&id, &url, &options, &position).await.map(|()| false);
         }
         let mut cancellation_probability = CANCELLATION_PROBABILITY;
+        if self.draw_bool(LATE_CANCELLATION_PROBABILITY) {
+            self.cancel_after_decision(&id, &url, &options).await?;
+        }
         loop {
             let start =
                 async |client: &Client| client.start_url_import(url.clone(), options.clone(), Some(id.clone())).await;
@@ -59,6 +66,29 @@ impl Context {
                 _ => (id, cancellation_probability) = (format!("{id}-repeat"), 0.0),
             }
         }
+    }
+
+    /// Starts the import, and requires that it cannot be cancelled once it installs rows.
+    async fn cancel_after_decision(&self, id: &str, url: &StorageUrl, options: &FileOptions) -> Result<(), Violation> {
+        let cancel = async |client: Client| {
+            let mut status = client.start_url_import(url.clone(), options.clone(), Some(id.to_owned())).await?;
+            while !status.has_ended() && !status.progress.step.starts_with("install") {
+                self.sleep_randomly(POLL_INTERVAL_MAX).await;
+                status = client.get_operation_status(id).await?;
+            }
+            match client.cancel_operation_and_wait(id).await {
+                Err(ClientError::Refused(RequestError::OperationConflict(_))) => Ok(None),
+                status => status.map(|status| Some(status.state)),
+            }
+        };
+        let state = self.prepare_command(id).repeat(cancel).await?;
+        require!(
+            state != Some(OperationPhase::Cancelled),
+            CommandsKeepPromises,
+            "{id} is cancelled after its decision"
+        );
+        self.count_event("late cancellations of imports");
+        Ok(())
     }
 
     async fn expect_invalid_row(
