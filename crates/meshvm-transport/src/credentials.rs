@@ -14,6 +14,8 @@ use std::{error, fmt};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group::{SECP256R1, X25519};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
@@ -213,7 +215,10 @@ impl Secrets {
                 deprecated,
                 reason = "ring lacks post-quantum key exchange, but builds in seconds with any C compiler"
             )]
-            let provider = Arc::new(rustls::crypto::ring::default_provider());
+            let default_provider = rustls::crypto::ring::default_provider();
+            // A server picks P-384 whenever both sides have it. That takes longer than the rest of a handshake, and most
+            // HTTPS clients need another round trip for it. TLS 1.3 requires every client to support P-256.
+            let provider = Arc::new(CryptoProvider { kx_groups: vec![X25519, SECP256R1], ..default_provider });
             let client_builder = ClientConfig::builder_with_provider(provider.clone())
                 .with_safe_default_protocol_versions()?
                 .with_root_certificates(roots.clone());
@@ -300,4 +305,17 @@ fn generate_files(host_names: &[String]) -> Result<[(&'static str, String); 4], 
         (KEY_FILE, node_key.serialize_pem()),
         (TOKEN_FILE, generate_token() + "\n"),
     ])
+}
+
+#[tokio::test]
+async fn new_credentials_shake_hands_without_p384() {
+    let directory = tempfile::tempdir().unwrap();
+    create_credentials(directory.path(), &[]).unwrap();
+    let secrets = Secrets::load_files(directory.path(), None, true).unwrap();
+    let (initiator_end, acceptor_end) = tokio::io::duplex(1 << 20);
+    let acceptance = secrets.acceptor.as_ref().unwrap().accept(acceptor_end);
+    let (stream, _) = tokio::try_join!(secrets.connector.connect(get_node_name(), initiator_end), acceptance).unwrap();
+    assert_eq!(stream.get_ref().1.negotiated_key_exchange_group().unwrap().name(), rustls::NamedGroup::X25519);
+    let key = KeyPair::from_pem(&fs::read_to_string(directory.path().join(KEY_FILE)).unwrap()).unwrap();
+    assert_eq!(key.algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
 }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::task_stream::unwrap_task;
 use crate::{
-    Client, ClientError, ClientOptions, JobFilter, JobListing, JobOutcome, Result, parse_duration, query_node_status,
+    Client, ClientError, ClientOptions, JobFilter, JobListing, JobOutcome, NodeStatusReader, Result, parse_duration,
 };
 
 const CONCURRENT_DELETION_COUNT: usize = 8;
@@ -213,6 +213,7 @@ impl Client {
 /// Deletions are idempotent, so it is harmless if two nodes do that at once.
 pub async fn enforce_retention(node_address: String, options: ClientOptions) {
     let mut sweeper = Sweeper {
+        status_reader: NodeStatusReader::new(&node_address, &options),
         last_sweep_at: None,
         purges: JoinSet::new(),
         purges_by_job: HashMap::new(),
@@ -227,6 +228,7 @@ pub async fn enforce_retention(node_address: String, options: ClientOptions) {
 }
 
 struct Sweeper {
+    status_reader: NodeStatusReader,
     last_sweep_at: Option<Instant>,
     /// A purge may take any time, so no sweep waits for one.
     purges: JoinSet<Result<()>>,
@@ -243,7 +245,7 @@ impl Sweeper {
             }
         }
         self.purges_by_job.retain(|_, purge| !purge.is_finished());
-        let replicas = query_node_status(node_address, options).await?.replicas;
+        let replicas = self.status_reader.read_status().await?.replicas;
         if !replicas.iter().any(|replica| (replica.shard, replica.role) == (ShardId::METADATA, ReplicaRole::Leader)) {
             return Ok(());
         }
