@@ -35,6 +35,15 @@ The two changes were measured together there. `/v1/node` and `/metrics` opened a
 | P-256 | 4.9, 5.1 |
 | P-256, and one connection for all requests | 0.8, 0.9 |
 
+P-384 then remained in the profile as the key exchange. Putting X25519 first in the list changed nothing, because a rustls server ranks the groups itself and asks the client for
+another key share. So P-384 is no longer offered. Each node also made a handshake with itself every 10 s to check the retention, and now keeps that connection.
+
+| Node CPU per handshake of Python's `ssl` (ms), two runs of 100 | |
+|---|---|
+| Before | 2.6, 2.6 |
+| P-256 certificates | 2.0, 2.1 |
+| Also X25519 | 0.5, 0.6 |
+
 ## Smaller inputs at the home
 
 An input below 8 KiB always travelled, and one below about 13 KB was fetched whole at its first miss. With relays between hosts, both limits now count a byte as
@@ -77,3 +86,65 @@ programs. The wall time was 16.3 s against 15.5 s, which on this machine is most
 
 Without run-ahead, each of the last programs' hops takes about 20 ms longer once the load has fallen. By an estimate, the saved CPU time outweighs that from 600 programs
 per node on, so the limit is 768. `main` on 400 machines has 125.
+
+## The first programs of a job
+
+A home ran ahead only after one of its stops had needed a part, which takes about two hops. If the launch is faster than that, as on fewer than 100 machines, half of the
+programs never got predictions, and those decided the wall time. `main` with 400 programs on 12 nodes:
+
+| Option | Stops that ran ahead | Messages | Seconds, with those of the unchanged version beside it |
+|---|---|---|---|
+| Unchanged | 28 to 67% | 6.7 to 7.2 | |
+| Postpone the first runs until the job has a score | 92 to 98% | 5.9 to 6.1 | 1.70 (1.90), 1.77 (1.83), 1.68 (1.79), 1.43 (1.66) |
+| **Try them for one routing timeout** | 87 to 94% | 6.1 to 6.3 | 1.99 (2.23), 2.06 (2.49), 2.38 (2.59), 2.35 (2.47) |
+
+Both cost up to 4% more bytes, and the same CPU time. A postponed run sees the writes of its own program's first stops. In the simulator's workload, whose route depends on those, it was wrong
+and turned run-ahead off for the later programs too. A trial without a time limit failed another test: a home that leads none of the job's partitions never gets a score, and ran 90% of the
+stops ahead in vain.
+
+A trial ends early once the score is negative, and any run ends at a read of over a quarter of the input. With 300 programs on 6 nodes, `scan`, `text-report` and `grouped-rows` ran at most
+3% of their stops ahead. But their first stop had lost its preview, and they took 12 to 20% longer in one run each. So a trial no longer replaces that preview, and a program whose predictions
+are wrong gets previews again.
+
+## Tried, and not kept
+
+**Relays that do not decode.** A prototype wrote each relayed message with a tag and a length, and relays copied its bytes. They decoded an offer only if its shard had delegates.
+It ran on 25 nodes in three dimensions, with 10 messages per stop. The variants had very different numbers of rounds, so the table also relates their profiles to the real stops, which all ran.
+
+| µs per stop, two runs | Encoding and decoding | As a share of the time in stops |
+|---|---|---|
+| Unchanged | 28.7, 27.8 | 0.345, 0.344 |
+| The prototype's encoder, with every message decoded | 21.8, 22.3 | 0.307, 0.298 |
+| Also without decoding at relays | 21.8, 22.0 | 0.283, 0.286 |
+
+So it saves 1 to 2 µs of 400, and about twice that with the relays of 400 machines. Messages already share one frame per link and round, and a relay's time goes into copies, TLS and system calls.
+The encoder saves another 3 µs without LTO. It was not measured with LTO, which may inline the same calls.
+
+**One replication stream per pair of nodes.** The groups of two nodes already share one message per step. One shard per node, which also merges their entries, bounds the rest of the gain. With
+1,500 programs on 12 nodes it took 275 and 260 µs against 285 and 272, and the same bytes.
+
+**Visiting only the active shards.** In the Sparse profile, the loops over a node's 12 replicas take about 12 µs of 403 apart from the shards' own work, and most leaders are active in
+each round. It was not built, because each of the many places that touch a replica would have to mark it. It would matter with far more than four shards per node.
+
+**States without their trace.** Dropping all earlier entries, which is wrong, made a compressed state 270 of 1,830 bytes smaller, and saved 5 and 8% of all bytes in two pairs. Sending each entry
+to the home would add a message per stop and need its own durability. Leaving the entries on their shards would make `job profile`, backups and the deletion of a job visit all shards. Neither was built.
+
+**Cheaper records for run-ahead.** A leader that kept its encoded answers for up to a second saved 2.5 of 7 µs, with older copies. Appending them at the home, without key offsets,
+saved 2 µs per run and cost the VM up to 1.
+
+## What remains
+
+The CPU time of Sparse is now about 0.8 of what it was (439 and 448 µs against 571 and 552, before X25519), and its bytes 0.85. That is far from 180 µs. No row of the profile that is
+particular to hosts exceeds a tenth:
+
+| Row of the first profile, without handshakes | µs per stop |
+|---|---|
+| The run ahead, and its records | 46 |
+| Sockets and TLS records | 41 |
+| The log, on a disk | 28 |
+| Encoding and decoding | 18 |
+| Compressing states, with carried inputs | 15 |
+
+Each packet costs the 400 machines' tunnel about 0.3 ms, ten times what it costs the node, so fewer packets matter more than cheaper messages. On one machine, a sixth of the TCP segments
+of a scheduled cluster were bare acknowledgements. Heartbeats do not follow the schedule, and so are up to 40 packets per second of their own. A scheduled node also syncs up to three times per cycle, although the
+sync of its own entries could wait for that of the entries it follows. None of those three was changed.

@@ -43,6 +43,8 @@ after the 64th.
 85 to 87% of the committed stops had their parts from the home; the count omits the stops of delegates. Requests for parts fell from 0.92 per stop to 0.05,
 and to 0.2 to 0.4 while programs start, because a first stop arrives one cycle before its parts.
 
+Later changes are in [the cost between hosts](cost-between-hosts.md).
+
 ## Not built
 
 - Waking a stop that has already requested a part when the predicted one arrives. It would save each program up to one cycle, once.

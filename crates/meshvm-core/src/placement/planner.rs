@@ -4,6 +4,7 @@
 //! Every cost is in bytes that a state could carry over one hop instead. A delegation that fails becomes a move, a move
 //! is final, and an input that is carried stays so. Estimates therefore never send a state back and forth.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use meshvm_protocol::{JobNumber, Placement};
@@ -264,6 +265,10 @@ pub(crate) fn estimate_input_request_cost(unfinished_count: u64, context: &Conte
     (bytes as usize).max(bytes_min).max(1)
 }
 
+pub(super) fn is_too_large_for_part(range: &Range<usize>, input_length: usize) -> bool {
+    range.len() > input_length / 4
+}
+
 /// Returns what a stop should request that has received `part_count` parts and meets `missing` after `gas` units of work.
 pub(crate) fn choose_input_range(missing: MissingInput, part_count: usize, gas: u64, context: &Context) -> InputRange {
     let MissingInput { range, input_length } = missing;
@@ -277,7 +282,7 @@ pub(crate) fn choose_input_range(missing: MissingInput, part_count: usize, gas: 
         ),
     };
     let is_part_cheaper = part_count < PART_COUNT_MAX
-        && range.len() <= input_length / 4
+        && !is_too_large_for_part(&range, input_length)
         && (part_count + 1) * request_bytes <= input_length * byte_cost;
     is_part_cheaper.then_some((start as u32, end.min(input_length) as u32))
 }

@@ -17,6 +17,7 @@ use meshvm_vm::{InputPart, State, read_summary};
 use rustc_hash::FxHashMap;
 
 use super::offers::predict_stop_node;
+use super::planner::is_too_large_for_part;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flow::Reservation;
@@ -42,6 +43,8 @@ struct Run {
     job: LoadedJob,
     input: Bytes,
     state: State,
+    /// No stop on this node has shown yet whether predictions help the job.
+    is_tentative: bool,
     reservation: Reservation,
 }
 
@@ -77,7 +80,7 @@ impl RunAhead {
         }
     }
 
-    /// Continues the `image` of stop 0 with `first_stop`, and returns `true`, if that is likely to help.
+    /// Continues the `image` of stop 0 with `first_stop` if that may help. Returns whether the stop needs no preview.
     pub(crate) fn start_run(
         &mut self,
         first_stop: PredictedStop,
@@ -88,7 +91,7 @@ impl RunAhead {
     ) -> bool {
         let is_useful = context.router.has_relays()
             && !self.is_saturated
-            && job.prediction_score.is_positive()
+            && job.prediction_score.recommends_run(context.routes.get_timeout(), context.now)
             && job.scanned_bytes.get() <= RECORD_BYTES_MAX;
         let Some(reservation) =
             context.memory.run_ahead.try_reserve(size_of::<Run>() + image.len()).filter(|_| is_useful)
@@ -97,10 +100,17 @@ impl RunAhead {
         };
         let state = State { image: image.clone(), ..State::default() };
         self.await_records(
-            Run { next_stop: first_stop, job: job.clone(), input: input.clone(), state, reservation },
+            Run {
+                next_stop: first_stop,
+                job: job.clone(),
+                input: input.clone(),
+                state,
+                is_tentative: true,
+                reservation,
+            },
             context,
         );
-        true
+        job.prediction_score.get_points() > 0
     }
 
     fn await_records(&mut self, run: Run, context: &mut Context) {
@@ -171,13 +181,20 @@ impl RunAhead {
         stop.into_writes(runtime);
         context.counters.stops_run_ahead += 1;
         let (Some(ending), Ok(summary)) = (ending, read_summary(&run.state.image)) else { return Ok(gas) };
+        // The real stop will take the whole input, and its program will carry that.
+        if ranges.iter().any(|range| is_too_large_for_part(range, run.input.len())) {
+            return Ok(gas);
+        }
         // Also without parts, so that the stop does not request what the next one will be sent.
         let parts = ranges.into_iter().map(|range| InputPart::new(range.start, run.input.slice(range))).collect();
         let (shard, queue) =
             (context.map.locate_partition(summary.partition), QueueKey::hash(summary.partition.as_bytes()));
         let node = predict_stop_node(shard, queue, run.next_stop.program, context);
         context.send(node, Body::RunAhead(RunAheadMessage::InputParts(run.next_stop, parts)));
+        let points = run.job.prediction_score.get_points();
+        run.is_tentative &= points <= 0;
         if let Ending::Hopped(state) = ending
+            && !(run.is_tentative && points < 0)
             && run.next_stop.stop_index < STOP_COUNT_MAX
             && gas <= DELEGATED_GAS_MAX
             && !self.is_saturated

@@ -1,6 +1,6 @@
 //! The parts of inputs that homes have sent ahead of the stops that will read them (journal/decisions/run-ahead.md).
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::mem;
 use std::rc::Rc;
 use std::time::Duration;
@@ -24,7 +24,10 @@ const SCORE_MAX: i32 = 4 * MISPREDICTION_WEIGHT;
 
 /// Whether predictions help a job, judged by its recent stops on this node.
 #[derive(Clone, Default)]
-pub(crate) struct PredictionScore(Rc<Cell<i32>>);
+pub(crate) struct PredictionScore {
+    points: Rc<Cell<i32>>,
+    trial_end: Rc<OnceCell<Timestamp>>,
+}
 
 impl PredictionScore {
     /// Records a stop whose input is at its home.
@@ -37,11 +40,19 @@ impl PredictionScore {
     }
 
     fn add_points(&self, points: i32) {
-        self.0.update(|score| (score + points).clamp(-SCORE_MAX, SCORE_MAX));
+        self.points.update(|score| (score + points).clamp(-SCORE_MAX, SCORE_MAX));
     }
 
-    pub(crate) fn is_positive(&self) -> bool {
-        self.0.get() > 0
+    /// Positive if predictions help, and zero before the first stop.
+    pub(crate) fn get_points(&self) -> i32 {
+        self.points.get()
+    }
+
+    /// Whether a program that starts now should get predictions. So do those that start within `trial_duration` of the
+    /// first, unless a stop says otherwise. The trial is limited, because a home may never run a stop of the job.
+    pub(crate) fn recommends_run(&self, trial_duration: Duration, now: Timestamp) -> bool {
+        let trial_end = *self.trial_end.get_or_init(|| now + trial_duration);
+        self.get_points() > 0 || (self.get_points() == 0 && now < trial_end)
     }
 }
 
@@ -105,11 +116,11 @@ mod tests {
             score.record_stop(true);
             parts.insert(stop, Vec::new(), Some(score.clone()), &Pool::new(1000));
             let expiry_seconds = (1..100).find(|&seconds| {
-                assert!(score.is_positive());
+                assert_eq!(score.get_points(), 1);
                 parts.remove_expired(Duration::from_millis(hop_latency_ms), Timestamp(Duration::from_secs(seconds)));
                 parts.predictions.is_empty()
             });
-            assert_eq!((expiry_seconds, score.is_positive()), (Some(expected_seconds), false));
+            assert_eq!((expiry_seconds, score.get_points()), (Some(expected_seconds), 1 - MISPREDICTION_WEIGHT));
         }
     }
 }

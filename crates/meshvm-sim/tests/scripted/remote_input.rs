@@ -140,6 +140,24 @@ fn home_predicts_the_parts_of_programs_that_rarely_read_a_changed_record() {
 }
 
 #[test]
+fn first_programs_of_a_job_get_predictions() {
+    let mut scenario = build_run_ahead_scenario(150, 150, []);
+    scenario.jobs[0].batches.truncate(1);
+    let counters = check_scenarios([scenario], &["stops_run_ahead"]);
+    assert!(2 * counters["stops_predicted"] > counters["stops_committed"], "{counters:?}");
+}
+
+#[test]
+fn first_runs_end_early_if_the_stops_read_no_input() {
+    let mut scenario = build_run_ahead_scenario(150, 150, []);
+    for (_, programs) in &mut scenario.jobs[0].batches {
+        (programs[0].stop_count, programs[0].read_only_hops) = (40, (1..=40).collect());
+    }
+    let counters = check_scenarios([scenario], &["stops_run_ahead"]);
+    assert!(4 * counters["stops_run_ahead"] < counters["stops_committed"], "{counters:?}");
+}
+
+#[test]
 fn saturated_home_runs_few_stops_ahead() {
     let [light_share, heavy_share] = [400, 5000].map(|program_count| {
         let mut scenario = Scenario { planned_count: 50_000, partition_count: 20_000, ..build_scenario(0, []) };

@@ -44,6 +44,21 @@ struct Preview {
     reservation: Reservation,
 }
 
+impl Preview {
+    /// Whether the trial run has lacked a range that none of the predicted `parts` overlaps.
+    fn contradicts_parts(&self, parts: &[InputPart]) -> bool {
+        let get_range = |part: &InputPart| part.offset..part.offset + part.bytes.len();
+        let range = match &self.progress {
+            Progress::Requested(PayloadId::InputPart { range: Some((start, end)), .. }) => {
+                *start as usize..*end as usize
+            }
+            Progress::Received(part) => get_range(part),
+            _ => return false,
+        };
+        parts.iter().map(get_range).all(|predicted| predicted.end <= range.start || range.end <= predicted.start)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Previews {
     /// By home and serial.
@@ -150,14 +165,18 @@ impl StopRunner<'_> {
     /// Gives `arrival` the parts that its home has predicted, or the one that its preview has requested. Returns `None`
     /// if it must wait for that part.
     pub(super) fn apply_preview(&mut self, mut arrival: Arrival, context: &mut Context) -> Option<Arrival> {
-        let ProgramKey { home, serial, .. } = arrival.get_program();
+        let ProgramKey { job, home, serial } = arrival.get_program();
         let preview = self.executor.previews.programs.remove(&(home, serial));
         if let ArrivalCause::Transfer { token, .. } = &arrival.cause
             && let Some(parts) = self.services.runtime.predicted_parts.take_parts(&token.transfer)
         {
-            context.counters.stops_predicted += 1;
-            arrival.add_predicted_parts(parts);
-            return Some(arrival);
+            if !preview.as_ref().is_some_and(|preview| preview.contradicts_parts(&parts)) {
+                context.counters.stops_predicted += 1;
+                arrival.add_predicted_parts(parts);
+                return Some(arrival);
+            } else if let Some(job) = self.services.runtime.modules.get(job) {
+                job.prediction_score.record_misprediction();
+            }
         }
         match preview
             .filter(|preview| {

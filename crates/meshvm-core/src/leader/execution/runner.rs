@@ -207,7 +207,7 @@ impl StopRunner<'_> {
     ) -> Result<usize> {
         // Before any wait for a lock, because atomic programs would wait for the input too.
         if let RunEnd::MissingInput(missing) = end {
-            if arrival.is_predicted {
+            if std::mem::take(&mut arrival.is_predicted) {
                 job.prediction_score.record_misprediction();
             }
             self.executor.request_input(arrival, missing, gas, tracker.is_some(), self.payloads, context);
