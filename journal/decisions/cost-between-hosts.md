@@ -106,6 +106,9 @@ A trial ends early once the score is negative, and any run ends at a read of ove
 3% of their stops ahead. But their first stop had lost its preview, and they took 12 to 20% longer in one run each. So a trial no longer replaces that preview, and a program whose predictions
 are wrong gets previews again.
 
+The final version was built on a later commit than its baseline. With hops of up to twice the length, it ran 98 to 99% of the stops of `main` ahead, with 6.1 to 6.4 messages against 6.4 to 7.4, but took
+2.65 (2.67), 3.68 (3.61) and 3.21 (3.40) s. So the gain in wall time needs a quiet machine to confirm it. `scan` took 3.63 (3.70) and 3.44 (2.96) s, and `text-report` 8.14 (7.22) and 5.61 (7.41) s.
+
 ## Tried, and not kept
 
 **Relays that do not decode.** A prototype wrote each relayed message with a tag and a length, and relays copied its bytes. They decoded an offer only if its shard had delegates.
@@ -134,8 +137,14 @@ saved 2 µs per run and cost the VM up to 1.
 
 ## What remains
 
-The CPU time of Sparse is now about 0.8 of what it was (439 and 448 µs against 571 and 552, before X25519), and its bytes 0.85. That is far from 180 µs. No row of the profile that is
-particular to hosts exceeds a tenth:
+| Sparse without `--rate`, three pairs | Before | After, at a commit with unrelated changes too |
+|---|---|---|
+| Node CPU per stop (µs) | 435, 435, 398 | 324, 336, 332 |
+| Bytes | 8,349, 8,590, 8,441 | 7,300, 7,456, 7,359 |
+| Messages | 9.3, 9.5, 9.6 | 7.7, 8.3, 7.8 |
+| Seconds | 15.5, 16.2, 14.3 | 13.3, 16.8, 13.2 |
+
+That is far from 180 µs. No row of the profile that is particular to hosts exceeds an eighth:
 
 | Row of the first profile, without handshakes | µs per stop |
 |---|---|
