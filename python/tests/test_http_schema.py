@@ -182,6 +182,12 @@ def test_every_operation_matches_its_schema(api: Api, tmp_path: Path) -> None:
     assert api.send_request(f"POST /v1/imports?url={export['url']}")["record_count"] == 1
     api.send_request("POST /v1/exports", export | {"operation_id": "occupied"}, 422)
     assert api.send_request("POST /v1/operations/occupied/cancel")["state"] == "failed"
+    backups = f"{tmp_path.as_uri()}/backups"
+    point = api.send_request("POST /v1/backups", {"url": backups})["restore_point"]
+    assert api.send_request(f"GET /v1/backups?url={backups}")["restore_points"][0]["restore_point"] == point
+    assert api.send_request(f"DELETE /v1/backups?url={backups}&keep=1")["kept_restore_points"] == [point]
+    api.send_request("POST /v1/restores", {"url": backups}, 422)
+    api.send_request("POST /v1/restores", {"url": backups, "at": point, "overwrite": True})
     api.send_request("DELETE /v1/locations/shared")
     for method, path in sorted(api.operations.keys() - api.succeeded_operations):
         if method == "get":

@@ -34,8 +34,18 @@ def main(request):
     return digest
 ";
 
-/// Launches the job `name`, with which its partitions start, and writes a backup while it runs.
-pub(crate) fn run_backup_round(name: String, clients: &Clients<'_>) -> Result<()> {
+/// Returns the URL of the backups of `name`, after adding its location.
+fn prepare_url(name: &str, clients: &Clients<'_>) -> Result<String> {
+    let directory = clients.scope.directory().join("backups");
+    fs_err::create_dir_all(&directory)?;
+    let url = format!("file://{}", directory.display());
+    retry_command::<Value>(clients, &format!("location add backups {url} --json"), 0, drop)?;
+    Ok(format!("{url}/{name}"))
+}
+
+/// Launches the job `name`, with which its partitions start, and writes a backup while it runs. With `uses_url`, that is the
+/// second one at its URL, and a prune follows.
+pub(crate) fn run_backup_round(name: String, uses_url: bool, clients: &Clients<'_>) -> Result<()> {
     fs_err::write(clients.scope.directory().join(format!("{name}.py")), SOURCE)?;
     let format_line = |index: usize| {
         let padding = (0..index * 200).fold("-".to_owned(), |padding, number| padding + &number.to_string());
@@ -45,14 +55,22 @@ pub(crate) fn run_backup_round(name: String, clients: &Clients<'_>) -> Result<()
         json!({"id": index, "input": input}).to_string()
     };
     clients.write_lines(&format!("{name}.jsonl"), (0..PROGRAM_COUNT).map(format_line))?;
+    let destination = if uses_url { prepare_url(&name, clients)? } else { name.clone() };
+    let backup = format!("backup {destination} --json");
+    if uses_url {
+        retry_command::<Value>(clients, &backup, 0, drop)?;
+    }
     let launch = format!("run {name}.py --inputs {name}.jsonl --job-id {name} --detach --json");
     retry_command::<Value>(clients, &launch, 0, drop)?;
     let mut running_count = None;
-    retry_command::<Value>(clients, &format!("backup {name} --json"), 0, |lines| {
+    retry_command::<Value>(clients, &backup, 0, |lines| {
         running_count = lines.first().and_then(|(_, report)| report["running_count"].as_u64());
     })?;
+    if uses_url {
+        retry_command::<Value>(clients, &format!("backup prune {destination} --keep 1 --json"), 0, drop)?;
+    }
     let original = read_job_output(&name, clients)?;
-    clients.lock_history().backup_rounds.push(BackupRound { name, running_count, original, restored: None });
+    clients.lock_history().backup_rounds.push(BackupRound { name, uses_url, running_count, original, restored: None });
     Ok(())
 }
 
@@ -74,8 +92,9 @@ fn read_job_output(name: &str, clients: &Clients<'_>) -> Result<JobOutput> {
 
 /// Restores each backup into a new cluster with another shard count, in which one node is killed.
 pub(crate) fn restore_backups(clients: &Clients<'_>, options: &ChaosOptions) -> Result<()> {
-    let names = Vec::from_iter(clients.lock_history().backup_rounds.iter().map(|round| round.name.clone()));
-    for (index, name) in names.iter().enumerate() {
+    let rounds =
+        Vec::from_iter(clients.lock_history().backup_rounds.iter().map(|round| (round.name.clone(), round.uses_url)));
+    for (index, (name, uses_url)) in rounds.iter().enumerate() {
         let shard_count = Some(1 + (options.seed.wrapping_add(3 * index as u64) % 7) as u32);
         let cluster_options = ClusterOptions { shard_count, ..ClusterOptions::new(3) };
         let cluster = LocalCluster::start_temporary(&options.executable, clients.scope, cluster_options)?;
@@ -89,8 +108,9 @@ pub(crate) fn restore_backups(clients: &Clients<'_>, options: &ChaosOptions) -> 
             ..*clients
         };
         target.set_timeout(options.timeout);
+        let source = if *uses_url { prepare_url(name, &target)? } else { name.clone() };
         thread::scope(|scope| {
-            let restore = scope.spawn(|| retry_command::<Value>(&target, &format!("restore {name} --json"), 0, drop));
+            let restore = scope.spawn(|| retry_command::<Value>(&target, &format!("restore {source} --json"), 0, drop));
             thread::sleep(KILL_DELAY);
             cluster.nodes()[index % 3].kill()?;
             restore.join().expect("no thread panics")
@@ -120,7 +140,8 @@ pub(crate) fn check_backup_rounds(rounds: &[BackupRound]) -> Verdict {
         }
     }
     let running_count: u64 = rounds.iter().filter_map(|round| round.running_count).sum();
-    verdict.evidence = format!("{} backups, {running_count} running programs", rounds.len());
+    let url_count = rounds.iter().filter(|round| round.uses_url).count();
+    verdict.evidence = format!("{} backups ({url_count} to a URL), {running_count} running programs", rounds.len());
     verdict
 }
 
@@ -134,7 +155,13 @@ fn checker_reports_a_repeated_write_and_a_lost_result() {
     let count_violations = |edit: fn(&mut JobOutput)| {
         let (mut restored, original) = (original.clone(), original.clone());
         edit(&mut restored);
-        let round = BackupRound { name: "job".to_owned(), running_count: None, original, restored: Some(restored) };
+        let round = BackupRound {
+            name: "job".to_owned(),
+            uses_url: false,
+            running_count: None,
+            original,
+            restored: Some(restored),
+        };
         check_backup_rounds(&[round]).violation_count
     };
     assert_eq!(count_violations(|_| {}), 0);

@@ -154,6 +154,7 @@ pub(crate) struct RepeatedCommand {
 pub(crate) struct BackupRound {
     /// The job id, the backup's directory, and the prefix of the job's partitions.
     pub name: String,
+    pub uses_url: bool,
     /// Of all jobs.
     pub running_count: Option<u64>,
     pub original: JobOutput,

@@ -184,7 +184,8 @@ impl<'a> Rounds<'a, '_> {
         // The backup of an existing cluster could have any size.
         if self.injector.is_some() && round_index % BACKUP_PERIOD == 1 {
             let name = format!("{}{round_index}-backup", clients.repeat_prefix);
-            threads.push(scope.spawn(move || run_backup_round(name, clients)));
+            let uses_url = (round_index / BACKUP_PERIOD) as u64 % 2 != self.options.seed % 2;
+            threads.push(scope.spawn(move || run_backup_round(name, uses_url, clients)));
         }
 
         if self.options.faults.contains(&FaultKind::BadPrograms) {

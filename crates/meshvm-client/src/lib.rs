@@ -49,6 +49,9 @@ pub use admin::recovery::RecoveryClient;
 pub use admin::restore::plan::RestoreOptions;
 pub use admin::restore::{LoadedJobs, RestoreSource};
 pub use admin::tokens::{TokenChange, TokenList, TokenListing};
+pub use admin::url_backups::{
+    BackupSummary, PrunePlan, PruneSummary, RestorePlan, RestorePointList, RestorePointSummary, RestoreSummary,
+};
 pub use arguments::{
     CallArguments, ExportArguments, ImportCommandArguments, ImportInput, PathOrUrl, ResultsArguments, RetryArguments,
     RunArguments, RunCommandArguments, ScanArguments, add_url_checks,

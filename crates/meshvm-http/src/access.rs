@@ -52,7 +52,7 @@ fn get_required_role(method: &Method, uri: &Uri) -> AccessRole {
         (&Method::POST, "jobs") if is_undo_dry_run(uri) => AccessRole::Reader,
         // The handler checks the role of the operation's kind.
         (&Method::POST, "operations") => AccessRole::Reader,
-        (&Method::POST, "records" | "jobs" | "call" | "exports" | "imports") => AccessRole::Writer,
+        (&Method::POST, "records" | "jobs" | "call" | "exports" | "imports" | "backups") => AccessRole::Writer,
         _ => AccessRole::Admin,
     }
 }

@@ -1,6 +1,7 @@
 //! The HTTP/JSON API. It is an ordinary client of the cluster, so any node serves any request.
 
 mod access;
+mod backups;
 mod bulk;
 mod dashboard;
 mod download;
@@ -119,6 +120,11 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .route("/v1/locations/{name}", delete(bulk::remove_location))
         .route("/v1/exports", post(bulk::start_export))
         .route("/v1/imports", post(bulk::start_import))
+        .route(
+            "/v1/backups",
+            get(backups::list_restore_points).post(backups::start_backup).delete(backups::start_prune),
+        )
+        .route("/v1/restores", post(backups::start_restore))
         .route("/v1/operations", get(bulk::list_operations))
         .route("/v1/operations/{id}", get(bulk::get_operation_status))
         .route("/v1/operations/{id}/cancel", post(bulk::cancel_operation))

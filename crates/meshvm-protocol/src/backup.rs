@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    HistoryBlock, HistoryPosition, Incarnation, JobDefinition, JobNumber, JobPhase, ProgramIdBlock, ProgramPath,
-    RetryOrigin, Status,
+    HistoryBlock, HistoryPosition, Incarnation, InstallationPart, JobDefinition, JobNumber, JobPhase, ProgramIdBlock,
+    ProgramPath, RetryOrigin, Status,
 };
 
 /// Random for each backup.
@@ -151,7 +151,7 @@ pub enum RestorePhase {
     Complete,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RestoreRequest {
     /// Returns `RestoreStatus`.
     GetStatus,
@@ -184,6 +184,8 @@ pub enum RestoreRequest {
     RecordLastJob(JobNumber),
     /// Stores the states of the programs that the shard does not have yet, and returns `Done`. Their launches continue them.
     LoadStates(Vec<(LaunchedProgram, SuspendedState)>),
+    /// Like `RecordRequest::Install`.
+    Install(InstallationPart),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The commands behind the methods of the Python client.
 
 use std::ffi::OsString;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::pin::pin;
 
@@ -9,8 +10,8 @@ use clap::error::{ContextKind, ErrorKind};
 use clap::{CommandFactory, FromArgMatches, Parser};
 use meshvm_client::{
     AccessRole, CallArguments, Client, ExportArguments, ImportCommandArguments, ImportInput, ImportProgress, JobFilter,
-    JobQuery, ResultsArguments, Retention, RetryArguments, RunCommandArguments, ScanArguments, Source, SourceList,
-    Status, StorageUrl, TaskStream, add_url_checks, compile_file,
+    JobQuery, OperationArguments, RestorePlan, ResultsArguments, Retention, RetryArguments, RunCommandArguments,
+    ScanArguments, Source, SourceList, Status, StorageUrl, TaskStream, add_url_checks, compile_file,
 };
 use pyo3::exceptions::PyTypeError;
 use pyo3::{PyErr, PyResult};
@@ -49,6 +50,30 @@ pub(crate) enum Command {
     AddLocation {
         name: String,
         url: StorageUrl,
+    },
+    CreateBackup {
+        url: StorageUrl,
+        #[command(flatten)]
+        operation: OperationArguments,
+    },
+    ListBackups {
+        url: StorageUrl,
+    },
+    PruneBackups {
+        url: StorageUrl,
+        #[arg(long)]
+        keep: NonZeroUsize,
+        #[command(flatten)]
+        operation: OperationArguments,
+    },
+    RestoreBackup {
+        url: StorageUrl,
+        #[arg(long)]
+        at: Option<String>,
+        #[arg(long)]
+        overwrite: bool,
+        #[command(flatten)]
+        operation: OperationArguments,
     },
     ListLocations,
     RemoveLocation {
@@ -180,6 +205,22 @@ impl Command {
             Self::ListTokens => output.send_summary(client.await?.list_tokens().await?).await,
             Self::RevokeToken { name } => output.send_summary(client.await?.revoke_token(name).await?).await,
             Self::AddLocation { name, url } => output.send_summary(client.await?.add_location(name, url).await?).await,
+            Self::CreateBackup { url, operation } => {
+                let client = client.await?;
+                let started = client.start_url_backup(url, operation.operation_id).await?;
+                output.send_summary(client.follow_operation(started, operation.detach).await?).await
+            }
+            Self::ListBackups { url } => output.send_summary(client.await?.list_restore_points(url).await?).await,
+            Self::PruneBackups { url, keep, operation } => {
+                let client = client.await?;
+                let started = client.start_backup_prune(url, keep, operation.operation_id).await?;
+                output.send_summary(client.follow_operation(started, operation.detach).await?).await
+            }
+            Self::RestoreBackup { url, at, overwrite, operation } => {
+                let (client, plan) = (client.await?, RestorePlan { restore_point: at, may_overwrite: overwrite });
+                let started = client.start_url_restore(url, &plan, operation.operation_id).await?;
+                output.send_summary(client.follow_operation(started, operation.detach).await?).await
+            }
             Self::ListLocations => output.send_summary(client.await?.list_locations().await?).await,
             Self::RemoveLocation { name } => output.send_summary(client.await?.remove_location(name).await?).await,
             Self::ListOperations { limit } => output.send_summary(client.await?.list_operations(limit).await?).await,

@@ -2,6 +2,11 @@
 
 from . import Bug, Edit, plant, plant_in_replay
 
+
+def plant_in_operation(path: str, old: str, new: str) -> Bug:
+    return Bug((Edit(f"kinds/backup/{path}", old, new, crate="meshvm-operations"),))
+
+
 BUGS = {
     "cut-no-before-images": plant(
         "leader/tail/before_images.rs", "if reader.get(&image_key)?.is_none() {", "if false {"
@@ -27,6 +32,14 @@ BUGS = {
     "restored-program-starts-again": plant("leader/export/restore.rs", "tail.resumed_jobs.insert(job);", ""),
     "restored-state-lost-in-failover": plant(
         "leader/tail/restores.rs", "jobs.insert(JobNumber(keys::decode_first_number(key)?));", ""
+    ),
+    "url-backup-omits-before-images": plant_in_operation("uploads.rs", "runs.push(image_files);", ""),
+    "prune-deletes-shared-files": plant_in_operation("prune.rs", "&& !used_names.contains(name)", ""),
+    "url-restore-verifies-nothing-first": plant_in_operation(
+        "restore.rs", "shard_files.chain([catalog_files])", "shard_files.chain([catalog_files]).take(0)"
+    ),
+    "url-restore-chooses-its-run-again": plant_in_operation(
+        "restore.rs", 'coordinator.run_step("run", choose_run).await?', "Result::<_>::map(choose_run.await, |run| run)?"
     ),
     "backup-permits-purges": plant("leader/jobs/purge.rs", "tail.get_cuts().includes_jobs()", "false"),
     "cut-never-times-out": plant("leader/tail/cuts.rs", "now - cut.renewed_at >= cut.settings.timeout", "false"),

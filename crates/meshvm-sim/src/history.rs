@@ -98,9 +98,27 @@ pub(crate) struct ExportHistory {
     pub(crate) job_entries: Option<Vec<JobEntry>>,
 }
 
-/// A backup in files.
 pub(crate) struct BackupHistory {
     pub(crate) sent_time: Duration,
-    pub(crate) directory: TempDir,
+    pub(crate) storage: BackupStorage,
     pub(crate) counts: BackupCounts,
+}
+
+pub(crate) enum BackupStorage {
+    Directory(TempDir),
+    Url(UrlBackup),
+}
+
+pub(crate) struct UrlBackup {
+    pub(crate) url: StorageUrl,
+    pub(crate) restore_point: String,
+    /// The names and contents of all objects below `url`.
+    pub(crate) objects: Vec<(String, Bytes)>,
+}
+
+impl UrlBackup {
+    pub(crate) fn get_manifest(&self) -> &Bytes {
+        let name = format!("points/{}.json", self.restore_point);
+        &self.objects.iter().find(|object| object.0 == name).expect("the restore point has a manifest").1
+    }
 }

@@ -54,7 +54,7 @@ impl SimulatedStore {
     pub(crate) fn read_directory(&self, url: &StorageUrl) -> Vec<(String, Bytes)> {
         let read_object = async |meta: ObjectMeta| {
             let content = self.objects.get(&meta.location).await?.bytes().await?;
-            Ok((meta.location.filename().unwrap_or_default().to_owned(), content))
+            Ok((meta.location.as_ref()[url.get_path().len() + 1..].to_owned(), content))
         };
         let objects = self.objects.list(Some(&url.get_path().into())).and_then(read_object).try_collect();
         objects.now_or_never().expect("memory does not wait").expect("a listed object exists")
@@ -64,6 +64,11 @@ impl SimulatedStore {
     pub(crate) fn write_object(&self, url: &StorageUrl, content: Bytes) {
         let outcome = self.objects.put(&url.get_path().into(), content.into()).now_or_never();
         outcome.expect("memory does not wait").expect("a write to memory succeeds");
+    }
+
+    pub(crate) fn delete_object(&self, url: &StorageUrl) {
+        let outcome = self.objects.delete(&url.get_path().into()).now_or_never();
+        outcome.expect("memory does not wait").expect("a deletion in memory succeeds");
     }
 
     /// If the worker is killed meanwhile, `request` may or may not have taken effect.

@@ -71,7 +71,7 @@ impl FileSet {
     }
 
     /// The oldest first.
-    pub(crate) fn iter_runs(&self) -> impl DoubleEndedIterator<Item = &Run> {
+    pub fn iter_runs(&self) -> impl DoubleEndedIterator<Item = &Run> {
         iter::once(&self.base).chain(self.deltas.iter().map(|delta| &delta.run))
     }
 
@@ -159,6 +159,12 @@ impl FileSet {
     pub fn scan_range(&self, first_key: &[u8], end_key: Option<&[u8]>, mode: ReadMode) -> Cursor {
         scan_runs(self.iter_runs(), first_key, end_key, mode)
     }
+}
+
+/// Yields the records from `first_key` up to `end_key`, exclusively, of runs that have only `files` there, the oldest first.
+pub fn scan_files(files: &[Arc<SortedFile>], first_key: &[u8], end_key: &[u8]) -> Cursor {
+    let runs = Vec::from_iter(files.iter().map(|file| Run { files: [file.clone()].into() }));
+    scan_runs(runs.iter(), first_key, Some(end_key), ReadMode::Background)
 }
 
 pub(crate) fn scan_runs<'a>(

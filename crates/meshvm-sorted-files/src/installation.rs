@@ -40,6 +40,18 @@ fn create_memory_store(options: Options) -> FileStore {
 impl SortedFile {
     /// Verifies every byte. Refuses a file with tombstones, which may be right only above the files of its own list.
     pub fn from_bytes(bytes: impl AsRef<[u8]> + Send + Sync + 'static) -> Result<Arc<Self>> {
+        let file = Self::open_copy(bytes)?;
+        if file.tombstone_count > 0 {
+            return Err(Error::InvalidInput(format!(
+                "the record file {} has tombstones",
+                file.get_reference().get_name()
+            )));
+        }
+        Ok(file)
+    }
+
+    /// Like [`Self::from_bytes`], for the [`Self::read_content`] of any file.
+    pub fn open_copy(bytes: impl AsRef<[u8]> + Send + Sync + 'static) -> Result<Arc<Self>> {
         let content = bytes.as_ref();
         let footer_length = content.last_chunk().and_then(decode_footer_length);
         let footer = footer_length.and_then(|length| content.get(content.len().checked_sub(length)?..));
@@ -48,10 +60,17 @@ impl SortedFile {
         let store = create_memory_store(Options::default());
         let file = Self::open(&store, reference, Arc::new(MemoryBytes(bytes)), Arc::default())?;
         file.verify()?;
-        if file.tombstone_count > 0 {
-            return Err(Error::InvalidInput(format!("the record file {} has tombstones", reference.get_name())));
-        }
         Ok(Arc::new(file))
+    }
+
+    /// Returns all bytes of the file, verified.
+    pub fn read_content(&self) -> Result<Vec<u8>> {
+        let mut content = Vec::with_capacity(self.get_reference().byte_count as usize);
+        self.visit_bytes(|bytes| {
+            content.extend_from_slice(bytes);
+            Ok(())
+        })?;
+        Ok(content)
     }
 
     /// Calls `visit` with all bytes of the file, in parts.
@@ -143,11 +162,7 @@ impl MemoryRunWriter {
 }
 
 fn take_bytes(file: Arc<SortedFile>, store: &FileStore) -> Result<Vec<u8>> {
-    let mut content = Vec::with_capacity(file.get_reference().byte_count as usize);
-    file.visit_bytes(|bytes| {
-        content.extend_from_slice(bytes);
-        Ok(())
-    })?;
+    let content = file.read_content()?;
     drop(file);
     store.remove_unreferenced_files()?;
     // A directory in memory keeps removed files until then.

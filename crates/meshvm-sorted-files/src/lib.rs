@@ -41,7 +41,7 @@ pub use self::directory::{Directory, MemoryDirectory, MemoryFile, OsDirectory, O
 pub use self::edit::Edit;
 pub use self::error::{Error, FileRange, Result};
 pub use self::file::{FileReference, ReadMode, SortedFile};
-pub use self::file_set::{FileList, FileSet};
+pub use self::file_set::{FileList, FileSet, scan_files};
 pub use self::file_store::FileStore;
 pub use self::installation::MemoryRunWriter;
 pub use self::keys::KEY_BYTES_MAX;

@@ -27,6 +27,8 @@ mod restored_jobs;
 #[path = "export/running_programs.rs"]
 mod running_programs;
 mod support;
+#[path = "export/url_backups.rs"]
+mod url_backups;
 
 use std::time::Duration;
 

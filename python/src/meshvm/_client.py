@@ -24,6 +24,8 @@ from meshvm._options import (
     JobFilterOptions,
     LaunchOptions,
     ListOptions,
+    OperationOptions,
+    RestoreOptions,
     ResultsOptions,
     RetryOptions,
     RunOptions,
@@ -192,6 +194,22 @@ class Client:
     def revoke_token(self, name: str) -> list[int]:
         """Revoke a token, also for its open connections. Return the ids of the nodes that have not confirmed that."""
         return list(self._start_call("revoke-token", name).read_summary()["pending_nodes"])
+
+    def create_backup(self, url: str, **options: Unpack[OperationOptions]) -> dict[str, Any]:
+        """Make the nodes add a restore point to `url`. Return the operation's status, with `restore_point`."""
+        return self._start_call("create-backup", url, options=options).read_summary()
+
+    def list_backups(self, url: str) -> list[dict[str, Any]]:
+        """Return the restore points at `url`, the oldest first."""
+        return list(self._start_call("list-backups", url).read_summary()["restore_points"])
+
+    def prune_backups(self, url: str, *, keep: int, **options: Unpack[OperationOptions]) -> dict[str, Any]:
+        """Delete all but the latest `keep` restore points at `url`. Return the operation's status."""
+        return self._start_call("prune-backups", url, options={"keep": keep, **options}).read_summary()
+
+    def restore_backup(self, url: str, **options: Unpack[RestoreOptions]) -> dict[str, Any]:
+        """Make the nodes load the latest restore point at `url`, or the one `at`. Return the operation's status."""
+        return self._start_call("restore-backup", url, options=options).read_summary()
 
     def add_location(self, name: str, url: str) -> None:
         """Allow the nodes to read and write below `url`, which starts with s3://, gs://, az:// or file://."""

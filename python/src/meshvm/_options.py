@@ -62,6 +62,11 @@ class OutputOptions(TypedDict, total=False):
     output: FilePath | None
 
 
+class RestoreOptions(OperationOptions, total=False):
+    at: str | None
+    overwrite: bool
+
+
 class ExportOptions(OutputOptions, OperationOptions, total=False):
     partitions: str | None
     allow_inconsistent: bool

@@ -5,3 +5,4 @@ pub(crate) mod membership;
 pub(crate) mod recovery;
 pub(crate) mod restore;
 pub(crate) mod tokens;
+pub(crate) mod url_backups;

@@ -78,6 +78,11 @@ impl Client {
 }
 
 impl Installation {
+    /// Returns the number of records that this attempt has taken.
+    pub fn get_position(&self) -> u64 {
+        self.position
+    }
+
     pub fn get_status(&self) -> InstallationStatus {
         self.status
     }

@@ -72,7 +72,7 @@ impl Coordinator {
     async fn find_current_attempt(&self) -> Result<(u32, Self)> {
         let mut attempt = 0;
         loop {
-            let coordinator = Self { step_prefix: format!("cut {attempt}/"), ..self.clone() };
+            let coordinator = self.with_step_prefix(format!("cut {attempt}/"));
             if coordinator.read_step::<()>(LOSS_STEP).await?.is_none() {
                 return Ok((attempt, coordinator));
             }

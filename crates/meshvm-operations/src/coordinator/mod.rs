@@ -89,6 +89,11 @@ impl Coordinator {
         Self { context: Rc::new(context), session, generation, step_prefix: String::new() }
     }
 
+    /// Returns a coordinator whose steps are distinct from those with any other `step_prefix`.
+    pub(crate) fn with_step_prefix(&self, step_prefix: String) -> Self {
+        Self { step_prefix, ..self.clone() }
+    }
+
     /// Runs `step` unless its output is stored. `name` must be unique within the operation.
     pub(crate) async fn run_step<T: Serialize + DeserializeOwned>(
         &self,

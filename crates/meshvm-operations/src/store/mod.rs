@@ -85,7 +85,6 @@ impl Store {
         }
     }
 
-    #[cfg_attr(not(test), expect(dead_code, reason = "no kind reads objects yet"))]
     pub(crate) async fn read(&self, name: &str) -> Result<Bytes> {
         let path = self.resolve_name(name).await?;
         let content = async { self.backend.get(&path).await?.bytes().await };

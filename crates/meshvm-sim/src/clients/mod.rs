@@ -26,6 +26,7 @@ mod transactions;
 mod trees;
 mod undo;
 mod undo_pipelines;
+mod url_backups;
 mod url_exports;
 mod url_imports;
 mod workers;

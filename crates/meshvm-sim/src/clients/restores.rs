@@ -14,18 +14,31 @@ use rand::seq::IndexedRandom;
 
 use super::command::{Command, CommandError};
 use super::jobs::run_programs;
+use super::url_backups::restore_from_url;
 use super::{Context, run_concurrently};
-use crate::history::{BackupHistory, History};
+use crate::history::{BackupHistory, BackupStorage, History};
 use crate::violation::require;
 use crate::{JobPlan, ProgramInput, ProgramKind, Scenario, Violation};
 
 const BACKUP_DELAY_MAX: Duration = Duration::from_millis(500);
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const OVERLAP_PROBABILITY: f64 = 0.5;
+const URL_PROBABILITY: f64 = 0.5;
 
-async fn restore_backup(client: &Client, backup: &BackupHistory, overwrite: bool) -> Result<BackupCounts, ClientError> {
-    let options = RestoreOptions { may_overwrite: overwrite, ..Default::default() };
-    client.restore_verified_backup(VerifiedBackup::open(backup.directory.path().into())?, options, |_| {}).await
+/// All calls with one `name` are the same command. For a URL, they share an operation.
+async fn restore_backup(
+    client: &Client,
+    backup: &BackupHistory,
+    name: &str,
+    overwrite: bool,
+) -> Result<BackupCounts, ClientError> {
+    match &backup.storage {
+        BackupStorage::Directory(directory) => {
+            let options = RestoreOptions { may_overwrite: overwrite, ..Default::default() };
+            client.restore_verified_backup(VerifiedBackup::open(directory.path().into())?, options, |_| {}).await
+        }
+        BackupStorage::Url(backup) => restore_from_url(client, backup, &format!("{name}-{overwrite}"), overwrite).await,
+    }
 }
 
 fn list_walks(scenario: &Scenario) -> impl Iterator<Item = &JobPlan> {
@@ -41,13 +54,21 @@ impl Context {
         let launch_times = Vec::from_iter(scenario.jobs.iter().flat_map(|job| &job.batches).map(|&(time, _)| time));
         let launch_time = *launch_times.choose(&mut self.get_scheduler().random).expect("a job has a batch");
         let old_job = self.launch_job_of_version_1(&scenario.jobs[0]).await?;
-        self.sleep_until(launch_time).await;
-        self.sleep_randomly(BACKUP_DELAY_MAX).await;
-        let (sent_time, directory) =
-            (self.get_time(), tempfile::tempdir().expect("a temporary directory is available"));
-        let write = async |client: Client| client.write_backup(directory.path().into(), drop).await;
-        let counts = self.prepare_command("backup").repeat(write).await?;
-        self.history.borrow_mut().backup = Some(BackupHistory { sent_time, directory, counts });
+        let wait_for_launch = async {
+            self.sleep_until(launch_time).await;
+            self.sleep_randomly(BACKUP_DELAY_MAX).await;
+        };
+        let backup = if self.draw_bool(URL_PROBABILITY) {
+            self.write_url_backups(wait_for_launch).await?
+        } else {
+            wait_for_launch.await;
+            let (sent_time, directory) =
+                (self.get_time(), tempfile::tempdir().expect("a temporary directory is available"));
+            let write = async |client: Client| client.write_backup(directory.path().into(), drop).await;
+            let counts = self.prepare_command("backup").repeat(write).await?;
+            BackupHistory { sent_time, storage: BackupStorage::Directory(directory), counts }
+        };
+        self.history.borrow_mut().backup = Some(backup);
         self.delete_job(&old_job.name).await
     }
 
@@ -63,9 +84,13 @@ impl Context {
     /// Restores the backup of `source`, and repeats the commands of its users, which must run nothing twice.
     pub(crate) async fn run_restore(&self, scenario: &Scenario, source: &History) -> Result<(), Violation> {
         let backup = source.backup.as_ref().expect("the source has a backup");
+        if let BackupStorage::Url(backup) = &backup.storage {
+            self.receive_url_backup(backup).await?;
+            self.count_event("restores from a URL");
+        }
         let command = self.prepare_command("restore");
         if self.draw_bool(0.3)
-            && command.attempt(async |client| restore_backup(&client, backup, false).await).await?.is_none()
+            && command.attempt(async |client| restore_backup(&client, backup, "restore", false).await).await?.is_none()
             && command.run(async |client| client.abandon_restore(false).await).await.is_ok()
         {
             self.count_event("abandoned restores");
@@ -100,7 +125,7 @@ impl Context {
             _ => Duration::ZERO,
         };
         let command = Command { get_send_time: &get_send_time, ..self.prepare_command("paused restore") };
-        let restore = pin!(command.run(async |client| restore_backup(&client, backup, false).await));
+        let restore = pin!(command.run(async |client| restore_backup(&client, backup, "restore", false).await));
         // A process that is not polled is paused.
         let progress = select(restore, pause).await;
         self.complete_restore(scenario, source, backup).await?;
@@ -117,7 +142,7 @@ impl Context {
         backup: &BackupHistory,
     ) -> Result<(), Violation> {
         let (command, is_repeat) = (self.prepare_command("restore"), Cell::new(false));
-        let restore = async |client: Client| match restore_backup(&client, backup, false).await {
+        let restore = async |client: Client| match restore_backup(&client, backup, "restore", false).await {
             // The repeat of a restore that was interrupted after its last request finds records, and may be refused.
             Err(ClientError::InvalidArgument(_)) if is_restore_complete(&client, backup).await? => {
                 is_repeat.set(true);
@@ -174,8 +199,12 @@ impl Context {
     pub(crate) async fn restore_after_recovery(&self, scenario: &Scenario, source: &History) -> Result<(), Violation> {
         let backup = source.backup.as_ref().expect("the source has a backup");
         let command = self.prepare_command("restore after the recovery");
-        let restore =
-            async |overwrite| command.repeat(async |client| restore_backup(&client, backup, overwrite).await).await;
+        if let BackupStorage::Url(backup) = &backup.storage {
+            self.prepare_restore_after_recovery(backup).await?;
+        }
+        let restore = async |overwrite| {
+            command.repeat(async |client| restore_backup(&client, backup, "recovered", overwrite).await).await
+        };
         let is_restored = restore(false).await.is_ok() || restore(true).await.is_ok();
         self.count_event(if is_restored { "restores after a recovery" } else { "refused restores after a recovery" });
         if !is_restored {
@@ -194,7 +223,7 @@ impl Context {
         let backup = source.backup.as_ref().expect("the source has a backup");
         if self.history.borrow().is_restore_complete {
             let command = self.prepare_command("restore --overwrite");
-            match command.repeat(async |client| restore_backup(&client, backup, true).await).await {
+            match command.repeat(async |client| restore_backup(&client, backup, "restore", true).await).await {
                 // Programs of the backup are still running.
                 Err(CommandError { cause: ClientError::InvalidArgument(_), .. }) => {
                     self.count_event("refused overwrites")
@@ -235,7 +264,12 @@ impl Context {
 }
 
 async fn is_restore_complete(client: &Client, backup: &BackupHistory) -> Result<bool, ClientError> {
-    let manifest = std::fs::read(backup.directory.path().join("backup.json")).expect("the backup has a manifest");
+    let manifest = match &backup.storage {
+        BackupStorage::Directory(directory) => {
+            std::fs::read(directory.path().join("backup.json")).expect("the backup has a manifest")
+        }
+        BackupStorage::Url(backup) => backup.get_manifest().to_vec(),
+    };
     let mut manifest: serde_json::Value = serde_json::from_slice(&manifest).expect("the manifest is JSON");
     let id: BackupId = serde_json::from_value(manifest["id"].take()).expect("the manifest has an id");
     Ok(client.get_restore_status(id).await?.phase == Some(RestorePhase::Complete)

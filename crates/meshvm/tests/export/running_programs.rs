@@ -25,14 +25,14 @@ def main(request):
 ";
 
 impl Bank {
-    fn read_counts(&self) -> Value {
+    pub(crate) fn read_counts(&self) -> Value {
         let records = self.run_command("export --partitions p").assert_success().parse_json_lines();
         let counts = records.iter().filter_map(|record| record["value"]["count"].as_u64());
         json!([counts.sum::<u64>(), records.iter().filter(|record| record["value"].is_string()).count()])
     }
 
     /// Returns a cluster whose programs of the job `walk` wait at the gate.
-    fn start_with_running_programs() -> Self {
+    pub(crate) fn start_with_running_programs() -> Self {
         let bank = Self::start_with_shards(3);
         bank.write_program("walk.py", SOURCE);
         let create_line = |index: usize| {
@@ -46,7 +46,7 @@ impl Bank {
         bank
     }
 
-    fn open_gate(&self) {
+    pub(crate) fn open_gate(&self) {
         self.import_records([json!({"partition": "gate", "key": "open", "value": true})].into_iter());
     }
 }

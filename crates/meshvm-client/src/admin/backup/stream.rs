@@ -39,10 +39,6 @@ impl JobPart {
             Self::RunningPrograms { home: shard, .. } | Self::Home { shard, .. } => shard,
         }
     }
-
-    pub fn count_transfers(&self) -> usize {
-        if let Self::RunningPrograms { transfers, .. } = self { transfers.len() } else { 0 }
-    }
 }
 
 impl Client {

@@ -11,4 +11,4 @@ pub(crate) use self::catalog_fence::{check_catalog_fence, get_or_create_catalog_
 pub(crate) use self::cut_requests::CutRequests;
 pub(crate) use self::cut_transfers::TransferRequests;
 pub(crate) use self::image_pages::read_image_page;
-pub(crate) use self::restore::handle_restore_request;
+pub(crate) use self::restore::{admit_installation, handle_restore_request};

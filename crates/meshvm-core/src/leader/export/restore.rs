@@ -34,6 +34,19 @@ fn create_refusal(message: &str) -> Failure {
     Failure::Confirmed(RequestError::Invalid(message.to_owned()))
 }
 
+fn create_late_load_refusal() -> Failure {
+    create_refusal("another `meshvm restore` has loaded this backup meanwhile")
+}
+
+/// Fails unless the data shard is loading `backup`.
+pub(crate) fn admit_installation(backup: BackupId, tail: &Tail, shard: &Shard) -> Result<(), Failure> {
+    let stored = StoredRestore::read(&tail.read(shard))?.filter(|stored| stored.backup == backup);
+    if shard.id == ShardId::METADATA || !stored.is_some_and(StoredRestore::is_loading) {
+        return Err(create_late_load_refusal());
+    }
+    Ok(())
+}
+
 fn read_status(backup: BackupId, shard: &Shard, reader: &TableReader<'_>) -> Result<RestoreStatus> {
     let (stored, ledger) = (StoredRestore::read(reader)?, &shard.ledger);
     let run = stored.map(|stored| stored.run).unwrap_or_default();
@@ -165,7 +178,7 @@ pub(crate) fn handle_restore_request(
             writes.put(keys::encode_restore(), stored.encode()[..].into());
         }
         _ if status.phase != Some(RestorePhase::Loading) => {
-            return Err(create_refusal("another `meshvm restore` has loaded this backup meanwhile"));
+            return Err(create_late_load_refusal());
         }
         RestoreRequest::OpenImport { nonce } if !is_metadata => {
             return Ok(open_import(request_id, nonce, tail, shard, context)?);

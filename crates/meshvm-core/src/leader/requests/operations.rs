@@ -8,7 +8,7 @@ use super::Admission;
 use crate::context::Context;
 use crate::io::RequestId;
 use crate::leader::Leader;
-use crate::leader::export::{handle_restore_request, read_image_page};
+use crate::leader::export::{admit_installation, handle_restore_request, read_image_page};
 use crate::leader::failure::{Failure, create_invalid_failure};
 use crate::leader::operations::{decide_control_request, decide_coordinator_request};
 use crate::state::Shard;
@@ -44,6 +44,10 @@ impl Leader {
                 shard,
                 context,
             )?,
+            OperationRequest::Restore(backup, RestoreRequest::Install(part)) => {
+                admit_installation(backup, &self.tail, shard)?;
+                self.imports.install_part(id, part, &mut self.participant.locks, &mut self.tail, shard, context)?
+            }
             OperationRequest::Restore(backup, request) => {
                 handle_restore_request(id, backup, request, &mut self.tail, shard, context)?
             }

@@ -1,0 +1,157 @@
+//! The coordinator of `backup URL`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use meshvm_client::{BackupHeader, BackupSummary, JobPart, JobTally, encode_manifest};
+use meshvm_protocol::{BackupId, CutScope, ErrorKind, JobNumber, NodeId};
+use serde::{Deserialize, Serialize};
+
+use super::point::{FILE_DIRECTORY, Manifest, PointId, ShardFiles, StoredFile, is_backup_file, list_points};
+use super::uploads::{UploadJobs, UploadRecords, UploadedJobs, Uploader};
+use crate::coordinator::{Coordinator, StoredCut};
+use crate::error::Result;
+use crate::store::{ObjectInfo, Store};
+
+const PLAN_STEP: &str = "plan";
+
+#[derive(Serialize, Deserialize)]
+struct Plan {
+    point: PointId,
+    version_1_jobs: Vec<JobNumber>,
+    /// By shard, also the metadata shard, the files of the latest restore point. Those that are damaged have no version.
+    earlier_files: Vec<Vec<StoredFile>>,
+    /// By data shard, the node of those files.
+    earlier_nodes: Vec<NodeId>,
+}
+
+impl Plan {
+    fn create_uploader(&self, shard_index: usize) -> Uploader {
+        let files = self.earlier_files.get(shard_index).into_iter().flatten();
+        let earlier_files = files.map(|file| (file.get_content_name().to_owned(), file.clone())).collect();
+        Uploader { point: self.point, earlier_files }
+    }
+}
+
+pub(super) async fn list_files(store: &Store) -> Result<BTreeMap<String, ObjectInfo>> {
+    Ok(store.list(FILE_DIRECTORY).await?.into_iter().map(|object| (object.name.clone(), object)).collect())
+}
+
+async fn create_plan(coordinator: &Coordinator) -> Result<Plan> {
+    let store = coordinator.get_store()?;
+    let latest_point = list_points(store).await?.pop();
+    let number = latest_point.map_or(1, |point| point.number.saturating_add(1));
+    let mut plan = Plan {
+        point: PointId { number, nonce: coordinator.operation.nonce as u32 },
+        version_1_jobs: coordinator.client.list_version_1_jobs().await?,
+        earlier_files: Vec::new(),
+        earlier_nodes: Vec::new(),
+    };
+    let Some(latest_point) = latest_point else { return Ok(plan) };
+    let mut manifest = match Manifest::read(latest_point, store).await {
+        Err(error) if error.get_kind() == ErrorKind::Permanent => {
+            tracing::warn!(operation = coordinator.operation.id, "uploading all files again: {error}");
+            return Ok(plan);
+        }
+        manifest => manifest?,
+    };
+    let objects = list_files(store).await?;
+    for file in manifest.iter_files_mut() {
+        let object = objects.get(&file.name).filter(|object| object.byte_count == file.byte_count);
+        file.version.take_if(|version| object.is_none_or(|object| object.version != *version));
+    }
+    plan.earlier_files.push(manifest.catalog_files);
+    for shard in manifest.shards {
+        plan.earlier_files.push(shard.iter_files().cloned().collect());
+        plan.earlier_nodes.push(shard.node);
+    }
+    Ok(plan)
+}
+
+pub(crate) async fn coordinate(coordinator: &Coordinator) -> Result<BackupSummary> {
+    let (store, plan) = (coordinator.get_store()?, coordinator.run_step(PLAN_STEP, create_plan(coordinator)).await?);
+    let upload = async |coordinator: &Coordinator, cut: &StoredCut| upload_cut(coordinator, cut, &plan).await;
+    let mut manifest = coordinator.run_with_cut(CutScope::RecordsAndJobs, upload).await?;
+    // A task that was repeated elsewhere could still replace a file, and so change its version.
+    coordinator.stop_tasks(false).await?;
+    let (objects, mut uploaded_file_count, mut uploaded_byte_count) = (list_files(store).await?, 0, 0);
+    for file in manifest.iter_files_mut() {
+        let object = objects.get(&file.name);
+        file.check_size(object.map(|object| object.byte_count), store)?;
+        if file.version.is_none() {
+            file.version = object.map(|object| object.version.clone());
+            uploaded_file_count += 1;
+            uploaded_byte_count += file.byte_count;
+        }
+    }
+    store.remove_partial_files(is_backup_file).await?;
+    coordinator.commit().await?;
+    store.write_staged(&plan.point.get_manifest_name(), encode_manifest(&manifest)?.into()).await?;
+    Ok(BackupSummary { point: manifest.summarize(plan.point), uploaded_file_count, uploaded_byte_count })
+}
+
+async fn upload_cut(coordinator: &Coordinator, cut: &StoredCut, plan: &Plan) -> Result<Manifest> {
+    let upload_jobs = async |step_name, parts: Vec<JobPart>| {
+        let create_task = |part: JobPart| UploadJobs {
+            uploader: plan.create_uploader(part.get_shard().0 as usize),
+            cut: cut.id,
+            part,
+        };
+        coordinator.run_tasks(step_name, parts.into_iter().map(create_task).collect()).await
+    };
+    let catalog_part = JobPart::Catalog { version_1_jobs: plan.version_1_jobs.clone() };
+    let catalog = upload_jobs("catalog", vec![catalog_part]).await?.remove(0);
+    let catalog_tally = Arc::new(catalog.tally.clone());
+
+    // The transfers can be listed only until the jobs are released.
+    let upload_states = async {
+        let mut homes = coordinator.client.find_running_programs(cut.id).await?;
+        let parts = cut.shards.iter().map(|cut| JobPart::RunningPrograms {
+            home: cut.shard,
+            transfers: homes.remove(&cut.shard).unwrap_or_default(),
+            catalog: catalog_tally.clone(),
+        });
+        upload_jobs("running programs", parts.collect()).await
+    };
+    let running_programs: Vec<UploadedJobs> = coordinator.run_step("states", upload_states).await?;
+    let homes = cut.shards.iter().zip(&running_programs).map(|(cut, running)| JobPart::Home {
+        shard: cut.shard,
+        running_count: (running.tally.counts.running_count + running.tally.counts.finished_count) as usize,
+        catalog: catalog_tally.clone(),
+    });
+    let homes = upload_jobs("jobs", homes.collect()).await?;
+    coordinator.client.release_cut_jobs(cut.id).await?;
+
+    let map = coordinator.client.fetch_map().await?;
+    let tasks = cut.shards.iter().enumerate().map(|(index, &cut)| UploadRecords {
+        uploader: plan.create_uploader(index + 1),
+        cut,
+        earlier_node: plan.earlier_nodes.get(index).copied().filter(|node| map.get_replicas(cut.shard).contains(node)),
+    });
+    let records = coordinator.run_tasks("records", tasks.collect()).await?;
+
+    let (mut tally, mut shards): (JobTally, _) = (catalog.tally, Vec::new());
+    for ((running, home), records) in running_programs.into_iter().zip(homes).zip(records) {
+        tally.counts += running.tally.counts;
+        tally.counts += home.tally.counts;
+        tally.counts.record_count += records.record_count;
+        let launch_file_count = running.files.len() + home.launch_file_count;
+        let job_files = [running.files, home.files].concat();
+        shards.push(ShardFiles { node: records.node, runs: records.runs, job_files, launch_file_count });
+    }
+    Ok(Manifest {
+        header: BackupHeader::new(BackupId(coordinator.operation.nonce.max(1)), shards.len(), tally),
+        created_at_ms: coordinator.operation.started_at_ms,
+        catalog_files: catalog.files,
+        shards,
+    })
+}
+
+pub(crate) async fn clean_up(coordinator: &Coordinator) -> Result<()> {
+    let Some(Plan { point, .. }) = coordinator.read_step(PLAN_STEP).await? else { return Ok(()) };
+    let store = coordinator.get_store()?;
+    store.delete(&[point.get_manifest_name()]).await?;
+    let files = store.list(&point.get_file_directory()).await?;
+    store.delete(&Vec::from_iter(files.into_iter().map(|object| object.name))).await?;
+    store.remove_partial_files(is_backup_file).await
+}
