@@ -537,8 +537,24 @@ pub(crate) fn encode_catalog_id() -> Key {
 
 /// Whether a key of the metadata shard belongs in a backup.
 pub(crate) fn is_catalog_data(key: &[u8]) -> bool {
-    let excluded_spaces =
-        [Space::Record, Space::Cuts, Space::BeforeImage, Space::CatalogId, Space::Restore].map(|space| space as u8);
+    use Space::{
+        ActiveOperation, BeforeImage, CatalogId, Cuts, Locations, Operation, OperationOrder, Record, Restore,
+        StepOutput,
+    };
+    // A restored cluster would resume the operations, the backup itself included, and would lose its own.
+    let excluded_spaces = [
+        Record,
+        Cuts,
+        BeforeImage,
+        CatalogId,
+        Restore,
+        Locations,
+        Operation,
+        OperationOrder,
+        ActiveOperation,
+        StepOutput,
+    ]
+    .map(|space| space as u8);
     key.first().is_some_and(|space| !excluded_spaces.contains(space))
 }
 

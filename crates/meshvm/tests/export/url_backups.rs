@@ -217,6 +217,16 @@ fn backup_excludes_a_prune_and_leaves_nothing_if_it_is_cancelled() {
 }
 
 #[test]
+fn backup_has_no_locations_or_operations() {
+    let location = Location::create();
+    let (source, target) = (location.start_cluster(1), Bank::start_with_shards(1));
+    location.run_json(&source, "backup");
+    target.test.run_client(&["restore", &source.create_backup("directory")]).assert_success();
+    assert_eq!(target.run_command("location list --json").parse_json(), json!({"locations": []}));
+    assert_eq!(target.run_command("operation list --json").parse_json(), json!({"operations": []}));
+}
+
+#[test]
 fn invalid_arguments_are_refused() {
     let location = Location::create();
     let (bank, url) = (location.start_cluster(1), location.get_url());

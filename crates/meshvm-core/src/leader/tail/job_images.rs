@@ -6,7 +6,7 @@
 //! | An input hash | the start or the result | `UNFINISHED`: the cut lacks the result |
 //! | A program id | the same | The `UnfinishedProgram` |
 //! | A transfer from below the cut | the command that consumes it | The `CutTransfer` |
-//! | A key of the metadata shard | any change | An `Option` of its value |
+//! | A key of the catalog | any change | An `Option` of its value |
 
 use std::ops::ControlFlow;
 
@@ -204,7 +204,7 @@ impl Tail {
     ) -> Result<bool> {
         let mut images = Memtable::default();
         for clock in self.cuts.list_job_clocks().into_iter().filter(|_| shard.id == ShardId::METADATA) {
-            for (key, _) in writes.iter_from(&[]) {
+            for (key, _) in writes.iter_from(&[]).filter(|(key, _)| keys::is_catalog_data(key)) {
                 let image_key = keys::encode_before_image(clock, key);
                 if self.proposals.read(shard).get(&image_key)?.is_some() {
                     continue;
