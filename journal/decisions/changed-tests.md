@@ -184,3 +184,8 @@ The expected failures of B303, B312 and B398 are ordinary tests. The last lost o
 ## Imports on the nodes
 
 `verify_sparsely` now takes its verdict from the digests, as `bench full-size` does, and requires that the export agrees with them.
+
+## Backups at a URL
+
+The count of described HTTP operations includes the four new ones.
+`url_is_refused_as_a_path` no longer lists `backup` and `restore`, which take a URL now. `invalid_arguments_are_refused` checks a URL outside every location.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use meshvm_client::{Client, ClientOptions};
 use meshvm_protocol::{CUT_TIMEOUT_MAX, GenerationId, INSTALLED_FILE_BYTES, NodeId, Operation};
+use meshvm_sorted_files::Options;
 use serde::de::DeserializeOwned;
 use tokio::sync::{OnceCell, RwLock};
 
@@ -44,6 +45,13 @@ pub struct ImportSizes {
 }
 
 impl ImportSizes {
+    /// For the files of an installation.
+    pub(crate) fn get_file_options(&self) -> Options {
+        let (file_bytes, defaults) = (self.file_bytes, Options::default());
+        let sample_bytes = defaults.sample_bytes.min(file_bytes);
+        Options { file_bytes, block_bytes: self.file_block_bytes, sample_bytes, ..defaults }
+    }
+
     pub fn new(memory_bytes: usize) -> Self {
         let memory_bytes = memory_bytes.min(64 << 20);
         Self {

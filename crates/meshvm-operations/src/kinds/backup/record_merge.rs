@@ -3,11 +3,12 @@
 
 use std::sync::Arc;
 
-use meshvm_protocol::{ClusterMap, INSTALLED_FILE_BYTES, ShardId, decode_record_key};
-use meshvm_sorted_files::{Cursor, MemoryRunWriter, Options, SortedFile, scan_files};
+use meshvm_protocol::{ClusterMap, ShardId, decode_record_key};
+use meshvm_sorted_files::{Cursor, MemoryRunWriter, SortedFile, scan_files};
 
 use super::point::{Runs, StoredFile};
 use crate::blocking::run_blocking;
+use crate::context::OperationContext;
 use crate::error::{Error, Result};
 use crate::store::Store;
 
@@ -39,7 +40,7 @@ impl Windows<'_> {
 }
 
 struct ShardWriter {
-    map: Arc<ClusterMap>,
+    map: ClusterMap,
     shard: ShardId,
     writer: MemoryRunWriter,
     /// The partition of the previous record, and whether it belongs to `shard`.
@@ -72,11 +73,12 @@ impl ShardWriter {
 /// Passes files with the records of `runs` that belong to `shard` to `install_file`, and returns the number of those records.
 pub(super) async fn copy_records(
     runs: &Runs,
-    (map, shard): (Arc<ClusterMap>, ShardId),
-    store: &Store,
+    shard: ShardId,
+    context: &OperationContext,
     mut install_file: impl AsyncFnMut(Vec<u8>) -> Result<()>,
 ) -> Result<u64> {
-    let writer = MemoryRunWriter::new(Options { file_bytes: INSTALLED_FILE_BYTES, ..Options::default() }, false);
+    let (map, store) = (context.client.map().clone(), context.get_store()?);
+    let writer = MemoryRunWriter::new(context.import_sizes.get_file_options(), false);
     let mut output =
         ShardWriter { map, shard, writer, last_partition: None, record_count: 0, finished_files: Vec::new() };
     let mut windows = Windows { runs: runs.iter().map(|files| (None, files.iter())).collect(), first_key: Vec::new() };

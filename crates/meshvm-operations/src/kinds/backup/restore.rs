@@ -263,7 +263,7 @@ impl Task for InstallRecords {
         let build_request =
             move |part| ShardRequest::Operations(OperationRequest::Restore(backup, RestoreRequest::Install(part)));
         let mut installation = context.client.open_installation_with(shard, installation_id, build_request).await?;
-        let (map, mut record_count) = (Arc::new(context.client.map().clone()), 0);
+        let mut record_count = 0;
         for runs in &sources {
             let install_file = async |content: Vec<u8>| {
                 let (byte_count, first_index) = (content.len() as u64, installation.get_position());
@@ -271,7 +271,7 @@ impl Task for InstallRecords {
                 context.add_progress(installation.get_position() - first_index, byte_count);
                 Ok(())
             };
-            record_count += copy_records(runs, (map.clone(), shard), context.get_store()?, install_file).await?;
+            record_count += copy_records(runs, shard, context, install_file).await?;
         }
         Ok(Some(record_count))
     }

@@ -10,7 +10,7 @@ use meshvm_protocol::{
     BATCH_BYTES, NodeId, OperationResponse, Record, Request, RequestError, Response, RunPage, RunPageId, ShardId,
     TaskRequest, TaskStatus, decode_record_key,
 };
-use meshvm_sorted_files::{MemoryRunWriter, Options};
+use meshvm_sorted_files::MemoryRunWriter;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -64,13 +64,10 @@ impl Task for InstallShard {
         }
         let mut installation = context.client.open_installation(self.shard, context.operation.nonce).await?;
         let is_delta = row_count < installation.get_status().stored_record_count / DELTA_DIVISOR;
-        let (file_bytes, defaults) = (sizes.file_bytes, Options::default());
-        let sample_bytes = defaults.sample_bytes.min(file_bytes);
-        let options = Options { file_bytes, block_bytes: sizes.file_block_bytes, sample_bytes, ..defaults };
         let has_files = !self.is_merge && sorter.byte_count >= sizes.installed_bytes_min;
         let mut parts = PartBuilder {
             entries: run_blocking(move || sorter.finish()).await?,
-            writer: has_files.then(|| MemoryRunWriter::new(options, is_delta)),
+            writer: has_files.then(|| MemoryRunWriter::new(sizes.get_file_options(), is_delta)),
             keeps_duplicates: self.is_merge,
             row_count: 0,
             record_count: 0,
