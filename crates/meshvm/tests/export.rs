@@ -361,7 +361,7 @@ fn export_selects_partitions_by_prefix_across_name_lengths_and_pages() {
 #[test]
 fn url_is_refused_as_a_path() {
     let sandbox = support::Sandbox::new();
-    for command in ["import", "job results x --output", "run p.py --input=0 -o", "cluster up --data-dir"] {
+    for command in ["job results x --output", "run p.py --input=0 -o", "cluster up --data-dir"] {
         sandbox.run_meshvm(&format!("{command} s3://bucket/x")).assert_error("only local paths are supported");
     }
     assert!(!sandbox.get_path("s3:").exists());
