@@ -27,7 +27,7 @@ impl Context {
         let command = self.prepare_command(format!("worker of node {node}"));
         let memory_bytes = MEMORY_BYTE_COUNTS[seed as usize / 2 % MEMORY_BYTE_COUNTS.len()];
         // An import of a few rows then has several splits, pieces, pages, sorted runs and files. The nodes differ.
-        let scale = 1 + (seed as usize + node.0 as usize) % 3;
+        let scale = 1 + (seed as usize).wrapping_add(node.0 as usize) % 3;
         let import_sizes = ImportSizes {
             split_bytes_min: 150 * scale as u64,
             piece_bytes: 100 * scale as u64,

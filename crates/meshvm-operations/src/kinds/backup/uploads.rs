@@ -31,14 +31,14 @@ impl Uploader {
     async fn upload_file(
         &self,
         content_name: String,
-        read_content: impl FnOnce() -> Result<Vec<u8>> + Send + 'static,
+        read_content: impl Future<Output = Result<Vec<u8>>>,
         context: &OperationContext,
     ) -> Result<StoredFile> {
         let earlier_file = self.earlier_files.get(&content_name);
         if let Some(file) = earlier_file.filter(|file| file.version.is_some()) {
             return Ok(file.clone());
         }
-        let (content, store) = (run_blocking(read_content).await?, context.get_store()?);
+        let (content, store) = (read_content.await?, context.get_store()?);
         let byte_count = content.len() as u64;
         let name = match earlier_file {
             // This repairs the earlier restore points too.
@@ -52,8 +52,16 @@ impl Uploader {
     }
 
     async fn upload_record_file(&self, file: Arc<SortedFile>, context: &TaskContext) -> Result<StoredFile> {
-        let stored =
-            self.upload_file(file.get_reference().get_name(), move || Ok(file.read_content()?), context).await?;
+        let content_name = file.get_reference().get_name();
+        let read_content = async {
+            match run_blocking(move || Ok(file.read_content())).await? {
+                Err(damage @ meshvm_sorted_files::Error::Damaged { .. }) => {
+                    Err(context.node.report_damage(damage.to_string()).await)
+                }
+                content => Ok(content?),
+            }
+        };
+        let stored = self.upload_file(content_name, read_content, context).await?;
         context.add_progress(0, stored.byte_count);
         Ok(stored)
     }
@@ -102,7 +110,9 @@ impl Task for UploadJobs {
             if content.len() >= JOB_FILE_BYTES || (is_last && !content.is_empty()) {
                 let content = std::mem::take(&mut content);
                 context.add_progress(0, content.len() as u64);
-                output.files.push(self.uploader.upload_file(name_job_file(&content), || Ok(content), context).await?);
+                output
+                    .files
+                    .push(self.uploader.upload_file(name_job_file(&content), async { Ok(content) }, context).await?);
             }
             if is_last {
                 return Ok(output);
