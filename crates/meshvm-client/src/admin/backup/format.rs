@@ -5,6 +5,7 @@ use std::hash::Hasher;
 use std::io::{self, BufRead, BufReader, Read};
 
 use anyhow::{Context, ensure};
+use meshvm_protocol::format::decode_as_version;
 use meshvm_protocol::{BackupId, Incarnation, JobEntry, JobNumber, JobPhase, JobSummary, ProgramState};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -126,10 +127,16 @@ fn read_job_block(reader: &mut impl BufRead) -> io::Result<Option<Vec<JobEntry>>
 }
 
 /// Yields the blocks of the file of jobs `file_name`, which `file` reads.
-pub fn decode_job_blocks(file: impl Read, file_name: String) -> Result<impl Iterator<Item = Result<Vec<JobEntry>>>> {
+pub fn decode_job_blocks(
+    file: impl Read,
+    file_name: String,
+    format_version: u32,
+) -> Result<impl Iterator<Item = Result<Vec<JobEntry>>>> {
     let convert_error = move |cause| ClientError::Read { file_name: file_name.clone(), cause };
     let mut reader = BufReader::new(zstd::Decoder::new(file).map_err(&convert_error)?);
-    Ok(std::iter::from_fn(move || read_job_block(&mut reader).map_err(&convert_error).transpose()))
+    Ok(std::iter::from_fn(move || {
+        decode_as_version(format_version, || read_job_block(&mut reader)).map_err(&convert_error).transpose()
+    }))
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{Stream, TryStreamExt, stream};
-use meshvm_protocol::format::decode_as_version;
 use meshvm_protocol::{BackupId, Incarnation, JobEntry};
 use twox_hash::XxHash3_64;
 
@@ -111,9 +110,8 @@ impl StoredBackup for Backup {
     fn read_job_blocks(&self) -> impl Stream<Item = Result<Vec<JobEntry>, ClientError>> {
         let path = self.directory.join(JOBS_FILE);
         let file = fs_err::File::open(&path).map_err(|error| ClientError::Backup(error.into()));
-        let blocks = file.and_then(|file| decode_job_blocks(file, path.display().to_string()));
-        let version = self.manifest.header.format_version;
-        let blocks = blocks.map(|mut blocks| std::iter::from_fn(move || decode_as_version(version, || blocks.next())));
+        let blocks = file
+            .and_then(|file| decode_job_blocks(file, path.display().to_string(), self.manifest.header.format_version));
         stream::iter([blocks.map(stream::iter)]).try_flatten()
     }
 }

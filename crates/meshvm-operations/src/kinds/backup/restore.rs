@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use meshvm_client::{
-    Client, ClientError, LoadedJobs, RestorePlan, RestoreSource, RestoreSummary, StoredBackup, decode_job_blocks,
+    BackupHeader, Client, ClientError, LoadedJobs, RestorePlan, RestoreSource, RestoreSummary, StoredBackup,
+    decode_job_blocks,
 };
 use meshvm_protocol::{
     BackupId, Incarnation, JobEntry, OperationError, OperationRequest, RestoreRequest, RetryOrigin, ShardId,
@@ -41,14 +42,15 @@ fn unwrap_error(error: ClientError) -> Error {
 struct JobFiles {
     backup: BackupId,
     incarnation: Incarnation,
+    format_version: u32,
     data_shard_count: usize,
     files: Vec<StoredFile>,
 }
 
 impl JobFiles {
     fn new(manifest: &Manifest, files: &[StoredFile]) -> Self {
-        let (backup, incarnation) = (manifest.header.id, manifest.header.incarnation);
-        Self { backup, incarnation, data_shard_count: manifest.shards.len(), files: files.to_vec() }
+        let BackupHeader { id: backup, incarnation, format_version, .. } = manifest.header;
+        Self { backup, incarnation, format_version, data_shard_count: manifest.shards.len(), files: files.to_vec() }
     }
 }
 
@@ -75,7 +77,11 @@ impl<C> StoredBackup for PointReader<'_, C> {
     fn read_job_blocks(&self) -> impl Stream<Item = ClientResult<Vec<JobEntry>>> {
         let read_file = async |file: &StoredFile| {
             let content = file.read_job_file(self.store).await.map_err(wrap_error)?;
-            let blocks = decode_job_blocks(std::io::Cursor::new(content), self.store.describe_object(&file.name))?;
+            let blocks = decode_job_blocks(
+                std::io::Cursor::new(content),
+                self.store.describe_object(&file.name),
+                self.jobs.format_version,
+            )?;
             // Decoding a block takes milliseconds, in which the worker answers no coordinator.
             let yield_block = async |block| (tokio::task::yield_now().await, block).1;
             ClientResult::Ok(stream::iter(blocks).then(yield_block))
