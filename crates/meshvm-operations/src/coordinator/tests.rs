@@ -99,6 +99,7 @@ impl MockCluster {
     fn answer_request(&self, node: NodeId, request: Request) -> Response {
         Response::Operations(match request {
             Request::GetClusterMap => return Response::Cluster(ClusterResponse::ClusterMap(self.map.clone())),
+            Request::GetLeaders => return Response::Cluster(ClusterResponse::Leaders(Vec::new())),
             Request::Task(TaskRequest::Start { id, input, .. }) => {
                 self.runs.borrow_mut().push((node, id.index));
                 OperationResponse::TaskStatus(TaskStatus::Ended(Ok(TaskOutput {
