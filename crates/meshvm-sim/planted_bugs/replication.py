@@ -37,7 +37,7 @@ BUGS = {
         (Edit("raft/election.rs", "|| is_checkpoint_stalled {", "{"),),
         test_name="leader_whose_checkpoint_hangs_is_replaced_until_it_finishes",
     ),
-    "checkpoint-omits-deferred-links": plant("node/checkpoint.rs", "shard.table.index_links();", ""),
+    "checkpoint-omits-recent-links": plant("node/checkpoint.rs", "logged_values.extend(recent_links);", ""),
     "snapshot-omits-recent-links": plant("raft/snapshot_reader.rs", "table.index_links();", ""),
     "link-collected-twice": plant("leader/tail/proposals.rs", "batch.collected_links.contains(&link)", "false"),
     "replaced-entry-applied-from-proposed-blocks": plant(

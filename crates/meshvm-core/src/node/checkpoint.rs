@@ -309,7 +309,8 @@ impl Checkpointer {
         let saved_replicas = checkpoint.manifest.replicas.values();
         self.frozen_indexes = saved_replicas.map(|saved| (saved.table, saved.applied.index)).collect();
         context.memory.memtable_bytes = measure_memtables(replicas);
-        let kept_positions = replicas.values().filter_map(|replica| replica.shard.table.active.first_log_position());
+        let kept_values = checkpoint.manifest.replicas.values().flat_map(|saved| &saved.logged_values);
+        let kept_positions = kept_values.map(|(_, value)| value.slice.position);
         (self.log_position, self.referenced_position) = (end, kept_positions.fold(end, u64::min));
         self.current_requests.append(&mut self.next_requests);
         self.log_end_max = context.disk.log.end().saturating_add(context.config.checkpoint_log_bytes.saturating_mul(2));
@@ -406,14 +407,16 @@ fn freeze(
     for (&id, replica) in replicas {
         let shard = &mut replica.shard;
         shard.table.index_footprints();
-        shard.table.index_links();
+        let recent_links = shard.table.index_old_links(keep_position, keep_count);
+        keep_count -= recent_links.len();
         // Splitting takes linear time.
-        let (kept, logged_values) = if keep_count > 0 && keep_position < manifest.log_position {
+        let (kept, mut logged_values) = if keep_count > 0 && keep_position < manifest.log_position {
             shard.table.active.split_logged(keys::get_short_lived_range(), keep_position, keep_count)
         } else {
             Default::default()
         };
         keep_count -= logged_values.len();
+        logged_values.extend(recent_links);
         tables.push(shard.table.begin_checkpoint(kept));
         if let Some(table) = replica.snapshots.get_download_table() {
             tables.push(table.begin_checkpoint(Memtable::default()));

@@ -1,7 +1,7 @@
-//! The links that a table has received since its last checkpoint.
+//! The latest links of a table, whose values are in the log.
 //!
 //! Most links are deleted within seconds and never read. So they are appended to a sorted list, and get a key in the memtable
-//! only when a checkpoint or a snapshot must keep them (journal/decisions/leader-path.md).
+//! only when a checkpoint stores them or a snapshot sends them (journal/decisions/leader-path.md).
 
 use super::{LinkId, Value};
 
@@ -64,8 +64,18 @@ impl RecentLinks {
         links.iter().filter_map(|(id, value)| Some((*id, value.as_ref()?)))
     }
 
-    pub(super) fn into_links(self) -> impl Iterator<Item = (LinkId, Value)> {
-        self.links.into_iter().filter_map(|(id, value)| Some((id, value?)))
+    /// Removes and returns the first links, so that at most `count_max` remain, and `may_remain` holds for each of those.
+    pub(super) fn take_first_links(
+        &mut self,
+        count_max: usize,
+        may_remain: impl Fn(&Value) -> bool,
+    ) -> impl Iterator<Item = (LinkId, Value)> {
+        let mut links = std::mem::take(self).links;
+        links.retain(|(_, value)| value.is_some());
+        let last_values = links.iter().rev().filter_map(|(_, value)| value.as_ref()).take(count_max);
+        self.sorted_count = last_values.take_while(|value| may_remain(value)).count();
+        self.links = links.split_off(links.len() - self.sorted_count);
+        links.into_iter().filter_map(|(id, value)| Some((id, value?)))
     }
 
     /// The list may have twice the capacity that it needs. A link takes about as much once it is in the memtable.
@@ -110,7 +120,10 @@ mod tests {
                 prop_assert!(links.iter_from(first_id).map(|(id, _)| id).eq(expected.range(first_id..).copied()));
                 prop_assert!(links.links.len() <= 2 * expected.len());
             }
-            prop_assert!(links.into_links().map(|(id, _)| id).eq(expected));
+            let first_ids = Vec::from_iter(links.take_first_links(5, |_| true).map(|(id, _)| id));
+            prop_assert_eq!(first_ids.len(), expected.len().saturating_sub(5));
+            let other_ids = links.take_first_links(5, |_| false).map(|(id, _)| id);
+            prop_assert!(first_ids.into_iter().chain(other_ids).eq(expected));
         }
     }
 }

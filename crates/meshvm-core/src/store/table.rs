@@ -15,7 +15,9 @@ use super::memtable::SLOT_OVERHEAD_BYTES;
 use super::recent_links::RecentLinks;
 use super::stored_table::StoredTable;
 use super::writes::{DeferredWrites, encode_write, encode_writes, visit_writes};
-use super::{GapCache, LinkId, Memtable, ReceivedPart, Slice, StoreState, TableReader, Value, ValueRef, keys};
+use super::{
+    GapCache, Key, LinkId, LoggedValue, Memtable, ReceivedPart, Slice, StoreState, TableReader, Value, ValueRef, keys,
+};
 use crate::error::Result;
 use crate::io::{LoadSequence, LogPosition, LogReader};
 use crate::token::AttemptId;
@@ -209,11 +211,23 @@ impl Table {
         Ok(())
     }
 
-    /// Gives the links so far their keys. Must precede a checkpoint, and the reads of a snapshot.
+    /// Gives the links so far their keys. Must precede the reads of a snapshot.
     pub(crate) fn index_links(&mut self) {
-        for (link, value) in mem::take(&mut self.recent_links).into_links() {
+        self.index_old_links(0, 0);
+    }
+
+    /// Like `index_links`, except for at most `count_max` of the last links, which the log holds from `first_position` on.
+    /// Lists those. Must precede a checkpoint.
+    pub(crate) fn index_old_links(&mut self, first_position: LogPosition, count_max: usize) -> Vec<(Key, LoggedValue)> {
+        let get_late_value = |value: &Value| match value {
+            Value::Logged(value) => Some(*value).filter(|value| value.slice.position >= first_position),
+            Value::Inline(_) => None,
+        };
+        for (link, value) in self.recent_links.take_first_links(count_max, |value| get_late_value(value).is_some()) {
             self.active.insert_new(keys::encode_link(link), value);
         }
+        let links = self.recent_links.iter_from(LinkId::default());
+        links.filter_map(|(link, value)| Some((keys::encode_link(link), get_late_value(value)?))).collect()
     }
 
     pub(crate) fn insert_footprint(&mut self, attempt: AttemptId, stop_index: u32, value: Value) {
