@@ -1,5 +1,7 @@
 # CPU per stop, and the roofline of the main job
 
+The fourth pass is in [leader-path.md](leader-path.md).
+
 ## Problem
 
 The target is half of Valkey's 4 to 5 s. The first version took 8 s and 150 µs of CPU per stop, although a stop takes 3 µs in the VM's own
