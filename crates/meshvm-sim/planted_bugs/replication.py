@@ -39,9 +39,13 @@ BUGS = {
     ),
     "checkpoint-omits-recent-links": plant("node/checkpoint.rs", "logged_values.extend(recent_links);", ""),
     "snapshot-omits-recent-links": plant("raft/snapshot_reader.rs", "table.index_links();", ""),
-    "link-collected-twice": plant("leader/tail/proposals.rs", "batch.collected_links.contains(&link)", "false"),
-    "replaced-entry-applied-from-proposed-blocks": plant(
-        "raft/raft_log.rs", "*proposed_id == id)", "proposed_id.index == id.index)"
+    "link-collected-twice": Bug(
+        (Edit("leader/tail/proposals.rs", "batch.collected_links.contains(&link)", "false"),),
+        test_name="link_counts_as_collected_until_its_entry_is_applied",
+    ),
+    "replaced-entry-applied-from-proposed-blocks": Bug(
+        (Edit("raft/raft_log.rs", "*proposed_id == id)", "proposed_id.index == id.index)"),),
+        test_name="replaced_entry_is_applied_from_its_own_blocks",
     ),
     "votes-requested-before-fsync": Bug(
         (Edit("raft/group.rs", "RaftKind::PreVoteResponse) {", "RaftKind::PreVoteResponse | RaftKind::Vote) {"),),

@@ -202,3 +202,28 @@ impl Storage for RaftStorage {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meshvm_protocol::{JobNumber, ShardId};
+
+    use super::*;
+    use crate::state::{Command, EntryBuilder};
+
+    #[test]
+    fn replaced_entry_is_applied_from_its_own_blocks() {
+        let (mut log, mut shard) = (RaftLog::new(EntryId::default()), Shard::create_without_store(ShardId(1)));
+        for (epoch, job, is_own) in [(Epoch(1), JobNumber(9), true), (Epoch(2), JobNumber(5), false)] {
+            let (id, mut builder) = (EntryId { epoch, index: 1 }, EntryBuilder::default());
+            builder.add_command(&Command::RecordLastJob(job));
+            let (entry, blocks) = builder.build(epoch);
+            log.append(id, entry.into(), 0);
+            if is_own {
+                log.keep_proposed_blocks(id, blocks);
+            }
+        }
+        log.apply_next(&mut shard).unwrap();
+        assert_eq!(shard.ledger.last_job, JobNumber(5));
+        assert!(log.proposed_blocks.is_empty());
+    }
+}

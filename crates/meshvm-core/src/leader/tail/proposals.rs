@@ -189,3 +189,19 @@ impl Proposals {
         self.batches.into_iter().flat_map(|batch| batch.completions)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn link_counts_as_collected_until_its_entry_is_applied() {
+        let (mut proposals, link) = (Proposals::default(), LinkId::default());
+        proposals.open_batch().collected_links.insert(link);
+        proposals.propose_next(Epoch(1), Timestamp::default(), |_| 7);
+        proposals.open_batch();
+        assert!(proposals.is_collected(link) && !proposals.is_collected(LinkId { serial: 1, ..link }));
+        proposals.take_applied(7);
+        assert!(!proposals.is_collected(link));
+    }
+}
