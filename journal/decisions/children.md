@@ -19,8 +19,8 @@ a counter record, and has no single result. [The architecture](../../docs/archit
 
 A child starts with its parent's log, and returns its own if it has changed. At the join (`read_set/merge.rs`):
 
-- Differences from a digest that the parent had are summed. Digests are additive, so the children's own writes cause no conflict, in any order.
-- A record that the parent had not read gets the children's common digest. If they differ, it gets one that no version has, and the parent must read it again. Taking the last
+- Writes to a record that only the parent has read are summed, as differences from its digest. Digests are additive, so the children's own writes cause no conflict, in any order.
+- A record that children have read themselves gets their common digest (B870). If they differ, it gets one that no version has, and the parent must read it again. Taking the last
   child's would accept a `put` of what an earlier child returned.
 - Scans are renumbered in the order of the items.
 - Beyond four times the limit of a read set, only the partitions are kept, as evicted.

@@ -10,7 +10,8 @@ from conftest import wait_until
 from meshvm import Client
 from meshvm.testing import Store
 
-HEADER = """from meshvm import add, get, get_parameters, hop, map_parallel, put
+HEADER = """import functools
+from meshvm import add, get, get_parameters, hop, map_parallel, put
 
 calls = []
 
@@ -28,6 +29,15 @@ def count_calls(item):
     calls.append(item)
     return len(calls)
 
+def wrap(function):
+    def call(item):
+        return [function(item)]
+    return call
+
+@wrap
+def wrapped_double(item):
+    return 2 * item
+
 def descend(depth):
     return map_parallel(descend, [depth - 1] * 2) if depth else 0
 
@@ -36,10 +46,12 @@ def visit_all(names):
 
 def main(request):
 """
+FORKING_MODULE = "from meshvm import map_parallel\ndef load(item): return item\nTABLE = map_parallel(load, [1])\n"
 UNLIMITED_BUDGETS: dict[str, Any] = {"gas": 10**15, "max_hops": 4 * 10**9}
 
 
 def write_program(directory: Path, body: str) -> Path:
+    (directory / "forking_module.py").write_text(FORKING_MODULE)
     (directory / "tree.py").write_text(HEADER + textwrap.indent(body, "    "))
     return directory / "tree.py"
 
@@ -65,7 +77,11 @@ def count_visits(client: Client, partition: str) -> int:
             [1, "KeyError", "'bad'", "child 1 raised KeyError: 'bad'"],
         ),
         ("return map_parallel(lambda item: item, [1])", "TypeError"),
+        ("return map_parallel(wrap(count_calls), [1])", "TypeError"),
+        ("return map_parallel(functools.wraps(count_calls)(wrap(count_calls)), [1])", "TypeError"),
+        ("return map_parallel(wrapped_double, [1])", [[2]]),
         ("return map_parallel(visit, [{1}])", "TypeError"),
+        ("calls.append(0); import forking_module", "RuntimeError"),
         ("return map_parallel(visit, range(100_001))", "ValueError"),
         ("try:\n    map_parallel(visit, ['a', 'endless'])\nexcept BaseException:\n    pass", "HopsExhausted"),
     ],
@@ -106,7 +122,8 @@ def test_cancellation_ends_all_children_and_a_retry_knows_their_writes(client: C
     wait_until(lambda: count_visits(client, "cancel/a") + count_visits(client, "cancel/gated") == 6)
     assert job.trace_program("0/0.2/0.1")["status"] is None
     job.cancel()
-    assert [(result.status, result.write_count) for result in job.stream_results()] == [("cancelled", 6)]
+    [result] = job.stream_results()
+    assert (result.status, result.write_count, result.output) == ("cancelled", 6, "a\ngated\n" * 3)
     client.import_records([{"partition": "cancel/gated", "key": "open", "value": True}])
     with pytest.raises(Exception, match="repeat.writes"):
         list(job.retry())

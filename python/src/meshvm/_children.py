@@ -2,6 +2,7 @@
 
 import json
 import sys
+import traceback
 from collections.abc import Callable, Iterable
 from typing import Any, Literal, TypeVar, overload
 
@@ -39,13 +40,13 @@ def find_definition(function: Callable[[Any], Any]) -> tuple[str, str] | None:
     module_name, name = getattr(function, "__module__", None), getattr(function, "__qualname__", "<")
     if module_name is None or module_name == "builtins" or isinstance(function, type):
         return None
-    if name.isidentifier():
+    if name.isidentifier() and module_name not in sys.modules:
         return module_name, name
-    # A decorator may have replaced it with a wrapper of another name.
-    for module in [sys.modules.get("<run_path>"), sys.modules.get(module_name)] if "<lambda>" not in name else []:
-        for global_name, value in vars(module).items() if module else ():
+    # A decorator may have replaced it with a wrapper of another name and module, or have given its name to a wrapper.
+    for candidate in [module_name, *reversed(list(sys.modules))] if "<lambda>" not in name else []:
+        for global_name, value in getattr(sys.modules.get(candidate), "__dict__", {}).items():
             if value is function:
-                return getattr(module, "__name__", module_name), global_name
+                return candidate, global_name
     return None
 
 
@@ -70,10 +71,20 @@ def _encode_items(items: list[Any]) -> list[str]:
     return texts
 
 
+def _is_in_import() -> bool:
+    """Return whether the current program is running the top level of a module that it imports."""
+    for frame, _ in traceback.walk_stack(None):
+        if frame.f_globals.get("__name__") == "meshvm.testing":
+            break
+        if frame.f_code.co_name == "<module>":
+            return True
+    return False
+
+
 def _check_call(parent: Execution, function: Callable[[Any], Any]) -> None:
     if parent.is_atomic:
         raise RuntimeError("map_parallel() cannot be used in an @atomic program; use a loop, or remove @atomic")
-    if parent.load_function is None:
+    if parent.load_function is None or _is_in_import():
         raise RuntimeError(
             "map_parallel() cannot be called at the top level, which each child runs again; call it from main"
         )

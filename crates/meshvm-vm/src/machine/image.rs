@@ -12,7 +12,7 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 
-use super::children::{Lineage, PendingFork, Suspension, Trailer};
+use super::children::{Lineage, PendingFork, Suspension, Trailer, read_child_output};
 use super::{FRAME_HEADER_LENGTH, Frame, GLOBALS_START, Interpreter, OUTPUT_SLOT, WINDOW_LENGTH};
 use crate::bytecode::Instruction;
 use crate::heap::{HEAP_WORDS_MAX, WORD_BYTES};
@@ -206,8 +206,9 @@ pub fn unpack_image(image: &[u8]) -> Result<Vec<u8>, StateError> {
 
 /// Reads what the program has printed up to the hop that produced `image`.
 pub fn read_output(image: &[u8]) -> Result<String, StateError> {
-    let image @ Image { header, .. } = Image::parse(image)?;
-    if header.output_bytes == 0 {
+    let image @ Image { header, trailer, payload, .. } = Image::parse(image)?;
+    let child_output = if trailer.suspension == Suspension::Join { read_child_output(payload)? } else { String::new() };
+    if header.output_bytes == 0 && child_output.is_empty() {
         return Ok(String::new());
     }
     let image_start = header.image_start as usize;
@@ -218,6 +219,8 @@ pub fn read_output(image: &[u8]) -> Result<String, StateError> {
     let mut interpreter = Interpreter::default();
     image.unpack_into(&mut interpreter.heap.words, image_start, &mut Vec::new())?;
     interpreter.stack = vec![interpreter.heap.words[image_start + header.layout.root_offset as usize + OUTPUT_SLOT]];
+    interpreter.stop.output_bytes = header.output_bytes as usize;
+    interpreter.stop.append_output(&child_output);
     Ok(interpreter.collect_output())
 }
 
@@ -287,6 +290,7 @@ impl Interpreter {
         }
         (self.lineage, self.stop.has_partition) = (trailer.lineage, trailer.has_partition);
         if let Some(child) = self.lineage.child {
+            self.stop.read_set.is_inherited = true;
             self.budget = Budget { gas: child.budget.gas.min(self.budget.gas), ..child.budget };
         }
         let image_start = module.shared_words.len();

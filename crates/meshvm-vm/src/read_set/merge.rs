@@ -1,11 +1,10 @@
 //! Adds the reads of children to those of their parent, which each of them has inherited.
 //!
 //! A child's log is compared with the parent's entry by entry. The writes of all children to a record or a range that the
-//! parent has read add up, in any order, like the parent's own. Where children have seen different versions of another
-//! record, no version matches the merged entry, so the parent must read it again before it puts.
+//! parent has read add up, in any order, like the parent's own. A child's own `get` replaces that sum. Where the `get`s of
+//! children have seen different versions, no version matches the merged entry, so the parent must read the record again.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry as MapEntry;
 
 use super::entry::{Entry, Subject};
 use super::{EVICTED_COUNT_MAX, KeyRange, LogRecord, ReadSet, RecordKind, compact_log};
@@ -92,45 +91,28 @@ impl Entries {
     }
 }
 
-/// The digests that children have for one key, other than the parent's.
-struct KeyDigests {
-    sequence_number: u64,
-    /// `None` if they differ.
-    common_digest: Option<u64>,
-    /// The sum of their differences from the parent's.
-    difference: u64,
-}
-
 /// Returns the encoded entries that `children` add to, or change in, those of the `parent`.
 fn merge_partition(parent: &Entries, children: impl Iterator<Item = Result<Entries>>) -> Result<Vec<u8>> {
-    let (mut gets, mut scans) = (BTreeMap::<u64, KeyDigests>::new(), BTreeMap::new());
-    // The scans of each child follow those of the previous one.
+    let (mut own_gets, mut inherited_gets, mut scans) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+    // The reads of each child follow those of the previous one.
     let mut offset = 0_u64;
     for child in children {
         let child = child?;
-        let renumber = |number: u64| if number < parent.scan_count { number } else { number.saturating_add(offset) };
         for (key_hash, (number, digest)) in child.gets {
-            let inherited = parent.gets.get(&key_hash);
-            if inherited == Some(&(number, digest)) {
-                continue;
-            }
-            let difference = inherited.map(|(_, inherited_digest)| digest.wrapping_sub(*inherited_digest));
-            let (sequence_number, common_digest) = (renumber(number), Some(digest));
-            match gets.entry(key_hash) {
-                MapEntry::Vacant(entry) => {
-                    entry.insert(KeyDigests { sequence_number, common_digest, difference: difference.unwrap_or(0) });
+            if number > parent.scan_count {
+                let (last_number, common_digest) = own_gets.entry(key_hash).or_insert((0, digest));
+                *last_number = number.saturating_add(offset);
+                if *common_digest != digest {
+                    *common_digest = CONFLICTING_DIGEST;
                 }
-                MapEntry::Occupied(entry) => {
-                    let digests = entry.into_mut();
-                    digests.sequence_number = digests.sequence_number.max(sequence_number);
-                    digests.common_digest.take_if(|common_digest| *common_digest != digest);
-                    digests.difference = digests.difference.wrapping_add(difference.unwrap_or(0));
-                }
+            } else if let Some(inherited) = parent.gets.get(&key_hash).filter(|inherited| inherited.1 != digest) {
+                let (_, sum) = inherited_gets.entry(key_hash).or_insert(*inherited);
+                *sum = sum.wrapping_add(digest.wrapping_sub(inherited.1));
             }
         }
         for (number, (range, digest)) in child.scans {
             if number > parent.scan_count {
-                scans.insert(renumber(number), (range, digest));
+                scans.insert(number.saturating_add(offset), (range, digest));
             } else if let Some(inherited) = parent.scans.get(&number).filter(|inherited| inherited.1 != digest) {
                 let (_, sum) = scans.entry(number).or_insert_with(|| inherited.clone());
                 *sum = sum.wrapping_add(digest.wrapping_sub(inherited.1));
@@ -139,9 +121,8 @@ fn merge_partition(parent: &Entries, children: impl Iterator<Item = Result<Entri
         offset = offset.saturating_add(child.scan_count.saturating_sub(parent.scan_count));
     }
     let mut encoded = Vec::new();
-    for (key_hash, KeyDigests { sequence_number, common_digest, difference }) in gets {
-        let sum = parent.gets.get(&key_hash).map(|(_, digest)| digest.wrapping_add(difference));
-        let digest = common_digest.or(sum).unwrap_or(CONFLICTING_DIGEST);
+    inherited_gets.append(&mut own_gets);
+    for (key_hash, (sequence_number, digest)) in inherited_gets {
         Entry::append_get(sequence_number, key_hash, digest, &mut encoded);
     }
     for (sequence_number, (range, digest)) in scans {

@@ -43,7 +43,7 @@ pub(crate) struct Read {
     pub is_current: bool,
     /// Whether the log lacks this version of the entry.
     is_changed: bool,
-    /// The number of scans of the partition up to and including this read.
+    /// The number of scans of the partition up to and including this read. Each stop of a child counts as one.
     sequence_number: u64,
 }
 
@@ -114,6 +114,8 @@ fn take_hash(bytes: &mut &[u8]) -> Option<u64> {
 #[derive(Debug, Default)]
 pub(crate) struct ReadSet {
     pub log: Vec<u8>,
+    /// Whether the program is a child. Its own reads then have higher sequence numbers than all that it has inherited.
+    pub is_inherited: bool,
     /// The entries of the current partition, once the stop has needed them.
     current: PartitionReads,
     /// `None` until then.
@@ -137,7 +139,7 @@ impl ReadSet {
     pub(crate) fn clear(&mut self) {
         self.log.clear();
         self.current.clear();
-        self.statistics = None;
+        (self.statistics, self.is_inherited) = (None, false);
     }
 
     /// The entries of the partition of the current stop.
@@ -145,6 +147,7 @@ impl ReadSet {
     pub(crate) fn load_partition(&mut self, heap: &Heap) -> Result<&mut PartitionReads> {
         if self.statistics.is_none() {
             self.statistics = Some(self.replay_log(heap)?);
+            self.current.scan_count += u64::from(self.is_inherited);
         }
         Ok(&mut self.current)
     }

@@ -27,7 +27,7 @@ pub(crate) struct PartitionReads {
     pub(super) has_overflowed: bool,
     gets: Gets,
     scans: Scans,
-    scan_count: u64,
+    pub(super) scan_count: u64,
     /// About the encoded length of the entries that this stop has added.
     added_bytes: usize,
 }

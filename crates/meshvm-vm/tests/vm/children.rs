@@ -205,6 +205,39 @@ def main(request):
     assert_eq!(format_result(&outcome), "[[4,9],[[2],[3]],[20,30],[-20,-30]]");
 }
 
+fn evaluate_with_modules(body: &str, modules: &[(&str, &str)]) -> String {
+    // The first statement keeps the imports of `body` out of the snapshot.
+    let source = format!("from meshvm import map_parallel\ndef main(request):\n print()\n {body}");
+    format_result(&run_tree(&mut Runner::with_modules(&source, modules)))
+}
+
+#[test]
+fn child_finds_decorated_functions_of_the_same_name_in_different_files() {
+    let wrappers = "def wrap(function):\n def call(item): return function(item)\n return call";
+    let [first, second] = [1, 2].map(|value| format!("from wrappers import wrap\n@wrap\ndef f(item): return {value}"));
+    let body = "import first, second; return map_parallel(first.f, [0]) + map_parallel(second.f, [0])";
+    let modules = [("wrappers.py", wrappers), ("first.py", &first), ("second.py", &second)];
+    assert_eq!(evaluate_with_modules(body, &modules), "[1,2]");
+}
+
+#[test]
+fn function_that_was_replaced_after_the_top_level_is_refused() {
+    let rates = "def convert(item): return 0\ndef configure(rate):\n global convert\n convert = lambda item: rate";
+    let body = "import rates; rates.configure(7); return map_parallel(rates.convert, [1])";
+    // A top level that hops has no snapshot.
+    let body_without_snapshot = format!(" configure(7); return map_parallel(convert, [1])\n{rates}\nhop('a')");
+    for message in [evaluate_with_modules(body, &[("rates.py", rates)]), evaluate(&body_without_snapshot)] {
+        assert!(message.starts_with("TypeError: map_parallel() needs a top-level function"), "{message}");
+    }
+}
+
+#[test]
+fn top_level_of_a_file_that_main_imports_cannot_fork() {
+    let rates = "from meshvm import map_parallel\ndef load(item): return item\nTABLE = map_parallel(load, [1])";
+    let message = evaluate_with_modules("import rates", &[("rates.py", rates)]);
+    assert!(message.starts_with("RuntimeError: map_parallel() cannot be called at the top level"), "{message}");
+}
+
 #[test]
 fn atomic_program_cannot_fork() {
     let source = "from meshvm import atomic, map_parallel\n@atomic\ndef main(request): pass";
@@ -276,6 +309,56 @@ fn parent_must_read_a_record_again_of_which_its_children_saw_different_versions(
         let body = format!(" map_parallel(execute, [{}]); hop('a'); {reread} return conflicts('k')", items.join(", "));
         assert_eq!(evaluate(&body), expected, "{body}");
     }
+}
+
+#[test]
+fn earlier_read_of_the_parent_hides_no_conflict_between_its_children() {
+    let read = "[['hop', 'a'], ['get', 'k']]";
+    let add = "[['hop', 'a'], ['add', 'k', 'n', 1]]";
+    let rewrite = "[['hop', 'a'], ['get', 'k'], ['put', 'k', 1]]";
+    let read_after_writer = "[['hop', 'writer: put(\"k\", 5)'], ['hop', 'a'], ['get', 'k']]";
+    for (items, expected) in [
+        ([read, read], "false"),
+        ([read_after_writer, read], "false"),
+        ([add, read], "false"),
+        ([read, read_after_writer], "true"),
+        ([read, add], "true"),
+        ([read, rewrite], "true"),
+    ] {
+        for parent_read in ["pass", "get('k')", "scan()", "scan(); get('k')"] {
+            for function in ["execute", "delegate"] {
+                let body = format!(
+                    " hop('a'); {parent_read}; map_parallel({function}, [{}]); return conflicts('k')\n\
+                     def delegate(item): return map_parallel(execute, [item])",
+                    items.join(", ")
+                );
+                assert_eq!(evaluate(&body), expected, "{body}");
+            }
+        }
+    }
+}
+
+#[test]
+fn scan_of_a_child_follows_the_reads_of_children_with_lower_indexes() {
+    for (first, second) in [("'scan'", "'scan'"), ("'get', 'k'", "'scan'"), ("'scan'", "'get', 'k'")] {
+        for (later_writer, expected) in [("pass", "false"), ("put('k', 6)", "true")] {
+            let body = format!(
+                " map_parallel(execute, [[['hop', 'a'], [{first}], ['hop', 'writer: put(\"k\", 5)']], \
+                 [['hop', 'a'], [{second}]]]); run_writer({later_writer:?}); return conflicts('k')"
+            );
+            assert_eq!(evaluate(&body), expected, "{body}");
+        }
+    }
+}
+
+#[test]
+fn item_is_not_a_plain_copy_of_its_record() {
+    let body = "
+    hop('a'); put('k', {'n': 1}); hop('a')
+    record = get('k'); add('k', 'n', 1)
+    map_parallel(execute, [[['hop', 'a'], ['put', 'k', record]]])
+    return get('k')";
+    assert_eq!(evaluate(body), r#"{"n":1}"#);
 }
 
 #[test]

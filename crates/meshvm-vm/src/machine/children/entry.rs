@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::bytecode::Instruction;
 use crate::fault::{Result, exception, new_corruption_error};
 use crate::machine::{Flow, GLOBALS_START, Interpreter};
 use crate::module::{Module, QualifiedName};
@@ -10,6 +11,11 @@ use crate::value::{Kind, Value};
 
 /// The name of the function that runs the top level of a file.
 const TOP_LEVEL_NAME: &str = "<module>";
+/// The function of the compiler's library that calls `main`, or the function of a child, after the top level.
+const ENTRY_CALLER_NAME: &str = "call_entry";
+/// The cost of comparing the name of one function.
+const NAME_GAS: usize = 8;
+const INSTRUCTIONS_PER_GAS: usize = 4;
 
 /// The natives that `library/_children.py` of the compiler calls.
 #[derive(Clone, Copy, Debug)]
@@ -75,6 +81,43 @@ impl Interpreter {
         Ok(index.map_or(Value::NONE, |index| Value::from_payload(Kind::Function, index as u32)))
     }
 
+    /// Returns the function of the `def` statement that assigns `global`, unless a child could find another value there.
+    fn find_definition(&self, module: &Module, global: usize) -> Result<Option<usize>> {
+        let is_store = |instruction: &Instruction| match *instruction {
+            Instruction::StoreGlobal { global: index, .. } => index as usize == global,
+            _ => false,
+        };
+        let mut writers = Vec::new();
+        for function in &module.functions {
+            self.heap.charge(NAME_GAS + function.code.instructions.len() / INSTRUCTIONS_PER_GAS)?;
+            if function.code.instructions.iter().any(is_store) {
+                writers.push(QualifiedName::parse(&function.code.name));
+            }
+        }
+        // Several files can define that name, and the main file can replace the function of another.
+        let top_levels = writers.iter().filter(|writer| writer.path == TOP_LEVEL_NAME);
+        let definition = (0..module.functions.len())
+            .map(|index| (index, get_name(module, index)))
+            .filter(|(_, name)| name.path == module.global_names[global])
+            .filter(|(_, name)| top_levels.clone().any(|top_level| top_level.file == name.file))
+            .max_by_key(|(_, name)| name.file.is_some());
+        let initial = module.snapshot.as_ref().and_then(|snapshot| snapshot.stack.get(GLOBALS_START + global));
+        // A child runs only the top levels of the main file and of the file of its function.
+        let has_same_value = |file| {
+            initial == Some(&self.stack[GLOBALS_START + global])
+                || writers.iter().all(|writer| writer.path == TOP_LEVEL_NAME && [None, file].contains(&writer.file))
+        };
+        Ok(definition.filter(|(_, name)| has_same_value(name.file)).map(|(index, _)| index))
+    }
+
+    /// Whether the top level of any file is running.
+    pub(super) fn is_at_top_level(&self, module: &Module) -> Result<bool> {
+        self.heap.charge(self.frames.len())?;
+        // The first frame is the top level of the main file, which ends with the call of the entry.
+        let mut paths = self.frames.iter().skip(1).map(|frame| get_name(module, frame.function).path);
+        Ok(paths.next() != Some(ENTRY_CALLER_NAME) || paths.any(|path| path == TOP_LEVEL_NAME))
+    }
+
     /// Raises `TypeError` unless a `def` statement at the top level of a file has created `function`.
     pub(super) fn find_entry(&self, module: &Module, function: Value) -> Result<ChildEntry> {
         let name = self.heap.find_qualified_name(function).map(QualifiedName::parse);
@@ -82,19 +125,10 @@ impl Interpreter {
             return Ok(ChildEntry { definition: function.to_payload() as usize, global: None });
         }
         self.heap.charge(module.global_names.len())?;
-        for (global, global_name) in module.global_names.iter().enumerate() {
-            // A child would not see a later assignment.
-            let initial = module.snapshot.as_ref().and_then(|snapshot| snapshot.stack.get(GLOBALS_START + global));
-            if self.stack[GLOBALS_START + global] != function
-                || initial.is_some_and(|initial| ![function, Value::UNBOUND].contains(initial))
+        for global in 0..module.global_names.len() {
+            if self.stack[GLOBALS_START + global] == function
+                && let Some(definition) = self.find_definition(module, global)?
             {
-                continue;
-            }
-            self.heap.charge(8 * module.functions.len())?;
-            let definitions = (0..module.functions.len()).filter(|&index| get_name(module, index).path == global_name);
-            // Several files can have that name.
-            let is_in_same_file = |&index: &usize| name.is_some_and(|name| name.file == get_name(module, index).file);
-            if let Some(definition) = definitions.max_by_key(is_in_same_file) {
                 return Ok(ChildEntry { definition, global: Some(global) });
             }
         }

@@ -15,8 +15,6 @@ use crate::value::Value;
 
 /// The cost of launching one child, besides its item.
 const CHILD_GAS: usize = 200;
-/// The function of the compiler's library that calls `main`, or the function of a child, after the top level.
-const ENTRY_CALLER_NAME: &str = "call_entry";
 
 /// The checked arguments of a call of `map_parallel`.
 #[derive(Debug)]
@@ -67,7 +65,7 @@ impl Interpreter {
                 "map_parallel() cannot be used in an @atomic program; use a loop, or remove @atomic"
             ));
         }
-        if self.frames.get(1).is_none_or(|frame| module.functions[frame.function].code.name != ENTRY_CALLER_NAME) {
+        if self.is_at_top_level(module)? {
             return Err(exception!(
                 RuntimeError,
                 "map_parallel() cannot be called at the top level, which each child runs again; call it from main"

@@ -136,6 +136,12 @@ impl Join {
     }
 }
 
+/// Returns what the children have printed, from the `payload` of a join.
+pub(in crate::machine) fn read_child_output(payload: &[u8]) -> Result<String, StateError> {
+    let payload = postcard::from_bytes::<Payload>(payload).map_err(|_| StateError::Corrupt { part: "join" })?;
+    Ok(payload.output)
+}
+
 impl ChildResult {
     fn count_bytes(&self) -> usize {
         match self {

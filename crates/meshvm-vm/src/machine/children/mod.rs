@@ -16,6 +16,7 @@ pub(crate) use self::entry::ChildNative;
 pub use self::fork::Fork;
 pub(super) use self::fork::PendingFork;
 pub use self::join::Join;
+pub(super) use self::join::read_child_output;
 use super::{Interpreter, Machine, StateError};
 use crate::module::Module;
 use crate::{Budget, Outcome};
@@ -96,6 +97,7 @@ impl Machine {
             postcard::take_from_bytes(child_start).map_err(|_| StateError::Corrupt { part: "fork" })?;
         self.start(module, child.budget, item)?;
         self.interpreter.lineage.child = Some(child);
+        self.interpreter.stop.read_set.is_inherited = true;
         self.interpreter.stop.read_set.log.extend_from_slice(read_log);
         Ok(())
     }
