@@ -44,7 +44,8 @@ impl ChildLogs {
     pub(crate) fn push(&mut self, log: bytes::Bytes) {
         self.byte_count += log.len();
         if self.byte_count <= JOINED_BYTES_MAX {
-            return self.logs.extend(Some(log).filter(|log| !log.is_empty()));
+            // `log` can be a slice of the child's whole outcome.
+            return self.logs.extend((!log.is_empty()).then(|| bytes::Bytes::copy_from_slice(&log)));
         }
         let mut markers = Vec::new();
         for record in iter_records(&log).take((EVICTED_COUNT_MAX + 1).saturating_sub(self.evicted_count)) {

@@ -1,6 +1,9 @@
 //! `map_parallel`: values, errors, budgets, limits, and the read sets that cross a fork.
 
-use meshvm_vm::{Budget, Outcome, StateError, Status};
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use meshvm_vm::{Budget, Fork, Join, Outcome, StateError, Status, Step, Usage};
 
 use crate::support::{Runner, format_result, parse_json};
 
@@ -144,6 +147,17 @@ fn no_budget_is_exceeded_wherever_it_runs_out() {
         let outcome = run_tree(&mut runner);
         assert!(outcome.status == Status::GasExhausted && outcome.usage.gas_used <= gas, "{gas}: {outcome:?}");
     }
+}
+
+#[test]
+fn join_does_not_retain_the_buffer_of_an_outcome() {
+    let Runner { mut machine, module, budget, .. } = create_runner(" map_parallel(double, [1, 2])");
+    machine.start(&module, budget, parse_json("null")).unwrap();
+    let Step::Hopped(state) = machine.run(&mut BTreeMap::new(), u64::MAX) else { panic!("the program must fork") };
+    let mut join = Join::new(Fork::split(&state.image).unwrap().parent).unwrap();
+    let (buffer, outcome) = (Bytes::from(vec![0; 1 << 20]), Outcome::new(Status::Completed, Usage::default()));
+    join.add_outcome(Outcome { value: Some(parse_json("2")), reads: buffer.slice(..9), ..outcome });
+    assert!(buffer.is_unique());
 }
 
 #[test]
