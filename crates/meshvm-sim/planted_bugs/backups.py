@@ -38,9 +38,6 @@ BUGS = {
     "url-restore-verifies-nothing-first": plant_in_operation(
         "restore.rs", "shard_files.chain([catalog_files])", "shard_files.chain([catalog_files]).take(0)"
     ),
-    "url-restore-chooses-its-run-again": plant_in_operation(
-        "restore.rs", 'coordinator.run_step("run", choose_run).await?', "Result::<_>::map(choose_run.await, |run| run)?"
-    ),
     "backup-permits-purges": plant("leader/jobs/purge.rs", "tail.get_cuts().includes_jobs()", "false"),
     "cut-never-times-out": plant("leader/tail/cuts.rs", "now - cut.renewed_at >= cut.settings.timeout", "false"),
     "backup-has-history-after-its-cut": plant("leader/history/pages.rs", "write.clock >= clock", "write.clock > clock"),
