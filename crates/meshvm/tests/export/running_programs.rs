@@ -1,9 +1,11 @@
 //! Plain programs that run at the cut of a backup.
 
 use meshvm_admin::wait_until;
+use meshvm_protocol::{BackupId, JobEntry};
 use serde_json::{Value, json};
 
 use crate::Bank;
+use crate::restore_repeats::MemoryBackup;
 use crate::support::TIMEOUT;
 
 const PROGRAM_COUNT: usize = 12;
@@ -84,6 +86,38 @@ fn restored_program_is_cancelled_with_its_earlier_usage() {
     assert_eq!(results.len(), PROGRAM_COUNT);
     assert!(results.iter().all(|result| result["status"] == "cancelled" && result["write_count"] == 60), "{results:?}");
     target.run_command("job retry walk").assert_error("--repeat-writes");
+}
+
+#[test]
+fn tree_that_is_cancelled_at_the_cut_reports_the_writes_of_its_children() {
+    const TREE_SOURCE: &str = "\
+from meshvm import map_parallel
+def visit(index):
+    hop('p' + str(index))
+    add('counter', 'count', 1)
+    while index > 0:
+        hop('gate')
+def branch(indexes):
+    return map_parallel(visit, indexes)
+def main(request):
+    return map_parallel(branch, [[0], [0, 1, 2], [3]])
+";
+    let (source, target) = (Bank::start_with_shards(3), Bank::start_with_shards(2));
+    source.write_program("tree.py", TREE_SOURCE);
+    let budget = "--max-hops=4000000000 --gas=1000000000000000";
+    source.run_command(&format!("run tree.py --input=0 --job-id tree --detach {budget}")).assert_success();
+    wait_until("all children have written", TIMEOUT, || Ok(source.read_counts()[0] == 5)).unwrap();
+    let mut backup = MemoryBackup::read(&source, BackupId(1));
+    source.run_command("job cancel tree").assert_success();
+    // The cut of a cancellation that has reached no child yet.
+    let is_catalog = |entry: &JobEntry| matches!(entry, JobEntry::Catalog(_) | JobEntry::Summary(_));
+    backup.entries.retain(|entry| !is_catalog(entry));
+    backup.entries.splice(..0, MemoryBackup::read(&source, BackupId(2)).entries.into_iter().filter(is_catalog));
+    backup.restore_into(&target).unwrap();
+    let result = target.run_command("job results tree").parse_json();
+    assert_eq!((&result["status"], &result["write_count"]), (&json!("cancelled"), &json!(5)), "{result}");
+    target.run_command("job retry tree").assert_error("--repeat-writes");
+    assert_eq!(target.read_counts()[0], 5);
 }
 
 #[test]

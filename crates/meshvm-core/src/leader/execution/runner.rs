@@ -109,11 +109,7 @@ impl StopRunner<'_> {
             return Ok(0);
         }
         let (ref state, attempt) = self.open_state(&arrival, shard, context)?;
-        let is_cancelled = self.tail.get_job_flags().is_cancelled(program.job);
-        if is_cancelled || self.participant.must_abort(arrival.get_attempt_id()) {
-            let status = if is_cancelled { Status::Cancelled } else { Status::Conflict };
-            return self.end_program(arrival, attempt, status, None, shard, context).map(|()| 0);
-        }
+        // Also in a cancelled job: the children of a restored parent have gas and writes, which only its join adds up.
         if let ArrivalCause::Transfer { token, holder } = arrival.cause
             && let TransferKind::Fork { .. } = token.transfer.kind
         {
@@ -126,6 +122,11 @@ impl StopRunner<'_> {
                 shard,
                 context,
             );
+        }
+        let is_cancelled = self.tail.get_job_flags().is_cancelled(program.job);
+        if is_cancelled || self.participant.must_abort(arrival.get_attempt_id()) {
+            let status = if is_cancelled { Status::Cancelled } else { Status::Conflict };
+            return self.end_program(arrival, attempt, status, None, shard, context).map(|()| 0);
         }
         if !self.services.runtime.modules.request_turn(program.job) {
             self.queue_for_worker(arrival, true, context);
