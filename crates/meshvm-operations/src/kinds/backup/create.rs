@@ -26,10 +26,10 @@ struct Plan {
 }
 
 impl Plan {
-    fn create_uploader(&self, shard_index: usize) -> Uploader {
+    fn create_uploader(&self, cut: &StoredCut, shard_index: usize) -> Uploader {
         let files = self.earlier_files.get(shard_index).into_iter().flatten();
         let earlier_files = files.map(|file| (file.get_content_name().to_owned(), file.clone())).collect();
-        Uploader { point: self.point, earlier_files }
+        Uploader { directory: self.point.get_cut_directory(cut.attempt), earlier_files }
     }
 }
 
@@ -93,7 +93,7 @@ pub(crate) async fn coordinate(coordinator: &Coordinator) -> Result<BackupSummar
 async fn upload_cut(coordinator: &Coordinator, cut: &StoredCut, plan: &Plan) -> Result<Manifest> {
     let upload_jobs = async |step_name, parts: Vec<JobPart>| {
         let create_task = |part: JobPart| UploadJobs {
-            uploader: plan.create_uploader(part.get_shard().0 as usize),
+            uploader: plan.create_uploader(cut, part.get_shard().0 as usize),
             cut: cut.id,
             part,
         };
@@ -123,10 +123,14 @@ async fn upload_cut(coordinator: &Coordinator, cut: &StoredCut, plan: &Plan) -> 
     coordinator.client.release_cut_jobs(cut.id).await?;
 
     let map = coordinator.client.fetch_map().await?;
-    let tasks = cut.shards.iter().enumerate().map(|(index, &cut)| UploadRecords {
-        uploader: plan.create_uploader(index + 1),
-        cut,
-        earlier_node: plan.earlier_nodes.get(index).copied().filter(|node| map.get_replicas(cut.shard).contains(node)),
+    let tasks = cut.shards.iter().enumerate().map(|(index, &shard_cut)| UploadRecords {
+        uploader: plan.create_uploader(cut, index + 1),
+        cut: shard_cut,
+        earlier_node: plan
+            .earlier_nodes
+            .get(index)
+            .copied()
+            .filter(|node| map.get_replicas(shard_cut.shard).contains(node)),
     });
     let records = coordinator.run_tasks("records", tasks.collect()).await?;
 

@@ -50,6 +50,14 @@ impl PointId {
     pub(super) fn get_file_directory(self) -> String {
         format!("{FILE_DIRECTORY}/{self}")
     }
+
+    /// A late upload of an abandoned cut deletes its file, so no later cut may use that name for the same content.
+    pub(super) fn get_cut_directory(self, attempt: u32) -> String {
+        match attempt {
+            0 => self.get_file_directory(),
+            _ => format!("{}/{attempt}", self.get_file_directory()),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

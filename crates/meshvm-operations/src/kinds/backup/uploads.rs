@@ -8,7 +8,7 @@ use meshvm_protocol::{CutId, NodeId, ShardId};
 use meshvm_sorted_files::{MemoryRunWriter, Options, SortedFile};
 use serde::{Deserialize, Serialize};
 
-use super::point::{PointId, Runs, StoredFile, name_job_file};
+use super::point::{Runs, StoredFile, name_job_file};
 use crate::blocking::run_blocking;
 use crate::context::OperationContext;
 use crate::error::Result;
@@ -22,7 +22,8 @@ const UPLOAD_MEMORY_BYTES: usize = 48 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Uploader {
-    pub point: PointId,
+    /// For new files. See `PointId::get_cut_directory`.
+    pub directory: String,
     /// By the name of their content, those of the latest restore point. A file that is damaged has no version.
     pub earlier_files: BTreeMap<String, StoredFile>,
 }
@@ -44,7 +45,7 @@ impl Uploader {
             // This repairs the earlier restore points too.
             Some(StoredFile { name, .. }) => store.write(name, content.into()).await.map(|()| name.clone())?,
             None => {
-                let name = format!("{}/{content_name}", self.point.get_file_directory());
+                let name = format!("{}/{content_name}", self.directory);
                 store.write_staged(&name, content.into()).await.map(|()| name)?
             }
         };
