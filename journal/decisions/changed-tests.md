@@ -189,3 +189,8 @@ The expected failures of B303, B312 and B398 are ordinary tests. The last lost o
 
 The count of described HTTP operations includes the four new ones.
 `url_is_refused_as_a_path` no longer lists `backup` and `restore`, which take a URL now. `invalid_arguments_are_refused` checks a URL outside every location.
+
+## The second reading of the bulk tests
+
+A second reader accepted, by reading, the changes for running programs in backups, for exports to a URL and for imports on the nodes. Each is as strict as the test that it replaces.
+`test_export_is_read_back_exactly_and_only_if_it_is_complete` expects the new wording of its message, and the simulator's check of a manifest also requires each file's checksum.

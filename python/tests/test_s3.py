@@ -8,6 +8,7 @@ import socket
 import socketserver
 import subprocess
 import threading
+import time
 import urllib.error
 import urllib.request
 from contextlib import ExitStack, suppress
@@ -27,6 +28,7 @@ HOST = "127.0.0.1"
 ACCESS_KEY, SECRET_KEY = "test-access-key", "test-secret-key"
 # S3 lists at most 1,000 objects per response.
 FOREIGN_OBJECT_COUNT = 1100
+CUT_TIMEOUT_SECONDS = 60
 RECORDS = [{"partition": f"p{index % 50}", "key": str(index), "value": {"n": index}} for index in range(5000)]
 # No proxy may carry a request elsewhere.
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -83,6 +85,20 @@ class Server:
         with OPENER.open(urllib.request.Request(url, body, {"Accept": "application/json"}, method=method)) as response:
             return response.read()
 
+    def create_directory_marker(self, name):
+        """Store an empty object whose name ends with a slash, as Hadoop and the console of S3 do."""
+        options = [
+            "--fail",
+            "--noproxy",
+            "*",
+            "--aws-sigv4",
+            "aws:amz:us-east-1:s3",
+            "--user",
+            f"{ACCESS_KEY}:{SECRET_KEY}",
+        ]
+        url = f"http://{HOST}:{self.ports['s3.port']}/data/{name}/"
+        subprocess.check_output(["curl", "--silent", *options, "--request", "PUT", "--data-binary", "", url])
+
     def list_names(self, directory):
         try:
             entries = json.loads(self.send_request("GET", f"data/{directory}/?limit=10000"))["Entries"]
@@ -101,7 +117,7 @@ class Relay(socketserver.ThreadingTCPServer):
     def __init__(self, server_port):
         super().__init__((HOST, 0), socketserver.BaseRequestHandler)
         self.server_port, self.is_open, self.held_uploads = server_port, threading.Event(), []
-        self.continuation_count = 0
+        self.continuation_count, self.deleted_paths = 0, []
         self.is_open.set()
 
     def hold_uploads(self):
@@ -117,6 +133,8 @@ class Relay(socketserver.ThreadingTCPServer):
         with suppress(OSError):
             while data := source.recv(1 << 16):
                 self.continuation_count += data.startswith(b"GET ") and b"continuation-token=" in data
+                if data.startswith(b"DELETE ") or data.startswith(b"POST ") and b"?delete" in data:
+                    self.deleted_paths.append(data.split()[1])
                 if data.startswith(b"PUT ") and not self.is_open.is_set():
                     length = data.index(b"\r\n\r\n") + 10
                     target.sendall(data[:length])
@@ -133,8 +151,8 @@ class Relay(socketserver.ThreadingTCPServer):
 
 
 class Cluster:
-    def __init__(self, directory, variables):
-        self.directory, self.variables = directory, variables
+    def __init__(self, directory, variables, node_count):
+        self.directory, self.variables, self.node_count = directory, variables, node_count
         self.start_nodes()
         self.client = Client(",".join(node["address"] for node in self.nodes))
         self.client.import_records(RECORDS)
@@ -146,7 +164,7 @@ class Cluster:
         return subprocess.check_output(command, env=self.variables)
 
     def start_nodes(self):
-        self.run_command("up", "--nodes=3")
+        self.run_command("up", f"--nodes={self.node_count}")
         self.nodes = json.loads(self.run_command("status", "--json"))["nodes"]
 
     def find_node(self, leads_metadata_shard):
@@ -183,7 +201,7 @@ def start_cluster(relay, tmp_path):
         "AWS_ACCESS_KEY_ID": ACCESS_KEY,
         "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
     }
-    yield lambda **changes: Cluster(tmp_path / "cluster", variables | changes)
+    yield lambda node_count=3, **changes: Cluster(tmp_path / "cluster", variables | changes, node_count)
     subprocess.check_output([find_executable(), "cluster", "down", f"--data-dir={tmp_path}/cluster"])
 
 
@@ -201,6 +219,37 @@ def check_export(cluster, server, name, foreign_names=()):
         pyarrow.parquet.read_table(io.BytesIO(server.send_request("GET", f"data/{name}/{part}"))) for part in names
     ]
     assert sorted(pyarrow.concat_tables(tables).to_pylist(), key=lambda record: int(record["key"])) == RECORDS
+
+
+def test_export_is_written_to_and_read_from_a_directory_with_a_marker(start_cluster, server):
+    cluster, name = start_cluster(), "lake/table.parquet"
+    server.create_directory_marker(name)
+    cluster.client.export_records(output=f"s3://data/{name}/", operation_id=name).wait()
+    check_export(cluster, server, name)
+    cluster.client.import_records([record | {"value": 0} for record in RECORDS])
+    assert cluster.client.import_records("s3://data/lake/")["record_count"] == len(RECORDS)
+    assert sorted(cluster.client.export_records(), key=lambda record: int(record["key"])) == RECORDS
+
+
+def test_late_upload_of_an_abandoned_cut_deletes_no_file_of_the_restore_point(start_cluster, relay):
+    cluster, url = start_cluster(node_count=5), "s3://data/late-upload/"
+    client, uploader = cluster.client, cluster.find_node(leads_metadata_shard=True)
+    follower = next(node for node in cluster.nodes[:3] if node != uploader)
+    relay.hold_uploads()
+    client.create_backup(url, operation_id="late", detach=True)
+    # The first upload is that of the catalog, whose content is the same in each cut.
+    wait_until(lambda: relay.held_uploads)
+    with ExitStack() as resumptions:
+        for node in (uploader, follower):
+            os.kill(node["pid"], signal.SIGSTOP)
+            resumptions.callback(os.kill, node["pid"], signal.SIGCONT)
+        relay.is_open.set()
+        # The metadata shard has no quorum, so no coordinator renews the cut on the shards that have one.
+        time.sleep(CUT_TIMEOUT_SECONDS + 5)
+        os.kill(follower["pid"], signal.SIGCONT)
+        client.wait_for_operation("late")
+    wait_until(lambda: relay.deleted_paths)
+    assert client.restore_backup(url, overwrite=True)["record_count"] == len(RECORDS)
 
 
 def test_listing_has_several_pages(start_cluster, server, relay):

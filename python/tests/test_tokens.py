@@ -147,6 +147,7 @@ def test_locations_and_exports_need_their_roles(admin: Client, address: str, cre
         (lambda: writer.add_location("other", url), "admin"),
         (lambda: writer.remove_location("shared"), "admin"),
         (lambda: reader.export_records(output=f"{url}/refused"), "writer"),
+        (lambda: reader.import_records(f"{url}/python"), "writer"),
         (lambda: reader.cancel_operation("roles"), "writer"),
     ]:
         with pytest.raises(MeshvmError, match=f"needs the role {role}"):
@@ -154,6 +155,8 @@ def test_locations_and_exports_need_their_roles(admin: Client, address: str, cre
     writer_api.send_request("POST /v1/locations", {"name": "other", "url": url}, 403)
     writer_api.send_request("DELETE /v1/locations/shared", expected_status=403)
     reader_api.send_request("POST /v1/exports", {"url": f"{url}/refused"}, 403)
+    reader_api.send_request(f"POST /v1/imports?url={url}/python", expected_status=403)
+    assert writer.import_records(f"{url}/python")["state"] == "succeeded"
     reader_api.send_request("POST /v1/operations/roles/cancel", expected_status=403)
     writer_api.send_request("POST /v1/operations/roles/cancel", expected_status=409)
     assert sorted(path.name for path in tmp_path.iterdir()) == ["http", "python"]

@@ -3,15 +3,19 @@
 import gzip
 import itertools
 import json
+import os
+import shutil
+import signal
 import subprocess
 import urllib.parse
 import urllib.request
+from pathlib import Path
 
 import pandas
 import pyarrow
 import pyarrow.parquet
 import pytest
-from conftest import find_executable
+from conftest import find_executable, wait_until
 
 from meshvm import Client, MeshvmError
 
@@ -149,8 +153,139 @@ def test_export_is_read_back_exactly_and_only_if_it_is_complete(client, director
     assert repr(sorted(client.export_records(partitions=prefix), key=lambda row: row["partition"])) == repr(records)
     part = next(directory.glob("part-*"))
     part.unlink()
-    with pytest.raises(MeshvmError, match=f"{part.name} is missing"):
+    with pytest.raises(MeshvmError, match=f"{part.name}: the file is missing"):
         client.import_records(f"file://{directory}")
+
+
+def remove_part(part):
+    part.unlink()
+    return f"{part.name}: the file is missing"
+
+
+def truncate_part(part):
+    part.write_bytes(part.read_bytes()[:-1])
+    return f"{part.name}: the file has {part.stat().st_size} bytes instead of"
+
+
+def change_part(part):
+    part.write_bytes(part.read_bytes().replace(b"12345", b"12346"))
+    return f"{part.name}: the file has changed"
+
+
+def add_late_part(part):
+    late_part = part.with_stem(part.stem + "0")
+    late_part.write_bytes(part.read_bytes())
+    return f"{late_part.name}: the file does not belong to the export"
+
+
+def truncate_manifest(part):
+    path = part.with_name("_manifest.json")
+    path.write_bytes(path.read_bytes()[:-10])
+    return "_manifest.json: the file is truncated"
+
+
+@pytest.mark.parametrize("damage_export", [remove_part, truncate_part, change_part, add_late_part, truncate_manifest])
+def test_damaged_export_is_refused_at_any_depth_also_through_the_client(client, directory, damage_export):
+    prefix, export_directory = next(PREFIXES), directory / "monday"
+    client.import_records([{"partition": prefix, "key": "k", "value": 12345}])
+    client.export_records(partitions=prefix, output=f"file://{export_directory}/", format="jsonl").wait()
+    (directory / "other.jsonl").write_text(json.dumps({"partition": prefix, "key": "other", "value": 0}))
+    sources = [directory, f"file://{directory}", export_directory, f"file://{export_directory}"]
+    assert [client.import_records(source)["record_count"] for source in sources] == [2, 2, 1, 1]
+    client.import_records([{"partition": prefix, "key": "k", "value": "later"}])
+    expected_message = damage_export(next(export_directory.glob("part-*")))
+    for source in sources:
+        with pytest.raises(MeshvmError, match=expected_message):
+            client.import_records(source)
+    assert client.get(prefix, "k") == "later"
+
+
+def test_escapes_in_hive_paths_are_decoded_once(address, directory):
+    values = {"New%20York": "New York", "10%3A00": "10:00", "a%2Fb%2541": "a/b%41", "50%": "50%"}
+    for index, name in enumerate(values):
+        (directory / f"label={name}").mkdir()
+        (directory / f"label={name}" / "rows.csv").write_text(f"p,k\n0,{index}\n")
+    _, records = assert_same_records(address, directory)
+    assert [records["0", str(index)]["label"] for index in range(len(values))] == list(values.values())
+
+
+@pytest.mark.parametrize(
+    ("name", "create_file"),
+    [
+        ("broken.csv", lambda path: path.symlink_to("absent.csv")),
+        ("pipe.csv", os.mkfifo),
+        ("invoice#12", lambda path: path.write_text("p,k\n1,2\n")),
+        ("outside", lambda path: path.symlink_to(path.parents[2])),
+    ],
+)
+def test_file_that_the_nodes_cannot_read_is_not_skipped(address, directory, name, create_file):
+    (directory / "a.csv").write_text("p,k\n1,1\n")
+    create_file(directory / name)
+    message, records = run_import(address, f"file://{directory}")
+    assert name in message and records == {}
+
+
+def test_listing_above_its_limit_is_refused(address, directory):
+    parent = directory.joinpath(*["d" * 250] * 14)
+    parent.mkdir(parents=True)
+    for index in range(4900):
+        (parent / f"{index}.csv").write_text("p,k\n")
+    assert "has 4900 files, whose names and versions exceed" in run_import(address, f"file://{directory}")[0]
+
+
+def test_warnings_about_files_reach_the_client(address, directory):
+    (directory / "a.csv").write_text("p,k,count\n" + "".join(f"1,{index},1\n" for index in range(100)) + "1,x,n/a\n")
+    (directory / "_b.csv").write_text("p,k,count\n2,2,2\n")
+    (directory / ".hidden").mkdir()
+    (directory / ".hidden" / "Icon\r").touch()
+    status, _ = assert_same_records(address, directory)
+    skipped_file, text_column = status["warnings"]
+    assert "_b.csv is skipped" in skipped_file and 'line 102: "n/a" is not a number' in text_column
+
+
+LOCKING_SOURCE = """
+from meshvm import atomic, hop, put
+
+@atomic
+def main(request):
+    hop("0")
+    put("k", "locked")
+    while True:
+        hop("1")
+        hop("0")
+"""
+
+
+def test_import_fails_if_a_recovery_has_lost_a_shard_that_it_had_finished(start_cluster, directory):
+    nodes = start_cluster(node_count=5)
+    client, path, program = Client(nodes[0]["address"]), directory / "rows.csv", directory / "lock.py"
+    path.write_text("partition,key,count\n" + "".join(f"{index},k,1\n" for index in range(500)))
+    program.write_text(LOCKING_SOURCE)
+    client.add_location("files", f"file://{directory}")
+    client.launch(program, [{"id": "0", "input": None}], job_id="lock", max_hops=4 * 10**9, gas=10**15)
+    probe_command = [find_executable(), "import", "-", "--request-timeout=2", f"--address={nodes[0]['address']}"]
+    probe_row = b'{"partition": "0", "key": "k", "value": 0}'
+    wait_until(lambda: b"lock" in subprocess.run(probe_command, input=probe_row, capture_output=True).stderr)
+    operation_id = client.import_records(f"file://{path}", detach=True)["operation_id"]
+
+    def has_one_unfinished_shard():
+        progress = client.get_operation_status(operation_id)["progress"]
+        return progress["step"] == "install" and progress["finished_task_count"] == progress["task_count"] - 1
+
+    wait_until(has_one_unfinished_shard)
+    for node in nodes[2:]:
+        os.kill(node["pid"], signal.SIGKILL)
+    for node in nodes[2:]:
+        shutil.rmtree(node["data_dir"])
+    cluster_command, data_directory = [find_executable(), "cluster"], Path(nodes[0]["data_dir"]).parent
+    # This starts the three nodes, and then fails because their shards are lost.
+    subprocess.run([*cluster_command, "up", f"--data-dir={data_directory}", "--timeout=1"], check=False)
+    recover_command = [*cluster_command, "recover", "--accept-data-loss", f"--address={nodes[0]['address']}"]
+    wait_until(lambda: subprocess.run(recover_command, check=False).returncode == 0)
+    with pytest.raises(MeshvmError, match="has restarted shard"):
+        client.wait_for_operation(operation_id)
+    client.import_records(f"file://{path}")
+    assert len(list(client.export_records())) == 500
 
 
 def test_repeat_with_the_operation_id_stores_nothing_again(start_cluster, directory):

@@ -19,11 +19,12 @@ pub use blocking::{run_on_blocking_thread, set_synchronous_waits, wait_for_threa
 pub use conversion::{Conversion, write_member};
 pub use error::{FormatError, Result};
 pub use input::{
-    BlockPermit, CSV_HEAD_BYTES, Chunk, ChunkStream, ColumnType, CsvOptions, DecimalSeparator, Division, Field,
-    FileArguments, FileFormat, FileOptions, ImportArguments, JsonLines, JsonLinesFile, PREFIX_BYTES, Piece,
-    PieceContext, PieceReport, QuoteStyle, ReadAhead, ReadQuota, RecordBatches, RowShape, Source, SourceList,
-    TAIL_BYTES, THREAD_COUNT_MAX, Template, can_divide_csv, check_length, choose_division, list_row_groups,
-    locate_footer, map_spool_file, parse_column_type, select_data_files, write_masked_record,
+    BlockPermit, CSV_HEAD_BYTES, Chunk, ChunkStream, ColumnType, CsvOptions, DecimalSeparator, DirectoryFile,
+    DirectoryListing, Division, Field, FileArguments, FileFormat, FileOptions, ImportArguments, JsonLines,
+    JsonLinesFile, MANIFEST_NAME, ManifestEntry, PREFIX_BYTES, Piece, PieceContext, PieceReport, QuoteStyle, ReadAhead,
+    ReadQuota, RecordBatches, RowShape, Source, SourceList, TAIL_BYTES, THREAD_COUNT_MAX, Template, can_divide_csv,
+    check_length, choose_division, list_row_groups, locate_footer, map_spool_file, parse_column_type, verify_checksum,
+    write_masked_record,
 };
 pub use output::{
     OutputEncoder, OutputFile, OutputFormat, Part, PartEncoder, PartFormat, PartSizes, RecordSchema, SchemaInference,

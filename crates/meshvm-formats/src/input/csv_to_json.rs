@@ -39,6 +39,8 @@ struct Column {
     required_type: Option<ColumnType>,
     /// The cells on which `format` rests and their line numbers; `None` once it is final.
     sample: Option<Vec<(u64, String)>>,
+    /// Names the cell that has made a column of numbers text.
+    warning: Option<String>,
 }
 
 /// What the conversion of a row depends on.
@@ -170,6 +172,10 @@ impl CsvBlocks {
         self.schema.payload_columns.iter().filter_map(|column| Some((&*column.name, column.format?.column_type)))
     }
 
+    pub(super) fn list_warnings(&self) -> Vec<String> {
+        self.schema.payload_columns.iter().filter_map(|column| column.warning.clone()).collect()
+    }
+
     /// `read_outcome` is present if `lines` are the last.
     fn create_block(&mut self, lines: &[u8], read_outcome: Option<Result<()>>) -> Result<Block> {
         let has_ended = matches!(read_outcome, Some(Ok(())));
@@ -261,6 +267,7 @@ impl Schema {
                     has_stored_text: false,
                     required_type: None,
                     sample,
+                    warning: None,
                 });
             }
         }
@@ -333,12 +340,13 @@ impl Schema {
                         true => format!("--column-type '{name}=decimal' reads amounts"),
                         false => format!("--null {cell:?} reads it as a missing value"),
                     };
-                    tracing::warn!(
+                    let warning = format!(
                         "{}, line {}: {cell:?} is not a number, so every cell of the column {name:?} is read as text; \
                          {hint}",
-                        self.file_name,
-                        line_numbers[index],
+                        self.file_name, line_numbers[index],
                     );
+                    tracing::warn!("{warning}");
+                    column.warning = Some(warning);
                 }
             }
             // `convert_row` reports the cell that does not fit.

@@ -34,6 +34,7 @@ pub const PREFIX_BYTES: u64 = 256 << 10;
 pub const TAIL_BYTES: u64 = FOOTER_SIZE as u64;
 /// The head of a CSV file has the lines that start within this many bytes, which include the sample of its types.
 pub const CSV_HEAD_BYTES: u64 = SAMPLE_BYTES as u64 + 1024;
+const WARNING_COUNT_MAX: usize = 20;
 
 /// Where a file can be divided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +67,8 @@ pub struct PieceContext {
     currencies: BTreeMap<usize, String>,
     /// For each CSV column, its first two types, each with the first file that has it.
     column_types: BTreeMap<String, Vec<(ColumnType, String)>>,
+    /// The first `WARNING_COUNT_MAX` about single files.
+    file_warnings: Vec<String>,
 }
 
 impl PieceContext {
@@ -82,6 +85,16 @@ impl PieceContext {
         for (column, types) in &later.column_types {
             types.iter().for_each(|(column_type, file_name)| self.record_type(column, *column_type, file_name));
         }
+        self.add_warnings(&later.file_warnings);
+    }
+
+    /// Each piece of a file repeats its warnings.
+    pub fn add_warnings(&mut self, warnings: &[String]) {
+        for warning in warnings {
+            if self.file_warnings.len() < WARNING_COUNT_MAX && !self.file_warnings.contains(warning) {
+                self.file_warnings.push(warning.clone());
+            }
+        }
     }
 
     fn record_type(&mut self, column: &str, column_type: ColumnType, file_name: &str) {
@@ -96,7 +109,7 @@ impl PieceContext {
             let [(first_type, first_name), (second_type, second_name)] = &types[..] else { return None };
             Some(describe_type_difference(column, (*first_type, first_name), (*second_type, second_name)))
         };
-        self.column_types.iter().filter_map(describe).collect()
+        self.file_warnings.iter().cloned().chain(self.column_types.iter().filter_map(describe)).collect()
     }
 }
 
@@ -117,6 +130,7 @@ impl PieceReport {
         for (column, column_type) in self.columns.types.get().into_iter().flatten() {
             context.record_type(column, *column_type, &self.file_name);
         }
+        context.add_warnings(self.columns.warnings.get().map_or(&[], Vec::as_slice));
         let (next_line_number, incomplete_bytes) = self.columns.csv_end.get().copied().unwrap_or((next_line_number, 0));
         context.line_count = next_line_number - 1;
         incomplete_bytes
@@ -124,8 +138,9 @@ impl PieceReport {
 }
 
 impl Source {
-    /// `file` has a piece of the file at `path`, and `options` are those of the conversion.
+    /// `file` has a piece of the file at `path`, which has no escapes, unlike the URL `name`. `options` are those of the conversion.
     pub fn from_piece(
+        name: &str,
         path: &str,
         file: File,
         piece: Piece,
@@ -141,7 +156,7 @@ impl Source {
             may_be_blank: is_in_directory,
             path_columns: parse_path_columns(Path::new(path)),
             columns: Arc::new(FileColumns { currencies, ..FileColumns::default() }),
-            ..Self::from_file(path, file)?
+            ..Self::from_file(name, file)?
         })
     }
 

@@ -22,6 +22,8 @@ pub(super) struct FileColumns {
     pub(super) currencies: OnceLock<Vec<Currency>>,
     /// The title and the type of each CSV column.
     pub(super) types: OnceLock<Vec<(String, ColumnType)>>,
+    /// About those types.
+    pub(super) warnings: OnceLock<Vec<String>>,
     /// For a piece of a CSV file, the line number and the length of the incomplete row at its end.
     pub(super) csv_end: OnceLock<(u64, u64)>,
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arrow_array::{Int64Array, StringArray};
-use meshvm_formats::{ColumnType, CsvOptions, FileOptions, OutputFormat, SourceList};
+use meshvm_formats::{ColumnType, CsvOptions, DirectoryFile, DirectoryListing, FileOptions, OutputFormat, SourceList};
 
 use crate::records::{RECORD_SHAPE, import_bytes, read_records};
 use crate::tables::{encode_lines, encode_parquet};
@@ -74,6 +74,17 @@ async fn files_are_listed_once_in_name_order_without_markers() {
         names.push(name);
     }
     assert_eq!(names, expected.map(|name| directory.path().join(name).display().to_string()));
+}
+
+#[test]
+fn object_that_stands_for_a_directory_is_no_data_file() {
+    let objects = [("table.parquet/0.parquet", 9), ("table.parquet", 0), ("table.parquet.parquet", 0)];
+    let files = objects.map(|(name, length)| DirectoryFile { path: name.into(), length, checksum: None, handle: name });
+    let listing = DirectoryListing::select_files("s3://bucket".as_ref(), files.into()).unwrap();
+    assert_eq!(
+        Vec::from_iter(listing.into_data_files().unwrap().iter().map(|file| file.handle)),
+        [objects[0].0, objects[2].0]
+    );
 }
 
 /// Writes `00.csv`, `01.csv` and so on, each with one of `rows` below the header `key,fee`.

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meshvm_client::{ExportPlan, ExportSummary};
-use meshvm_formats::{Part, PartEncoder, PartFormat, PartSizes, RecordSchema, SchemaInference};
+use meshvm_formats::{
+    MANIFEST_NAME, ManifestEntry, Part, PartEncoder, PartFormat, PartSizes, RecordSchema, SchemaInference,
+};
 use meshvm_protocol::{CutScope, ShardId};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -17,24 +19,13 @@ use crate::context::OperationContext;
 use crate::coordinator::{Coordinator, StoredCut};
 use crate::error::{Error, Result};
 use crate::pinned_shard::{RecordSink, ShardCut};
-use crate::store::{ObjectInfo, Store};
 use crate::task::{Task, TaskContext};
 
-/// Readers of Hadoop, Spark and Arrow skip names that start with `_`.
-const MANIFEST_NAME: &str = "_manifest.json";
-const MANIFEST_BYTES_MAX: u64 = 64 << 20;
 const PREPARATION_STEP: &str = "prepare";
 const PART_BYTES_MAX: usize = 16 << 20;
 /// A part, its growing buffer, and the pages and batches that precede it.
 const MEMORY_BYTES_PER_PART_BYTE: usize = 4;
 const BATCHES_PER_PART: usize = 32;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct PartFile {
-    name: String,
-    record_count: u64,
-    byte_count: u64,
-}
 
 /// What the files of all shards have in common.
 #[derive(Serialize, Deserialize)]
@@ -64,7 +55,7 @@ pub(super) async fn coordinate(coordinator: &Coordinator) -> Result<ExportSummar
     remove_other_files(coordinator, &files).await?;
     coordinator.commit().await?;
 
-    let sum = |get_count: fn(&PartFile) -> u64| files.iter().map(get_count).sum();
+    let sum = |get_count: fn(&ManifestEntry) -> u64| files.iter().map(get_count).sum();
     let (record_count, byte_count) = (sum(|file| file.record_count), sum(|file| file.byte_count));
     let manifest = json!({
         "operation_id": coordinator.operation.id,
@@ -89,37 +80,6 @@ pub(super) async fn clean_up(coordinator: &Coordinator) -> Result<()> {
     remove_other_files(coordinator, &[]).await
 }
 
-/// If `objects` are a directory that an export has written, fails unless they include each file of its manifest.
-pub(super) async fn check_manifest(store: &Store, objects: &[ObjectInfo]) -> Result<()> {
-    #[derive(Deserialize)]
-    struct Manifest {
-        files: Vec<PartFile>,
-    }
-    let find_object =
-        |name: &str| objects.binary_search_by(|object| object.name[..].cmp(name)).ok().map(|index| &objects[index]);
-    let Some(object) = find_object(MANIFEST_NAME).filter(|object| object.byte_count <= MANIFEST_BYTES_MAX) else {
-        return Ok(());
-    };
-    // Another tool may have written a file of that name.
-    let Ok(Manifest { files }) = serde_json::from_slice(&store.read_range(object, 0..object.byte_count).await?) else {
-        return Ok(());
-    };
-    for PartFile { name, byte_count, .. } in files {
-        let problem = match find_object(&name) {
-            None => "is missing".to_owned(),
-            Some(object) if object.byte_count != byte_count => {
-                format!("has {} bytes instead of {byte_count}", object.byte_count)
-            }
-            Some(_) => continue,
-        };
-        let url = store.describe_object(&name);
-        return Err(Error::permanent(format!(
-            "{url} {problem}; delete {MANIFEST_NAME} to import the files as they are"
-        )));
-    }
-    Ok(())
-}
-
 async fn prepare_export(coordinator: &Coordinator) -> Result<PartSizes> {
     let store = coordinator.get_store()?;
     if let Some(object) = store.list_some("", 1).await?.pop().or(store.find("").await?) {
@@ -137,7 +97,7 @@ async fn write_cut(
     cut: &StoredCut,
     plan: &ExportPlan,
     sizes: PartSizes,
-) -> Result<(Arc<Layout>, Vec<PartFile>)> {
+) -> Result<(Arc<Layout>, Vec<ManifestEntry>)> {
     let schema = match &plan.schema {
         Some(description) => Some(RecordSchema::declare(description).map_err(Error::permanent)?),
         None if plan.format == PartFormat::Parquet => {
@@ -160,7 +120,7 @@ async fn write_cut(
 }
 
 /// Deletes the operation's files other than `kept_files`, and fails unless this node sees all of those.
-async fn remove_other_files(coordinator: &Coordinator, kept_files: &[PartFile]) -> Result<()> {
+async fn remove_other_files(coordinator: &Coordinator, kept_files: &[ManifestEntry]) -> Result<()> {
     let (store, name_prefix) = (coordinator.get_store()?, get_name_prefix(coordinator));
     store.remove_partial_files(|name| name.starts_with("part-") || name.starts_with(MANIFEST_NAME)).await?;
     let mut sizes =
@@ -181,9 +141,9 @@ async fn write_part(
     shard: ShardId,
     index: usize,
     part: Part,
-) -> Result<PartFile> {
+) -> Result<ManifestEntry> {
     let name = format!("{}{:05}-{index:05}.{}", layout.name_prefix, shard.0, layout.format.get_extension());
-    let file = PartFile { name, record_count: part.record_count, byte_count: part.content.len() as u64 };
+    let (file, part) = run_blocking(move || Ok((ManifestEntry::new(name, &part), part))).await?;
     context.get_store()?.write_staged(&file.name, part.content.into()).await?;
     Ok(file)
 }
@@ -231,13 +191,13 @@ impl RecordSink for PartEncoder {
 impl Task for WriteParts {
     const NAME: &str = "export: write parts";
     const MEMORY_BYTES: usize = PART_BYTES_MAX * MEMORY_BYTES_PER_PART_BYTE;
-    type Output = Vec<PartFile>;
+    type Output = Vec<ManifestEntry>;
 
     fn get_shard(&self) -> Option<ShardId> {
         Some(self.cut.shard)
     }
 
-    async fn run(self, context: &TaskContext) -> Result<Vec<PartFile>> {
+    async fn run(self, context: &TaskContext) -> Result<Vec<ManifestEntry>> {
         let (plan, shard): (ExportPlan, _) = (context.parse_plan()?, context.pin_shard(self.cut).await?);
         let (layout, mut files) = (&self.layout, Vec::new());
         let mut write_parts = async |parts: Vec<Part>| {

@@ -3,9 +3,11 @@
 use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::path::{Path, PathBuf};
 
+use meshvm_formats::DirectoryListing;
 use meshvm_protocol::{ErrorKind, StorageUrl};
 use walkdir::WalkDir;
 
+use super::inputs::convert_path;
 use crate::error::{Error, Result};
 
 fn get_local_path(url: &StorageUrl) -> PathBuf {
@@ -30,6 +32,18 @@ pub(super) fn check_links(location: &StorageUrl, urls: &[StorageUrl]) -> Result<
         }
     }
     Ok(())
+}
+
+/// Returns `None` unless `url` is a directory. The listing of `LocalFileSystem` would silently omit broken links, pipes and
+/// names such as `invoice#12`.
+pub(super) fn list_input_files(location: &StorageUrl, url: &StorageUrl) -> Result<Option<DirectoryListing<()>>> {
+    let directory = get_local_path(url);
+    let check_link = |path: &Path| {
+        let name = path.strip_prefix(&directory).expect("an entry is below its root");
+        check_links(location, &[url.join(convert_path(name)?).map_err(Error::permanent)?])
+    };
+    check_links(location, std::slice::from_ref(url))?;
+    directory.is_dir().then(|| DirectoryListing::read_directory(&directory, check_link)).transpose()
 }
 
 /// `LocalFileSystem` writes `NAME#NUMBER`, and then renames it.

@@ -1,6 +1,7 @@
 //! The objects below an operation's URL.
 
 mod directory;
+mod inputs;
 mod providers;
 
 use std::ops::Range;
@@ -14,6 +15,7 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::inputs::InputFile;
 pub use self::providers::{EnvironmentStores, StoreProvider};
 use crate::blocking::run_blocking;
 use crate::error::{Error, Result};
@@ -65,7 +67,16 @@ impl Store {
             let name = meta.location.as_ref().strip_prefix(&root).unwrap_or_default();
             self.describe_meta(name.trim_start_matches('/'), &meta)
         };
-        let listing = self.backend.list(Some(&path)).take(count_max).map_ok(describe).try_collect::<Vec<_>>().await;
+        // The console of S3 creates a directory as an empty object, whose name ends with a slash.
+        let is_member = |meta: &ObjectMeta| std::future::ready(meta.location != path);
+        let listing = self
+            .backend
+            .list(Some(&path))
+            .try_filter(is_member)
+            .take(count_max)
+            .map_ok(describe)
+            .try_collect::<Vec<_>>()
+            .await;
         let mut objects = listing.map_err(|error| self.convert_error("list", prefix, error))?;
         objects.sort_by(|left, right| left.name.cmp(&right.name));
         self.resolve_names(objects.iter().map(|object| &object.name[..])).await?;

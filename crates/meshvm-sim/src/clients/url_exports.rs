@@ -8,6 +8,7 @@ use meshvm_protocol::{
     CutRequest, KEY_BYTES_MAX, OperationRequest, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, Request, ShardRequest,
 };
 use serde_json::{Value, json};
+use twox_hash::XxHash3_64;
 
 use super::Context;
 use crate::Violation;
@@ -63,10 +64,10 @@ impl Context {
         let manifest: Option<Value> = manifest.and_then(|(_, content)| serde_json::from_slice(&content).ok());
         let (mut records, mut entries) = (Vec::new(), Vec::new());
         for (name, content) in files {
-            let byte_count = content.len();
+            let (byte_count, xxh3) = (content.len(), format!("{:016x}", XxHash3_64::oneshot(&content)));
             let part = futures::executor::block_on(parse_file(&name, content));
             let part = part.map_err(|error| violation!(ResponsesAreValid, "{id} has an invalid file: {error}"))?;
-            entries.push(json!({"name": name, "record_count": part.len(), "byte_count": byte_count}));
+            entries.push(json!({"name": name, "record_count": part.len(), "byte_count": byte_count, "xxh3": xxh3}));
             records.extend(part);
         }
         let summary: Option<ExportSummary> = status.parse_summary().ok();

@@ -42,6 +42,8 @@ pub(crate) struct InstallShard {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ShardOutcome {
     Installed {
+        /// The length of the installation's sequence.
+        record_count: u64,
         replaced_row_count: u64,
     },
     /// The task's node cannot read these splits, and has installed nothing.
@@ -60,7 +62,7 @@ impl Task for InstallShard {
         };
         let (row_count, sizes) = (sorter.entry_count, context.import_sizes);
         if row_count == 0 {
-            return Ok(ShardOutcome::Installed { replaced_row_count: 0 });
+            return Ok(ShardOutcome::Installed { record_count: 0, replaced_row_count: 0 });
         }
         let mut installation = context.client.open_installation(self.shard, context.operation.nonce).await?;
         let is_delta = row_count < installation.get_status().stored_record_count / DELTA_DIVISOR;
@@ -79,7 +81,10 @@ impl Task for InstallShard {
             match part {
                 Some(Part::File(bytes)) => installation.install_file(bytes).await?,
                 Some(Part::Records(records)) => installation.install_records(records, self.is_merge).await?,
-                None => return Ok(ShardOutcome::Installed { replaced_row_count: row_count - parts.record_count }),
+                None => {
+                    let record_count = parts.record_count;
+                    return Ok(ShardOutcome::Installed { record_count, replaced_row_count: row_count - record_count });
+                }
             }
             context.add_progress(parts.row_count - earlier_row_count, 0);
         }

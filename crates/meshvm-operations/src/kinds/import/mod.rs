@@ -12,17 +12,20 @@ mod stager;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_client::{ImportPlan, UrlImportSummary};
-use meshvm_protocol::ShardId;
+use meshvm_protocol::{RequestError, ShardId};
 
 pub(super) use self::install::InstallShard;
 use self::install::{ShardOutcome, SplitCopy};
 pub(super) use self::parse::ParseSplit;
 use self::parse::ParsedSplit;
-use self::splits::{Boundary, Split, divide_dataset, divide_objects};
+use self::splits::{Boundary, divide_dataset, divide_objects};
 use super::datasets::parse_dataset;
 use crate::coordinator::Coordinator;
 use crate::error::{Error, Result};
+
+const QUERY_CONCURRENCY: usize = 256;
 
 /// Step names must be unique.
 fn format_step_name(name: &str, round: u32) -> String {
@@ -33,11 +36,11 @@ pub(super) async fn coordinate(coordinator: &Coordinator) -> Result<UrlImportSum
     let plan: ImportPlan = coordinator.parse_plan()?;
     let divide_input = async {
         match plan.dataset {
-            Some(_) => divide_dataset(coordinator, &parse_dataset(plan.dataset.as_ref())?).await,
+            Some(_) => Ok((divide_dataset(coordinator, &parse_dataset(plan.dataset.as_ref())?).await?, Vec::new())),
             None => divide_objects(coordinator).await,
         }
     };
-    let splits: Vec<Split> = coordinator.run_step("list", divide_input).await?;
+    let (splits, listing_warnings) = coordinator.run_step("list", divide_input).await?;
     let create_task =
         |(split_index, split)| ParseSplit { split_index, split, start: Boundary::default(), preferred_node: None };
     let mut tasks = Vec::from_iter((0..).zip(splits).map(create_task));
@@ -52,11 +55,10 @@ pub(super) async fn coordinate(coordinator: &Coordinator) -> Result<UrlImportSum
         })?;
     let record_count = parsed_splits.iter().map(|split| split.row_count).sum();
     coordinator.client.checkpoint_large_import(record_count).await;
-    let warnings = parsed_splits.iter().fold(Boundary::default().context, |mut context, split| {
-        context.merge_findings(&split.end.context);
-        context
-    });
-    Ok(UrlImportSummary { record_count, replaced_row_count, warnings: warnings.list_warnings() })
+    let mut findings = Boundary::default().context;
+    findings.add_warnings(&listing_warnings);
+    parsed_splits.iter().for_each(|split| findings.merge_findings(&split.end.context));
+    Ok(UrlImportSummary { record_count, replaced_row_count, warnings: findings.list_warnings() })
 }
 
 /// The nodes drop what they have staged by themselves. But a part that is in transit must not overwrite a later correction.
@@ -122,6 +124,7 @@ async fn install_shards(
     is_merge: bool,
 ) -> Result<u64> {
     let (mut shards, mut replaced_count): (Vec<ShardId>, _) = (coordinator.client.map().data_shards().collect(), 0);
+    let mut record_counts = Vec::new();
     for round in 0.. {
         let splits = Arc::new(copies.clone());
         let installations = shards.iter().map(|&shard| InstallShard { shard, is_merge, splits: splits.clone() });
@@ -130,7 +133,10 @@ async fn install_shards(
         let mut missing_splits = BTreeMap::new();
         for (shard, outcome) in std::mem::take(&mut shards).into_iter().zip(outcomes) {
             match outcome {
-                ShardOutcome::Installed { replaced_row_count } => replaced_count += replaced_row_count,
+                ShardOutcome::Installed { record_count, replaced_row_count } => {
+                    record_counts.extend((record_count > 0).then_some((shard, record_count)));
+                    replaced_count += replaced_row_count;
+                }
                 ShardOutcome::MissingSplits(node, indexes) => {
                     shards.push(shard);
                     indexes
@@ -154,5 +160,18 @@ async fn install_shards(
             copies.insert(0, copy);
         }
     }
+    verify_installations(coordinator, record_counts).await?;
     Ok(replaced_count)
+}
+
+/// A recovery may have restarted a shard since its task ended. This is no step, so each later coordinator repeats it.
+async fn verify_installations(coordinator: &Coordinator, record_counts: Vec<(ShardId, u64)>) -> Result<()> {
+    let verify_shard = async |(shard, record_count): (ShardId, u64)| {
+        let installation = coordinator.client.open_installation(shard, coordinator.operation.nonce).await?;
+        if installation.get_status().next_index != record_count {
+            return Err(Error::permanent(RequestError::ImportLost(shard)));
+        }
+        Ok(())
+    };
+    stream::iter(record_counts).map(verify_shard).buffered(QUERY_CONCURRENCY).try_collect().await
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use meshvm_client::RECORD_SHAPE;
 use meshvm_formats::{
     CSV_HEAD_BYTES, Division, FileOptions, FormatError, PREFIX_BYTES, Piece, PieceContext, Source, TAIL_BYTES,
-    can_divide_csv, choose_division, list_row_groups, locate_footer,
+    can_divide_csv, choose_division, list_row_groups, locate_footer, verify_checksum,
 };
 
 use super::splits::Boundary;
@@ -28,6 +28,8 @@ type Outcome = Result<Result<(), FormatError>>;
 
 pub(super) struct ObjectReader<'a> {
     pub object: &'a ObjectInfo,
+    /// With it, the range is the whole object.
+    pub checksum: Option<u64>,
     pub options: &'a FileOptions,
     pub context: &'a TaskContext,
     /// Follows the rows that have been staged.
@@ -39,7 +41,7 @@ impl ObjectReader<'_> {
     pub(super) async fn stage_range(&mut self, range: Range<u64>, stager: &mut Stager<'_>) -> Outcome {
         let (store, length) = (self.context.get_store()?, self.object.byte_count);
         let mut division = Division::Whole;
-        if range != (0..length) || length > self.context.import_sizes.piece_bytes {
+        if self.checksum.is_none() && (range != (0..length) || length > self.context.import_sizes.piece_bytes) {
             let prefix = store.read_range(self.object, 0..length.min(PREFIX_BYTES)).await?;
             division = choose_division(&self.get_url()?, self.options, &prefix);
         }
@@ -51,9 +53,7 @@ impl ObjectReader<'_> {
             Division::RowGroups if let Some(groups) = self.list_row_groups().await? => {
                 self.stage_row_groups(range.clone(), &groups, stager).await?
             }
-            _ if range.start == 0 => {
-                self.stage_piece(self.download_range(0..length).await?, Piece::Whole, stager).await?
-            }
+            _ if range.start == 0 => self.stage_whole_object(stager).await?,
             _ => Ok(()),
         };
         self.context.add_progress(0, range.end - range.start);
@@ -69,7 +69,8 @@ impl ObjectReader<'_> {
 
     fn create_source(&self, file: File, piece: Piece, context: &PieceContext) -> Result<Source> {
         let is_in_directory = !self.object.name.is_empty();
-        Ok(Source::from_piece(&self.get_url()?, file, piece, context, self.options, is_in_directory)?)
+        let path = self.context.get_store()?.get_object_path(&self.object.name);
+        Ok(Source::from_piece(&self.get_url()?, &path, file, piece, context, self.options, is_in_directory)?)
     }
 
     async fn stage_piece(&mut self, file: File, piece: Piece, stager: &mut Stager<'_>) -> Outcome {
@@ -78,6 +79,17 @@ impl ObjectReader<'_> {
         Ok(stager.stage_source(source).await?.map(|next_line_number| {
             self.boundary.carried_bytes = report.update_context(next_line_number, &mut self.boundary.context);
         }))
+    }
+
+    async fn stage_whole_object(&mut self, stager: &mut Stager<'_>) -> Outcome {
+        let file = self.download_range(0..self.object.byte_count).await?;
+        if let Some(checksum) = self.checksum {
+            let (url, file) = (self.get_url()?, reopen_file(&file)?);
+            if let Err(error) = run_blocking(move || Ok(verify_checksum(url.as_ref(), &file, checksum))).await? {
+                return Ok(Err(error));
+            }
+        }
+        self.stage_piece(file, Piece::Whole, stager).await
     }
 
     /// Yields parts of `range` that bound the size of a temporary file.

@@ -11,6 +11,7 @@ use super::splits::{Boundary, Split};
 use super::stager::Stager;
 use crate::error::{Error, Result};
 use crate::kinds::datasets::{generate_blocks, parse_dataset};
+use crate::store::InputFile;
 use crate::task::{Task, TaskContext};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -49,9 +50,14 @@ impl Task for ParseSplit {
                 stager.stage_source(Source::from_json_blocks("the generated records", blocks)).await??;
             }
             Split::Objects(ranges) => {
-                for (object, range) in ranges {
-                    let mut reader =
-                        ObjectReader { object: &object, options: &plan.options, context, boundary: &mut boundary };
+                for (InputFile { object, checksum }, range) in ranges {
+                    let mut reader = ObjectReader {
+                        object: &object,
+                        checksum,
+                        options: &plan.options,
+                        context,
+                        boundary: &mut boundary,
+                    };
                     match reader.stage_range(range, &mut stager).await? {
                         Ok(()) => {}
                         // The temporary file has failed, and not its content.

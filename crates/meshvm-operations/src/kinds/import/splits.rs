@@ -2,15 +2,16 @@
 
 use std::ops::Range;
 
-use meshvm_formats::{PieceContext, select_data_files};
+use meshvm_formats::PieceContext;
+use meshvm_protocol::STEP_OUTPUT_BYTES_MAX;
 use meshvm_workload::DatasetOptions;
 use serde::{Deserialize, Serialize};
 
 use crate::coordinator::Coordinator;
 use crate::error::{Error, Result};
 use crate::kinds::datasets::{count_partitions, divide_range};
-use crate::kinds::export::check_manifest;
-use crate::store::ObjectInfo;
+use crate::store::InputFile;
+use crate::task::encode_output;
 
 /// A slow node then takes fewer splits than the others. Each split costs one request for each shard.
 const SPLITS_PER_NODE: usize = 4;
@@ -20,7 +21,7 @@ pub(super) enum Split {
     /// A range of the partitions of the plan's dataset.
     Generated(Range<usize>),
     /// Each object with a range of its bytes. The split has the rows that start within that range.
-    Objects(Vec<(ObjectInfo, Range<u64>)>),
+    Objects(Vec<(InputFile, Range<u64>)>),
 }
 
 /// What the rows of a split depend on among the earlier ones. The default holds at the start of the input.
@@ -34,7 +35,7 @@ pub(super) struct Boundary {
 impl Split {
     /// Whether the split lies within one object, so that its line numbers continue those of the previous split.
     pub(super) fn continues_line_numbers(&self) -> bool {
-        matches!(self, Self::Objects(objects) if matches!(&objects[..], [(object, range)] if range.end < object.byte_count))
+        matches!(self, Self::Objects(objects) if matches!(&objects[..], [(file, range)] if range.end < file.object.byte_count))
     }
 }
 
@@ -47,39 +48,36 @@ pub(super) async fn divide_dataset(coordinator: &Coordinator, dataset: &DatasetO
     Ok(ranges.filter(|range| !range.is_empty()).map(Split::Generated).collect())
 }
 
-/// The splits have the versions of their objects, so every attempt reads the same bytes or fails.
-pub(super) async fn divide_objects(coordinator: &Coordinator) -> Result<Vec<Split>> {
-    let objects = list_objects(coordinator).await?;
-    let byte_count: u64 = objects.iter().map(|object| object.byte_count).sum();
+/// Also returns warnings. The splits have the versions of their objects, so every attempt reads the same bytes or fails.
+pub(super) async fn divide_objects(coordinator: &Coordinator) -> Result<(Vec<Split>, Vec<String>)> {
+    let (files, warnings) = coordinator.get_store()?.list_input_files().await?;
+    let byte_count: u64 = files.iter().map(|file| file.object.byte_count).sum();
     let split_bytes = byte_count.div_ceil(count_splits(coordinator).await? as u64);
-    Ok(cut_objects(objects, split_bytes.max(coordinator.import_sizes.split_bytes_min)))
+    let file_count = files.len();
+    let listing = (cut_objects(files, split_bytes.max(coordinator.import_sizes.split_bytes_min)), warnings);
+    if encode_output(&listing).is_err() {
+        return Err(Error::permanent(format!(
+            "{} has {file_count} files, whose names and versions exceed the limit of {} MiB; import its subdirectories \
+             separately, or combine small files",
+            coordinator.get_store()?.describe_object(""),
+            STEP_OUTPUT_BYTES_MAX >> 20
+        )));
+    }
+    Ok(listing)
 }
 
-async fn list_objects(coordinator: &Coordinator) -> Result<Vec<ObjectInfo>> {
-    let store = coordinator.get_store()?;
-    if let Some(object) = store.find("").await? {
-        return Ok(vec![object]);
-    }
-    let (objects, url) = (store.list("").await?, store.describe_object(""));
-    if objects.is_empty() {
-        return Err(Error::permanent(format!("cannot read {url}: there is no such file or directory")));
-    }
-    check_manifest(store, &objects).await?;
-    Ok(select_data_files(&url, objects, |object| (&object.name, object.byte_count))?)
-}
-
-/// An object that is smaller than a split is not divided.
-fn cut_objects(objects: Vec<ObjectInfo>, split_bytes: u64) -> Vec<Split> {
+/// An object that is smaller than a split, or has a checksum, is not divided.
+fn cut_objects(files: Vec<InputFile>, split_bytes: u64) -> Vec<Split> {
     let (mut splits, mut ranges, mut free_bytes) = (Vec::new(), Vec::new(), split_bytes);
-    for object in objects {
-        let mut start = 0;
+    for file in files {
+        let (object, mut start) = (&file.object, 0);
         loop {
-            let end = if object.byte_count <= split_bytes {
+            let end = if object.byte_count <= split_bytes || file.checksum.is_some() {
                 object.byte_count
             } else {
                 object.byte_count.min(start + free_bytes)
             };
-            ranges.push((object.clone(), start..end));
+            ranges.push((file.clone(), start..end));
             (free_bytes, start) = (free_bytes.saturating_sub(end - start), end);
             if free_bytes == 0 {
                 splits.push(Split::Objects(std::mem::take(&mut ranges)));
