@@ -38,6 +38,18 @@ BUGS = {
     "url-restore-verifies-nothing-first": plant_in_operation(
         "restore.rs", "shard_files.chain([catalog_files])", "shard_files.chain([catalog_files]).take(0)"
     ),
+    "cancelled-restored-parent-skips-its-children": Bug(
+        (
+            Edit(
+                "leader/execution/runner.rs",
+                "&& let TransferKind::Fork { .. } = token.transfer.kind",
+                "&& let TransferKind::Fork { .. } = token.transfer.kind "
+                "&& !self.tail.get_job_flags().is_cancelled(program.job)",
+            ),
+        ),
+        test_name="tree_that_is_cancelled_at_the_cut_reports_the_writes_of_its_children",
+        test_targets=("--package", "meshvm", "--test", "export"),
+    ),
     "backup-permits-purges": plant("leader/jobs/purge.rs", "tail.get_cuts().includes_jobs()", "false"),
     "cut-never-times-out": plant("leader/tail/cuts.rs", "now - cut.renewed_at >= cut.settings.timeout", "false"),
     "backup-has-history-after-its-cut": plant("leader/history/pages.rs", "write.clock >= clock", "write.clock > clock"),

@@ -5,10 +5,13 @@ use std::path::{Path, PathBuf};
 
 use walkdir::WalkDir;
 
-use super::export_manifest::{MANIFEST_BYTES_MAX, MANIFEST_NAME};
 use super::{FileFormat, convert_read_error, infer_format};
 use crate::{FormatError, Result};
 
+/// Lists the files of an export. Readers of Hadoop, Spark and Arrow skip names that start with `_`.
+pub const MANIFEST_NAME: &str = "_manifest.json";
+/// A longer file of that name belongs to another tool.
+const MANIFEST_BYTES_MAX: u64 = 256 << 20;
 /// The logs of table formats whose directories also have the files of earlier versions.
 const TRANSACTION_LOG_NAMES: [&str; 2] = ["_delta_log", ".hoodie"];
 

@@ -10,13 +10,9 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use super::directories::{DirectoryListing, convert_path_error, refuse_path};
+use super::directories::{DirectoryListing, MANIFEST_NAME, convert_path_error, refuse_path};
 use crate::{FormatError, Part, Result};
 
-/// Readers of Hadoop, Spark and Arrow skip names that start with `_`.
-pub const MANIFEST_NAME: &str = "_manifest.json";
-/// A longer file of that name belongs to another tool.
-pub(super) const MANIFEST_BYTES_MAX: u64 = 256 << 20;
 const HASH_BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]

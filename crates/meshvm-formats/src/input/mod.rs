@@ -50,8 +50,8 @@ pub use self::chunks::{Chunk, ChunkStream, JsonLines, JsonLinesFile, THREAD_COUN
 use self::compression::{COMPRESSION_SIGNATURES, open_compressed};
 pub use self::csv_columns::{ColumnType, DecimalSeparator, parse_column_type};
 use self::csv_to_json::{CsvBlocks, CsvPiece};
-pub use self::directories::{DirectoryFile, DirectoryListing};
-pub use self::export_manifest::{MANIFEST_NAME, ManifestEntry, verify_checksum};
+pub use self::directories::{DirectoryFile, DirectoryListing, MANIFEST_NAME};
+pub use self::export_manifest::{ManifestEntry, verify_checksum};
 pub use self::non_finite::write_masked_record;
 pub use self::options::{CsvOptions, FileFormat, FileOptions, QuoteStyle};
 use self::parquet_reader::open_parquet;

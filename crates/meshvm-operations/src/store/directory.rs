@@ -7,11 +7,14 @@ use meshvm_formats::DirectoryListing;
 use meshvm_protocol::{ErrorKind, StorageUrl};
 use walkdir::WalkDir;
 
-use super::inputs::convert_path;
 use crate::error::{Error, Result};
 
 fn get_local_path(url: &StorageUrl) -> PathBuf {
     Path::new("/").join(url.get_path())
+}
+
+pub(super) fn convert_path(path: &Path) -> Result<&str> {
+    path.to_str().ok_or_else(|| Error::permanent(format!("the file name {path:?} is not UTF-8, so it has no URL")))
 }
 
 /// Fails unless `location` exists, and the part of each of `urls` that exists is within it.

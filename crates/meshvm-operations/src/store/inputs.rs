@@ -1,7 +1,5 @@
 //! The files with rows at a URL.
 
-use std::path::Path;
-
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_formats::{DirectoryFile, DirectoryListing};
 use meshvm_protocol::Scheme;
@@ -20,10 +18,6 @@ pub(crate) struct InputFile {
     pub checksum: Option<u64>,
 }
 
-pub(super) fn convert_path(path: &Path) -> Result<&str> {
-    path.to_str().ok_or_else(|| Error::permanent(format!("the file name {path:?} is not UTF-8, so it has no URL")))
-}
-
 impl Store {
     /// Returns the files that an import of a local copy of the URL would read, in that order, and its warnings.
     pub(crate) async fn list_input_files(&self) -> Result<(Vec<InputFile>, Vec<String>)> {
@@ -34,7 +28,7 @@ impl Store {
             let (location, url) = (self.location.clone(), self.url.clone());
             let listing = run_blocking(move || directory::list_input_files(&location, &url)).await?;
             let find_object = async |file: DirectoryFile<()>| {
-                let name = convert_path(&file.path)?;
+                let name = directory::convert_path(&file.path)?;
                 self.find(name).await?.ok_or_else(|| self.create_absence_error(name))
             };
             return self.check_listing(listing.ok_or_else(|| self.create_absence_error(""))?, find_object).await;
