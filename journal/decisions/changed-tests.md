@@ -194,3 +194,8 @@ The count of described HTTP operations includes the four new ones.
 
 A second reader accepted, by reading, the changes for running programs in backups, for exports to a URL and for imports on the nodes. Each is as strict as the test that it replaces.
 `test_export_is_read_back_exactly_and_only_if_it_is_complete` expects the new wording of its message, and the simulator's check of a manifest also requires each file's checksum.
+
+
+`operator_ends_the_stall_that_ok_to_stop_predicts` now starts its nodes with `--pin-delay=86400`, because pins would end that stall without the operator; its assertions are the same. `promises_hold_under_every_kind_of_fault` has a 16th round,
+for `restart-while-pinned`. The fault `restart-beside-dead` no longer waits for a stall if the restarted node has used a pin. In the model's `restart_survivor`, the peer renews its pin after the restarted node has caught up, as rule 3 now requires.
+The simulator's final outage begins only once no replica is pinned, and its operator releases the pins of replaced and removed holders.

@@ -1,7 +1,7 @@
 # Pins: a restart beside a dead node
 
-**State: modelled, not built.** The model is `meshvm-model/src/pins/`, and `tests/pins.rs` has a schedule for each rule.
-A [review](#review) has changed rules 1, 8 and 9, and lists what must be settled before the build.
+**State: built**, in `meshvm-core/src/raft/pins.rs`. The model is `meshvm-model/src/pins/`, and `tests/pins.rs` has a schedule for each rule.
+A [review](#review) has changed rules 1, 8 and 9. A [second one](#second-review) has changed rules 2 and 3, defined hosts, and added rule 10.
 
 ## Problem
 
@@ -22,16 +22,16 @@ A promises to exchange Raft messages only with B, its *holder*. B promises the s
 
 ## Rules
 
-All state is per shard. *Host* is the host id, or the volume's id with exclusive volumes: two processes of one node never run with the same one at the same time.
+All state is per shard. Two processes of one node are on the same *host* if they [share a lock](#hosts), so that they cannot run at the same time.
 Every message below names its sender's process and host, and counts only if that process is admitted (`raft/processes.rs`).
 
 1. **A pinned process** sends Raft messages only to its holder, and ignores all others, including those that were delayed. The one exception: as the leader, it replicates to a node that is
    a learner in its latest configuration, and takes the responses to those entries, **but no vote request and no entry**. It still answers rejoin queries, subject to rule 8.
-2. **Pinning.** A process that has rejoined may pin itself to B at any time, if (a) it is not pinned, or is pinned to a process of B on the same host, and (b) A and B alone are a
+2. **Pinning.** A process that has rejoined, and whose log has reached its floor, may pin itself to B at any time, if (a) it is not pinned, or is pinned to a process of B on the same host, and (b) A and B alone are a
    quorum in its committed configuration and in every later one in its log. It first applies rule 1, then syncs a record with a new random id and B's node and host behind all its earlier writes, increments its
    sequence number, and sends `Pin {id, sequence, B's process}`. The sequence number is in memory, and starts at 0.
 3. **Accepting.** B keeps one slot per peer, **in memory only**: a version (owner's process, sequence), and the id, if it has a pin. It accepts `Pin` if that names B's own
-   process, B has rejoined, and the version is higher than the slot's. B may drop the id at any time. It keeps the version for as long as its process id lasts, and drops all ids when it starts another rejoin.
+   process, B has rejoined and reached its floor, and the version is higher than the slot's. B may drop the id at any time. It keeps the version for as long as its process id lasts, and drops all ids when it starts another rejoin.
 4. **Moves.** B drops the id as soon as A and B alone are no quorum in its committed configuration or in a later one in its log. It checks that at the acceptance, and before it acknowledges or sends a configuration.
 5. **Answering.** A rejoin query carries the id of the last pin record on the disk. B's answer has `has_pin` if its slot has that id, and the sender's host is the owner's.
    If the sender is a later process than the owner and the slot has an id, B sets the version to (sender, 0), and drops the id unless `has_pin` holds.
@@ -43,15 +43,16 @@ Every message below names its sender's process and host, and counts only if that
    or counts an answer from there. A process closes the record with another one when rule 7 has freed it, or when it has finished an ordinary rejoin.
 9. **Two lost disks.** Rule 8 fails if the owner's disk has lost the record while the holder is replaced. Those are two lost disks, which already need the operator unless one has gone back silently.
    With `accept-disks` or `recover`, the operator then also states that no member's node runs on any machine but the one that took part in that rejoin, and that none has served since.
+10. **The operator** may close a pin record, by its id, after stating that the process which may hold that pin has ended.
 
-These are policy, and any choice is safe: pin when the third voter has been silent for some seconds; pin again when B's heartbeat shows that it lacks the pin, as after its restart; release when the third
+These are policy, and any choice is safe: pin when both have heard nothing from the third voter for 2 s, so that one cut link pins nobody; pin again when B's offer shows that it lacks the pin, as after its restart; release when the third
 voter is heard again, or when a move has replaced it. A pinned leader sends nothing to a promoted joiner, but A and B commit both configurations of that move alone.
 
 ## What still stalls
 
 - The restart itself, a restart of both survivors, and one before the pin exists. After A's restart, B's pin is gone until B has renewed it.
 - A disk without the last pin record, and a start on another host.
-- **New:** the holder dies, or moves to another host, before the release. A and C could go on today. They need `accept-disks --without-node`, which must also free A.
+- **New:** the holder dies, or moves to another host, before the release. A and C could go on today. They need `accept-disks`, which frees A by rule 10.
 
 ## Refuted versions
 
@@ -68,7 +69,7 @@ My second named the earlier process. But the old machine can restart through its
 I also tried to drop two conditions of that version. One went: a release needs the holder's host, and no longer a holder that has rejoined. The other stays. Without "B has rejoined" in rule 3, A pins itself to a replacement of B that C does not know yet,
 rejoins from an older disk through the old B, makes promises, and later uses that pin. That took three restarts.
 
-Each of the 25 variants of `PinDefect` removes one condition, and has a schedule that violates a property only with it. Searches found 19 of the first 22. I wrote those for rules 2b, 4 and 9, because their searches take minutes;
+Each of the 29 variants of `PinDefect` removes one condition, and has a schedule that violates a property only with it. Searches found 19 of the first 22. I wrote those for rules 2b, 4 and 9, because their searches take minutes;
 they lie within the bounds below. Two conditions have no variant: the order of the steps in rule 2, which are one step in the model, and that a delayed query of the owner itself drops nothing, which only keeps the pin usable.
 
 **A loss that exists without pins.** A machine is replaced but keeps running, and the disks of both peers then go back to before the replacement. They rejoin with the old machine and mark the shard. If the audit confirms it,
@@ -130,7 +131,7 @@ The model keeps the table only to stop fewer machines, and a blank disk now list
 with up to six restarts, three pins, three elections and two delayed messages. They include a move with a replacement and with overlaps, and all pass. That is weak evidence for moves: the walks found the defects of rules 8 and 9
 once per 400 to 2,800 walks, but neither `HolderKeepsPinWithoutQuorum` in 6,000 nor `RejoiningHolderAcceptsPin` in 8,000.
 
-**Open points, from reading:**
+**Open points, from reading,** which the [second review](#second-review) has settled:
 
 1. **The product has no host id that meets the definition above.** `HostId::conflicts_with` takes two hosts for the same if either has no identifier, `--exclusive-volumes` turns the comparison off, and there is no volume id.
    Today one clone with the original's id is safe. With pins it loses a commit, by the schedules of `PinIsUsableFromAnotherHost` and `ReleaseByAnotherHost`. So rules 2, 5, 7 and 8 need a positive match, and a node without an id must not pin.
@@ -139,10 +140,50 @@ once per 400 to 2,800 walks, but neither `HolderKeepsPinWithoutQuorum` in 6,000 
    The operator must state that the absent node's process has ended. An override must also drop the ids that its replica holds, and close its own record.
 3. **Rule 1 must cover every `GroupMessage`** other than rejoin messages, and snapshots. The model has only votes and appends.
 
+## Second review
+
+The corrections of rules 1, 8 and 9 hold against a second reading. Rule 9 needs no code: a new host has an empty or a copied disk, and the owner's old disk is the second lost one.
+
+**The model hid a lost commit.** Its leader knew of a committed configuration at once, but the product's rejoin answers report it only once it is applied. So A can help to commit the joint configuration that removes B, lose
+that entry, rejoin with only a floor, and pin itself to B, because neither log has the entry. C and the joiner finish the move. A later rejoins without B, commits with C, and is rolled back to the pin record, which B honors.
+The same works if B has lost the entry. It takes a move and three restarts, which no search had. I found it by asking why a rejoin without B may close the record. Now neither side takes part while its log is behind
+its floor (`UnappliedConfiguration`, `PinBehindFloor`, `HolderBehindFloor`).
+
+**A pin record must not be in the manifest.** A checkpoint logs the unapplied entries again, behind its manifest. If that end of the log is lost, the record would remain without the promises before it. So the checkpoint logs the record again too, after those entries.
+
+### Hosts
+
+A wrong match loses a commit (`CloneHasSameLock`). A wrong mismatch of the holder stalls the shard until the operator acts, even when all three nodes are up. So the id must outlast both a reboot and a new disk.
+
+| Option | Outcome |
+|---|---|
+| `HostId` with a positive match | Two containers on one machine match while both run, and a pod with exclusive volumes does not match itself. |
+| The kernel's boot id | A reboot of the holder needs the operator. |
+| A token in the data directory | An empty or restored disk of the holder needs the operator, where the shard used to heal itself. |
+| Two locks, of which either must be equal | Chosen. Each id names a lock that the process holds, so a match is a proof and no guess. |
+
+The machine lock is an abstract socket name, identified by the boot id and the network namespace. The directory lock is the lock file's inode and creation time, with the host's identifiers, the boot id if it has none, or nothing with exclusive volumes.
+A process that cannot take both has no part in pins. The relation is not transitive: a volume may move while its first host starts on another disk, and both processes then match their predecessor. `MovingVolumes` has that, and passes.
+What remains is a block-level clone with the host id of its running original, which the manual states.
+
+### The operator
+
+No rule can free the owner safely while the holder may be running: the holder's answer suffices for an old disk, and nothing reaches a holder that is cut off (`OperatorFreesBesideRunningHolder`). A lease would rest on clocks.
+So rule 10 is a statement, and two checks catch the mistakes that can be seen: the command fails if the holder answers it, and the owner ignores the request while it hears the holder.
+An override does not close its record, as the first review proposed, because its holder may be running. It stays pinned until the ordinary release, and drops the ids that it holds. `recover` uses rule 10 only for holders that run on another host.
+
+### Where the product differs
+
+- A pin names the nonce of the holder's replica instead of its process. A replica that is deleted and created again then needs no old slot.
+- An answer that has the pin and shows a divergence pins the process, which then asks all members. A process that repeats its rejoin names no pin.
+- A pinned process sends a keepalive in place of a forbidden heartbeat, takes no snapshot chunk from the third node, and does not count that node when it decides whether to resign.
+
+RESULTS
+
 ## What the model omits
 
 - Larger combinations, which only the walks reach. In particular no exhaustive search has a move together with a replacement, overlaps or three restarts, and none has two delayed messages.
 - A second move, a cancelled one, a change of the leaving voter, the addition of the learner and its shorter rejoin, and the deletion of a replica. Deleting one must drop its pin record and the ids that it holds.
 - Snapshots, unsynced writes other than a lost last one, the first entry of a leader, and reads. A read needs a quorum of the latest epoch, which the second property covers.
 - The stalls for two blank or old disks and for a diverged one, and the jump of epochs at a mark, which only stop more. A process that repeats its rejoin after a divergence must stay pinned.
-- `accept-disks --without-node`, recoveries, and two replaced machines, for which [no fix exists](../bugs/B025-replaced-machine-returns.md#two-cloned-nodes-no-fix-exists).
+- The rejoin without a node that `accept-disks` permits, recoveries, and two replaced machines, for which [no fix exists](../bugs/B025-replaced-machine-returns.md#two-cloned-nodes-no-fix-exists).

@@ -77,7 +77,7 @@ impl Initializer {
         for (node, response) in monitor.call_nodes(map, requests.collect::<Vec<_>>(), QUERY_TIMEOUT) {
             let Ok(Response::Cluster(ClusterResponse::RecoveryState(state))) = response else { continue };
             is_unconfirmed |= state.replicas.iter().any(|replica| replica.audit.is_some());
-            let acceptance = DiskAcceptance::select_shards(&state, false, None);
+            let acceptance = DiskAcceptance::select_shards(&state, &Default::default());
             acceptances.extend(acceptance.map(|acceptance| (node, Request::AcceptDisks(acceptance))));
             if state.boot_id != self.answers[&node].boot_id {
                 // It may have data now, so all nodes are asked again.

@@ -51,6 +51,8 @@ pub enum FaultKind {
     Restart,
     /// Restart one node while another is dead, and end the stall with `cluster accept-disks --without-node`
     RestartBesideDead,
+    /// The same once the survivors are pinned, without the operator, and half of the time from an old copy
+    RestartWhilePinned,
     /// Let one node run a tenth of the time, until its leaderships have moved
     SlowNode,
     /// SIGKILL, SIGTERM or SIGSTOP all nodes of a zone
@@ -118,7 +120,12 @@ impl<'a> Injector<'a> {
             copy_directory(&self.cluster.get_node(node).data_directory, &self.directory.join("old-copy"))?;
             self.cluster.start_node(node)?;
         }
-        if has_old_copy || matches!(kind, FaultKind::Wipe | FaultKind::RestartBesideDead | FaultKind::PowerCut) {
+        if has_old_copy
+            || matches!(
+                kind,
+                FaultKind::Wipe | FaultKind::RestartBesideDead | FaultKind::RestartWhilePinned | FaultKind::PowerCut
+            )
+        {
             // A second loss of data before the first is repaired exceeds what three replicas cover.
             self.cluster.wait_until_healthy(self.recovery_timeout)?;
         }
@@ -136,17 +143,22 @@ impl<'a> Injector<'a> {
                 target.stop()?;
                 self.restart_nodes([target], duration)
             }
-            FaultKind::RestartBesideDead => {
+            FaultKind::RestartBesideDead | FaultKind::RestartWhilePinned => {
                 let map = cluster.monitor().get_cluster_map()?;
                 let replicas = map.iter_shards_of(node).flat_map(|shard| map.get_replicas(shard)).copied();
                 let Some(dead_node) = replicas.filter(|&peer| peer != node).choose(&mut self.rng) else {
                     return self.restart_nodes([target], duration);
                 };
                 cluster.get_node(dead_node).kill()?;
-                thread::sleep(duration);
-                if self.rng.random() { target.stop() } else { target.kill() }?;
-                cluster.start_node(node)?;
-                self.accept_disks(dead_node).and(self.restart_nodes([cluster.get_node(dead_node)], duration))
+                let result = if kind == FaultKind::RestartWhilePinned {
+                    self.restart_pinned_node(target, dead_node, map.iter_shards_of(dead_node).count(), duration)
+                } else {
+                    thread::sleep(duration);
+                    if self.rng.random() { target.stop() } else { target.kill() }?;
+                    cluster.start_node(node)?;
+                    self.accept_disks(node, dead_node)
+                };
+                result.and(self.restart_nodes([cluster.get_node(dead_node)], duration))
             }
             FaultKind::Pause => pause_during(target, || self.restart_nodes([], duration)),
             FaultKind::KillAndPause => {
@@ -238,6 +250,39 @@ impl<'a> Injector<'a> {
         self.peer_blocker.block_peers(self.cluster, &[])
     }
 
+    /// Returns once every shard serves again. `dead_node` has `shard_count` replicas.
+    fn restart_pinned_node(
+        &mut self,
+        node: &LocalNode,
+        dead_node: NodeId,
+        shard_count: usize,
+        duration: Duration,
+    ) -> Result<()> {
+        let cluster = self.cluster;
+        let wait_for_pins = || {
+            wait_until(&format!("the peers of node {dead_node} are pinned"), self.recovery_timeout, || {
+                let nodes = cluster.get_health().nodes;
+                Ok(nodes.iter().filter_map(|node| node.gauges.get("held_pins")).sum::<u64>() >= 2 * shard_count as u64)
+            })
+        };
+        let restart_node = || {
+            cluster.start_node(node.id)?;
+            wait_until("every shard serves", self.recovery_timeout, || {
+                let health = cluster.get_health();
+                Ok(health.is_available && has_used_pin(&health, node.id))
+            })
+        };
+        wait_for_pins()?;
+        node.kill()?;
+        if self.rng.random() {
+            copy_directory(&node.data_directory, &self.directory.join("old-copy"))?;
+            restart_node()?;
+            thread::sleep(duration);
+            self.restore_old_copy(node)?;
+        }
+        restart_node()
+    }
+
     fn restore_old_copy(&self, node: &LocalNode) -> Result<()> {
         node.wipe()?;
         Ok(fs_err::rename(self.directory.join("old-copy"), &node.data_directory)?)
@@ -256,11 +301,12 @@ impl<'a> Injector<'a> {
     }
 
     /// Returns once every shard serves without `dead_node`.
-    fn accept_disks(&self, dead_node: NodeId) -> Result<()> {
+    fn accept_disks(&self, restarted_node: NodeId, dead_node: NodeId) -> Result<()> {
         // Until the restarted node is heard, the leaders that it has left without a quorum may still seem to serve.
-        wait_until("a replica waits for the dead node", self.recovery_timeout, || {
-            let mut problems = self.cluster.get_health().shards.into_iter().flat_map(|shard| shard.problems);
-            Ok(problems.any(|problem| problem.contains("--without-node")))
+        wait_until("a replica waits for the dead node, or has used its pin", self.recovery_timeout, || {
+            let health = self.cluster.get_health();
+            let mut problems = health.shards.iter().flat_map(|shard| &shard.problems);
+            Ok(problems.any(|problem| problem.contains("--without-node")) || has_used_pin(&health, restarted_node))
         })?;
         self.run_accept_disks(Some(dead_node))
     }
@@ -278,6 +324,10 @@ impl<'a> Injector<'a> {
         thread::sleep(delay);
         nodes.into_iter().try_for_each(|node| self.cluster.start_node(node.id).map(drop))
     }
+}
+
+fn has_used_pin(health: &meshvm_admin::ClusterHealth, id: NodeId) -> bool {
+    health.nodes.iter().any(|node| node.id == id && node.counters.get("pinned_rejoins") > Some(&0))
 }
 
 fn pause_during(node: &LocalNode, action: impl FnOnce() -> Result<()>) -> Result<()> {

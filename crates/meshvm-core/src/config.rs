@@ -51,6 +51,8 @@ pub struct Config {
     pub clock_origin: Duration,
     /// The silence after which a node's replicas are rebuilt on other nodes.
     pub rebuild_timeout: Duration,
+    /// The silence of a voter after which the other two pin themselves to each other (see `raft::pins`).
+    pub pin_delay: Duration,
     /// What the node asks the cluster map to list for it. With `None`, the map keeps its value.
     pub failure_domain: Option<String>,
     /// The share of a core that a hot partition should take on each of its delegates (journal/decisions/delegates.md).
@@ -91,6 +93,7 @@ impl Default for Config {
             snapshot_bytes_per_second: const { NonZeroU64::new(64 << 20).unwrap() },
             clock_origin: Duration::ZERO,
             rebuild_timeout: Duration::from_secs(60),
+            pin_delay: Duration::from_secs(2),
             failure_domain: None,
             delegate_core_share: 0.3,
             delegates_writes_within_host: false,

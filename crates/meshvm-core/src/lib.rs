@@ -56,7 +56,7 @@ pub use self::io::{
 };
 pub use self::metrics::COUNTER_DESCRIPTIONS;
 pub use self::node::{Checkpoint, Effects, Input, Node, NodeCall, PinStatus, Startup, WorkerEvent};
-pub use self::wire::{Lane, PeerMessage, STALL_TIMEOUT};
+pub use self::wire::{HostLocks, Lane, PeerMessage, STALL_TIMEOUT};
 
 pub use self::node::DISK_FORMAT_VERSION;
 

@@ -218,6 +218,8 @@ define_counters! {
     shards_confirmed,
     /// Marked shards that this node led when the operator accepted their disks.
     shards_accepted,
+    /// Replicas of this node that have rejoined through one peer, because the third was dead.
+    pinned_rejoins,
     /// Changes of a shard's replicas that this node has proposed.
     configurations_proposed,
     /// Versions of the cluster map that this node has proposed.

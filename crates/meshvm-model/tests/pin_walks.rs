@@ -31,7 +31,9 @@ impl ActionWeights {
             return weight;
         }
         let exponents = match action {
-            PinAction::Restart(..) | PinAction::Replace(..) | PinAction::Delay(..) => -6.0..-1.0,
+            PinAction::Restart(..) | PinAction::Replace(..) | PinAction::MoveVolume(..) | PinAction::Delay(..) => {
+                -6.0..-1.0
+            }
             _ => -1.0..3.0,
         };
         let weight = f64::exp2(random.random_range(exponents));
@@ -112,7 +114,9 @@ fn walks_refute_a_rule_that_needs_overlapping_restarts_and_a_replacement() {
 #[test]
 #[ignore = "takes minutes; run it with --release after a change to the protocol"]
 fn pins_are_safe_in_long_walks_that_combine_faults() {
-    let feature_sets: [&[PinFeature]; 4] = [
+    let feature_sets: [&[PinFeature]; 6] = [
+        &[Move, UnappliedConfiguration, ForcedRelease, ReturningDisks],
+        &[Replacement, MovingVolumes, ForcedRelease, Overlap, ReturningDisks, SingleLossIsSilent],
         &[Move, Replacement, Overlap, UncertainDisks, ReturningDisks, ReusedGenerations, SingleLossIsSilent],
         &[Move, Replacement, ReturningDisks],
         &[Move, Overlap, ReturningDisks, SingleLossIsSilent],

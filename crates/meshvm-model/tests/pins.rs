@@ -217,6 +217,63 @@ fn each_rule_for_moves_is_needed() {
     assert_counterexample(PinWithoutQuorum, &[Move], NO_COMMIT_IS_LOST, &[&commit_with_owner, PIN, &ending]);
 }
 
+/// The owner or the holder helps to commit the joint configuration that removes the holder, and then loses that entry.
+#[test]
+fn neither_owner_nor_holder_may_be_behind_its_floor() {
+    for (defect, node) in [(PinDefect::PinBehindFloor, 0), (PinDefect::HolderBehindFloor, 1)] {
+        let commit_joint_configuration = [AdvanceMove(2), send(Append, 2, node), send(Append, 2, 3)];
+        let lose_entry =
+            [Restart(node, Initial), send(Query, node, 1 - node), send(Query, node, 2), send(Query, node, 3)];
+        let remove_holder = [AdvanceMove(2), send(Append, 2, 3)];
+        let rejoin_without_holder = [Restart(0, Intact), send(Query, 0, 2), send(Query, 0, 3)];
+        let steps = [
+            &commit_joint_configuration,
+            &lose_entry[..],
+            PIN,
+            &remove_holder,
+            &rejoin_without_holder,
+            COMMIT_WITHOUT_HOLDER,
+            ROLL_BACK,
+            RELEASE,
+        ];
+        assert_counterexample(defect, &[Move, UnappliedConfiguration], NO_COMMIT_IS_LOST, &steps);
+    }
+}
+
+#[test]
+fn forced_release_needs_the_end_of_the_holder() {
+    let steps = [PIN, &[ForceRelease(0)], COMMIT_WITHOUT_HOLDER, ROLL_BACK];
+    assert_counterexample(
+        PinDefect::OperatorFreesBesideRunningHolder,
+        &[ForcedRelease, ReturningDisks],
+        NO_COMMIT_IS_LOST,
+        &steps,
+    );
+}
+
+/// The contract about clones that have the host id of a running node.
+#[test]
+fn locks_must_exclude_each_other() {
+    let steps = [PIN, &[Replace(1, Intact), send(Release, 0, 3)], COMMIT_WITHOUT_HOLDER, ROLL_BACK];
+    assert_counterexample(PinDefect::CloneHasSameLock, &[Replacement], NO_COMMIT_IS_LOST, &steps);
+}
+
+#[test]
+fn pins_are_safe_with_forced_releases_and_moving_volumes() {
+    assert_safe([0, 1, 1, 1, 2, 0], &[ForcedRelease, ReturningDisks], 2);
+    assert_safe([0, 1, 1, 0, 2, 0], &[Replacement, MovingVolumes], 2);
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes; run it with --release after a change to the protocol"]
+fn pins_are_safe_with_forced_releases_and_moving_volumes_within_larger_bounds() {
+    assert_safe([1, 1, 1, 1, 2, 0], &[ForcedRelease, Replacement, Overlap, ReturningDisks], 4);
+    assert_safe([0, 1, 1, 1, 2, 1], &[ForcedRelease, ReturningDisks], 4);
+    assert_safe([0, 1, 2, 1, 2, 0], &[Replacement, MovingVolumes, ReturningDisks], 4);
+    assert_safe([0, 1, 1, 0, 3, 0], &[Replacement, MovingVolumes, ReturningDisks], 4);
+    assert_safe([0, 1, 1, 1, 1, 0], &[Move, UnappliedConfiguration], 4);
+}
+
 #[test]
 fn restart_beside_a_dead_node_ends_whatever_is_delayed() {
     let model = create_model([0, 0, 2, 0, 2, 1], &[DeadNode]);
@@ -227,12 +284,12 @@ fn restart_beside_a_dead_node_ends_whatever_is_delayed() {
 /// The other survivor wins an election after the restart, and commits an entry.
 fn restart_survivor(model: &PinModel, cluster: PinCluster, node: usize, restart: PinAction) -> PinCluster {
     let (peer, commit_count) = (1 - node, cluster.count_commits());
-    let rejoin = [restart, send(Query, node, peer), send(Pin, peer, node)];
+    let rejoin = [restart, send(Query, node, peer)];
     let cluster = apply_actions(model, cluster, &rejoin).expect("the pin permits the restart");
     let cluster = apply_actions(model, cluster.clone(), &[send(Campaign, peer, node)]).unwrap_or(cluster);
     let cluster = apply_actions(model, cluster, &[Propose(peer), send(Append, peer, node)]).expect("the peer leads");
     assert_eq!(cluster.count_commits(), commit_count + 1);
-    cluster
+    apply_actions(model, cluster, &[send(Pin, peer, node)]).expect("the peer pins itself again")
 }
 
 #[test]

@@ -24,6 +24,10 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("inbox_bytes", "States that wait for their stop, or are requested."),
     ("leaderless_shards", "Replicas of this node that know no leader."),
     ("led_shards", "Shards that this node leads."),
+    (
+        "held_pins",
+        "Replicas of other nodes that can restart with the answer of this node alone, because a third is silent.",
+    ),
     ("lock_bytes", "The memory of locks and of the states that wait for them."),
     ("log_bytes_written", "The size of the records appended to the log."),
     ("log_direct_bytes_written", "The part of the log's writes that has bypassed the page cache."),

@@ -1,12 +1,12 @@
 //! Unconfirmed shards, and the client's side of `meshvm cluster accept-disks`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::recovery_procedure::fetch_states;
-use crate::{ClusterMap, NodeId, NodeRecoveryState, RecoveryTransport, Request, ShardId};
+use crate::{ClusterMap, NodeId, NodeRecoveryState, RecoveryTransport, ReplicaRecoveryState, Request, ShardId};
 
 /// Why a shard does not serve after two of its replicas have restarted together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,29 +60,75 @@ impl fmt::Display for AuditState {
     }
 }
 
-/// Lets unconfirmed shards that the recipient leads serve, and its restarted replicas rejoin.
+/// A replica's promise to exchange Raft messages only with `holder`, which lets it restart beside a dead node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinState {
+    pub id: u64,
+    pub holder: NodeId,
+    /// That node now runs on another machine, so it cannot confirm that the earlier process has dropped the pin.
+    pub is_holder_displaced: bool,
+}
+
+/// What the operator states.
+#[derive(Clone, Debug, Default)]
+pub struct AcceptanceOptions {
+    /// Also accepts the shards that wait for other shards or have two old disks.
+    pub is_forced: bool,
+    /// Their processes have ended, and the disks of their peers are no old copies.
+    pub absent_nodes: BTreeSet<NodeId>,
+    pub accepts_uncertain_tails: bool,
+}
+
+impl AcceptanceOptions {
+    fn permits_rejoin(&self, replica: &ReplicaRecoveryState) -> bool {
+        !replica.awaited_nodes.is_empty() && replica.awaited_nodes.iter().all(|node| self.absent_nodes.contains(node))
+    }
+
+    fn select_pin(&self, replica: &ReplicaRecoveryState) -> Option<PinState> {
+        replica.pin.filter(|pin| pin.is_holder_displaced || self.absent_nodes.contains(&pin.holder))
+    }
+}
+
+/// Lets unconfirmed shards that the recipient leads serve, and its restarted or pinned replicas go on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskAcceptance {
     /// The process that has described the shards.
     pub boot_id: u64,
     /// Each shard with its `mark_generation`.
     pub shards: Vec<(ShardId, u32)>,
-    /// Each shard with its `awaited_node`.
-    pub rejoining_shards: Vec<(ShardId, NodeId)>,
+    /// Each shard with its `awaited_nodes`.
+    pub rejoining_shards: Vec<(ShardId, Vec<NodeId>)>,
+    /// Without this, the node refuses the request if one of `rejoining_shards` has an uncertain tail.
+    pub accepts_uncertain_tails: bool,
+    /// Each shard with the id of a pin whose holding process has ended.
+    pub pins: Vec<(ShardId, u64)>,
 }
 
 impl DiskAcceptance {
-    /// Selects the shards that only the operator can confirm and, with `is_forced`, those that wait for other shards
-    /// or have two old disks. Also selects the restarted replicas that wait only for `absent_node`.
-    pub fn select_shards(state: &NodeRecoveryState, is_forced: bool, absent_node: Option<NodeId>) -> Option<Self> {
-        let replicas = state.replicas.iter().filter(|replica| match replica.audit {
-            Some(AuditState::AwaitingShards { .. } | AuditState::RolledBack) => is_forced,
+    /// Selects the shards that only the operator can confirm, the pins whose holder is displaced, and what `options` add.
+    pub fn select_shards(state: &NodeRecoveryState, options: &AcceptanceOptions) -> Option<Self> {
+        let unconfirmed_replicas = state.replicas.iter().filter(|replica| match replica.audit {
+            Some(AuditState::AwaitingShards { .. } | AuditState::RolledBack) => options.is_forced,
             audit => audit == Some(AuditState::AwaitingOperator),
         });
-        let shards: Vec<_> = replicas.map(|replica| (replica.shard, replica.mark_generation)).collect();
-        let waits = state.replicas.iter().filter_map(|replica| Some((replica.shard, replica.awaited_node?)));
-        let rejoining_shards: Vec<_> = waits.filter(|&(_, node)| Some(node) == absent_node).collect();
-        (shards.len() + rejoining_shards.len() > 0).then_some(Self { boot_id: state.boot_id, shards, rejoining_shards })
+        let rejoining_replicas = state.replicas.iter().filter(|replica| options.permits_rejoin(replica));
+        let pins = state.replicas.iter().filter_map(|replica| Some((replica.shard, options.select_pin(replica)?.id)));
+        let acceptance = Self {
+            boot_id: state.boot_id,
+            shards: unconfirmed_replicas.map(|replica| (replica.shard, replica.mark_generation)).collect(),
+            rejoining_shards: rejoining_replicas
+                .map(|replica| (replica.shard, replica.awaited_nodes.clone()))
+                .collect(),
+            accepts_uncertain_tails: options.accepts_uncertain_tails,
+            pins: pins.collect(),
+        };
+        (acceptance.iter_shards().count() > 0).then_some(acceptance)
+    }
+
+    fn iter_shards(&self) -> impl Iterator<Item = ShardId> {
+        (self.shards.iter().map(|&(shard, _)| shard))
+            .chain(self.rejoining_shards.iter().map(|&(shard, _)| shard))
+            .chain(self.pins.iter().map(|&(shard, _)| shard))
     }
 }
 
@@ -93,59 +139,73 @@ pub enum AcceptanceError {
     #[error("the disks of shard {0} are accepted only with --force: it is {state}", state = AuditState::RolledBack)]
     RolledBack(ShardId),
     #[error(
-        "the log of node {node} ends in an incomplete group commit, so shard {shard} is accepted without node {absent_node} \
-         only with --accept-uncertain: a power cut during a write is harmless, but if the disk has damaged that group \
-         commit, only node {absent_node} may have its acknowledged writes"
+        "the log of node {node} ends in an incomplete group commit, so shard {shard} is accepted without {nodes} only with \
+         --accept-uncertain: a power cut during a write is harmless, but if the disk has damaged that group commit, only \
+         {nodes} may have its acknowledged writes",
+        nodes = Vec::from_iter(absent_nodes.iter().map(|node| format!("node {node}"))).join(" and ")
     )]
-    UncertainTail { shard: ShardId, node: NodeId, absent_node: NodeId },
+    UncertainTail { shard: ShardId, node: NodeId, absent_nodes: Vec<NodeId> },
+    #[error("node {holder} answers, so its process has not ended, and shard {shard} keeps its pin to that node")]
+    RunningHolder { shard: ShardId, holder: NodeId },
     #[error("shard {shard} does not serve, and {cause}; `meshvm cluster status` says why")]
     Unfinished { shard: ShardId, cause: String },
 }
 
-/// Fails if a replica of `node` that waits only for `absent_node` has an uncertain tail.
-fn refuse_uncertain_tails(node: NodeId, state: &NodeRecoveryState, absent_node: NodeId) -> Result<(), AcceptanceError> {
-    let mut waiting_replicas = state.replicas.iter().filter(|replica| replica.awaited_node == Some(absent_node));
-    let replica = waiting_replicas.find(|replica| replica.has_uncertain_tail);
-    replica.map_or(Ok(()), |replica| Err(AcceptanceError::UncertainTail { shard: replica.shard, node, absent_node }))
+/// Fails if `states` contradict `options`, or need more of them, so that no node accepts anything.
+fn check_states(
+    states: &BTreeMap<NodeId, NodeRecoveryState>,
+    options: &AcceptanceOptions,
+) -> Result<(), AcceptanceError> {
+    let replicas =
+        || states.iter().flat_map(|(&node, state)| state.replicas.iter().map(move |replica| (node, replica)));
+    let find_shard =
+        |audit| replicas().find(|(_, replica)| replica.audit == Some(audit)).map(|(_, replica)| replica.shard);
+    if let Some(shard) = find_shard(AuditState::Contradicted) {
+        return Err(AcceptanceError::Contradicted(shard));
+    }
+    if let Some(shard) = find_shard(AuditState::RolledBack).filter(|_| !options.is_forced) {
+        return Err(AcceptanceError::RolledBack(shard));
+    }
+    for (node, replica @ &ReplicaRecoveryState { shard, .. }) in replicas() {
+        if replica.has_uncertain_tail && !options.accepts_uncertain_tails && options.permits_rejoin(replica) {
+            return Err(AcceptanceError::UncertainTail { shard, node, absent_nodes: replica.awaited_nodes.clone() });
+        }
+        if let Some(PinState { holder, is_holder_displaced: false, .. }) = options.select_pin(replica)
+            && states.contains_key(&holder)
+        {
+            return Err(AcceptanceError::RunningHolder { shard, holder });
+        }
+    }
+    Ok(())
 }
 
-/// Returns the accepted shards once every shard serves or, with `is_forced`, once no shard is unconfirmed.
+/// Returns the accepted shards once every shard serves or, with `options.is_forced`, once no shard is unconfirmed.
 pub async fn accept_disks(
     transport: &impl RecoveryTransport,
     map: &ClusterMap,
-    is_forced: bool,
-    absent_node: Option<NodeId>,
-    accepts_uncertain_tails: bool,
+    options: &AcceptanceOptions,
 ) -> Result<BTreeSet<ShardId>, AcceptanceError> {
     let mut accepted_shards = BTreeSet::new();
     loop {
         let (map, states) = fetch_states(transport, map.clone()).await;
+        check_states(&states, options)?;
         let replicas = || states.values().flat_map(|state| &state.replicas);
-        if let Some(replica) = replicas().find(|replica| replica.audit == Some(AuditState::Contradicted)) {
-            return Err(AcceptanceError::Contradicted(replica.shard));
-        }
-        if !is_forced && let Some(replica) = replicas().find(|replica| replica.audit == Some(AuditState::RolledBack)) {
-            return Err(AcceptanceError::RolledBack(replica.shard));
-        }
-        if let Some(absent_node) = absent_node.filter(|_| !accepts_uncertain_tails) {
-            states.iter().try_for_each(|(&node, state)| refuse_uncertain_tails(node, state, absent_node))?;
-        }
         let serving_shards: BTreeSet<_> =
             replicas().filter(|replica| replica.is_leader).map(|replica| replica.shard).collect();
-        let awaited_shard = if is_forced && !serving_shards.is_empty() {
+        let awaited_shard = if options.is_forced && !serving_shards.is_empty() {
             replicas().find(|replica| replica.audit.is_some()).map(|replica| replica.shard)
         } else {
             map.all_shards().find(|shard| !serving_shards.contains(shard))
         };
-        let rejoining_replica = replicas().find(|replica| absent_node.is_some() && replica.awaited_node == absent_node);
-        let Some(shard) = awaited_shard.or(rejoining_replica.map(|replica| replica.shard)) else {
+        let waiting_replica =
+            replicas().find(|replica| options.permits_rejoin(replica) || options.select_pin(replica).is_some());
+        let Some(shard) = awaited_shard.or(waiting_replica.map(|replica| replica.shard)) else {
             return Ok(accepted_shards);
         };
         let mut requests = Vec::new();
         for (&node, state) in &states {
-            if let Some(acceptance) = DiskAcceptance::select_shards(state, is_forced, absent_node) {
-                accepted_shards.extend(acceptance.rejoining_shards.iter().map(|&(shard, _)| shard));
-                accepted_shards.extend(acceptance.shards.iter().map(|&(shard, _)| shard));
+            if let Some(acceptance) = DiskAcceptance::select_shards(state, options) {
+                accepted_shards.extend(acceptance.iter_shards());
                 requests.push((node, Request::AcceptDisks(acceptance)));
             }
         }

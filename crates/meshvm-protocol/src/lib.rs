@@ -49,7 +49,7 @@ pub use cut::{
     CutStatus,
 };
 pub use cut_transfers::{CutTransfer, TRANSFER_PAGE_LENGTH, TransferName, TransferRequest};
-pub use disk_acceptance::{AcceptanceError, AuditState, DiskAcceptance, accept_disks};
+pub use disk_acceptance::{AcceptanceError, AcceptanceOptions, AuditState, DiskAcceptance, PinState, accept_disks};
 pub use founding::{FoundingConflict, FoundingId, FoundingState, select_founding};
 pub use histogram::Histogram;
 pub use history::{

@@ -85,8 +85,9 @@ pub struct ReplicaRecoveryState {
     pub audit: Option<AuditState>,
     /// Identifies the restarts that `audit` is about.
     pub mark_generation: u32,
-    /// The only peer that has not answered since the start. `None` also if the disk is empty or known to be old.
-    pub awaited_node: Option<NodeId>,
+    /// The peers that have not answered since the start. Empty also if the others are no quorum, or the disk is empty or known to be old.
+    pub awaited_nodes: Vec<NodeId>,
+    pub pin: Option<crate::PinState>,
     /// The replica is rejoining with a log that may lack its last group commit.
     pub has_uncertain_tail: bool,
     /// The latest one that the replica knows to be committed.

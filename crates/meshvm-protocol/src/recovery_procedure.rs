@@ -9,9 +9,9 @@ use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 
 use crate::{
-    AuditState, ClusterMap, ClusterRequest, ClusterResponse, FoundingConflict, FoundingId, Incarnation, JobNumber,
-    NodeId, NodeRecoveryState, RecoveryHistory, RecoveryProgress, RecoveryStep, ReplicaRecoveryState, Request,
-    RequestError, Response, ShardId, ShardOverride, ShardRequest, select_founding,
+    AcceptanceOptions, AuditState, ClusterMap, ClusterRequest, ClusterResponse, DiskAcceptance, FoundingConflict,
+    FoundingId, Incarnation, JobNumber, NodeId, NodeRecoveryState, RecoveryHistory, RecoveryProgress, RecoveryStep,
+    ReplicaRecoveryState, Request, RequestError, Response, ShardId, ShardOverride, ShardRequest, select_founding,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -76,6 +76,8 @@ pub struct RecoveryPlan {
     pub unconfirmed_leaders: Vec<ReplicaRecoveryState>,
     /// One for each of those shards.
     unconfirmed_survivors: Vec<Survivor>,
+    /// For the nodes with a pin whose holder now runs on another machine.
+    pin_releases: Vec<(NodeId, DiskAcceptance)>,
     /// An earlier recovery is unfinished.
     is_repeated: bool,
     incarnation: Incarnation,
@@ -125,7 +127,22 @@ impl RecoveryPlan {
             .iter()
             .filter_map(|leader| find_survivor(&map, leader.shard, &states, &history, true).transpose())
             .collect::<Result<_, _>>()?;
-        Ok(Self { survivors, unconfirmed_leaders, unconfirmed_survivors, is_repeated: !is_finished, incarnation, map })
+        let pin_releases = states
+            .iter()
+            .filter_map(|(&node, state)| {
+                let acceptance = DiskAcceptance::select_shards(state, &AcceptanceOptions::default())?;
+                (!acceptance.pins.is_empty()).then(|| (node, DiskAcceptance { shards: Vec::new(), ..acceptance }))
+            })
+            .collect();
+        Ok(Self {
+            survivors,
+            unconfirmed_leaders,
+            unconfirmed_survivors,
+            pin_releases,
+            is_repeated: !is_finished,
+            incarnation,
+            map,
+        })
     }
 
     /// Returns whether the metadata shard may have forgotten jobs, which only `may_forget_jobs` permits.
@@ -136,6 +153,9 @@ impl RecoveryPlan {
     ) -> Result<bool, RecoveryError> {
         let is_metadata = |survivor: &&Survivor| survivor.state.shard == ShardId::METADATA;
         let data_shards: Vec<_> = self.map.data_shards().collect();
+        for (node, acceptance) in &self.pin_releases {
+            self.call_until_done(transport, *node, Request::AcceptDisks(acceptance.clone())).await?;
+        }
         self.override_shards(transport, self.iter_all_survivors().filter(|survivor| !is_metadata(survivor))).await?;
         let last_job = self.commit_step(transport, data_shards.clone(), RecoveryStep::AbandonPrograms).await?;
         self.commit_step(transport, data_shards, RecoveryStep::DropLocks).await?;
@@ -175,19 +195,28 @@ impl RecoveryPlan {
         survivors: impl IntoIterator<Item = &Survivor>,
     ) -> Result<(), RecoveryError> {
         for Survivor { node, request, .. } in survivors {
-            loop {
-                let requests = vec![(*node, Request::OverrideShard(request.clone()))];
-                let cause = match transport.call_nodes(&self.map, requests).await.into_values().next() {
-                    Some(Ok(Response::Done)) => break,
-                    Some(Ok(Response::Error(error @ RequestError::Invalid(_)))) => {
-                        return Err(RecoveryError::Interrupted(error.to_string()));
-                    }
-                    response => format!("node {node}: {response:?}"),
-                };
-                wait_before_retry(transport, &cause).await?;
-            }
+            self.call_until_done(transport, *node, Request::OverrideShard(request.clone())).await?;
         }
         Ok(())
+    }
+
+    async fn call_until_done(
+        &self,
+        transport: &impl RecoveryTransport,
+        node: NodeId,
+        request: Request,
+    ) -> Result<(), RecoveryError> {
+        loop {
+            let requests = vec![(node, request.clone())];
+            let cause = match transport.call_nodes(&self.map, requests).await.into_values().next() {
+                Some(Ok(Response::Done)) => return Ok(()),
+                Some(Ok(Response::Error(error @ RequestError::Invalid(_)))) => {
+                    return Err(RecoveryError::Interrupted(error.to_string()));
+                }
+                response => format!("node {node}: {response:?}"),
+            };
+            wait_before_retry(transport, &cause).await?;
+        }
     }
 
     /// Waits until `shards` have committed `step` and delivered their decisions. Returns the last job that they know.
@@ -361,7 +390,8 @@ mod tests {
             is_leader: false,
             audit: Some(audit),
             mark_generation: 1,
-            awaited_node: None,
+            awaited_nodes: Vec::new(),
+            pin: None,
             has_uncertain_tail: false,
             configuration: map.get_replica_set(shard).configuration,
             has_seen_loss: false,
@@ -471,6 +501,7 @@ mod tests {
         let survivors = vec![find_leaderless_survivor(&map, ShardId::METADATA, Some(NodeId(2))).unwrap()];
         let incarnation = Incarnation(1);
         let mut plan = RecoveryPlan {
+            pin_releases: Vec::new(),
             survivors,
             unconfirmed_leaders: vec![],
             unconfirmed_survivors: vec![],

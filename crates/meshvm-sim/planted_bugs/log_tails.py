@@ -48,7 +48,10 @@ BUGS = {
         CATCH_UP_TEST, "node/watermarks.rs", "if has_caught_up { context.disk.log", "if false { context.disk.log"
     ),
     "without-node-accepts-uncertain-disk": Bug(
-        (Edit("disk_acceptance.rs", "filter(|_| !accepts_uncertain_tails)", "filter(|_| false)", "meshvm-protocol"),),
+        (
+            Edit("disk_acceptance.rs", "!options.accepts_uncertain_tails", "false", "meshvm-protocol"),
+            Edit("recovery/audit.rs", "!request.accepts_uncertain_tails", "false"),
+        ),
         test_name=DROPPED_WRITES_TEST,
         test_targets=PROCESS_TESTS,
     ),

@@ -85,7 +85,13 @@ BUGS = {
         test_name="stale_confirmation_of_a_follower_does_not_confirm_its_leader",
     ),
     "answer-revokes-no-confirmation": Bug(
-        (Edit("raft/rejoin.rs", "self.mark.retain_unconfirmed(mark)", "drop(mark)"),),
+        (
+            Edit(
+                "raft/rejoin.rs",
+                "else { marks.into_iter().for_each(|mark| self.mark.retain_unconfirmed(mark));",
+                "else { drop(marks);",
+            ),
+        ),
         test_name="stale_confirmation_in_one_rejoin_answer_does_not_cancel_the_mark_in_another",
     ),
     "audit-skips-silent-shards": plant_in_audit(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshvm_protocol::{AuditState, DiskAcceptance, NodeId, Request, ShardId};
+use meshvm_protocol::{AcceptanceOptions, AuditState, DiskAcceptance, NodeId, Request, ShardId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -221,6 +221,7 @@ impl Simulation<'_> {
         machine.last_status.take_if(|_| kind.loses_synced_data());
         if kind.loses_synced_data() {
             (machine.has_lost_data, machine.synced_map_version) = (true, 0);
+            machine.has_new_directory |= matches!(kind, FaultKind::WipeDisk | FaultKind::RollBackDisk);
         }
         let mut disk = machine.disk.0.borrow_mut();
         let mut backup = disk.image.clone();
@@ -318,19 +319,26 @@ impl Simulation<'_> {
     }
 
     /// The operator accepts only disks that are current, and never has to after a single failure.
+    /// It also releases the pins whose holder has been replaced or removed, since those machines are off.
     pub(crate) fn accept_disks(&mut self) {
         let scheduler = &mut *self.context.get_scheduler();
         scheduler.schedule_event(OPERATOR_POLL_INTERVAL, Event::AcceptDisks);
-        if !self.has_restart_during_loss || (self.scenario.mode == Mode::Unrestricted && self.has_exceeded_promise) {
-            return;
-        }
+        let may_accept_disks =
+            self.has_restart_during_loss && !(self.scenario.mode == Mode::Unrestricted && self.has_exceeded_promise);
         // Two disks that were lost in turn need `--force`. With fewer, a shard that asks for it has raised a false alarm.
         let is_forced = self.machines.values().filter(|machine| machine.has_lost_data).count() >= 2;
+        let removed_nodes = (1..=self.context.latest_map.borrow().last_node.0)
+            .map(NodeId)
+            .filter(|node| !self.machines.contains_key(node));
+        let options = AcceptanceOptions { is_forced, absent_nodes: removed_nodes.collect(), ..Default::default() };
         for machine in self.machines.values_mut() {
             let Some(mut state) = machine.get_node().and_then(|node| node.get_recovery_state().ok()) else { continue };
             // `--force` must not end the wait for other shards.
-            state.replicas.retain(|replica| !matches!(replica.audit, Some(AuditState::AwaitingShards { .. })));
-            if let Some(acceptance) = DiskAcceptance::select_shards(&state, is_forced, None) {
+            for replica in &mut state.replicas {
+                replica.audit.take_if(|audit| !may_accept_disks || matches!(audit, AuditState::AwaitingShards { .. }));
+                replica.awaited_nodes.clear();
+            }
+            if let Some(acceptance) = DiskAcceptance::select_shards(&state, &options) {
                 let (call_id, _) = scheduler.open_call(Duration::ZERO);
                 machine.enqueue_request(scheduler, call_id, Request::AcceptDisks(acceptance));
             }
@@ -341,7 +349,8 @@ impl Simulation<'_> {
         let Some((node, kind)) = self.scenario.outage.filter(|_| self.phase != Phase::Finished) else { return };
         if self.phase == Phase::Outage
             || (self.machines.iter().all(|(&node, machine)| machine.is_running() && self.has_recovered(node))
-                && self.has_every_replica())
+                && self.has_every_replica()
+                && !self.machines.values().any(Machine::has_pin))
         {
             (self.phase, self.has_had_outage) = (Phase::Outage, true);
             self.inject_fault(node, kind, 2 * OUTAGE_RENEWAL_INTERVAL);

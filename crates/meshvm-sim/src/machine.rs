@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshvm_core::{
-    Checkpoint, Effects, FatalError, Identity, Input, Log, Node, RecordWriter, RequestId, Startup, Timestamp,
+    Checkpoint, Effects, FatalError, HostLocks, Identity, Input, Log, Node, RecordWriter, RequestId, Startup, Timestamp,
 };
 use meshvm_protocol::{ClusterMap, Configuration, FoundingId, NodeId, NodeStatus, ReplicaRole, Request, ShardId};
 use rand::rngs::SmallRng;
@@ -27,6 +27,8 @@ const THROTTLED_RUN_DURATION: Duration = Duration::from_millis(20);
 const MEMORY_PRESSURE_SEED_PERIOD: u64 = 7;
 /// In one of this many consecutive seeds, reads miss the page cache.
 const COLD_CACHE_SEED_PERIOD: u64 = 11;
+/// One of this many starts follows a reboot.
+const REBOOT_PERIOD: u64 = 4;
 /// A step of a merge has 2 to one of these powers bytes of work.
 const MERGE_STEP_EXPONENTS: std::ops::Range<u32> = 8..16;
 /// Before a step, as `cluster compact` requests.
@@ -41,6 +43,9 @@ pub(crate) struct Machine {
     /// The map that a process had when it began its last completed sync, unless the disk has lost data since.
     pub(crate) synced_map_version: u64,
     first_boot_id: Option<u64>,
+    /// Of the last process.
+    host_locks: Option<HostLocks>,
+    pub(crate) has_new_directory: bool,
     pub(crate) has_lost_data: bool,
     pub(crate) disk: Disk,
     /// Earlier contents of the disk, to which it can be rolled back.
@@ -123,6 +128,8 @@ impl Machine {
             map_version_max: 0,
             synced_map_version: 0,
             first_boot_id: None,
+            host_locks: None,
+            has_new_directory: false,
             has_lost_data: false,
             disk: Disk::default(),
             backups: Vec::new(),
@@ -145,9 +152,11 @@ impl Machine {
         self.map_version_max = self.map_version_max.max(self.get_map().map_or(0, |map| map.version));
         self.last_configurations = self.list_configurations();
         let disk = std::mem::take(&mut self.disk);
+        disk.0.borrow().reads.lock().pending_damage = None;
         disk.0.borrow().reads.lock().reads_until_error = None;
         self.disk.0.borrow_mut().image = disk.0.borrow().image.clone();
         let (process, clock_offset) = (self.process.take(), self.clock_offset);
+        self.host_locks = None;
         Self { disk, process, clock_offset, ..Self::new(self.id, self.first_map.clone()) }
     }
 
@@ -211,6 +220,7 @@ impl Machine {
         let sync_position = self.disk.end();
         self.clock_offset = scheduler.draw_duration(Duration::from_secs(100));
         let mut node = startup.finish(Box::new(self.disk.clone()), Timestamp(scheduler.now + self.clock_offset))?;
+        node.set_host_locks(self.renew_host_locks(boot_id));
         if scenario.shares_inputs {
             scheduler.shared_files.create_file(self.id, boot_id);
             node.set_shared_files(scheduler.shared_files.clone());
@@ -243,6 +253,23 @@ impl Machine {
         let (call_id, _) = scheduler.open_call(Duration::ZERO);
         self.enqueue_request(scheduler, call_id, Request::Initialize { boot_id, founding: FoundingId(1) });
         Ok(())
+    }
+
+    /// Some starts follow a reboot, and most losses of data replace the directory.
+    fn renew_host_locks(&mut self, boot_id: u64) -> HostLocks {
+        let locks = self.host_locks.get_or_insert(HostLocks { machine: boot_id, directory: boot_id });
+        if boot_id.is_multiple_of(REBOOT_PERIOD) {
+            locks.machine = boot_id;
+        }
+        if std::mem::take(&mut self.has_new_directory) {
+            locks.directory = boot_id;
+        }
+        *locks
+    }
+
+    pub(crate) fn has_pin(&self) -> bool {
+        let state = self.get_node().and_then(|node| node.get_recovery_state().ok());
+        state.is_some_and(|state| state.replicas.iter().any(|replica| replica.pin.is_some()))
     }
 
     /// Returns what a start would find if the whole log were synced.

@@ -101,6 +101,8 @@ impl Scenario {
             config: Config {
                 page_bytes_max: [1, 200, 1 << 20][(seed / 3 % 3) as usize],
                 worker_count: 2 + (seed / 9 % 3) as usize,
+                pin_delay: [Duration::ZERO, Duration::from_millis(700), Config::default().pin_delay]
+                    [(seed / 2 % 3) as usize],
                 ..generator.draw_config()
             },
             network: generator.draw_network(),
@@ -139,6 +141,8 @@ impl Scenario {
         }
         if mode == Mode::Unrestricted && seed % 13 < 3 {
             scenario.add_paired_rollback(&mut generator.0);
+        } else if seed % 29 < 9 {
+            generator.add_restarts_beside_dead_node(&mut scenario);
         }
         if seed % 19 < 6 {
             generator.add_zones(&mut scenario);
@@ -355,6 +359,30 @@ impl Generator {
             kind: if self.0.random() { FaultKind::Pause } else { FaultKind::Crash },
             duration: self.draw_duration(1_000_000..=10_000_000),
         });
+    }
+
+    /// Restarts the other nodes while one is silent, and while it returns. Every fault copies the disk, so some
+    /// rollbacks find a pin record, and some find none.
+    fn add_restarts_beside_dead_node(&mut self, scenario: &mut Scenario) {
+        use FaultKind::{CorruptLog, Crash, DamageLastGroup, Isolate, Pause, RollBackDisk, WipeDisk};
+        let node_count = scenario.node_count;
+        let dead_node = self.0.random_range(1..=node_count);
+        let start_time = scenario.jobs[0].batches[0].0.min(scenario.heal_time / 2).max(Duration::from_secs(1));
+        let duration = scenario.config.pin_delay + self.draw_duration(2_000_000..=8_000_000);
+        let mut add_fault = |time, node, kind, duration| {
+            scenario.faults.push(Fault { time, target: Target::Node(NodeId(node)), kind, duration })
+        };
+        add_fault(start_time, dead_node, [Crash, Isolate, Pause][self.0.random_range(0..3)], duration);
+        let mut time = start_time + scenario.config.pin_delay + Duration::from_millis(400);
+        while time < start_time + duration + Duration::from_secs(2) {
+            // The nodes next to it share its shards.
+            let offset = [1, 2, node_count - 1][self.0.random_range(0..3)];
+            let kinds = [Crash, Crash, Crash, Pause, RollBackDisk, RollBackDisk, CorruptLog, DamageLastGroup, WipeDisk];
+            let (kind, downtime) = (kinds[self.0.random_range(0..kinds.len())], self.draw_duration(1_000..=300_000));
+            add_fault(time, 1 + (dead_node + offset - 1) % node_count, kind, downtime);
+            time += downtime + self.draw_duration(200_000..=2_000_000);
+        }
+        scenario.heal_time = scenario.heal_time.max(time);
     }
 
     /// Makes a few stops per second hot, and lets the programs of the first job start together and run for long enough.

@@ -73,7 +73,7 @@ pub enum DataDirectoryError {
 pub struct DataDirectory {
     path: PathBuf,
     metadata: NodeMetadata,
-    _lock: File,
+    lock: File,
 }
 
 impl DataDirectory {
@@ -84,7 +84,7 @@ impl DataDirectory {
     /// records from the store to their files.
     pub fn open(path: &Path, metadata: NodeMetadata) -> Result<Self, DataDirectoryError> {
         create_directory(path)?;
-        let directory = Self { path: path.to_owned(), metadata, _lock: acquire_lock(path)? };
+        let directory = Self { path: path.to_owned(), metadata, lock: acquire_lock(path)? };
         match directory.check_metadata().and_then(|()| Ok(directory.check_store_exists()?)) {
             Err(DataDirectoryError::Io(error)) if is_corruption(&error) => directory.quarantine(&error.to_string())?,
             result => result?,
@@ -225,6 +225,11 @@ impl DataDirectory {
 
     fn write_metadata(&self) -> io::Result<()> {
         replace_file(&self.path, METADATA_FILE, &encode_metadata(serde_json::to_value(&self.metadata)?))
+    }
+
+    /// `host` is `None` if the volume is never in use on two hosts.
+    pub fn acquire_host_locks(&self, host: Option<&HostId>) -> io::Result<crate::HostLockGuard> {
+        crate::HostLockGuard::acquire(&self.lock, &self.metadata, host)
     }
 
     /// Call before the log is opened.

@@ -5,6 +5,7 @@
 mod data_directory;
 mod files;
 mod free_space;
+mod host_locks;
 mod legacy_provenance;
 mod log;
 mod page_loader;
@@ -16,6 +17,7 @@ pub use data_directory::{
 };
 pub use files::{create_directory, is_corruption, replace_file};
 pub use free_space::check_merge_space;
+pub use host_locks::HostLockGuard;
 pub use log::{LogAppender, LogReader, LogReplay, LogStatistics, SEGMENT_BYTES};
 pub use page_loader::PageLoader;
 pub use provenance::{CopiedDirectory, HostId};

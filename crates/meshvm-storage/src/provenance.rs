@@ -5,7 +5,7 @@
 //! marker, because `rsync` skips a file that has not changed. `chown`, `chmod` and a new hard link change ctimes too. They
 //! leave the marker's creation time and mtime, and the log's write stamp (`log/write_stamp.rs`) still matches the log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -38,6 +38,10 @@ impl HostId {
         let paths =
             ["/sys/class/dmi/id/product_uuid", "/etc/machine-id"].map(PathBuf::from).into_iter().chain(addresses);
         Self(paths.filter_map(|path| fs::read(&path).ok().map(|id| (path, crc32fast::hash(&id)))).collect())
+    }
+
+    pub(crate) fn list_identifiers(&self) -> BTreeSet<u32> {
+        self.0.values().copied().collect()
     }
 
     /// Network cards may swap their names at a reboot.

@@ -7,7 +7,7 @@ use serde_json::Value;
 #[test]
 fn promises_hold_under_every_kind_of_fault() {
     let output = Command::new(env!("CARGO_BIN_EXE_meshvm"))
-        .args(["chaos", "--programs=1000", "--nodes=4", "--rounds=15", "--seed=1", "--json"])
+        .args(["chaos", "--programs=1000", "--nodes=4", "--rounds=16", "--seed=1", "--json"])
         .env_remove("MESHVM_ADDRESS")
         .output()
         .unwrap();
@@ -28,6 +28,7 @@ fn promises_hold_under_every_kind_of_fault() {
         "power-cut",
         "restart",
         "restart-beside-dead",
+        "restart-while-pinned",
         "slow-node",
         "zone-loss",
         "zone-partition",

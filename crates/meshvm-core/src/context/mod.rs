@@ -25,6 +25,8 @@ pub(crate) struct Context {
     pub node: NodeId,
     pub boot_id: u64,
     pub process: ProcessId,
+    /// Without them, the process neither has nor holds a pin.
+    pub host_locks: Option<crate::wire::HostLocks>,
     /// See `raft::processes`. The table is durable once the log is synced up to `processes_position`.
     pub processes: BTreeMap<NodeId, ProcessId>,
     pub processes_position: LogPosition,
@@ -65,6 +67,7 @@ impl Context {
             node: identity.node,
             boot_id: identity.boot_id,
             process: ProcessId { generation: 1, boot_id: identity.boot_id },
+            host_locks: None,
             processes: BTreeMap::new(),
             processes_position: 0,
             recovery_history: RecoveryHistory::default(),

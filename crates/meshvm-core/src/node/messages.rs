@@ -6,11 +6,12 @@ use super::Node;
 use super::prefetch::Delivery;
 use crate::error::FatalError;
 use crate::placement::divert_offer;
+use crate::raft::answer_without_replica;
 use crate::recovery::admit_history;
 use crate::replica::Replica;
 use crate::wire::{
-    AuditResponse, Body, DelegateMessage, GroupMessage, Lane, MembershipMessage, PeerMessage, RejoinAnswer,
-    RunAheadMessage, SnapshotMessage,
+    AuditResponse, Body, DelegateMessage, GroupMessage, Lane, MembershipMessage, PeerMessage, RunAheadMessage,
+    SnapshotMessage,
 };
 
 impl Node {
@@ -124,11 +125,11 @@ impl Node {
             } => {
                 // A message for an earlier process may be from a history that both nodes have lost.
                 if recipient != context.process {
-                    // A rejoining replica only learns from it whom to query.
+                    // A rejoining replica only learns from it whom to query. A pin message names what it is for.
                     let is_rejoining =
                         |shard: &_| replicas.get(shard).is_some_and(|replica| replica.group.is_rejoining());
                     messages.retain(|(shard, message)| {
-                        matches!(message, GroupMessage::RejoinQuery(_)) || is_rejoining(shard)
+                        matches!(message, GroupMessage::RejoinQuery(_) | GroupMessage::Pin(_)) || is_rejoining(shard)
                     });
                 }
                 context.memory.checkpoint_lag.record_peer(sender, is_lagging, context.now);
@@ -150,12 +151,8 @@ impl Node {
                 for (shard, message) in messages {
                     if let Some(replica) = replicas.get_mut(&shard) {
                         replica.handle_group_message(sender, message, &mut self.raft_services, context);
-                    } else if let GroupMessage::RejoinQuery(query) = message
-                        && context.has_shard(shard)
-                    {
-                        let answer =
-                            RejoinAnswer::describe_absence(&query, context.map.get_replica_set(shard).configuration);
-                        context.send_to_group(sender, shard, GroupMessage::RejoinAnswer(Box::new(answer)));
+                    } else if context.has_shard(shard) {
+                        answer_without_replica(sender, shard, message, context);
                     }
                 }
             }

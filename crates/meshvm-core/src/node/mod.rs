@@ -198,6 +198,11 @@ impl Node {
         Ok(self.deadline)
     }
 
+    /// Call before the first input. The process must hold `locks` for as long as the node exists.
+    pub fn set_host_locks(&mut self, locks: crate::HostLocks) {
+        self.context.host_locks = Some(locks);
+    }
+
     /// Call before the first input if the disk is a copy. Beside another restart, its shards then need an intact witness.
     pub fn distrust_disk(&mut self) {
         self.replicas.values_mut().for_each(|replica| replica.group.distrust_disk());

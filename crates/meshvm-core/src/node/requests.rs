@@ -58,8 +58,7 @@ impl Node {
                 None => Response::Error(RequestError::Invalid(format!("the node has no shard {}", request.shard))),
             },
             Request::AcceptDisks(request) => {
-                accept_disks(request, &mut self.replicas, &mut self.context);
-                Response::Done
+                accept_disks(request, &mut self.replicas, &self.raft_services, &mut self.context)
             }
             // The driver compacts the store before it passes on the response.
             Request::CompactStore => {
@@ -216,6 +215,7 @@ impl Node {
             ("under_replicated_shards", under_replicated_shards.count() as u64),
             ("memory_budget_bytes", context.config.memory_budget_bytes as u64),
             ("led_shards", sum(|replica| replica.leader.is_some().into())),
+            ("held_pins", sum(|replica| replica.group.count_held_pins())),
         ];
         let Distributions { partitions, commit_duration, program_duration } = &context.distributions;
         let histograms = [("commit_duration", commit_duration), ("program_duration", program_duration)];

@@ -19,7 +19,7 @@ use crate::error::FatalError;
 use crate::flow::Memory;
 use crate::io::{Log, LogPosition, StoreView, Timestamp};
 use crate::membership::reconcile_replicas;
-use crate::raft::{Group, LogRecord, RaftLog, RaftServices, Vote, WatermarkTracker};
+use crate::raft::{Group, LogRecord, PinRecord, RaftLog, RaftServices, Vote, WatermarkTracker};
 use crate::replica::Replica;
 use crate::state::{EntryId, Shard};
 use crate::store::{Disk, Memtable, SharedLog, StoreState, Table, Tables};
@@ -30,11 +30,12 @@ struct ReplayedReplica {
     entries: RaftLog,
     vote: Option<Vote>,
     mark: Mark,
+    pin: Option<PinRecord>,
 }
 
 impl ReplayedReplica {
     fn new(shard: Shard, vote: Option<Vote>, mark: Mark) -> Self {
-        Self { entries: RaftLog::new(shard.applied), shard, vote, mark }
+        Self { entries: RaftLog::new(shard.applied), shard, vote, mark, pin: None }
     }
 
     /// Applies the entries of which an incomplete checkpoint of format version 3 may have stored some writes. They
@@ -147,6 +148,7 @@ impl Startup {
             | LogRecord::Entry { shard, .. }
             | LogRecord::QuorumEntry { shard, .. }
             | LogRecord::Mark { shard, .. }
+            | LogRecord::Pin { shard, .. }
             | LogRecord::MarkOfVersion2 { shard, .. }
                 if shard.0 > self.identity.map.data_shard_count() =>
             {
@@ -154,6 +156,7 @@ impl Startup {
             }
             LogRecord::Vote { shard, vote } => self.open_replica(shard).vote = Some(vote),
             LogRecord::Mark { shard, mark } => self.open_replica(shard).mark = mark,
+            LogRecord::Pin { shard, record } => self.open_replica(shard).pin = record,
             LogRecord::MarkOfVersion2 { shard, generations } => {
                 self.open_replica(shard).mark = Mark::from_version_2(generations)
             }
@@ -240,11 +243,11 @@ impl Startup {
         let upgraded_founding = (has_vote || context.map.version > 0).then_some(FoundingId::UPGRADED);
         context.founding = self.founding.or(context.map.founding).or(upgraded_founding);
         let mut raft_services = RaftServices::new(watermarks, &context);
-        let replicas = self.replicas.into_iter().map(|(id, ReplayedReplica { shard, entries, vote, mark })| {
+        let replicas = self.replicas.into_iter().map(|(id, ReplayedReplica { shard, entries, vote, mark, pin })| {
             (
                 id,
                 Replica::new(
-                    Group::new(id, entries, vote, &mut context).with_saved_mark(mark),
+                    Group::new(id, entries, vote, &mut context).with_saved_mark(mark).with_pin_record(pin, now),
                     Shard { stop_count: 0, ..shard },
                 ),
             )

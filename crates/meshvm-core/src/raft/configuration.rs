@@ -91,6 +91,7 @@ impl Group {
         let old = *self.configurations.get_effective();
         self.configurations.committed = committed;
         self.configurations.pending = list_pending(committed, self.entries());
+        self.drop_pins_without_quorum();
         let new = *self.configurations.get_effective();
         if (new.version, new.entry) != (old.version, old.entry) {
             // Only another leader can have made this change.
@@ -152,6 +153,7 @@ impl Group {
         // neither campaign nor vote for a replica that lacks it.
         self.configure_raft(&old, &new);
         self.configurations.pending.push(new);
+        self.drop_pins_without_quorum();
         self.configurations.learner_nonce = None;
         self.propose(ControlEntry::Configuration(new).encode());
         self.log_pending_changes(context);

@@ -59,6 +59,7 @@ impl Group {
         tracing::error!(shard = %self.shard, entry = ?append.position, "the leader's log contradicts an applied entry");
         self.raw.raft.become_follower(append.epoch.0, INVALID_ID);
         self.log_pending_changes(context);
+        self.pins.drop_held_pins();
         self.rejoin = Some(Rejoin::new(context.draw_random(), self.has_uncertain_tail()));
     }
 }

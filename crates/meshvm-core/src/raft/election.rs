@@ -329,8 +329,10 @@ impl Group {
         // Followers that cannot hear the leader elect another anyway, so resigning early would gain nothing.
         let timeout = 2 * raft_services.liveness.get_timeout();
 
-        let is_heard =
-            |&node: &NodeId| node == context.node || raft_services.liveness.get_silence(node, context.now) <= timeout;
+        let is_heard = |&node: &NodeId| {
+            node == context.node
+                || (raft_services.liveness.get_silence(node, context.now) <= timeout && self.may_count_on(node))
+        };
         let has_quorum = self.configurations.get_effective().has_quorum(is_heard);
         let log = &self.raw.raft.raft_log;
         let is_disk_stalled = (log.committed > log.persisted || self.awaits_commit_sync(context))

@@ -14,6 +14,7 @@ use super::acknowledgement_delay::AcknowledgementDelay;
 use super::configuration::{Configurations, convert_configuration};
 use super::election::Election;
 use super::lag::LagDetector;
+use super::pins::Pins;
 use super::raft_log::RaftStorage;
 use super::rejoin::Rejoin;
 use super::salvage::Barriers;
@@ -76,10 +77,11 @@ pub(crate) struct Group {
     logged_replication: (u64, Timestamp),
     /// Present from the start until all peers have answered.
     pub(super) rejoin: Option<Rejoin>,
+    pub(super) pins: Pins,
     pub(super) election: Election,
     /// Random for each start of this replica. Voters return it, and a vote with another one is dropped: after two
     /// disks have lost an epoch, it could elect a second leader in that epoch.
-    nonce: u64,
+    pub(super) nonce: u64,
     /// The end of this group's last log record.
     pub(super) written_position: LogPosition,
     /// The end of the record that made a blank disk a member of the shard, if this process logged it.
@@ -121,6 +123,7 @@ impl Group {
             replicated_index: saved_vote.map_or(0, |vote| vote.replicated_index),
             logged_replication: (saved_vote.map_or(0, |vote| vote.replicated_index), context.now),
             rejoin: Some(Rejoin::new(nonce, context.disk.log.0.borrow().has_uncertain_tail())),
+            pins: Pins::default(),
             election: Election::default(),
             nonce,
             written_position: 0,
@@ -152,6 +155,7 @@ impl Group {
         self.log_pending_changes(context);
         self.unsynced.iter_mut().for_each(|unsynced| unsynced.messages.clear());
         self.nonce = context.draw_random();
+        self.pins.restart(context.now);
         self.rejoin = Some(self.rejoin.take().unwrap_or_default().restart(self.nonce));
     }
 
@@ -220,7 +224,12 @@ impl Group {
         raft_services: &mut RaftServices,
         context: &mut Context,
     ) -> Option<NodeId> {
+        if self.is_excluded_by_pin(sender) {
+            self.begin_release(raft_services, context);
+        }
         match message {
+            _ if !self.may_receive_message(sender, &message) => {}
+            GroupMessage::Pin(message) => self.handle_pin_message(sender, *message, raft_services, context),
             GroupMessage::RejoinQuery(query) => self.answer_rejoin_query(sender, &query, context),
             GroupMessage::RejoinAnswer(answer) => self.handle_rejoin_answer(sender, *answer, context),
             GroupMessage::Heartbeat { epoch, .. } if self.rejoin.is_some() => {
@@ -354,6 +363,7 @@ impl Group {
     pub(crate) fn is_quiescent(&self, raft_services: &RaftServices, context: &Context) -> bool {
         let is_current = |peer: &Peer| self.get_match_index(peer.node) == self.raw.raft.raft_log.last_index();
         self.rejoin.is_none()
+            && !self.is_releasing_pin()
             && self.get_leader(raft_services, context).is_some()
             && (!self.is_leader() || self.peers.iter().all(is_current))
     }
@@ -363,6 +373,7 @@ impl Group {
         if self.rejoin.is_some() {
             return self.send_rejoin_queries(context);
         }
+        self.send_pin_messages(raft_services, context);
         let configurations = [&self.configurations.committed, self.configurations.get_effective()];
         let members = configurations.into_iter().flat_map(Configuration::iter_members);
         let replicated_index = members.map(|node| self.get_match_index(node)).min().unwrap_or(0);
@@ -381,7 +392,7 @@ impl Group {
         for peer_index in 0..self.peers.len() {
             let heartbeat =
                 GroupMessage::Heartbeat { epoch: self.epoch(), committed, replicated_index, mark: self.mark };
-            context.send_to_group(self.peers[peer_index].node, self.shard, heartbeat);
+            self.send_message(self.peers[peer_index].node, heartbeat, context);
             if self.is_leader() {
                 let match_index = self.get_match_index(self.peers[peer_index].node);
                 self.peers[peer_index].lag.record_heartbeat(committed_index, match_index, context.now);
@@ -407,13 +418,17 @@ impl Group {
             return;
         }
         if progress.next_idx <= compacted.index {
-            return context.send_to_group(peer.node, self.shard, GroupMessage::SnapshotOffer { epoch, compacted });
+            return self.send_message(
+                self.peers[peer_index].node,
+                GroupMessage::SnapshotOffer { epoch, compacted },
+                context,
+            );
         }
         // The entries may only be slow. This follows them on their connection, so its answer shows whether they are lost.
         let (node, index) = (peer.node, progress.next_idx - 1);
         let term = self.raw.raft.raft_log.term(index).expect("the entry is not compacted");
         let probe = RaftMessage::probe(epoch, EntryId { epoch: Epoch(term), index });
-        context.send_to_group(node, self.shard, GroupMessage::Raft(probe, self.mark));
+        self.send_message(node, GroupMessage::Raft(probe, self.mark), context);
     }
 
     /// raft-rs ignores an acknowledgement of the match index, such as that of a probe which nothing has preceded. It
@@ -473,7 +488,7 @@ impl Group {
                     self.raw.on_persist_ready(number);
                 }
                 for (node, message) in synced.messages {
-                    context.send_to_group(node, self.shard, message);
+                    self.send_message(node, message, context);
                 }
             }
             if !self.raw.has_ready() {
@@ -535,7 +550,7 @@ impl Group {
             let configurations = message.entries.iter().filter_map(|(_, data)| ControlEntry::read_configuration(data));
             message.processes =
                 context.list_processes(configurations.flat_map(|configuration| configuration.iter_members()));
-            context.send_to_group(node, self.shard, GroupMessage::Raft(message, self.mark));
+            self.send_message(node, GroupMessage::Raft(message, self.mark), context);
         }
         let mut held_messages = Vec::new();
         for (node, mut message) in ready.take_persisted_messages().into_iter().map(RaftMessage::from_raft) {
@@ -544,7 +559,7 @@ impl Group {
             }
             // A pre-vote promises nothing.
             if matches!(message.kind, RaftKind::PreVote | RaftKind::PreVoteResponse) {
-                context.send_to_group(node, self.shard, GroupMessage::Raft(message, self.mark));
+                self.send_message(node, GroupMessage::Raft(message, self.mark), context);
             } else {
                 held_messages.push((node, GroupMessage::Raft(message, self.mark)));
             }
@@ -578,6 +593,7 @@ impl Group {
                 (id.index, self.log_entry(id, data.clone(), id.index <= self.entries().salvageable_index, context))
             })
             .collect();
+        self.copy_pin_record(context);
         self.saved_vote
     }
 

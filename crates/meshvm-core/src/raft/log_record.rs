@@ -4,6 +4,7 @@ use bytes::Bytes;
 use meshvm_protocol::{Configuration, Epoch, FoundingId, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use super::PinRecord;
 use crate::codec::encode;
 use crate::io::LogPosition;
 use crate::state::EntryId;
@@ -78,6 +79,11 @@ pub(crate) enum LogRecord {
     Timeline,
     /// The changed entries of the `WatermarkTable` follow.
     Watermarks,
+    /// Follows all earlier promises of the replica. `None` closes the previous record (see `pins`).
+    Pin {
+        shard: ShardId,
+        record: Option<PinRecord>,
+    },
 }
 
 impl LogRecord {

@@ -6,6 +6,8 @@
 //! neither campaigns with, nor votes for, a log behind the floor. Asking one peer would be unsafe, because that
 //! peer may be the one that missed a commit.
 //!
+//! The exception is a peer that holds this disk's pin, whose answer suffices (`pins`).
+//!
 //! Blank disks without any entry are either a new shard or one that has lost everything, and must then not start
 //! again, empty and without its deduplication state. Nothing on the disks tells the two apart, so only
 //! `meshvm cluster init` starts a shard.
@@ -26,17 +28,33 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshvm_protocol::{Configuration, Epoch, Incarnation, Joiner, NodeId, REPLICA_COUNT};
+use meshvm_protocol::{Configuration, Epoch, Incarnation, Joiner, NodeId, REPLICA_COUNT, ShardId};
 use raft::INVALID_ID;
 
 use super::{Group, RaftServices};
 use crate::context::Context;
 use crate::state::EntryId;
-use crate::wire::{GroupMessage, Mark, ProcessId, ProcessList, RejoinAnswer, RejoinQuery};
+use crate::wire::{GroupMessage, Mark, PinMessage, ProcessId, ProcessList, RejoinAnswer, RejoinQuery};
+
+/// Answers the messages that a node without a replica of `shard` must not ignore.
+pub(crate) fn answer_without_replica(sender: NodeId, shard: ShardId, message: GroupMessage, context: &mut Context) {
+    let answer = match message {
+        GroupMessage::RejoinQuery(query) => {
+            let answer = RejoinAnswer::describe_absence(&query, context.map.get_replica_set(shard).configuration);
+            GroupMessage::RejoinAnswer(Box::new(RejoinAnswer { locks: context.host_locks, ..answer }))
+        }
+        GroupMessage::Pin(message) => match *message {
+            PinMessage::Release { sequence } => PinMessage::acknowledge_release(sequence, sender, context),
+            _ => return,
+        },
+        _ => return,
+    };
+    context.send_to_group(sender, shard, answer);
+}
 
 impl RejoinAnswer {
     /// The answer of a node without a replica, whose map has the configuration `published`.
-    pub(crate) fn describe_absence(query: &RejoinQuery, published: Configuration) -> Self {
+    fn describe_absence(query: &RejoinQuery, published: Configuration) -> Self {
         let (epoch, position, reported_position, pending) = Default::default();
         Self {
             nonce: query.nonce,
@@ -51,6 +69,8 @@ impl RejoinAnswer {
             has_restarted: true,
             is_founder: false,
             has_diverged: false,
+            has_pin: false,
+            locks: None,
             mark: Mark::default(),
             replicated_index: 0,
             committed: published,
@@ -173,9 +193,15 @@ impl Group {
         members.filter(|&node| node != context.node).collect()
     }
 
-    fn create_query(&self, rejoin: &Rejoin) -> GroupMessage {
-        let log = self.summarize_log();
-        GroupMessage::RejoinQuery(Box::new(RejoinQuery { nonce: rejoin.nonce, round: rejoin.round, log }))
+    fn create_query(&self, rejoin: &Rejoin, context: &Context) -> GroupMessage {
+        let (log, locks, pin_id) = (self.summarize_log(), context.host_locks, self.pins.get_inheritable_id());
+        GroupMessage::RejoinQuery(Box::new(RejoinQuery {
+            nonce: rejoin.nonce,
+            round: rejoin.round,
+            log,
+            locks,
+            pin_id,
+        }))
     }
 
     pub(super) fn send_rejoin_queries(&self, context: &mut Context) {
@@ -185,7 +211,7 @@ impl Group {
 
         for node in self.list_witnesses(context) {
             if is_repeated || !rejoin.answers.contains_key(&node) {
-                context.send_to_group(node, self.shard, self.create_query(rejoin));
+                context.send_to_group(node, self.shard, self.create_query(rejoin, context));
             }
         }
     }
@@ -195,7 +221,7 @@ impl Group {
         if let Some(rejoin) = &self.rejoin
             && get_override_entry(epoch).index > self.configurations.committed.version
         {
-            context.send_to_group(sender, self.shard, self.create_query(rejoin));
+            context.send_to_group(sender, self.shard, self.create_query(rejoin, context));
         }
     }
 
@@ -217,6 +243,8 @@ impl Group {
             has_restarted: self.is_rejoining(),
             is_founder: self.saved_vote.is_none() && self.rejoin.as_ref().is_some_and(|rejoin| rejoin.may_initialize),
             has_diverged: false,
+            has_pin: false,
+            locks: None,
             mark: self.mark,
             replicated_index: self.replicated_index,
             committed: self.configurations.committed,
@@ -225,7 +253,11 @@ impl Group {
     }
 
     pub(super) fn answer_rejoin_query(&mut self, sender: NodeId, query: &RejoinQuery, context: &mut Context) {
-        let &RejoinQuery { nonce, round, ref log } = query;
+        let &RejoinQuery { nonce, round, ref log, locks, .. } = query;
+        if self.pins.detect_displaced_holder(sender, locks) {
+            return;
+        }
+        let has_pin = self.pass_pin_on(sender, query, context);
         if self.is_learner(sender) {
             self.configurations.learner_nonce = Some(nonce);
         }
@@ -235,17 +267,29 @@ impl Group {
         self.written_position = self.written_position.max(context.processes_position);
         let members = self.iter_possible_configurations().flat_map(Configuration::iter_members);
         let processes = context.list_processes(members);
-        let answer =
-            RejoinAnswer { round, processes, has_diverged: self.has_diverged_from(log), ..self.describe_disk(nonce) };
+        let answer = RejoinAnswer {
+            round,
+            processes,
+            has_diverged: self.has_diverged_from(log),
+            has_pin,
+            locks: context.host_locks,
+            ..self.describe_disk(nonce)
+        };
         self.send_when_durable(None, vec![(sender, GroupMessage::RejoinAnswer(Box::new(answer)))]);
     }
 
     pub(super) fn handle_rejoin_answer(&mut self, sender: NodeId, answer: RejoinAnswer, context: &mut Context) {
-        let (nonce, committed) = (answer.nonce, answer.committed);
+        let RejoinAnswer { nonce, committed, has_pin, has_diverged, locks, .. } = answer;
         let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| (nonce, answer.round) == (rejoin.nonce, rejoin.round))
         else {
             return;
         };
+        // The holder still has a pin that it has passed on, so its answer never counts as an ordinary one.
+        if self.pins.detect_displaced_holder(sender, locks)
+            || (has_pin && self.pins.inherit_pin(context.now) != Some(sender))
+        {
+            return;
+        }
         rejoin.senders.insert(sender, context.get_process(sender));
         context.merge_processes(&answer.processes);
         rejoin.answers.insert(sender, answer);
@@ -254,32 +298,48 @@ impl Group {
         if committed.joiner == Some(Joiner { node: context.node, nonce, is_voter: false }) {
             return self.finish_rejoin(context);
         }
-        self.evaluate_answers(nonce, None, context);
+        if has_pin && !has_diverged && committed.has_member(context.node) {
+            return self.finish_pinned_rejoin(sender, context);
+        }
+        self.evaluate_answers(nonce, &[], context);
     }
 
-    /// The only witness that has not answered, unless this replica's disk is empty or known to be an old copy.
-    pub(crate) fn get_awaited_node(&self, context: &Context) -> Option<NodeId> {
-        let rejoin = self.rejoin.as_ref()?;
+    /// Ends the rejoin with the answer of `holder` alone, and raises no mark.
+    fn finish_pinned_rejoin(&mut self, holder: NodeId, context: &mut Context) {
+        tracing::info!(shard = %self.shard, %holder, "rejoining through the holder of the pin");
+        context.counters.pinned_rejoins += 1;
+        let rejoin = self.rejoin.as_mut().expect("the replica is rejoining");
+        rejoin.answers.retain(|&node, _| node == holder);
+        let marks = [self.mark, rejoin.answers[&holder].mark];
+        self.finish_rejoin(context);
+        marks.into_iter().for_each(|mark| self.mark.retain_unconfirmed(mark));
+    }
+
+    /// The witnesses that have not answered, if the others are a quorum, and this disk is not empty or known to be an old copy.
+    pub(crate) fn list_awaited_nodes(&self, context: &Context) -> Vec<NodeId> {
+        let Some(rejoin) = &self.rejoin else { return Vec::new() };
         let own_disk = self.describe_disk(rejoin.nonce);
         let is_lost = own_disk.is_blank
             || rejoin.answers.values().any(|answer| own_disk.position.index < answer.replicated_index);
-        let mut nodes = self.list_witnesses(context).into_iter().filter(|node| !rejoin.answers.contains_key(node));
-        nodes.next().filter(|_| !is_lost && nodes.next().is_none())
+        let is_present = |node: &NodeId| *node == context.node || rejoin.answers.contains_key(node);
+        let has_quorum = self.iter_possible_configurations().all(|configuration| configuration.has_quorum(is_present));
+        self.list_witnesses(context).into_iter().filter(|node| !is_lost && has_quorum && !is_present(node)).collect()
     }
 
-    /// The operator says that this replica's disk is current. `absent_node` counts as restarted from the same disk, so
+    /// The operator says that this replica's disk is current. `absent_nodes` count as restarted from the same disk, so
     /// the shard is marked, and the other shards check that claim.
-    pub(crate) fn rejoin_without(&mut self, absent_node: NodeId, context: &mut Context) {
+    pub(crate) fn rejoin_without(&mut self, absent_nodes: &[NodeId], context: &mut Context) {
         if let Some(Rejoin { nonce, .. }) = self.rejoin
-            && self.get_awaited_node(context) == Some(absent_node)
+            && !absent_nodes.is_empty()
+            && self.list_awaited_nodes(context) == absent_nodes
         {
-            tracing::warn!(shard = %self.shard, %absent_node, "the operator has accepted the disk");
-            self.evaluate_answers(nonce, Some(absent_node), context);
+            tracing::warn!(shard = %self.shard, ?absent_nodes, "the operator has accepted the disk");
+            self.evaluate_answers(nonce, absent_nodes, context);
         }
     }
 
-    /// Ends the rejoin if all witnesses but `absent_node` have answered, and their answers permit it.
-    fn evaluate_answers(&mut self, nonce: u64, absent_node: Option<NodeId>, context: &mut Context) {
+    /// Ends the rejoin if all witnesses but `absent_nodes` have answered, and their answers permit it.
+    fn evaluate_answers(&mut self, nonce: u64, absent_nodes: &[NodeId], context: &mut Context) {
         let committed = self.configurations.committed;
         let (own_disk, witnesses, has_moved) =
             (self.describe_disk(nonce), self.list_witnesses(context), self.has_moved());
@@ -288,11 +348,11 @@ impl Group {
         let voter_sets = self.list_voter_sets();
         let lasting_voters: Vec<_> = voters.iter().copied().filter(|&node| is_lasting(node)).collect();
         let rejoin = self.rejoin.as_mut().expect("the replica is rejoining");
-        let mut required_witnesses = witnesses.iter().filter(|&&node| Some(node) != absent_node);
+        let mut required_witnesses = witnesses.iter().filter(|node| !absent_nodes.contains(node));
         if !committed.has_member(context.node) || required_witnesses.any(|node| !rejoin.answers.contains_key(node)) {
             return;
         }
-        if absent_node.is_none() && !rejoin.complete_round(context.list_processes(witnesses.iter().copied())) {
+        if absent_nodes.is_empty() && !rejoin.complete_round(context.list_processes(witnesses.iter().copied())) {
             rejoin.discard_answers();
             return self.send_rejoin_queries(context);
         }
@@ -308,7 +368,7 @@ impl Group {
         // A restarted peer may have caught up between its answer and another one of the same round.
         let earlier_index = rejoin.previous_rounds.replicated_index.max(own_disk.replicated_index);
         let may_have_caught_up =
-            |disk: &RejoinAnswer| disk.has_restarted && absent_node.is_none() && disk.position.index >= earlier_index;
+            |disk: &RejoinAnswer| disk.has_restarted && absent_nodes.is_empty() && disk.position.index >= earlier_index;
         // A voter that is joining or leaving may lack that entry without having lost it.
         let is_old = |node: &NodeId, disk: &RejoinAnswer| {
             lasting_voters.contains(node)
@@ -331,7 +391,7 @@ impl Group {
                 && witnesses.iter().any(has_restarted)
                 && !disks().any(RejoinAnswer::shows_override);
             let is_suspect = |(node, disk): (&NodeId, &RejoinAnswer)| {
-                (is_lost(node) && disk.has_restarted && !disk.is_founder) || (disk.is_copy && absent_node.is_none())
+                (is_lost(node) && disk.has_restarted && !disk.is_founder) || (disk.is_copy && absent_nodes.is_empty())
             };
             let has_lost_disk = voters.iter().zip(disks()).any(is_suspect)
                 && (has_entries || has_every_commit)
@@ -341,7 +401,7 @@ impl Group {
                 peers.any(|peer| peer != node && get_disk(peer).has_uncertain_tail)
             };
             let rests_on_copies = has_entries
-                && absent_node.is_none()
+                && absent_nodes.is_empty()
                 && has_every_commit
                 && (may_commit_alone(&|node| get_disk(node).is_copy || is_lost(node))
                     || voters.iter().any(|node| is_suspect((node, get_disk(node))) && has_uncertain_peer(node)));
@@ -409,6 +469,9 @@ impl Group {
     /// Gives up the log and all promises for the snapshot at `applied`, whose epoch is later than any that was used.
     pub(crate) fn restart_from_snapshot(&mut self, applied: EntryId, configuration: &Configuration, context: &Context) {
         (self.rejoin, self.floor) = (None, None);
+        // The holder may still have the pin, and this log no longer covers the promises of its own peers.
+        self.pins.inherit_pin(context.now);
+        self.pins.drop_held_pins();
         self.confirm_mark();
         self.reset_to_snapshot(applied, context);
         self.learn_configuration(configuration);
@@ -433,6 +496,7 @@ impl Group {
 
     fn finish_rejoin(&mut self, context: &Context) {
         let Some(rejoin) = self.rejoin.take() else { return };
+        self.close_unused_pin_record(context);
         let own_disk = self.describe_disk(rejoin.nonce);
         let disks = || rejoin.answers.values().chain([&own_disk]);
         let (epoch, index) = self.configurations.committed.entry;
@@ -481,6 +545,9 @@ impl Group {
                 .map(|node| format!("node {node}"));
             nodes.collect::<Vec<_>>().join(" and ")
         };
+        if let Some(problem) = self.describe_pin_problem(raft_services, context) {
+            return Some(problem);
+        }
         match &self.rejoin {
             _ if !self.configurations.committed.has_member(context.node) => Some(
                 match context.map.get_replica_set(self.shard).target.contains(&context.node) {
@@ -503,8 +570,9 @@ Some(Rejoin { obstacle: Some(Obstacle::NoEntries), .. }) => Some(
             Some(Rejoin { answers, .. }) => Some(format!(
                 "restarted, and waits for {} to confirm what its disk may have lost{}",
                 list_peers(&|node| !answers.contains_key(&node)),
-                self.get_awaited_node(context).map_or_else(String::new, |node| format!(
-                    " (if that node is gone and this disk is no old copy, run `meshvm cluster accept-disks --without-node {node}{}`)",
+                Some(self.list_awaited_nodes(context)).filter(|nodes| !nodes.is_empty()).map_or_else(String::new, |nodes| format!(
+                    " (if that node is gone and this disk is no old copy, run `meshvm cluster accept-disks --without-node {}{}`)",
+                    Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(","),
                     if self.has_uncertain_tail() { " --accept-uncertain" } else { "" }
                 ))
             )),

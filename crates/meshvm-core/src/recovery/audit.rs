@@ -15,7 +15,7 @@
 
 use std::collections::BTreeMap;
 
-use meshvm_protocol::{AuditState, DiskAcceptance, NodeId, ShardId};
+use meshvm_protocol::{AcceptanceError, AuditState, DiskAcceptance, NodeId, RequestError, Response, ShardId};
 
 use super::round::Round;
 use crate::context::Context;
@@ -153,15 +153,35 @@ impl AuditResponse {
 }
 
 /// A delayed request changes nothing, because a later restart has another `boot_id` or raises the generation.
-pub(crate) fn accept_disks(request: DiskAcceptance, replicas: &mut Replicas, context: &mut Context) {
-    for (shard, absent_node) in request.rejoining_shards {
-        if let Some(replica) = replicas.get_mut(&shard).filter(|_| request.boot_id == context.boot_id) {
-            replica.group.rejoin_without(absent_node, context);
+pub(crate) fn accept_disks(
+    request: DiskAcceptance,
+    replicas: &mut Replicas,
+    raft_services: &RaftServices,
+    context: &mut Context,
+) -> Response {
+    if request.boot_id != context.boot_id {
+        return Response::Done;
+    }
+    let is_uncertain = |shard| replicas.get(shard).is_some_and(|replica| replica.group.has_uncertain_tail());
+    if let Some((shard, absent_nodes)) = request.rejoining_shards.iter().find(|(shard, _)| is_uncertain(shard))
+        && !request.accepts_uncertain_tails
+    {
+        let error =
+            AcceptanceError::UncertainTail { shard: *shard, node: context.node, absent_nodes: absent_nodes.clone() };
+        return Response::Error(RequestError::Invalid(error.to_string()));
+    }
+    for (shard, id) in request.pins {
+        if let Some(replica) = replicas.get_mut(&shard) {
+            replica.group.force_release(id, raft_services, context);
+        }
+    }
+    for (shard, absent_nodes) in request.rejoining_shards {
+        if let Some(replica) = replicas.get_mut(&shard) {
+            replica.group.rejoin_without(&absent_nodes, context);
         }
     }
     for (shard, generation) in request.shards {
         if let Some(replica) = replicas.get_mut(&shard)
-            && request.boot_id == context.boot_id
             && replica.get_audit().is_some_and(|audit| audit.generation == generation)
         {
             tracing::warn!(%shard, "the operator has accepted the disks");
@@ -169,4 +189,5 @@ pub(crate) fn accept_disks(request: DiskAcceptance, replicas: &mut Replicas, con
             replica.group.confirm_mark();
         }
     }
+    Response::Done
 }

@@ -145,6 +145,7 @@ impl Replica {
             SnapshotMessage::Keepalive { index, is_complete, awaits_disk } => {
                 self.snapshots.keep_upload(sender, index, is_complete, awaits_disk, context)
             }
+            SnapshotMessage::Chunk(_) if self.group.is_excluded_by_pin(sender) => {}
             SnapshotMessage::Chunk(chunk) => self.handle_snapshot_chunk(sender, chunk, raft_services, context),
             SnapshotMessage::ChunkSent { nonce } => _ = self.snapshots.abandon_request(nonce),
             SnapshotMessage::Resume { index } => self.snapshots.resume_download(sender, index, context.now),

@@ -188,6 +188,7 @@ pub(crate) enum GroupMessage {
         epoch: Epoch,
         compacted: EntryId,
     },
+    Pin(Box<super::PinMessage>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

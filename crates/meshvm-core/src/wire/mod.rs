@@ -7,6 +7,7 @@ mod health;
 mod membership;
 mod message;
 mod offered_state;
+mod pins;
 mod process;
 mod raft;
 mod run_ahead;
@@ -27,6 +28,8 @@ pub(crate) use self::message::{
 };
 pub use self::message::{Lane, PeerMessage, STALL_TIMEOUT};
 pub(crate) use self::offered_state::OfferedState;
+pub use self::pins::HostLocks;
+pub(crate) use self::pins::{PinMessage, PinVersion};
 pub(crate) use self::process::{AdmissionMessage, AdmittedState, FoundingRefusal, ProcessId, ProcessList};
 pub(crate) use self::raft::{
     LogSummary, Mark, RaftKind, RaftMessage, RejoinAnswer, RejoinQuery, SnapshotChunk, SnapshotMessage, SnapshotPair,

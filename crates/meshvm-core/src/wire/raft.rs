@@ -7,6 +7,7 @@ use meshvm_protocol::{Configuration, Epoch};
 use meshvm_sorted_files::FileList;
 use serde::{Deserialize, Serialize};
 
+use super::HostLocks;
 use super::process::ProcessList;
 use crate::state::{EntryId, Ledger};
 
@@ -142,6 +143,9 @@ pub(crate) struct RejoinQuery {
     pub nonce: u64,
     pub round: u64,
     pub log: LogSummary,
+    pub locks: Option<HostLocks>,
+    /// Of the open pin record on the sender's disk.
+    pub pin_id: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -168,6 +172,9 @@ pub(crate) struct RejoinAnswer {
     pub is_founder: bool,
     /// The sender lacks a committed entry of the recipient (see `divergence`).
     pub has_diverged: bool,
+    /// The sender holds the pin that the query has named (see `raft::pins`).
+    pub has_pin: bool,
+    pub locks: Option<HostLocks>,
     pub mark: Mark,
     pub replicated_index: u64,
     pub committed: Configuration,

@@ -62,8 +62,10 @@ impl PinModel {
 
     /// Rule 2, apart from the record.
     pub(super) fn may_pin(&self, process: &Process, peer: &Process, membership: Membership) -> bool {
-        let keeps_holder = process.holder.is_none_or(|(node, id)| (node, id.host) == (peer.node, peer.id.host));
+        let keeps_holder =
+            process.holder.is_none_or(|(node, id)| node == peer.node && id.locks.excludes(peer.id.locks));
         !process.is_rejoining()
+            && (process.disk.has_reached_floor() || self.has_defect(PinBehindFloor))
             && (keeps_holder || self.has_defect(NewHolderWithoutRelease))
             && (membership.is_lasting_quorum([process.node, peer.node], &process.disk)
                 || self.has_defect(PinWithoutQuorum))
@@ -97,7 +99,7 @@ impl PinModel {
             PinRequest::Pin => {
                 budget.pin_count -= 1;
                 (process.holder, process.disk.pin_id) = (Some((peer.node, peer.id)), Some(budget.pin_count));
-                process.disk.holder = Some((peer.node, peer.id.host));
+                process.disk.holder = Some((peer.node, peer.id.locks));
                 process.sequence += 1;
                 process.copies.first_pin.get_or_insert(process.disk);
                 process.copies.last_pin = Some(process.disk);
@@ -146,9 +148,10 @@ impl PinModel {
         history: &mut History,
     ) -> Option<Body> {
         let &Message { sender_node, sender, body, .. } = message;
-        let may_hold_pins = !process.is_rejoining() || self.has_defect(RejoiningHolderAcceptsPin);
+        let may_hold_pins = (!process.is_rejoining() || self.has_defect(RejoiningHolderAcceptsPin))
+            && (process.disk.has_reached_floor() || self.has_defect(HolderBehindFloor));
         let holder = process.disk.holder.filter(|_| process.holder.is_some() || !self.has_defect(HolderIsNotLogged));
-        let is_displacing = holder.is_some_and(|(node, host)| node == sender_node && host != sender.host);
+        let is_displacing = holder.is_some_and(|(node, locks)| node == sender_node && !locks.excludes(sender.locks));
         let held_pin = &mut process.held_pins[usize::from(sender_node)];
         match body {
             Body::Raft { .. } => self.handle_raft_message(process, message, membership, history),
@@ -169,7 +172,7 @@ impl PinModel {
             Body::Released { sequence } => {
                 let is_latest = sequence == process.sequence || self.has_defect(AcknowledgementHasNoSequence);
                 let is_on_host =
-                    |holder: ProcessId| holder.host == sender.host || self.has_defect(ReleaseByAnotherHost);
+                    |holder: ProcessId| holder.locks.excludes(sender.locks) || self.has_defect(ReleaseByAnotherHost);
                 process.holder.take_if(|&mut (node, holder)| node == sender_node && is_on_host(holder) && is_latest)?;
                 process.disk.holder = None;
                 None
@@ -179,7 +182,7 @@ impl PinModel {
                 (!is_displacing || self.has_defect(HolderMayChangeItsHost)).then_some(())?;
                 let has_pin = self.pass_pin_on(&mut process.held_pins[usize::from(sender_node)], sender, pin_id);
                 (has_pin || !process.is_rejoining() || self.has_feature(PinFeature::Overlap)).then_some(())?;
-                Some(Body::Answer(Answer::new(process, round, has_pin, membership)))
+                Some(Body::Answer(self.create_answer(process, round, has_pin, membership)))
             }
             Body::Answer(_) if is_displacing && !self.has_defect(AnswerFromAnotherHostCounts) => None,
             Body::Answer(answer) => {
@@ -193,7 +196,7 @@ impl PinModel {
     fn pass_pin_on(&self, held_pin: &mut HeldPin, successor: ProcessId, pin_id: Option<u8>) -> bool {
         let owner = held_pin.version.0;
         let has_pin = held_pin.id.is_some_and(|id| Some(id) == pin_id || self.has_defect(DiskNeedsNoPinRecord))
-            && (owner.host == successor.host || self.has_defect(PinIsUsableFromAnotherHost));
+            && (owner.locks.excludes(successor.locks) || self.has_defect(PinIsUsableFromAnotherHost));
         if successor > owner && held_pin.id.is_some() && (has_pin || !self.has_defect(RefusedPinStays)) {
             *held_pin = HeldPin { version: (successor, 0), id: held_pin.id.filter(|_| has_pin) };
         }

@@ -1,4 +1,4 @@
-//! A model of pins, with which a replica rejoins through one peer while the third is dead. The product does not have them yet.
+//! A model of pins, with which a replica rejoins through one peer while the third is dead.
 //!
 //! A pinned process exchanges Raft messages only with one peer, its holder. So each of its promises is either before the pin
 //! record on its disk, or known to the holder. journal/decisions/pins.md numbers the rules, and lists what the model omits.
@@ -31,6 +31,10 @@ pub enum PinDefect {
     NewHolderWithoutRelease,
     /// Rule 2: a process pins itself although it forms no quorum with the holder.
     PinWithoutQuorum,
+    /// Rule 2: a process pins itself while its log is behind its floor.
+    PinBehindFloor,
+    /// Rule 3: a process accepts a pin while its log is behind its floor.
+    HolderBehindFloor,
     /// Rule 3: a holder accepts a pin that was sent to another process of its node.
     PinNamesNoHolderProcess,
     /// Rule 3: a process accepts a pin during its own rejoin.
@@ -71,6 +75,10 @@ pub enum PinDefect {
     AnswerFromAnotherHostCounts,
     /// Rule 9: a shard with two lost disks is confirmed although a replaced machine may still run.
     NewHostNeedsNoOperator,
+    /// Rule 10: the operator frees an owner although the holder is only cut off.
+    OperatorFreesBesideRunningHolder,
+    /// A clone on another host has the directory lock of a process that keeps running.
+    CloneHasSameLock,
 }
 
 /// How many of each step remain.
@@ -106,6 +114,12 @@ pub enum PinFeature {
     DeadNode,
     /// Until two disks lack data at the same time, the audit detects nothing and the operator stops no machine.
     SingleLossIsSilent,
+    /// A rejoin answer does not show that the joint configuration is committed, because its sender has not applied it yet.
+    UnappliedConfiguration,
+    /// Another disk has another directory lock. A volume may move to the other host, while its first host starts on another disk.
+    MovingVolumes,
+    /// The operator ends the holder's process, and frees the owner.
+    ForcedRelease,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -175,4 +189,7 @@ pub enum PinAction {
     Replace(usize, DiskSource),
     /// The first process raises its generation, because the second refuses it.
     TakeOver(usize, usize),
+    /// The volume starts on another host, and its first host starts on this disk.
+    MoveVolume(usize, DiskSource),
+    ForceRelease(usize),
 }

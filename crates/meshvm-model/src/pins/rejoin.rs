@@ -1,8 +1,8 @@
 //! The rejoin of `meshvm-core`, and its early end through a pin.
 
 use super::PinDefect::*;
-use super::PinModel;
 use super::state::{Disk, Mark, Membership, NODE_COUNT, NodeSet, Position, Process, ProcessId, Role, collect_nodes};
+use super::{PinFeature, PinModel};
 
 /// What one disk or several have promised.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -40,14 +40,17 @@ pub(super) struct Answer {
     table: [ProcessId; NODE_COUNT],
 }
 
-impl Answer {
-    pub(super) fn new(process: &Process, round: u8, has_pin: bool, membership: Membership) -> Self {
-        let Disk { committed_configuration, table, .. } = process.disk;
+impl PinModel {
+    pub(super) fn create_answer(&self, process: &Process, round: u8, has_pin: bool, membership: Membership) -> Answer {
+        let Disk { mut committed_configuration, table, .. } = process.disk;
+        if self.has_feature(PinFeature::UnappliedConfiguration) && process.disk.get_configuration() == 1 {
+            committed_configuration = 0;
+        }
         let mut promises = Promises::new(&process.disk);
         if !membership.is_voter(process.node, process.disk.get_configuration()) {
             promises.position = (0, 0);
         }
-        Self { round, has_pin, has_restarted: process.is_rejoining(), promises, committed_configuration, table }
+        Answer { round, has_pin, has_restarted: process.is_rejoining(), promises, committed_configuration, table }
     }
 }
 
@@ -92,7 +95,7 @@ impl PinModel {
             }
             finish_rejoin(process, promises);
             process.holder = (!self.has_defect(SuccessorStartsUnpinned)).then_some((sender_node, sender));
-            process.disk.holder = Some((sender_node, sender.host));
+            process.disk.holder = Some((sender_node, sender.locks));
         } else {
             self.evaluate_answers(process, membership);
         }

@@ -26,8 +26,22 @@ pub(super) fn collect_nodes(nodes: impl IntoIterator<Item = u8>) -> NodeSet {
 pub(super) struct ProcessId {
     pub generation: u8,
     pub boot_id: u8,
-    /// Two processes of one node never run on one host at the same time.
+    /// For the faults and the operator only.
     pub host: u8,
+    pub locks: Locks,
+}
+
+/// Two processes of one node that share one of these never run at the same time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Locks {
+    pub machine: u8,
+    pub directory: u8,
+}
+
+impl Locks {
+    pub(super) fn excludes(self, other: Self) -> bool {
+        self.machine == other.machine || self.directory == other.directory
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -87,8 +101,8 @@ pub(super) struct Disk {
     pub hosts: [u8; NODE_COUNT],
     /// Of the last pin record.
     pub pin_id: Option<u8>,
-    /// The node and the host of that record, until a release or an ordinary rejoin follows it.
-    pub holder: Option<(u8, u8)>,
+    /// The node and the locks of that record, until a release or an ordinary rejoin follows it.
+    pub holder: Option<(u8, Locks)>,
 }
 
 impl Disk {
@@ -103,6 +117,10 @@ impl Disk {
 
     pub(super) fn get_position(&self) -> Position {
         self.get_last_entry().max(self.floor)
+    }
+
+    pub(super) fn has_reached_floor(&self) -> bool {
+        self.get_last_entry() >= self.floor
     }
 
     pub(super) fn get_configuration(&self) -> u8 {

@@ -4,11 +4,12 @@ use stateright::{Model, Property};
 
 use super::messages::Message;
 use super::state::{
-    Copies, Disk, Entry, FINAL_CONFIGURATION, History, LEARNER, Membership, Process, ProcessId, Role, collect_nodes,
+    Copies, Disk, Entry, FINAL_CONFIGURATION, History, LEARNER, Locks, Membership, Process, ProcessId, Role,
+    collect_nodes,
 };
 use super::{
     DelayedPart, DiskSource, EPOCH_HAS_ONE_LEADER, NO_COMMIT_IS_LOST, NO_EPOCH_IS_REUSED, PinAction, PinCluster,
-    PinFeature, PinModel, PinRequest,
+    PinDefect, PinFeature, PinModel, PinRequest,
 };
 
 const DEAD_NODE: u8 = 2;
@@ -94,7 +95,14 @@ impl PinModel {
             let first_pin = copies.first_pin.filter(|_| disk.pin_id.is_some());
             (copies.first_pin, copies.last_pin) = (first_pin, first_pin);
         }
-        let id = ProcessId { generation: last_generation + 1, boot_id, host };
+        let directory = match (host == previous.id.host, source) {
+            (false, _) if self.has_defect(PinDefect::CloneHasSameLock) => previous.id.locks.directory,
+            (true, DiskSource::Intact) => previous.id.locks.directory,
+            _ if self.has_feature(PinFeature::MovingVolumes) => boot_id,
+            _ => host,
+        };
+        let id =
+            ProcessId { generation: last_generation + 1, boot_id, host, locks: Locks { machine: host, directory } };
         let process = Process::new(previous.node, id, disk, Role::Rejoining(Default::default()), copies);
         // The disk of one machine lacks what the node's other machine has promised.
         if source != DiskSource::Intact || list_ids().any(|other| other.host != host) {
@@ -160,6 +168,26 @@ impl PinModel {
         Some(())
     }
 
+    /// Rule 10. A replaced machine stays off, and any other starts again.
+    fn force_release(&self, cluster: &mut PinCluster, index: usize) -> Option<()> {
+        let owner = &mut cluster.processes[index];
+        let (node, locks) = owner.disk.holder.take()?;
+        (owner.holder, owner.disk.pin_id) = (None, None);
+        cluster.budget.release_count -= 1;
+        let holder = cluster.processes.iter().position(|process| (process.node, process.id.locks) == (node, locks));
+        match holder.filter(|_| !self.has_defect(PinDefect::OperatorFreesBesideRunningHolder)) {
+            Some(holder) if cluster.processes.iter().filter(|process| process.node == node).count() > 1 => {
+                cluster.processes.remove(holder);
+            }
+            Some(holder) => {
+                cluster.budget.restart_count += 1;
+                self.apply_action(cluster, PinAction::Restart(holder, DiskSource::Intact))?;
+            }
+            None => {}
+        }
+        Some(())
+    }
+
     fn apply_action(&self, cluster: &mut PinCluster, action: PinAction) -> Option<()> {
         match action {
             PinAction::Exchange(request, sender, recipient) => {
@@ -192,6 +220,14 @@ impl PinModel {
                 let process = self.start_process(cluster, index, source, 1)?;
                 cluster.processes.push(process);
             }
+            PinAction::MoveVolume(index, source) => {
+                let mut process = self.start_process(cluster, index, DiskSource::Intact, 1)?;
+                process.id.locks.directory = cluster.processes[index].id.locks.directory;
+                cluster.processes.push(process);
+                cluster.budget.restart_count += 1;
+                cluster.processes[index] = self.start_process(cluster, index, source, 0)?;
+            }
+            PinAction::ForceRelease(index) => self.force_release(cluster, index)?,
             PinAction::TakeOver(index, peer) => {
                 let Process { node, id, disk, copies, .. } = cluster.processes[index];
                 let generation = cluster.processes[peer].disk.table[usize::from(node)].generation + 1;
@@ -224,7 +260,13 @@ impl PinModel {
             for (source, _) in self.list_disks(cluster, process) {
                 actions.push(PinAction::Restart(index, source));
                 actions.extend(may_replace.then_some(PinAction::Replace(index, source)));
+                let may_move =
+                    may_replace && source != DiskSource::Intact && self.has_feature(PinFeature::MovingVolumes);
+                actions.extend(may_move.then_some(PinAction::MoveVolume(index, source)));
             }
+        }
+        if self.has_feature(PinFeature::ForcedRelease) && budget.release_count > 0 && process.disk.holder.is_some() {
+            actions.push(PinAction::ForceRelease(index));
         }
         let messages = cluster.delayed_messages.iter().enumerate();
         let messages = messages.filter(|(_, message)| message.recipient_node == process.node);

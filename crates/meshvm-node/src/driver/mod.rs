@@ -13,7 +13,7 @@ use std::time::Instant;
 use meshvm_core::{Config, Effects, FatalError, Identity, Input, LoadSequence, Node, RequestId, Startup, Timestamp};
 use meshvm_protocol::{ClusterResponse, NodeId, Request, Response};
 use meshvm_storage::{
-    CopiedDirectory, DataDirectory, HostId, LogReplay, PageLoader, SEGMENT_BYTES, has_quarantined_data,
+    CopiedDirectory, DataDirectory, HostId, HostLockGuard, LogReplay, PageLoader, SEGMENT_BYTES, has_quarantined_data,
 };
 use rustc_hash::FxHashMap;
 
@@ -57,13 +57,14 @@ pub(crate) struct Driver {
     node_id: NodeId,
     data_directory: PathBuf,
     credentials: Option<meshvm_transport::Credentials>,
+    _host_lock_guard: Option<HostLockGuard>,
 }
 
 impl Driver {
     /// Rebuilds the core from the last checkpoint and the log behind it.
     pub(crate) fn recover(options: &NodeOptions, directory: &DataDirectory, inbox: &Inbox) -> Result<Self, NodeError> {
-        let copied_directory =
-            directory.detect_copy(if options.has_exclusive_volumes { HostId::default() } else { HostId::read() })?;
+        let host = (!options.has_exclusive_volumes).then(HostId::read);
+        let copied_directory = directory.detect_copy(host.clone().unwrap_or_default())?;
         let store = StoreFiles::open(directory, options.config.memory_budget_bytes)?;
         let maintenance = RecordMaintenance::new(directory.records_path(), &store.records.get_committed_files())?;
         let identity = Identity { node: options.node, boot_id: rand::random(), map: options.map.clone() };
@@ -102,6 +103,12 @@ impl Driver {
             tracing::warn!("the data directory was copied or restored, so it may be old: {cause}");
             node.distrust_disk();
         }
+        let report_failure =
+            |error| tracing::warn!("a restart beside a dead node will stall, because the host locks failed: {error}");
+        let host_lock_guard = directory.acquire_host_locks(host.as_ref()).map_err(report_failure).ok();
+        if let Some(HostLockGuard { machine_id, directory_id, .. }) = host_lock_guard {
+            node.set_host_locks(meshvm_core::HostLocks { machine: machine_id, directory: directory_id });
+        }
         let shared_files = options.shares_inputs().then(|| HostFiles::create(options.map.cluster_id, options.node));
         let report_failure = |error| tracing::info!("launch inputs travel in messages, because {error}");
         let shared_files = shared_files.and_then(|files| files.map_err(report_failure).ok()).map(Rc::new);
@@ -129,6 +136,7 @@ impl Driver {
             node_id: options.node,
             data_directory: options.data_directory.clone(),
             credentials: options.credentials.clone(),
+            _host_lock_guard: host_lock_guard,
         })
     }
 

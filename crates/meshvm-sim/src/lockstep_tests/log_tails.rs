@@ -37,7 +37,7 @@ impl Cluster {
         assert!(matches!(response, Response::Records(RecordResponse::BatchImported { .. })), "{response:?}");
     }
 
-    fn count_records(&mut self, shard: ShardId) -> usize {
+    pub(super) fn count_records(&mut self, shard: ShardId) -> usize {
         let query = RecordQuery::for_partition(&self.find_partition(shard), "", None, None);
         match self.call_shard(shard, ShardRequest::Records(RecordRequest::ReadRecords(query))) {
             Response::Records(RecordResponse::Records { records, .. }) => records.len(),

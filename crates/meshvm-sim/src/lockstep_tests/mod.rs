@@ -20,6 +20,7 @@ mod operations;
 mod overlapping_runs;
 mod overrides;
 mod partition_copies;
+mod pins;
 mod programs;
 mod purges;
 mod rebuild_load;
@@ -40,7 +41,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshvm_core::{
-    Checkpoint, Config, Effects, Identity, Input, Lane, Log, Node, PeerMessage, RequestId, Startup, StopTask, Timestamp,
+    Checkpoint, Config, Effects, HostLocks, Identity, Input, Lane, Log, Node, PeerMessage, RequestId, Startup,
+    StopTask, Timestamp,
 };
 use meshvm_protocol::{
     ClusterId, ClusterMap, FoundingId, MembershipChange, NodeId, ReplicaRecoveryState, ReplicaStatus, Request,
@@ -64,6 +66,8 @@ struct Member {
     /// `None` while the node is paused.
     node: Option<Node>,
     disk: Disk,
+    /// Without them, the node takes no part in pins.
+    host_locks: Option<HostLocks>,
     is_disk_stalled: bool,
     sync_duration: Duration,
     /// The start time and the log position of the sync in progress.
@@ -151,6 +155,7 @@ impl Cluster {
             startup.replay_record(position, record).unwrap();
         }
         member.node = Some(startup.finish(Box::new(member.disk.clone()), now).unwrap());
+        member.node.iter_mut().zip(member.host_locks).for_each(|(node, locks)| node.set_host_locks(locks));
         (member.is_disk_stalled, member.pending_sync) = (false, None);
     }
 
@@ -261,13 +266,17 @@ impl Cluster {
 
     fn initialize(data_shard_count: u32, config: Config) -> Self {
         let mut cluster = Self { data_shard_count, config, ..Self::default() };
-        for id in [FIRST_LEADER, CANDIDATE, VOTER] {
-            cluster.start_node(id);
-            let request = Request::Initialize { boot_id: cluster.start_count, founding: FoundingId(1) };
-            cluster.pass_input(id, Input::Request { id: RequestId(1), request });
-        }
-        cluster.run_until(|cluster| cluster.now >= Duration::from_secs(3), |_, _, _| true);
-        assert!(cluster.is_leader(FIRST_LEADER));
+        cluster.found_shards();
         cluster
+    }
+
+    fn found_shards(&mut self) {
+        for id in [FIRST_LEADER, CANDIDATE, VOTER] {
+            self.start_node(id);
+            let request = Request::Initialize { boot_id: self.start_count, founding: FoundingId(1) };
+            self.pass_input(id, Input::Request { id: RequestId(1), request });
+        }
+        self.run_until(|cluster| cluster.now >= Duration::from_secs(3), |_, _, _| true);
+        assert!(self.is_leader(FIRST_LEADER));
     }
 }

@@ -1,6 +1,6 @@
 //! Disks that go back in time, and the watermarks that other nodes have of them.
 
-use meshvm_protocol::{AuditState, DiskAcceptance};
+use meshvm_protocol::{AcceptanceOptions, AuditState, DiskAcceptance};
 
 use super::*;
 
@@ -20,7 +20,9 @@ impl Cluster {
             let Some(node) = &self.get_member(id).node else { continue };
             let mut state = node.get_recovery_state().unwrap();
             state.replicas.retain(|replica| is_selected(replica.shard));
-            if let Some(acceptance) = DiskAcceptance::select_shards(&state, is_forced, None) {
+            if let Some(acceptance) =
+                DiskAcceptance::select_shards(&state, &AcceptanceOptions { is_forced, ..Default::default() })
+            {
                 self.pass_input(id, Input::Request { id: RequestId(1), request: Request::AcceptDisks(acceptance) });
             }
         }

@@ -30,7 +30,7 @@ fn graceful_stop_hands_over_every_leadership() {
 
 #[test]
 fn operator_ends_the_stall_that_ok_to_stop_predicts() {
-    let test = &start_with_arguments(4, 5, &["--rebuild-timeout=86400"]);
+    let test = &start_with_arguments(4, 5, &["--rebuild-timeout=86400", "--pin-delay=86400"]);
     test.cluster.wait_until_healthy(TIMEOUT).unwrap();
     test.run_client(&["node", "ok-to-stop", "1"]).assert_success();
     test.run_client(&["node", "ok-to-stop", "9"]).assert_error("node 9 is not a member");
@@ -59,6 +59,48 @@ fn operator_ends_the_stall_that_ok_to_stop_predicts() {
     assert_eq!(run_job(test, "job").assert_success().parse_json_lines().len(), PROGRAM_COUNT);
     test.cluster.start(TIMEOUT).unwrap();
     assert_eq!(count_records(test)["job"], WRITE_COUNT);
+}
+
+/// Kills node 3 of three, and waits until the others have pinned both shards.
+fn start_pinned_cluster() -> TestCluster {
+    let test = start_with_options(ClusterOptions { shard_count: Some(1), zone_count: 3, ..ClusterOptions::new(3) });
+    run_job(&test, "before").assert_success();
+    test.cluster.get_node(NodeId(3)).kill().unwrap();
+    wait_for_pins(&test);
+    test
+}
+
+fn wait_for_pins(test: &TestCluster) {
+    test.wait_for_health("both survivors hold two pins", |health| {
+        health.nodes[..2].iter().all(|node| node.gauges.get("held_pins") == Some(&2))
+    });
+}
+
+#[test]
+fn survivors_restart_beside_a_dead_node_without_the_operator() {
+    let test = &start_pinned_cluster();
+    for node in [NodeId(1), NodeId(2)] {
+        test.cluster.get_node(node).kill().unwrap();
+        test.cluster.start_node(node).unwrap();
+        run_job(test, &format!("after-{node}")).assert_success();
+        wait_for_pins(test);
+    }
+    assert_eq!(Vec::from_iter(count_records(test).into_values()), [WRITE_COUNT; 3]);
+}
+
+#[test]
+fn operator_releases_the_pins_of_a_holder_whose_failure_domain_is_lost() {
+    let test = &start_pinned_cluster();
+    let domain = test.cluster.monitor().get_cluster_map().unwrap().members[&NodeId(2)].failure_domain.clone();
+    let arguments = ["cluster", "accept-disks", "--without-domain", &domain];
+    test.run_client(&arguments).assert_error("its process has not ended");
+    test.run_client(&["cluster", "accept-disks", "--without-domain=none"]).assert_error("failure domains are");
+    test.cluster.get_node(NodeId(2)).kill().unwrap();
+    test.cluster.start_node(NodeId(3)).unwrap();
+    test.wait_for_health("the shards name the pin", |health| {
+        health.shards.iter().all(|shard| has_problem(shard, "pinned to node 2"))
+    });
+    test.run_client(&arguments).assert_success();
 }
 
 #[test]

@@ -40,6 +40,9 @@ pub(super) struct Settings {
     /// How long a peer may be silent before its replicas are rebuilt on other nodes [default: 60]
     #[arg(long = "rebuild-timeout", value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) rebuild_timeout_seconds: Option<u32>,
+    /// How long a replica may be silent before the other two prepare to restart without it [default: 2]
+    #[arg(long = "pin-delay", value_name = "SECONDS")]
+    pub(super) pin_delay_seconds: Option<u32>,
     /// Has no effect. Start scripts of release 0.1.0 may pass it.
     #[arg(long, hide = true)]
     pub(super) hot_stop_rate: Option<u32>,
@@ -132,6 +135,9 @@ impl Settings {
         if let Some(percent) = self.delegate_load_percent {
             config.delegate_core_share = f64::from(percent) / 100.0;
             config.delegates_writes_within_host = true;
+        }
+        if let Some(seconds) = self.pin_delay_seconds {
+            config.pin_delay = Duration::from_secs(seconds.into());
         }
         if let Some(seconds) = self.rebuild_timeout_seconds {
             config.rebuild_timeout = Duration::from_secs(seconds.into());
