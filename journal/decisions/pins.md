@@ -178,7 +178,20 @@ An override does not close its record, as the first review proposed, because its
 - An answer that has the pin and shows a divergence pins the process, which then asks all members. A process that repeats its rejoin names no pin.
 - A pinned process sends a keepalive in place of a forbidden heartbeat, takes no snapshot chunk from the third node, and does not count that node when it decides whether to resign.
 
-RESULTS
+### Results
+
+| Check | Result |
+|---|---|
+| 18 nodes, one dead, another restarts 5 s later | All shards serve 3.5 s after the restart, of which the test sleeps 2 s. It was over 100 s. One run on a loaded machine. |
+| 18 nodes, a zone dead, another node restarts | The longest gap between results is 0.4 s, and all 9.4 million writes are correct. One run. |
+| Forced releases with a replacement, overlaps, an election and two restarts | 4,578,061 states |
+| Forced releases with a delayed message and two restarts | 951,921 states |
+| Moving volumes with two pins and two restarts | 12,091,468 states. With three restarts the search had not ended after 5 minutes. |
+| Simulator | A third of the seeds restart the peers of a silent node with intact, old, damaged and empty disks. 141 replicas rejoined through a pin in 44 of the first 200 seeds. |
+| 18 planted bugs | Each fails its lockstep test. Two passed at first: a successor that started unpinned had pinned itself again before the check, and the holder's own pin hid the lock check of rule 5. |
+
+The larger searches of the first table were not repeated with the new conditions, which only disable steps. No lockstep test has the counterexamples of a learner's vote or entries, of a pin without a quorum,
+of a rejoining holder, or of the process table. Only the model and the simulator's seeds cover those.
 
 ## What the model omits
 

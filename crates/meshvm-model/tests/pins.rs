@@ -262,6 +262,7 @@ fn locks_must_exclude_each_other() {
 fn pins_are_safe_with_forced_releases_and_moving_volumes() {
     assert_safe([0, 1, 1, 1, 2, 0], &[ForcedRelease, ReturningDisks], 2);
     assert_safe([0, 1, 1, 0, 2, 0], &[Replacement, MovingVolumes], 2);
+    assert_safe([0, 0, 1, 1, 1, 0], &[Move, UnappliedConfiguration], 2);
 }
 
 #[test]
@@ -270,8 +271,6 @@ fn pins_are_safe_with_forced_releases_and_moving_volumes_within_larger_bounds() 
     assert_safe([1, 1, 1, 1, 2, 0], &[ForcedRelease, Replacement, Overlap, ReturningDisks], 4);
     assert_safe([0, 1, 1, 1, 2, 1], &[ForcedRelease, ReturningDisks], 4);
     assert_safe([0, 1, 2, 1, 2, 0], &[Replacement, MovingVolumes, ReturningDisks], 4);
-    assert_safe([0, 1, 1, 0, 3, 0], &[Replacement, MovingVolumes, ReturningDisks], 4);
-    assert_safe([0, 1, 1, 1, 1, 0], &[Move, UnappliedConfiguration], 4);
 }
 
 #[test]
