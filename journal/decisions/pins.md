@@ -190,6 +190,9 @@ An override does not close its record, as the first review proposed, because its
 | Simulator | A third of the seeds restart the peers of a silent node with intact, old, damaged and empty disks. 141 replicas rejoined through a pin in 44 of the first 200 seeds. |
 | 18 planted bugs | Each fails its lockstep test. Two passed at first: a successor that started unpinned had pinned itself again before the check, and the holder's own pin hid the lock check of rule 5. |
 
+The first walks with the new features failed twice, both through errors of the model. A forced release removed the new machine, whose process id a second replacement then reused. And `UnappliedConfiguration` also hid a commit that a
+node had learned from an answer, so a promoted joiner took itself for a learner while three disks were lost in turn. That schedule used no pin. Whether slow applies allow it in the product is open; it is beyond the promise of one lost disk.
+
 The larger searches of the first table were not repeated with the new conditions, which only disable steps. No lockstep test has the counterexamples of a learner's vote or entries, of a pin without a quorum,
 of a rejoining holder, or of the process table. Only the model and the simulator's seeds cover those.
 

@@ -1,7 +1,10 @@
 //! The rejoin of `meshvm-core`, and its early end through a pin.
 
 use super::PinDefect::*;
-use super::state::{Disk, Mark, Membership, NODE_COUNT, NodeSet, Position, Process, ProcessId, Role, collect_nodes};
+use super::state::{
+    Disk, Mark, Membership, NODE_COUNT, NodeSet, Position, Process, ProcessId, Role, collect_nodes,
+    count_configurations,
+};
 use super::{PinFeature, PinModel};
 
 /// What one disk or several have promised.
@@ -43,7 +46,9 @@ pub(super) struct Answer {
 impl PinModel {
     pub(super) fn create_answer(&self, process: &Process, round: u8, has_pin: bool, membership: Membership) -> Answer {
         let Disk { mut committed_configuration, table, .. } = process.disk;
-        if self.has_feature(PinFeature::UnappliedConfiguration) && process.disk.get_configuration() == 1 {
+        // A configuration that an answer has reported as committed needs no apply.
+        let is_from_log = committed_configuration == 1 && count_configurations(&process.disk.log) == 1;
+        if self.has_feature(PinFeature::UnappliedConfiguration) && is_from_log {
             committed_configuration = 0;
         }
         let mut promises = Promises::new(&process.disk);

@@ -176,7 +176,10 @@ impl PinModel {
         cluster.budget.release_count -= 1;
         let holder = cluster.processes.iter().position(|process| (process.node, process.id.locks) == (node, locks));
         match holder.filter(|_| !self.has_defect(PinDefect::OperatorFreesBesideRunningHolder)) {
-            Some(holder) if cluster.processes.iter().filter(|process| process.node == node).count() > 1 => {
+            Some(holder)
+                if cluster.processes[holder].id.host == 0
+                    && cluster.processes.iter().filter(|process| process.node == node).count() > 1 =>
+            {
                 cluster.processes.remove(holder);
             }
             Some(holder) => {
