@@ -13,7 +13,8 @@
 //! | `workload`, `history`, `checks` | The main workload, what its clients received, and its checkers |
 //! | `clients` | Runs commands, and records them in the history |
 //! | `url_exports` | Exports that the nodes write, for the checker of `transactions` |
-//! | `backups`, `bad_programs`, `repeats`, `transactions`, `trees`, `undo`, `url_imports`, `writers` | The other workloads, each with its checker |
+//! | `backups`, `bad_programs`, `repeats`, `transactions`, `undo`, `url_imports`, `writers` | The other workloads, each with its checker |
+//! | `trees` | The workload with children, which it also undoes |
 //! | `report`, `load` | The outcome of a run, and the rounds that start the workloads |
 
 mod backups;
