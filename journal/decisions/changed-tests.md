@@ -199,3 +199,9 @@ A second reader accepted, by reading, the changes for running programs in backup
 `operator_ends_the_stall_that_ok_to_stop_predicts` now starts its nodes with `--pin-delay=86400`, because pins would end that stall without the operator; its assertions are the same. `promises_hold_under_every_kind_of_fault` has a 16th round,
 for `restart-while-pinned`. The fault `restart-beside-dead` no longer waits for a stall if the restarted node has used a pin. In the model's `restart_survivor`, the peer renews its pin after the restarted node has caught up, as rule 3 now requires.
 The simulator's final outage begins only once no replica is pinned, and its operator releases the pins of replaced and removed holders.
+
+## Tests that expected a restore to end running programs
+
+`restored_job_retries_its_failed_programs_and_never_an_unknown_one` never ended, because its endless program now continues after a restore and the retry waits for it. It has moved to
+`export/running_programs.rs`, and restores a backup without the states of running programs, as formats 2 and 3 store it. It checks the same exit code and count of writes after two retries, and now every result instead of two.
+`backup_is_made_while_a_job_runs_and_is_restored_into_a_cluster_of_another_size` expects the immediate repeat of its restore to write nothing, as the manual says, and expects the earlier refusal after another job.

@@ -270,6 +270,12 @@ fn backup_is_made_while_a_job_runs_and_is_restored_into_a_cluster_of_another_siz
     };
     let records = export(source);
     assert!(records.len() > PROGRAM_COUNT && records == export(&destination));
+    // The restore has launched the endless program, so its repeat must not write until the cluster has had another job.
+    let repeat = destination.run_client(&["restore", backup]).assert_success();
+    assert!(repeat.stderr.contains("nothing is written again") && records == export(&destination), "{repeat:?}");
+    destination.run_client(&["job", "cancel", "endless"]).assert_success();
+    destination.sandbox.write_file("later.py", "def main(input):\n    return input\n");
+    destination.run_client(&["run", "later.py", "--input=0"]).assert_success();
     destination.run_client(&["restore", backup]).assert_error("the cluster has records");
     source.sandbox.write_file("backup/records.jsonl.zst", records[1..].join("\n"));
     destination.run_client(&["restore", backup, "--overwrite"]).assert_error("is damaged");

@@ -1,7 +1,7 @@
 //! Plain programs that run at the cut of a backup.
 
 use meshvm_admin::wait_until;
-use meshvm_protocol::{BackupId, JobEntry};
+use meshvm_protocol::{BackupId, JobEntry, ProgramState};
 use serde_json::{Value, json};
 
 use crate::Bank;
@@ -132,4 +132,40 @@ fn restore_of_only_records_resumes_nothing() {
     let retry = bank.run_command("run walk.py --inputs=walk.jsonl --retry-failed=walk --repeat-writes");
     assert_eq!(retry.code, Some(1), "{retry:?}");
     assert_eq!(bank.read_counts(), json!([60 * PROGRAM_COUNT, 0]));
+}
+
+#[test]
+fn restored_job_retries_its_failed_programs_and_never_an_unknown_one() {
+    const FAILED_COUNT: usize = 10;
+    let (source, target) = (Bank::start_with_running_programs(), Bank::start_with_shards(4));
+    // An empty padding makes the program fail after its first write.
+    let failing_ids = PROGRAM_COUNT..PROGRAM_COUNT + FAILED_COUNT;
+    source.write_lines("failing.jsonl", failing_ids.map(|id| json!({"id": id, "input": {"padding": ""}})));
+    let budget = "--max-hops=4000000000 --gas=1000000000000000";
+    source.run_command(&format!("run walk.py --inputs failing.jsonl --job-id walk --detach {budget}")).assert_success();
+    let get_status_counts =
+        |bank: &Bank| bank.run_command("job status walk --json").parse_json()["status_counts"].take();
+    wait_until("the programs have failed", TIMEOUT, || Ok(get_status_counts(&source)["failed"] == FAILED_COUNT))
+        .unwrap();
+
+    // A backup before format version 4 has no states of running programs.
+    let mut backup = MemoryBackup::read(&source, BackupId(1));
+    for entry in &mut backup.entries {
+        if let JobEntry::Program(_, state @ ProgramState::Suspended { .. }) = entry {
+            *state = ProgramState::Running;
+        }
+    }
+    backup.restore_into(&target).unwrap();
+    target.write_program("corrected.py", "def main(request):\n hop('p0')\n add('counter', 'count', 1)\n return 1");
+    for _ in 0..2 {
+        let retry = target.run_command("job retry walk corrected.py --repeat-writes");
+        let results = retry.parse_json_lines();
+        assert_eq!((retry.code, results.len()), (Some(1), PROGRAM_COUNT + FAILED_COUNT), "{retry:?}");
+        for result in results {
+            let was_running = result["id"].as_str().unwrap().parse::<usize>().unwrap() < PROGRAM_COUNT;
+            let expected = if was_running { json!(["unknown", null]) } else { json!(["completed", 1]) };
+            assert_eq!(json!([result["status"], result["value"]]), expected, "{result}");
+        }
+        assert_eq!(target.read_counts(), json!([60 * PROGRAM_COUNT + 2 * FAILED_COUNT, 0]));
+    }
 }

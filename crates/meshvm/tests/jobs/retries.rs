@@ -135,30 +135,6 @@ fn numbered_retry_is_idempotent_and_leaves_running_programs_alone() {
 }
 
 #[test]
-fn restored_job_retries_its_failed_programs_and_never_an_unknown_one() {
-    let cluster = start_failed_job(20);
-    let input = json!({"stop_count": ENDLESS_STOP_COUNT});
-    run_command(
-        &cluster,
-        &format!("run counter.py --job-id a --id 0020 --input {input} --detach --max-hops 4000000000"),
-    )
-    .assert_success();
-    wait_until("the long program has written", TIMEOUT, || Ok(count_stops(&cluster) > 30)).unwrap();
-    run_command(&cluster, "backup saved").assert_success();
-
-    let restored = TestCluster::start(ClusterOptions::new(4));
-    let get_path = |name| cluster.sandbox.get_path(name).display().to_string();
-    restored.run_client(&["restore", &get_path("saved")]).assert_success();
-    let stop_count = count_stops(&restored);
-    for _ in 0..2 {
-        let finished = restored.run_client(&["job", "retry", "a", &get_path("corrected.py"), "--repeat-writes"]);
-        let results = sort_results(&finished, 21);
-        assert_eq!((&results[0]["value"], &results[20]["status"]), (&json!({"stop_count": 1}), &json!("unknown")));
-        assert_eq!((finished.code, count_stops(&restored)), (Some(1), stop_count + 20));
-    }
-}
-
-#[test]
 fn retry_without_recorded_ids_is_resumed_with_later_failures() {
     let (cluster, runtime) = (start_failed_job(20), tokio::runtime::Runtime::new().unwrap());
     let addresses = [cluster.cluster.nodes()[0].address.clone()];
