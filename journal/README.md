@@ -55,9 +55,11 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Launching the longest programs first](decisions/launch-order.md)
 - [The launch window](decisions/launch-window.md)
 - [Moving leaders away from a hot shard](decisions/leader-balancing.md)
+- [The leader's path, and what followers apply](decisions/leader-path.md)
 - [Deterministic floating-point functions](decisions/library-math.md)
 - [The library modules: libraries, gas and testing](decisions/library-modules.md)
 - [The log: zeros ahead, and direct writes](decisions/log-writes.md)
+- [Lost paths and zones](decisions/lost-paths.md)
 - [Shards that have lost two disks](decisions/lost-shards.md)
 - [Moving replicas when no disk can be trusted](decisions/membership.md)
 - [Holding a node within its memory budget](decisions/memory-budget.md)
@@ -84,6 +86,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Launch inputs in shared memory](decisions/shared-inputs.md)
 - [The deterministic simulator](decisions/simulator.md)
 - [Slices that overrun](decisions/slice-overruns.md)
+- [Slow nodes: a comparison instead of thresholds](decisions/slow-nodes.md)
 - [An audit beside a stalled shard](decisions/stalled-witnesses.md)
 - [Storage: the log's write path, and LMDB](decisions/storage.md)
 - [Submissions](decisions/submissions.md)
@@ -97,6 +100,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Names that may be unbound](decisions/unbound-names.md)
 - [Unconfirmed shards](decisions/unconfirmed-shards.md)
 - [Undoing jobs in reverse order](decisions/undo-in-reverse-order.md)
+- [Backups at a URL](decisions/url-backups.md)
 - [VM: the interpreter](decisions/vm-interpreter.md)
 - [VM: packed images](decisions/vm-packed-images.md)
 - [The read set: checking writes by key](decisions/vm-read-set.md)
@@ -624,3 +628,17 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B741: A late copy of a cancellation refuses a later retry](bugs/B741-late-cancellation-refuses-retry.md)
 - [B742: Claims and refusals answer each other without end](bugs/B742-claims-and-refusals-repeat.md)
 - [B760: record files exhaust a node's descriptors](bugs/B760-record-files-exhaust-descriptors.md)
+- [B765: only the client refuses to accept an uncertain log without a peer](bugs/B765-only-the-client-refuses-uncertain-logs.md)
+- [B800: A backup includes the cluster's locations and operations](bugs/B800-backup-includes-its-operations.md)
+- [B801: A cancelled parent omits the usage of its restored children](bugs/B801-cancelled-restored-parent-omits-its-children.md)
+- [B802: A backup beside a dead node exceeds the simulator's stall timeout](bugs/B802-backup-beside-a-dead-node-exceeds-the-stall-timeout.md)
+- [B850: an import of a URL succeeds without the rows that a recovery has lost](bugs/B850-url-import-misses-a-recovery.md)
+- [B851: an import of a URL reads other files or paths than the client](bugs/B851-url-import-lists-other-files.md)
+- [B852: an import reads a damaged export without an error](bugs/B852-import-trusts-a-damaged-export.md)
+- [B853: a restored tree that is cancelled omits the writes of its children](bugs/B853-restored-tree-loses-its-usage.md)
+- [B854: a late upload deletes a file of a completed restore point](bugs/B854-late-upload-deletes-a-backup-file.md)
+- [B870: a parent's own read hides a conflict between its children](bugs/B870-parent-read-hides-conflict-of-children.md)
+- [B871: a child runs another function than its parent has passed](bugs/B871-child-runs-another-function.md)
+- [B872: the top level of a module that `main` imports can call `map_parallel`](bugs/B872-imported-top-level-forks.md)
+- [B873: a cancellation drops what children have printed](bugs/B873-cancellation-drops-output-of-children.md)
+- [B874: a join keeps the values of all children in memory](bugs/B874-join-retains-all-outcomes.md)

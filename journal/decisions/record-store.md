@@ -122,13 +122,13 @@ All times were measured on a loaded machine, and the engine's without link-time 
 | CPU time per stop of `bench main` | That of LMDB | 3% higher at the median, with 6,000 programs. Not measured with 50,000. `bench scan` has not read from files. |
 | CPU time of a restore, per million records | 9 to 12 s, as with LMDB | 24 s with the earlier engine, and not measured since |
 | Merges never delay a commit | | Above 16 deltas they can, through full memtables. Without that rule, the deltas have no bound. |
-| 22.5 million records per node, with 3,000 IOPS and 4 GiB | | Not run, and nothing has run on several machines. The largest runs had 4 million per node, and 1.5 million in all for `bench full-size`. |
+| 22.5 million records per node, with 3,000 IOPS and 4 GiB | | Run on 8 and on 400 machines ([the time account](time-account.md#3-billion-records-on-400-machines)). |
 | The figure of `027f131` for `bench full-size` | | Not measured. Its nodes refuse the new client, so the case must be built into the old one. |
 
 ### Open items
 
 - History and results in LMDB grow faster than records: 210 against 84 bytes per stop and replica.
-- A load through the log can rewrite each record up to 10 times (computed). Imports should use `RunWriter` and `FileSet::add_run`, which needs a new installation step.
+- A load through the log can rewrite each record up to 10 times (computed). An import of a URL installs files instead.
 - A base merge needs about 80 MiB of free space, even to free space (computed). A value below 8 KiB that is replaced by a smaller one keeps its space until that merge.
 - A delta with range tombstones is valid only in its own list, so a move or a backup of part of a shard must scan it into a `RunWriter`.
 - The three conversion tests took 36 to 89 s each on a loaded machine.
@@ -136,17 +136,3 @@ All times were measured on a loaded machine, and the engine's without link-time 
   its disk figures cover all processes of a host, and jobs of 375 programs reached no checkpoint.
 - Merges before a checkpoint get at most 2 s, so the deltas can grow beyond 16 while checkpoints take several seconds each without a pause (by reading).
 - After a restart, a copy of a shard keeps only complete files.
-
-### Changelog text
-
-- Records are stored in compressed files under `store/records/`. A parcel of `meshvm bench` takes 28 to 34 bytes instead of 233 to 364, and a stop that misses the page cache needs about one I/O operation instead of 12.
-- A replica is rebuilt by copying those files, and a repeated copy skips the complete ones.
-- `cluster compact` also merges the record files. `store_file_bytes`, `store_used_bytes` and `checkpoint_bytes_written` include them. The new metrics are `record_file_bytes`, `record_files`, `record_deltas_max`,
-  `record_memory_bytes`, `record_merges`, `record_bytes_flushed` and `record_bytes_merged`.
-- Nodes report their host's disk operations and bytes: `host_disk_reads`, `host_disk_writes`, `host_disk_bytes_read` and `host_disk_bytes_written`.
-- `meshvm chaos` starts its nodes with `--checkpoint-log-size=4MiB` unless another size is given.
-- `meshvm bench full-size` runs 20 consecutive main jobs on 7.5 million records per node, on a temporary cluster or with `--remote`, and checks every result and record without holding the dataset.
-  `--records-per-node` and `--jobs` change its size.
-- `meshvm bench --seed N` generates other data than before, with the same distributions. To compare two releases on identical data, give both the same `--data-directory`.
-- Upgrade: each node converts its store at its first start, before it serves, in about 10 s per million stored records. It needs free space of the size of its store, plus 2 GiB or a tenth of the file system,
-  and otherwise exits without a change. An interrupted conversion continues at the next start.

@@ -99,3 +99,38 @@ The last program then needs up to 40 hops. Each takes at least three legs of 1 m
 - **The sampler costs more than its own row.** While it asked an idle node for its status ten times a second, that node used 9% of a core in user mode. That matches
   the difference between 672 to 742 µs per stop with it and 476 without. So about 9 of the 20 points of "computing" are probably the answers to the sampler, and the machines
   wait even more than the table says. The wall time without it was within the range of the others.
+
+## 3 billion records on 400 machines
+
+**The question.** Eight machines ran `bench full-size` as fast as the small data set (`0a8c51cc`). Does the import's exchange between all pairs of nodes work with 400, and what bounds the job there?
+
+The build is `e0c93b16`, with a switch for the length of a phase and for the launch order; both had their defaults in the checked runs. [The manual](../../docs/scale.md#400-machines) has the times.
+All 1,000,000 results, the 11.7 million touched partitions and the digest of the other records were right. Checking the results took the client 4.5 minutes, while the machines were idle.
+
+| Per stop of the median job | `027f131`, 1.6 million records, another set of machines | Now |
+|---|---|---|
+| CPU time: the node; the machine (µs) | 476; 1,145 to 1,261 with the sampler | 519; 1,264 |
+| Bytes between nodes | 12.4 KB | 12.2 KB |
+| Messages; of which relayed | 14; 8 | 14.9; 8.0 |
+| Disk reads; writes | | 0.02; 1.07 |
+| Bytes: log records; zeros for new segments; the device | | 4.7 KB; 4.1 KB; 12.5 KB |
+
+- **The size of the data no longer matters.** The record files take 27 bytes per record and replica, and stay in the page cache. No merge ran in the 20 jobs, so its effect is not measured.
+- **Twice Valkey's speed is missed:** 1.2 times with the full data, and 0.9 with the small set. The machines' CPU time is 3.6 s of the 6.1 s, and 59% of it is outside the node: the tunnel, the kernel and stolen time.
+  The gains of [the leader's path](leader-path.md) and [between hosts](cost-between-hosts.md) did not show in the node's CPU time here. No run compared two builds on the same machines, so a regression is not excluded.
+- **Slow machines still end the job.** In the six jobs with traces, 45 to 100 of the last 100 programs had their homes on four machines. Those had lost 7 to 25% of their time to the host where that was sampled, which is below the limit for a handover.
+- **Shorter phases gain nothing once the machines are saturated.** With the longest programs first, 8 ms gave 11.64, 7.48 and 7.20 s, 6 ms gave 8.50, 8.33 and 6.45 s, and 4.5 ms gave 13.41, 7.59 and 7.20 s. In file order they gave 8.02, 7.94 and 7.95 s.
+  In these twelve jobs the client was slow for an unknown reason: its first launch was acknowledged after 0.4 to 1.1 s and its last after 3.7 to 6.3 s, against 0.2 and 2.4 s before and afterwards. So they decide neither the phase nor the order.
+- **Elections:** 0 to 28 per job, 297 during the import and 72 during the digest. The counter includes handovers, which were 4 of the median job's 8.
+- **A zone** was cut off gradually, over 7 s, during two jobs. They took 1.2 and 2.1 times the fault-free job before them, and the next three 1.1 to 1.2 times.
+
+## One machine
+
+`343aa611` against `f296131a`, which has the record store, shared inputs and the launch order. Three alternating runs on an idle 32-core VM; no answer was wrong. The changes were not timed by themselves there.
+
+| Case | Before (s) | After (s) | CPU per stop before; after (µs) |
+|---|---|---|---|
+| `main` | 7.20, 5.84, 5.87 | 4.59, 4.60, 5.02 | 149, 119, 117; 101, 97, 101 |
+| `scan` | 2.09, 2.15, 2.02 | 1.74, 2.10, 2.08 | 217, 218, 206; 170, 189, 190 |
+| `hot` | 8.48, 6.88, 7.54 | 8.39, 8.83, 7.68 | 166, 137, 145; 146, 144, 135 |
+| `lone`, median of a program (ms) | 35, 33, 39 | 34, 35, 38 | |
