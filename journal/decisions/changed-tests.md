@@ -200,6 +200,9 @@ A second reader accepted, by reading, the changes for running programs in backup
 for `restart-while-pinned`. The fault `restart-beside-dead` no longer waits for a stall if the restarted node has used a pin. In the model's `restart_survivor`, the peer renews its pin after the restarted node has caught up, as rule 3 now requires.
 The simulator's final outage begins only once no replica is pinned, and its operator releases the pins of replaced and removed holders.
 
+A second reader accepted those changes by reading. With the default delay, the old assertions of `operator_ends_the_stall_that_ok_to_stop_predicts` describe a stall that no longer exists, and two new process tests cover the default.
+The simulator's final outage no longer checks that a shard goes on when a node fails just before a release. That is the new contract, which a lockstep test states.
+
 ## Tests that expected a restore to end running programs
 
 `restored_job_retries_its_failed_programs_and_never_an_unknown_one` never ended, because its endless program now continues after a restore and the retry waits for it. It has moved to

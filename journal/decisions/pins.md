@@ -191,10 +191,18 @@ An override does not close its record, as the first review proposed, because its
 | 18 planted bugs | Each fails its lockstep test. Two passed at first: a successor that started unpinned had pinned itself again before the check, and the holder's own pin hid the lock check of rule 5. |
 
 The first walks with the new features failed twice, both through errors of the model. A forced release removed the new machine, whose process id a second replacement then reused. And `UnappliedConfiguration` also hid a commit that a
-node had learned from an answer, so a promoted joiner took itself for a learner while three disks were lost in turn. That schedule used no pin. Whether slow applies allow it in the product is open; it is beyond the promise of one lost disk.
+node had learned from an answer, so a promoted joiner took itself for a learner while three disks were lost in turn. That schedule used no pin. The product had that loss ([B766](../bugs/B766-floor-of-a-learner.md)).
 
-The larger searches of the first table were not repeated with the new conditions, which only disable steps. No lockstep test has the counterexamples of a learner's vote or entries, of a pin without a quorum,
-of a rejoining holder, or of the process table. Only the model and the simulator's seeds cover those.
+The larger searches of the first table were not repeated with the new conditions, which only disable steps.
+
+## Review of the code
+
+A comparison of the code with rules 1 to 10 found no lost commit, and one way around a check of rule 10 ([B767](../bugs/B767-rejoin-without-a-heard-holder.md)). It covered queued messages, learners, snapshots, salvage,
+checkpoints, takeovers, overrides and the deletion of replicas. Lockstep tests now have a learner's vote, a pin without a quorum, a rejoining holder, the process table, two absent voters and the release by `recover`.
+None has a learner's entries or the guard of snapshot chunks.
+
+**Pins weaken two earlier guarantees.** A shard stalls if its holder fails before the release, where the other two used to go on. And one clone with the locks of its running original loses a write if the other survivor
+is later rolled back to its pin record; without pins that disk would have needed the third node's answer. A lockstep test shows that loss, and that the clone alone does not cause it in the same schedule.
 
 ## What the model omits
 

@@ -69,6 +69,33 @@ BUGS = {
     "checkpoint-drops-pin-record": plant_for_test(
         "pin_outlasts_a_checkpoint", PINS, "self.pins.own.is_some()", "false"
     ),
+    "pinned-leader-votes-for-learner": plant_for_test(
+        "pinned_leader_does_not_vote_for_its_learner", PINS, "message.kind == RaftKind::AppendResponse", "true"
+    ),
+    "pin-without-quorum": plant_for_test(
+        "voters_that_are_no_quorum_of_the_joint_configuration_do_not_pin",
+        PINS,
+        "&& self.has_lasting_quorum_with(peer)",
+        "",
+    ),
+    "pinned-rejoin-ignores-process-table": plant_for_test(
+        "old_disk_learns_from_the_holder_that_the_third_node_was_replaced",
+        REJOIN,
+        "context.merge_processes(&answer.processes);",
+        "if !has_pin { context.merge_processes(&answer.processes); }",
+    ),
+    "rejoin-without-holder-closes-pin": plant_for_test(
+        "rejoin_without_a_holder_that_is_still_heard_keeps_the_pin",
+        REJOIN,
+        "!absent_nodes.contains(&pin.holder)",
+        "true",
+    ),
+    "floor-of-learner-does-not-count": plant_for_test(
+        "floor_of_a_joiner_that_has_lost_its_promotion_counts",
+        REJOIN,
+        "rejoin.answers.values().map(|answer| answer.reported_position)",
+        "rejoin.iter_voter_answers().map(|answer| answer.reported_position)",
+    ),
     "node-accepts-uncertain-tail": plant_for_test(
         "node_accepts_an_uncertain_disk_without_a_peer_only_if_the_request_says_so",
         "recovery/audit.rs",

@@ -229,6 +229,13 @@ impl Group {
         self.iter_possible_configurations().any(|configuration| configuration.version > 0)
     }
 
+    /// The best position that this replica knows only from the answers of voters. A voter that has lost its promotion is a
+    /// learner again, so this counts for a learner too. A floor within the log may be a learner's own last entry.
+    fn get_reported_position(&self) -> EntryId {
+        let floor = self.floor.filter(|&floor| floor > self.get_last_entry());
+        floor.max(self.rejoin.as_ref().map(Rejoin::get_best_position)).unwrap_or_default()
+    }
+
     fn describe_disk(&self, nonce: u64) -> RejoinAnswer {
         RejoinAnswer {
             nonce,
@@ -236,7 +243,7 @@ impl Group {
             processes: Vec::new(),
             epoch: self.epoch(),
             position: self.get_last_entry().max(self.get_floor()),
-            reported_position: self.rejoin.as_ref().map(Rejoin::get_best_position).unwrap_or_default(),
+            reported_position: self.get_reported_position(),
             is_blank: self.saved_vote.is_none(),
             is_copy: self.rejoin.as_ref().is_some_and(|rejoin| rejoin.is_copy),
             has_uncertain_tail: self.has_uncertain_tail(),
@@ -327,10 +334,12 @@ impl Group {
     }
 
     /// The operator says that this replica's disk is current. `absent_nodes` count as restarted from the same disk, so
-    /// the shard is marked, and the other shards check that claim.
+    /// the shard is marked, and the other shards check that claim. The end of a rejoin closes the pin record, so the pin of
+    /// an absent holder needs `force_release` first.
     pub(crate) fn rejoin_without(&mut self, absent_nodes: &[NodeId], context: &mut Context) {
         if let Some(Rejoin { nonce, .. }) = self.rejoin
             && !absent_nodes.is_empty()
+            && self.get_pin_state().is_none_or(|pin| !absent_nodes.contains(&pin.holder))
             && self.list_awaited_nodes(context) == absent_nodes
         {
             tracing::warn!(shard = %self.shard, ?absent_nodes, "the operator has accepted the disk");
@@ -500,8 +509,8 @@ impl Group {
         let own_disk = self.describe_disk(rejoin.nonce);
         let disks = || rejoin.answers.values().chain([&own_disk]);
         let (epoch, index) = self.configurations.committed.entry;
-        let positions = rejoin.iter_voter_answers().flat_map(|answer| [answer.position, answer.reported_position]);
-        let positions = positions.chain([rejoin.previous_rounds.best_position]);
+        let positions = rejoin.answers.values().map(|answer| answer.reported_position);
+        let positions = positions.chain([rejoin.get_best_position()]);
         let floor = positions.fold(own_disk.position.max(EntryId { epoch, index }), EntryId::max);
         // A reported position may be of an epoch that no disk has any more. No entry of an earlier epoch would reach it.
         let epoch = disks().map(|disk| disk.epoch).fold(floor.epoch, Epoch::max);

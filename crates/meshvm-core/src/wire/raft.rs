@@ -158,7 +158,7 @@ pub(crate) struct RejoinAnswer {
     pub epoch: Epoch,
     /// The later of the last durable entry and the floor.
     pub position: EntryId,
-    /// The best position that other voters have reported to the sender's own rejoin. They may have lost it since.
+    /// The best position that other voters have reported to the sender's own rejoin, unless its log has reached it. They may have lost it since.
     pub reported_position: EntryId,
     /// The disk holds nothing of this shard.
     pub is_blank: bool,

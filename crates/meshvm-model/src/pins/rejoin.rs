@@ -52,7 +52,9 @@ impl PinModel {
             committed_configuration = 0;
         }
         let mut promises = Promises::new(&process.disk);
-        if !membership.is_voter(process.node, process.disk.get_configuration()) {
+        // A learner's log does not count, but a floor beyond it does.
+        let is_learner = !membership.is_voter(process.node, process.disk.get_configuration());
+        if is_learner && process.disk.floor <= process.disk.get_last_entry() {
             promises.position = (0, 0);
         }
         Answer { round, has_pin, has_restarted: process.is_rejoining(), promises, committed_configuration, table }

@@ -78,7 +78,7 @@ pub(super) fn recover_cluster(cluster: &mut Cluster, images: &[DiskImage; 3]) {
     recover_running_nodes(cluster);
 }
 
-fn recover_running_nodes(cluster: &mut Cluster) {
+pub(super) fn recover_running_nodes(cluster: &mut Cluster) {
     cluster.run_for(Duration::from_secs(5), |_, _, _| true);
     let (map, deadline) = (cluster.build_map(), cluster.now + RECOVERY_TIMEOUT);
     let transport = LockstepTransport { cluster: RefCell::new(cluster), deadline };

@@ -1,5 +1,7 @@
 //! Restarts beside a dead node. Most tests follow a counterexample of `meshvm-model`, up to the step that a rule forbids.
 
+mod moves;
+
 use meshvm_protocol::{AcceptanceOptions, DiskAcceptance, NodeState, PinState, RequestError};
 
 use super::*;
@@ -339,4 +341,86 @@ fn node_accepts_an_uncertain_disk_without_a_peer_only_if_the_request_says_so() {
     assert_eq!(cluster.get_recovery_state(OWNER).awaited_nodes, [THIRD_NODE]);
     assert!(matches!(cluster.request_acceptance(OWNER, &[THIRD_NODE], true), Response::Done));
     assert_eq!(cluster.get_recovery_state(OWNER).awaited_nodes, []);
+}
+
+#[test]
+fn rejoining_holder_offers_and_holds_no_pin() {
+    let mut cluster = Cluster::start_with_host_locks();
+    let is_pin = |sender, message: &PeerMessage| sender == OWNER && has_pin_message(message, "Pin");
+    let messages = cluster.run_nodes_without(&[OWNER, HOLDER], is_pin);
+    let images = cluster.copy_disks();
+    cluster.restart_from_copy(HOLDER, &Default::default());
+    let offers = cluster
+        .run_nodes_without(&[OWNER, HOLDER], |sender, message| sender == HOLDER && has_pin_message(message, "Offer"));
+    assert!(offers.is_empty());
+    cluster.deliver_held_messages(messages);
+    assert_eq!(cluster.count_held_pins(HOLDER), 0);
+    assert!(!cluster.can_rejoin_from(&images));
+}
+
+#[test]
+fn old_disk_learns_from_the_holder_that_the_third_node_was_replaced() {
+    let (mut cluster, images) = Cluster::start_pinned();
+    let old_machine = std::mem::take(cluster.get_member(THIRD_NODE));
+    cluster.start_node(THIRD_NODE);
+    cluster.run_nodes_without(&ALL_NODES, |_, message| has_pin_message(message, "Release"));
+    assert_ne!(cluster.get_recovery_state(THIRD_NODE).floor, Default::default(), "the new machine has not rejoined");
+    assert!(cluster.can_rejoin_from(&images));
+
+    cluster.get_member(HOLDER).node = None;
+    cluster.run_nodes(&[OWNER]);
+    cluster.request_acceptance(OWNER, &[HOLDER], false);
+    assert_eq!(cluster.get_pin(OWNER), None);
+    *cluster.get_member(THIRD_NODE) = old_machine;
+    assert!(!cluster.can_serve_with(&[OWNER, THIRD_NODE]));
+}
+
+/// The holder's answer waits for its disk, so the restarted owner hears the holder, and still lacks that answer.
+#[test]
+fn rejoin_without_a_holder_that_is_still_heard_keeps_the_pin() {
+    let (mut cluster, _) = Cluster::start_pinned();
+    cluster.get_member(HOLDER).is_disk_stalled = true;
+    cluster.start_node(OWNER);
+    cluster.run_nodes(&ALL_NODES);
+    assert_eq!(cluster.get_recovery_state(OWNER).awaited_nodes, [HOLDER]);
+    cluster.request_acceptance(OWNER, &[HOLDER], false);
+    assert_eq!(cluster.get_holder(OWNER), Some(HOLDER));
+    assert_eq!(cluster.get_recovery_state(OWNER).awaited_nodes, [HOLDER]);
+
+    cluster.get_member(HOLDER).node = None;
+    cluster.run_nodes(&[OWNER, THIRD_NODE]);
+    cluster.request_acceptance(OWNER, &[HOLDER], false);
+    assert!(cluster.can_serve_with(&[OWNER, THIRD_NODE]));
+}
+
+/// The contract about clones. It takes a silent third node, a clone of the holder beside its original, and an old disk.
+#[test]
+fn clone_with_the_locks_of_a_running_holder_loses_a_write_only_if_the_owner_is_rolled_back() {
+    for (is_rolled_back, expected_record_count) in [(false, None), (true, Some(0))] {
+        let (mut cluster, images) = Cluster::start_pinned();
+        let original = std::mem::take(cluster.get_member(HOLDER));
+        cluster.get_member(HOLDER).host_locks = original.host_locks;
+        cluster.restart_from_copy(HOLDER, &images);
+        assert!(cluster.can_serve_with(&ALL_NODES));
+        cluster.import_record(&cluster.find_partition(SHARD), "key", 0);
+
+        *cluster.get_member(HOLDER) = original;
+        cluster.restart_from_copy(OWNER, &if is_rolled_back { images } else { cluster.copy_disks() });
+        cluster.get_member(THIRD_NODE).node = None;
+        let record_count = cluster.can_serve_with(&[OWNER, HOLDER]).then(|| cluster.count_records(SHARD));
+        assert_eq!(record_count, expected_record_count);
+    }
+}
+
+#[test]
+fn recovery_releases_the_pin_of_a_holder_on_another_machine() {
+    let (mut cluster, _) = Cluster::start_pinned();
+    cluster.import_record(&cluster.find_partition(SHARD), "key", 0);
+    for id in [HOLDER, THIRD_NODE] {
+        cluster.change_locks(id, true, true);
+        cluster.restart_from_copy(id, &Default::default());
+    }
+    lost_disks::recover_running_nodes(&mut cluster);
+    assert_eq!(cluster.get_pin(OWNER), None);
+    assert_eq!(cluster.count_records(SHARD), 1);
 }
