@@ -29,6 +29,7 @@ ACCESS_KEY, SECRET_KEY = "test-access-key", "test-secret-key"
 # S3 lists at most 1,000 objects per response.
 FOREIGN_OBJECT_COUNT = 1100
 CUT_TIMEOUT_SECONDS = 60
+LEASE_SECONDS = 6
 RECORDS = [{"partition": f"p{index % 50}", "key": str(index), "value": {"n": index}} for index in range(5000)]
 # No proxy may carry a request elsewhere.
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -109,7 +110,7 @@ class Server:
 
 
 class Relay(socketserver.ThreadingTCPServer):
-    """Passes connections to the server. While `is_open` is clear, it holds each upload after its first bytes."""
+    """Passes connections to the server. While `is_open` is clear, it holds uploads after their first bytes."""
 
     daemon_threads = True
     request_queue_size = 128
@@ -117,10 +118,11 @@ class Relay(socketserver.ThreadingTCPServer):
     def __init__(self, server_port):
         super().__init__((HOST, 0), socketserver.BaseRequestHandler)
         self.server_port, self.is_open, self.held_uploads = server_port, threading.Event(), []
-        self.continuation_count, self.deleted_paths = 0, []
+        self.continuation_count, self.deleted_paths, self.held_path_part = 0, [], b""
         self.is_open.set()
 
-    def hold_uploads(self):
+    def hold_uploads(self, path_part=b""):
+        self.held_path_part = path_part
         self.held_uploads.clear()
         self.is_open.clear()
 
@@ -135,7 +137,7 @@ class Relay(socketserver.ThreadingTCPServer):
                 self.continuation_count += data.startswith(b"GET ") and b"continuation-token=" in data
                 if data.startswith(b"DELETE ") or data.startswith(b"POST ") and b"?delete" in data:
                     self.deleted_paths.append(data.split()[1])
-                if data.startswith(b"PUT ") and not self.is_open.is_set():
+                if data.startswith(b"PUT ") and not self.is_open.is_set() and self.held_path_part in data.split()[1]:
                     length = data.index(b"\r\n\r\n") + 10
                     target.sendall(data[:length])
                     self.held_uploads.append(data.split()[1])
@@ -249,6 +251,24 @@ def test_late_upload_of_an_abandoned_cut_deletes_no_file_of_the_restore_point(st
         os.kill(follower["pid"], signal.SIGCONT)
         client.wait_for_operation("late")
     wait_until(lambda: relay.deleted_paths)
+    assert client.restore_backup(url, overwrite=True)["record_count"] == len(RECORDS)
+
+
+def test_backup_ends_after_a_replaced_coordinator_has_written_its_manifest_late(start_cluster, relay):
+    cluster, url = start_cluster(), "s3://data/late-manifest/"
+    client, coordinator = cluster.client, cluster.find_node(leads_metadata_shard=True)
+    relay.hold_uploads(b"/points/")
+    client.create_backup(url, operation_id="late", detach=True)
+    wait_until(lambda: relay.held_uploads)
+    os.kill(coordinator["pid"], signal.SIGSTOP)
+    try:
+        # This needs another leader of the metadata shard.
+        client.get_operation_status("late")
+    finally:
+        os.kill(coordinator["pid"], signal.SIGCONT)
+    time.sleep(LEASE_SECONDS + 1)
+    relay.is_open.set()
+    wait_until(lambda: client.get_operation_status("late")["state"] == "succeeded")
     assert client.restore_backup(url, overwrite=True)["record_count"] == len(RECORDS)
 
 

@@ -79,6 +79,16 @@ impl Lease {
     }
 }
 
+/// Revokes a coordinator's lease when it is dropped. A change that outlasts the coordinator would otherwise wait for a renewal
+/// for ever, and hold its lock.
+pub(crate) struct RevocationGuard(pub Rc<Lease>);
+
+impl Drop for RevocationGuard {
+    fn drop(&mut self) {
+        self.0.revoke(false);
+    }
+}
+
 fn create_revocation_error() -> Error {
     Error::unavailable("the operation has stopped this work")
 }

@@ -10,7 +10,7 @@ use crate::context::{RETRY_DELAY, STORAGE_ATTEMPT_COUNT, WorkerContext};
 use crate::coordinator::{Coordinator, CoordinatorSession};
 use crate::error::Result;
 use crate::kinds;
-use crate::lease::Lease;
+use crate::lease::{Lease, RevocationGuard};
 
 /// Also the delay until the coordinator notices a cancellation.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
@@ -47,6 +47,7 @@ impl Supervisor {
         }
         let CoordinatorId { operation_id, .. } = &session.id;
         let lease = Lease::new(self.worker.get_change_lock(operation_id));
+        let _guard = RevocationGuard(lease.clone());
         lease.renew(request_time);
         let context = self.worker.open_operation(operation, session.client.follow_catalog(), lease.clone());
         let coordinator = Coordinator::new(context, session.clone());
