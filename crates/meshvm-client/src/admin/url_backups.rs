@@ -32,6 +32,9 @@ pub struct BackupSummary {
 pub struct RestorePointList {
     /// The oldest first.
     pub restore_points: Vec<RestorePointSummary>,
+    /// One for each restore point that is omitted because its manifest is unreadable.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,7 +75,9 @@ impl Client {
     /// Only the nodes can reach `url`, so this is an operation too.
     pub async fn list_restore_points(&self, url: StorageUrl) -> Result<RestorePointList> {
         let started = self.start_operation(OperationKind::BackupList, Some(url), &(), None).await?;
-        self.follow_operation(started, false).await?.parse_summary()
+        let list: RestorePointList = self.follow_operation(started, false).await?.parse_summary()?;
+        list.warnings.iter().for_each(|warning| tracing::warn!("a restore point is not listed: {warning}"));
+        Ok(list)
     }
 
     pub async fn start_backup_prune(

@@ -161,6 +161,28 @@ fn damaged_file_is_named_before_anything_is_written_and_the_next_backup_repairs_
 }
 
 #[test]
+fn damaged_latest_restore_point_neither_hides_the_earlier_one_nor_lets_a_prune_delete_it() {
+    let location = Location::create();
+    let (bank, url) = (location.start_cluster(2), location.get_url());
+    bank.import_parcels(0..1000, 0);
+    let first_id = location.run_json(&bank, "backup")["restore_point"].clone();
+    let earlier_files = read_files(location.0.path());
+    bank.delete_partition(0);
+    location.run_json(&bank, "backup");
+    for (path, content) in read_files(location.0.path()).iter().filter(|file| !earlier_files.contains_key(file.0)) {
+        let message = format!("{} is damaged", path.file_name().unwrap().display());
+        std::fs::write(path, vec![0; content.len()]).unwrap();
+        bank.run_command(&format!("backup prune {url} --keep 1")).assert_error(&message);
+        let output = bank.run_command(&format!("backup list {url} --json")).assert_success();
+        assert_eq!(output.parse_json()["restore_points"][0]["restore_point"], first_id);
+        assert_eq!(output.stderr.contains(&message), path.extension().unwrap() == "json", "{}", output.stderr);
+        std::fs::write(path, content).unwrap();
+    }
+    // The files have other modification times, as after a copy.
+    assert_eq!(location.run_json(&bank, "backup prune --keep 1")["deleted_restore_points"], json!([first_id]));
+}
+
+#[test]
 fn running_programs_continue_after_a_restore_from_a_url_through_the_loss_of_each_node() {
     let location = Location::create();
     let source = location.allow(Bank::start_with_running_programs());

@@ -56,9 +56,8 @@ async fn create_plan(coordinator: &Coordinator) -> Result<Plan> {
         manifest => manifest?,
     };
     let objects = list_files(store).await?;
-    for file in manifest.iter_files_mut() {
-        let object = objects.get(&file.name).filter(|object| object.byte_count == file.byte_count);
-        file.version.take_if(|version| object.is_none_or(|object| object.version != *version));
+    for file in manifest.iter_files_mut().filter(|file| !file.is_unchanged(objects.get(&file.name))) {
+        file.version = None;
     }
     plan.earlier_files.push(manifest.catalog_files);
     for shard in manifest.shards {

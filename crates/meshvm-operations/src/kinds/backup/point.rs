@@ -12,7 +12,7 @@ use twox_hash::XxHash3_128;
 
 use crate::blocking::run_blocking;
 use crate::error::{Error, Result};
-use crate::store::Store;
+use crate::store::{ObjectInfo, Store};
 
 pub(super) const FILE_DIRECTORY: &str = "files";
 const POINT_DIRECTORY: &str = "points";
@@ -76,6 +76,13 @@ impl StoredFile {
     /// The last part of the name, which follows from the content.
     pub(super) fn get_content_name(&self) -> &str {
         self.name.rsplit('/').next().unwrap_or_default()
+    }
+
+    /// Whether `object`, the listing's entry for this file, shows that it is as it was uploaded.
+    pub(super) fn is_unchanged(&self, object: Option<&ObjectInfo>) -> bool {
+        object.is_some_and(|object| {
+            object.byte_count == self.byte_count && self.version.as_ref() == Some(&object.version)
+        })
     }
 
     pub(super) fn create_damage_error(&self, store: &Store, reason: impl fmt::Display) -> Error {

@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use meshvm_client::{PrunePlan, PruneSummary, RestorePointList};
+use meshvm_protocol::ErrorKind;
 
 use super::create::list_files;
-use super::point::{Manifest, PointId, create_no_point_error, list_points};
+use super::point::{Manifest, PointId, StoredFile, create_no_point_error, list_points};
+use super::restore::verify_files;
 use crate::coordinator::Coordinator;
 use crate::error::{Error, Result};
 use crate::store::Store;
@@ -18,22 +21,31 @@ pub(crate) async fn list_restore_points(coordinator: &Coordinator) -> Result<Res
     let read_summary = async |id: PointId| match Manifest::read(id, store).await {
         // A prune may run meanwhile.
         Err(_) if store.find(&id.get_manifest_name()).await?.is_none() => Ok(None),
-        manifest => Ok::<_, Error>(Some(manifest?.summarize(id))),
+        Err(error) if error.get_kind() == ErrorKind::Permanent => Ok(Some(Err(error.to_string()))),
+        manifest => Ok::<_, Error>(Some(Ok(manifest?.summarize(id)))),
     };
     let summaries = stream::iter(list_points(store).await?).map(read_summary).buffered(READ_CONCURRENCY);
-    Ok(RestorePointList { restore_points: summaries.try_collect::<Vec<_>>().await?.into_iter().flatten().collect() })
+    let (restore_points, warnings) = summaries.try_collect::<Vec<_>>().await?.into_iter().flatten().partition_result();
+    Ok(RestorePointList { restore_points, warnings })
 }
 
-/// Returns the restore points to keep and to delete. Fails if the latest one lacks a file, because it may be the only one left.
+/// Returns the restore points to keep and to delete.
 async fn select_points(keep_count: usize, store: &Store) -> Result<(Vec<PointId>, Vec<PointId>)> {
     let mut deleted_points = list_points(store).await?;
     let kept_points = deleted_points.split_off(deleted_points.len().saturating_sub(keep_count));
-    let latest_point = *kept_points.last().ok_or_else(|| create_no_point_error(store))?;
-    let objects = list_files(store).await?;
-    for file in Manifest::read(latest_point, store).await?.iter_files() {
-        file.check_size(objects.get(&file.name).map(|object| object.byte_count), store)?;
-    }
     Ok((kept_points, deleted_points))
+}
+
+/// Fails if a file of the last of `kept_points` is missing, or has been replaced by other bytes. It may be the only one left.
+async fn check_latest_point(coordinator: &Coordinator, kept_points: &[PointId]) -> Result<()> {
+    let store = coordinator.get_store()?;
+    let latest_point = *kept_points.last().ok_or_else(|| create_no_point_error(store))?;
+    let (manifest, objects) = (Manifest::read(latest_point, store).await?, list_files(store).await?);
+    let is_changed = |file: &StoredFile| !file.is_unchanged(objects.get(&file.name));
+    if manifest.iter_files().any(is_changed) {
+        verify_files(coordinator, &manifest, is_changed).await?;
+    }
+    Ok(())
 }
 
 /// Returns the names and the sizes of the files that `kept_points` do not need, without those of later backups.
@@ -53,6 +65,7 @@ async fn list_unused_files(kept_points: &[PointId], store: &Store) -> Result<Vec
 pub(crate) async fn coordinate(coordinator: &Coordinator) -> Result<PruneSummary> {
     let (store, PrunePlan { keep_count }) = (coordinator.get_store()?, coordinator.parse_plan()?);
     let (kept_points, deleted_points) = coordinator.run_step("points", select_points(keep_count.get(), store)).await?;
+    check_latest_point(coordinator, &kept_points).await?;
     let unused_files = list_unused_files(&kept_points, store).await?;
     let count_files = async { Ok((unused_files.len() as u64, unused_files.iter().map(|(_, bytes)| bytes).sum())) };
     let (deleted_file_count, deleted_byte_count) = coordinator.run_step("counts", count_files).await?;

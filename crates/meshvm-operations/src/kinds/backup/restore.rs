@@ -166,12 +166,7 @@ pub(crate) async fn coordinate(coordinator: &Coordinator) -> Result<RestoreSumma
     let RestorePlan { restore_point, may_overwrite } = coordinator.parse_plan()?;
     let point = coordinator.run_step("point", select_point(restore_point, store)).await?;
     let manifest = Manifest::read(point, store).await?;
-    let shard_files = manifest
-        .shards
-        .iter()
-        .map(|shard| VerifyFiles { job_files: shard.job_files.clone(), record_files: shard.runs.concat() });
-    let catalog_files = VerifyFiles { job_files: manifest.catalog_files.clone(), record_files: Vec::new() };
-    coordinator.run_tasks("verification", shard_files.chain([catalog_files]).collect()).await?;
+    verify_files(coordinator, &manifest, |_| true).await?;
 
     let shard_files = manifest.shards.iter().flat_map(|shard| &shard.job_files);
     let job_files = Vec::from_iter(manifest.catalog_files.iter().chain(shard_files).cloned());
@@ -187,6 +182,21 @@ pub(crate) async fn coordinate(coordinator: &Coordinator) -> Result<RestoreSumma
     coordinator.commit().await?;
     let counts = client.run_restore(&reader, manifest.header.counts, run).await.map_err(unwrap_error)?;
     Ok(RestoreSummary { restore_point: point.to_string(), counts, notice })
+}
+
+/// Reads the files of `manifest` that `is_selected`, and fails if one is missing or damaged.
+pub(super) async fn verify_files(
+    coordinator: &Coordinator,
+    manifest: &Manifest,
+    is_selected: impl Fn(&StoredFile) -> bool,
+) -> Result<()> {
+    let select_files = |files: &[StoredFile]| Vec::from_iter(files.iter().filter(|file| is_selected(file)).cloned());
+    let shard_files = manifest.shards.iter().map(|shard| VerifyFiles {
+        job_files: select_files(&shard.job_files),
+        record_files: select_files(&shard.runs.concat()),
+    });
+    let catalog_files = VerifyFiles { job_files: select_files(&manifest.catalog_files), record_files: Vec::new() };
+    coordinator.run_tasks("verification", shard_files.chain([catalog_files]).collect()).await.map(drop)
 }
 
 #[derive(Serialize, Deserialize)]
