@@ -208,3 +208,8 @@ The simulator's final outage no longer checks that a shard goes on when a node f
 `restored_job_retries_its_failed_programs_and_never_an_unknown_one` never ended, because its endless program now continues after a restore and the retry waits for it. It has moved to
 `export/running_programs.rs`, and restores a backup without the states of running programs, as formats 2 and 3 store it. It checks the same exit code and count of writes after two retries, and now every result instead of two.
 `backup_is_made_while_a_job_runs_and_is_restored_into_a_cluster_of_another_size` expects the immediate repeat of its restore to write nothing, as the manual says, and expects the earlier refusal after another job.
+
+## The second reading of slow nodes and backups at a URL
+
+A second reader accepted both sets of changes, by reading. The two tests of a lagging node require a faster handover, and still forbid one in the first 3 s. `leaders_stay_while_all_nodes_send_long_messages` keeps the rule that
+equal backlogs move no leader. The assertion that B398's test has lost follows from the one that it keeps.

@@ -43,6 +43,8 @@ const BACKOFF_MIN: Duration = Duration::from_secs(60);
 /// The backoff grows by this factor if the node is slow again within `BACKOFF_MAX`.
 const BACKOFF_FACTOR: u32 = 4;
 const BACKOFF_MAX: Duration = Duration::from_secs(960);
+/// A node yields to a worse peer after this part of its backoff. The peer may be worse only because it has taken over the load.
+const YIELD_BACKOFF_DIVISOR: u32 = 12;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Symptom {
@@ -294,7 +296,8 @@ impl NodeHealth {
         let is_worse = |(_, report): &(_, HealthReport)| !report.is_slow && report.get_delay() >= delay_min;
         let has_worse_peer = self.peer_reports.values().any(is_worse);
         self.worse_peer_start = has_worse_peer.then(|| self.worse_peer_start.unwrap_or(now));
-        let must_yield = self.worse_peer_start.is_some_and(|time| now - time > EVIDENCE_LIFETIME);
+        let yield_delay = EVIDENCE_LIFETIME.max(self.backoff / YIELD_BACKOFF_DIVISOR);
+        let must_yield = self.worse_peer_start.is_some_and(|time| now - time > yield_delay);
         let backoff = if must_yield { EVIDENCE_LIFETIME } else { self.backoff };
         if self.verdict.take_if(|evidence| now - evidence.time > backoff).is_some() {
             tracing::info!("this node is no longer slow, and takes its shards back");

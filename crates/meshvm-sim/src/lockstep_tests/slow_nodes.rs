@@ -110,6 +110,17 @@ fn node_that_rarely_gets_a_cpu_hands_over_unless_its_peers_are_alike() {
 }
 
 #[test]
+fn shard_that_makes_any_leader_slow_moves_ever_more_rarely() {
+    let mut cluster = Cluster::initialize(1, Config::default());
+    let transfer_counts = [(); 2].map(|()| {
+        let earlier_count = cluster.sum_counter("leaderships_transferred");
+        run_load(&mut cluster, 200, |cluster| interrupt_nodes(cluster, cluster.find_leader(ShardId(1)).as_slice()));
+        cluster.sum_counter("leaderships_transferred") - earlier_count
+    });
+    assert!(transfer_counts[0] > 0 && transfer_counts[1] <= 8, "{transfer_counts:?}");
+}
+
+#[test]
 fn node_with_stolen_cpu_time_hands_over_and_stays_without_shards_between_jobs() {
     for (percents, expected) in [([60, 15, 2], &ALL_NODES[..1]), ([60, 50, 50], &[]), ([30, 2, 2], &[])] {
         let mut cluster = Cluster::initialize(3, Config::default());
