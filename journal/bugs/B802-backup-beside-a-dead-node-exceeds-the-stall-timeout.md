@@ -1,6 +1,8 @@
 # B802: A backup beside a dead node exceeds the simulator's stall timeout
 
 - **Found by:** the simulator, seed 1071 at the commit "Record the design and the costs of backups at a URL".
-- **Symptom:** A backup to a URL succeeds after 31 s, and the run is reported as stalled while its clients are deleting their jobs. No wrong answer is known.
-- **Cause, from the schedule:** The last 10 s are the coordinator's wait for the dead node's tasks. The 20 s before that are not explained; an import was as slow.
-- **Fix:** Open.
+- **Symptom:** A backup to a URL succeeds after 31 s, and the run is reported as stalled while its clients are deleting their jobs.
+- **Cause:** The checker. It counted only launches, stops and results as progress, and the jobs had ended at 9 s. The backup advanced until 21 s: the seed has `page_bytes_max` 1, so a task read one before-image per round trip,
+  and one task started again when its node was removed. The metadata leader then changed, and the new coordinator waited its 10 s for the dead node's lease.
+- **Fix:** The first stored output of a task also counts as progress. Polls, pages and repeated tasks do not, and both timeouts are unchanged.
+- **What users still see:** An export or a backup ends 10 s later if a node that may have one of its tasks is silent. Each change of the metadata leader starts that wait again.

@@ -213,3 +213,8 @@ The simulator's final outage no longer checks that a shard goes on when a node f
 
 A second reader accepted both sets of changes, by reading. The two tests of a lagging node require a faster handover, and still forbid one in the first 3 s. `leaders_stay_while_all_nodes_send_long_messages` keeps the rule that
 equal backlogs move no leader. The assertion that B398's test has lost follows from the one that it keeps.
+
+## The simulator's stall timeout
+
+A run has stalled if nothing is committed for 30 s. That now includes the first output of each task of a persisted operation, beside launches, stops and results ([B802](../bugs/B802-backup-beside-a-dead-node-exceeds-the-stall-timeout.md)).
+The 30 s, and the 90 s in which all clients must finish, are unchanged.

@@ -69,7 +69,7 @@ pub struct JobRecord {
     /// The `Submission::index` of the ids of `owner`.
     #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
     pub owner_submission_index: u64,
-    /// Advances with each cancellation, also of a job that is already cancelled.
+    /// Advances with each cancellation, also of a job that is already cancelled. Concurrent ones may count once.
     #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
     pub cancellation_count: u64,
     /// The format version of the release that created the job. An earlier job without a `program` counts as version 1.
@@ -279,6 +279,11 @@ pub enum JobEvent {
     BeginUndo(Incarnation),
     /// Sets `had_writes` once, because a repeated deletion may find the history purged.
     RecordWrites(bool),
+    /// Advances to `JobPhase::Cancelled`, and raises `cancellation_count` above the `earlier_count` that the sender has read.
+    /// So a late copy does not count as another cancellation.
+    Cancel {
+        earlier_count: u64,
+    },
 }
 
 /// A job's number, and a count that rises with each submission and retry, and with the first call.
@@ -328,9 +333,10 @@ impl JobRecord {
                 }
             }
             JobEvent::RecordWrites(had_writes) => _ = self.had_writes.get_or_insert(had_writes),
-            JobEvent::Advance(phase) => {
-                self.cancellation_count += u64::from(phase == JobPhase::Cancelled);
-                self.phase = self.phase.max(phase)
+            JobEvent::Advance(phase) => self.phase = self.phase.max(phase),
+            JobEvent::Cancel { earlier_count } => {
+                self.cancellation_count = self.cancellation_count.max(earlier_count.saturating_add(1));
+                self.phase = self.phase.max(JobPhase::Cancelled)
             }
         }
     }

@@ -3,6 +3,9 @@
 from . import Bug, Edit, plant, plant_in_replay, plant_in_undo
 
 BUGS = {
+    "copy-of-a-cancellation-counts": Bug(
+        (Edit("catalog.rs", ".max(earlier_count.saturating_add(1))", " + 1", "meshvm-protocol"),)
+    ),
     "call-trusts-a-search-of-another-history": Bug(
         (Edit("leader/requests/jobs.rs", "history == context.get_history_id()", "history == history"),),
         test_name="call_searches_again_after_a_rollback",

@@ -27,7 +27,7 @@ use crate::scheduler::{Event, Scheduler, WakeFlag};
 use crate::violation::{require, violation};
 use crate::{Fault, Promise, Scenario, Violation, checks};
 
-/// After the healing, a cluster that commits no launch, stop or result for this long has stalled.
+/// After the healing, a cluster that commits no launch, stop, result or output of a new task for this long has stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const PROGRESS_COUNTERS: &[&str] = &["programs_launched", "stops_committed", "results_committed"];
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -303,8 +303,9 @@ impl<'a> Simulation<'a> {
             let sum_counters = |names: &[&str]| -> u64 {
                 statuses.iter().flat_map(|status| names.iter().map(|&name| status.counters[name])).sum()
             };
-            let (commit_count, checkpoint_count) =
-                (sum_counters(PROGRESS_COUNTERS), sum_counters(&["checkpoints_written"]));
+            let commit_count =
+                sum_counters(PROGRESS_COUNTERS) + self.context.history.borrow().finished_tasks.len() as u64;
+            let checkpoint_count = sum_counters(&["checkpoints_written"]);
             if commit_count != last_commit_count {
                 stall_deadline = now + STALL_TIMEOUT;
             }

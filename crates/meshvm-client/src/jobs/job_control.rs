@@ -213,7 +213,8 @@ impl Client {
 
     /// Ends each unfinished program of the job at its next stop. Returns without waiting for their results.
     pub async fn cancel_job(&self, job_id: &str) -> Result<JobStatus> {
-        let job = refuse_deleted(self.update_job(job_id, JobEvent::Advance(JobPhase::Cancelled)).await?)?;
+        let earlier_count = self.get_job(job_id).await?.cancellation_count;
+        let job = refuse_deleted(self.update_job(job_id, JobEvent::Cancel { earlier_count }).await?)?;
         for link in job.retries.iter().rev() {
             Box::pin(self.cancel_job(&link.name)).await?;
         }

@@ -93,6 +93,7 @@ impl JobEvent {
             | Self::FinishUndo { .. }
             | Self::BeginUndo(_)
             | Self::CacheCounts { .. }
+            | Self::Cancel { .. }
             | Self::Advance(JobPhase::Open | JobPhase::Cancelled) => AccessRole::Writer,
             Self::Advance(JobPhase::Deleting | JobPhase::Deleted) | Self::Expire { .. } | Self::RecordWrites(_) => {
                 AccessRole::Admin

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::Duration;
 
-use futures::future::{try_join, try_join_all, try_join3};
+use futures::future::{join, try_join, try_join_all, try_join3};
 use meshvm_client::{
     CallOptions, Client, ClientError, DefinitionArguments, Inputs, JobFilter, JobOutcome, JobRetry, JobRun,
     ResultBatch, RunOptions,
 };
-use meshvm_protocol::{JobSource, Placement, RequestError, Status};
+use meshvm_protocol::{CatalogRequest, JobSource, Placement, RequestError, Response, ShardId, ShardRequest, Status};
 use rand::Rng;
 use serde_json::json;
 
@@ -26,6 +26,7 @@ const SOURCE: &str = include_str!("../../programs/count.py");
 /// The share of the seeds that have job rounds.
 const SEED_SHARE: f64 = 0.6;
 const START_DELAY_MAX: Duration = Duration::from_millis(300);
+const LATE_COPY_DELAY_MAX: Duration = Duration::from_millis(100);
 
 /// The id and the status of each result that a command has reported, in the order of the ids.
 pub(super) type Statuses = Vec<(String, Status)>;
@@ -185,14 +186,16 @@ impl Context {
             self.import_lines(&Vec::from_iter(lines)).await?;
         }
         let (launch, cancellation) = (self.launch_round(round), self.cancel_round(round));
-        let ((job_id, statuses), (), ()) = try_join3(launch, cancellation, self.watch_round(round)).await?;
+        let ((job_id, statuses), catalog_requests, ()) =
+            try_join3(launch, cancellation, self.watch_round(round)).await?;
         round.check_first_results(&statuses)?;
         let completed_ids =
             statuses.iter().filter(|(_, status)| *status == Status::Completed).map(|(id, _)| id.clone());
         self.check_run_counts(round, completed_ids).await?;
 
         let retry = self.prepare_command(format!("job retry {job_id}"));
-        retry.repeat(async |client| round.retry_job(&client, &job_id).await).await?;
+        let retry = retry.repeat(async |client| round.retry_job(&client, &job_id).await);
+        join(retry, self.send_late_copies(catalog_requests)).await.0?;
         try_join(self.check_run_counts(round, round.list_ids()), self.inspect_round(round, &job_id, false)).await?;
         if round.is_undone {
             self.undo_round(round, &job_id).await?;
@@ -262,15 +265,29 @@ impl Context {
         }
     }
 
-    async fn cancel_round(&self, round: &JobRound) -> Result<(), Violation> {
+    /// Returns the requests with which the cancellation has changed the catalog.
+    async fn cancel_round(&self, round: &JobRound) -> Result<Vec<ShardRequest>, Violation> {
+        let requests = RefCell::new(Vec::new());
+        let observe = |_, request: &ShardRequest, response: Option<&Response>| {
+            if response.is_none() && matches!(request, ShardRequest::Catalog(CatalogRequest::UpdateJob { .. })) {
+                requests.borrow_mut().push(request.clone());
+            }
+        };
         if round.is_cancelled {
             self.sleep_randomly(2 * START_DELAY_MAX).await;
-            let command = self.prepare_command(format!("job cancel {}", round.name));
+            let command = self.prepare_command(format!("job cancel {}", round.name)).with_observer(&observe);
             // A late copy of a killed cancellation could end the retry.
             self.wait_for_job(&round.name).await?;
             command.run(async |client| client.cancel_job(&round.name).await).await?;
         }
-        Ok(())
+        Ok(requests.take())
+    }
+
+    async fn send_late_copies(&self, catalog_requests: Vec<ShardRequest>) {
+        for request in catalog_requests {
+            self.sleep_randomly(LATE_COPY_DELAY_MAX).await;
+            self.call_shard(ShardId::METADATA, request).await;
+        }
     }
 
     /// The two records of each of `ids` must show one execution, and no other program may have a record.

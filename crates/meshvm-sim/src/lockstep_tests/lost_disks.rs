@@ -93,7 +93,7 @@ fn build_job_creation(cluster: &Cluster, name: &str) -> ShardRequest {
     ShardRequest::Catalog(CatalogRequest::CreateJob { name: name.to_owned(), definition, created_at_ms: 0 })
 }
 
-fn create_job(cluster: &mut Cluster, name: &str) -> JobNumber {
+pub(super) fn create_job(cluster: &mut Cluster, name: &str) -> JobNumber {
     let request = build_job_creation(cluster, name);
     let response = cluster.call_shard(ShardId::METADATA, request);
     let Response::Catalog(CatalogResponse::Job(job)) = response else { panic!("CreateJob returned {response:?}") };
