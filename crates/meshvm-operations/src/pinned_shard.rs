@@ -24,6 +24,8 @@ use crate::task::TaskContext;
 const PIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// After this, the task of a replica that is behind goes to the leader.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this, the task of a replica that has written no checkpoint goes to the leader, because its disk may hang.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_AHEAD_BYTES: usize = 256 << 10;
 /// The keys and documents that one blocking call reads.
 const SLICE_BYTES: usize = 1 << 20;
@@ -58,7 +60,7 @@ pub(crate) async fn read_image_page(
 
 impl OperationContext {
     pub(crate) async fn pin_shard(&self, cut: ShardCut) -> Result<PinnedShard> {
-        let (ShardCut { shard, applied_index, .. }, deadline) = (cut, Instant::now() + CATCH_UP_TIMEOUT);
+        let (ShardCut { shard, applied_index, .. }, start_time) = (cut, Instant::now());
         loop {
             match self.node.call(move |node| node.pin_record_files(shard, applied_index)).await? {
                 PinStatus::Pinned(files) => {
@@ -69,7 +71,7 @@ impl OperationContext {
                         next_image_key: Some(Bytes::new()),
                     });
                 }
-                PinStatus::Behind if Instant::now() >= deadline => {
+                PinStatus::Behind if start_time.elapsed() >= CATCH_UP_TIMEOUT => {
                     // A shard that has lost entries has also lost the cut, or must give it up.
                     let page = read_image_page(&self.client, cut.cut, shard, get_end_key()).await?;
                     let kind = match page.applied_index < applied_index {
@@ -80,6 +82,12 @@ impl OperationContext {
                         kind,
                         format!("node {} lacks entry {applied_index} of shard {shard}", self.node.id),
                     ));
+                }
+                PinStatus::AwaitsCheckpoint if start_time.elapsed() >= CHECKPOINT_TIMEOUT => {
+                    let node = self.node.id;
+                    return Err(Error::unavailable(format!(
+                        "node {node} has no checkpoint after {CHECKPOINT_TIMEOUT:?}"
+                    )));
                 }
                 PinStatus::Behind | PinStatus::AwaitsCheckpoint => sleep(PIN_POLL_INTERVAL).await,
             }

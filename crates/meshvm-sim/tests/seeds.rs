@@ -150,6 +150,14 @@ fn slow_checkpoints_do_not_cause_snapshots_for_ever() {
     }
 }
 
+/// The second backup prefers the replicas that the first one has read, and the disk of one hangs for good.
+#[test]
+fn backup_leaves_a_replica_whose_disk_hangs() {
+    let scenario = Scenario::from_seed(7209, Mode::WithinPromise);
+    assert!(scenario.has_backup && matches!(scenario.outage, Some((_, FaultKind::StallDisk))), "{scenario:?}");
+    run_seed(7209, Mode::WithinPromise);
+}
+
 /// Hash tables and tokio draw their seeds once per process.
 #[test]
 fn seed_replays_in_another_process() {
