@@ -629,9 +629,12 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B742: Claims and refusals answer each other without end](bugs/B742-claims-and-refusals-repeat.md)
 - [B760: record files exhaust a node's descriptors](bugs/B760-record-files-exhaust-descriptors.md)
 - [B765: only the client refuses to accept an uncertain log without a peer](bugs/B765-only-the-client-refuses-uncertain-logs.md)
+- [B766: three disks that are lost in turn during a move lose a write silently](bugs/B766-floor-of-a-learner.md)
+- [B767: `accept-disks --without-node` frees a restarted owner beside a running holder](bugs/B767-rejoin-without-a-heard-holder.md)
 - [B800: A backup includes the cluster's locations and operations](bugs/B800-backup-includes-its-operations.md)
 - [B801: A cancelled parent omits the usage of its restored children](bugs/B801-cancelled-restored-parent-omits-its-children.md)
 - [B802: A backup beside a dead node exceeds the simulator's stall timeout](bugs/B802-backup-beside-a-dead-node-exceeds-the-stall-timeout.md)
+- [B803: A backup or an export waits for ever for a node whose disk hangs](bugs/B803-backup-waits-for-a-hung-disk.md)
 - [B850: an import of a URL succeeds without the rows that a recovery has lost](bugs/B850-url-import-misses-a-recovery.md)
 - [B851: an import of a URL reads other files or paths than the client](bugs/B851-url-import-lists-other-files.md)
 - [B852: an import reads a damaged export without an error](bugs/B852-import-trusts-a-damaged-export.md)
@@ -642,3 +645,6 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B872: the top level of a module that `main` imports can call `map_parallel`](bugs/B872-imported-top-level-forks.md)
 - [B873: a cancellation drops what children have printed](bugs/B873-cancellation-drops-output-of-children.md)
 - [B874: a join keeps the values of all children in memory](bugs/B874-join-retains-all-outcomes.md)
+- [B900: a backup never ends after its coordinator is replaced during the write of the manifest](bugs/B900-backup-hangs-after-a-late-manifest.md)
+- [B901: a damaged restore point hides the intact ones, or lets a prune delete them](bugs/B901-damaged-latest-restore-point.md)
+- [B902: leaders move every few seconds if the load makes any leader slow](bugs/B902-leaders-oscillate-under-a-cpu-limit.md)

@@ -118,7 +118,7 @@ All 1,000,000 results, the 11.7 million touched partitions and the digest of the
 - **The size of the data no longer matters.** The record files take 27 bytes per record and replica, and stay in the page cache. No merge ran in the 20 jobs, so its effect is not measured.
 - **Twice Valkey's speed is missed:** 1.2 times with the full data, and 0.9 with the small set. The machines' CPU time is 3.6 s of the 6.1 s, and 59% of it is outside the node: the tunnel, the kernel and stolen time.
   The gains of [the leader's path](leader-path.md) and [between hosts](cost-between-hosts.md) did not show in the node's CPU time here. No run compared two builds on the same machines, so a regression is not excluded.
-- **Slow machines still end the job.** In the six jobs with traces, 45 to 100 of the last 100 programs had their homes on four machines. Those had lost 7 to 25% of their time to the host where that was sampled, which is below the limit for a handover.
+- **Slow machines still end the job.** In each of the six jobs with traces, 48 to 100 of the last 100 programs had their homes on four machines, mostly the same ones. Those had lost 7 to 25% of their time to the host where that was sampled, which is below the limit for a handover.
 - **Shorter phases gain nothing once the machines are saturated.** With the longest programs first, 8 ms gave 11.64, 7.48 and 7.20 s, 6 ms gave 8.50, 8.33 and 6.45 s, and 4.5 ms gave 13.41, 7.59 and 7.20 s. In file order they gave 8.02, 7.94 and 7.95 s.
   In these twelve jobs the client was slow for an unknown reason: its first launch was acknowledged after 0.4 to 1.1 s and its last after 3.7 to 6.3 s, against 0.2 and 2.4 s before and afterwards. So they decide neither the phase nor the order.
 - **Elections:** 0 to 28 per job, 297 during the import and 72 during the digest. The counter includes handovers, which were 4 of the median job's 8.
@@ -134,3 +134,20 @@ All 1,000,000 results, the 11.7 million touched partitions and the digest of the
 | `scan` | 2.09, 2.15, 2.02 | 1.74, 2.10, 2.08 | 217, 218, 206; 170, 189, 190 |
 | `hot` | 8.48, 6.88, 7.54 | 8.39, 8.83, 7.68 | 166, 137, 145; 146, 144, 135 |
 | `lone`, median of a program (ms) | 35, 33, 39 | 34, 35, 38 | |
+
+## Old against new on the same 400 machines
+
+**The question.** Sets of machines differ by more than the changes do. Is the current code faster than `027f131` on one set, and what does the launch order gain by itself?
+
+Two clusters ran side by side, without disk caps, and took the jobs in turn. The hosts were very busy: one node's peers lost 20% of their time. The first three jobs of each were checked.
+
+| Build | Times (s) | CPU per stop: node; machine (µs) | Handovers | New connections |
+|---|---|---|---|---|
+| `027f131` | 8.61, 8.96, 10.78; 8.88, 8.64, 11.64, 11.15 | 534 to 642; 1,169 to 1,818 | 0 to 12 | 3 to 336 |
+| `e0c93b16` | 14.02, 9.96, 11.26; 11.01, 10.01, 20.70, 10.33 | 607 to 732; 1,599 to 1,926 | 70 to 196 | 3,050 to 11,235 |
+| The same in file order | 10.62, 15.38, 13.38, 19.48 | | | |
+
+**The new code was slower.** It sent 6% fewer bytes, in 37% more TCP segments. The counters point to the handling of [slow nodes](slow-nodes.md): many nodes withdrew as relays, a message
+without a remaining relay opened a direct connection, and handovers repeated thousands of offers.
+
+**The next question.** Which of the two reactions costs the time, and does either gain? It needs the real hosts' stolen time and the grid of three dimensions, so it needs 400 machines again.
