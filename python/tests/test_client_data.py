@@ -28,9 +28,9 @@ from meshvm import Client, MeshvmError, _options
 
 DOUBLING_SOURCE = "def main(request):\n    return {'cents': request['cents'] * 2}\n"
 # The arguments of `Client`, what only concerns a terminal, and what the methods' names and operands express.
-OTHER_OPTIONS = set(
-    "address credentials request_timeout gateways json log log_format help detach dry_run inputs".split()
-)
+OTHER_OPTIONS = set("address credentials request_timeout gateways json log log_format help dry_run inputs".split())
+# Only an operation has the keyword `detach`. `Client.launch` is `run --detach`, and `Job.retry` always returns a `Run`.
+COMMANDS_WITHOUT_DETACH_KEYWORD = {"run", "job retry"}
 
 
 class Priority(enum.IntEnum):
@@ -52,6 +52,8 @@ class Priority(enum.IntEnum):
 def test_every_option_of_a_command_has_a_type(command: str, keywords: Iterable[str]) -> None:
     help_text = subprocess.check_output([find_executable(), *command.split(), "--help"], text=True)
     names = {name.replace("-", "_") for name in re.findall(r"^  (?:-\w,|   ) --([\w-]+)", help_text, re.MULTILINE)}
+    if command in COMMANDS_WITHOUT_DETACH_KEYWORD:
+        names.remove("detach")
     assert {_options.RENAMED_OPTIONS.get(keyword, keyword) for keyword in keywords} == names - OTHER_OPTIONS
 
 
