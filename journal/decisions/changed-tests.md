@@ -218,3 +218,11 @@ equal backlogs move no leader. The assertion that B398's test has lost follows f
 
 A run has stalled if nothing is committed for 30 s. That now includes the first output of each task of a persisted operation, beside launches, stops and results ([B802](../bugs/B802-backup-beside-a-dead-node-exceeds-the-stall-timeout.md)).
 The 30 s, and the 90 s in which all clients must finish, are unchanged.
+
+## The `detach` keyword, and the late upload of an abandoned cut
+
+`test_every_option_of_a_command_has_a_type` exempted `--detach` for all commands, and so rejected the typed keyword of imports and exports. It now exempts only `run` and `job retry`.
+
+`test_late_upload_of_an_abandoned_cut_deletes_no_file_of_the_restore_point` paused the leader of the metadata shard at the first upload, which it took for the catalog. Its cluster had no job, so the catalog had no file, and the first upload was a
+record file of any node. If the paused node had not begun an upload, it had nothing to delete, and the test waited in vain. The test now runs a job first. It also asserts that the held upload is a job file, that the restore point
+has a file with the same content, and that the late file is gone before the restore starts. Its timeouts are unchanged.

@@ -17,6 +17,7 @@ from pathlib import Path
 import pyarrow.parquet
 import pytest
 from conftest import find_executable, wait_until
+from test_client import write_program
 from test_node_faults import kill_process
 
 from meshvm import Client, MeshvmError
@@ -233,14 +234,18 @@ def test_export_is_written_to_and_read_from_a_directory_with_a_marker(start_clus
     assert sorted(cluster.client.export_records(), key=lambda record: int(record["key"])) == RECORDS
 
 
-def test_late_upload_of_an_abandoned_cut_deletes_no_file_of_the_restore_point(start_cluster, relay):
+def test_late_upload_of_an_abandoned_cut_deletes_no_file_of_the_restore_point(start_cluster, server, relay, tmp_path):
     cluster, url = start_cluster(node_count=5), "s3://data/late-upload/"
+    # Without a job, the catalog has no file, and the first upload comes from any node.
+    cluster.client.run(write_program(tmp_path, "def main(request):\n    return 0\n"), input=0)
     client, uploader = cluster.client, cluster.find_node(leads_metadata_shard=True)
     follower = next(node for node in cluster.nodes[:3] if node != uploader)
     relay.hold_uploads()
     client.create_backup(url, operation_id="late", detach=True)
-    # The first upload is that of the catalog, whose content is the same in each cut.
+    # The leader of the metadata shard uploads the catalog before any other task starts.
     wait_until(lambda: relay.held_uploads)
+    directory, _, file_name = relay.held_uploads[0].decode().removeprefix("/data/").rpartition("/")
+    assert file_name.endswith(".jobs")
     with ExitStack() as resumptions:
         for node in (uploader, follower):
             os.kill(node["pid"], signal.SIGSTOP)
@@ -249,8 +254,10 @@ def test_late_upload_of_an_abandoned_cut_deletes_no_file_of_the_restore_point(st
         # The metadata shard has no quorum, so no coordinator renews the cut on the shards that have one.
         time.sleep(CUT_TIMEOUT_SECONDS + 5)
         os.kill(follower["pid"], signal.SIGCONT)
-        client.wait_for_operation("late")
-    wait_until(lambda: relay.deleted_paths)
+        restore_point = client.wait_for_operation("late")["restore_point"]
+    # The catalog has the same content, and so the same file name, in each cut.
+    assert file_name.encode() in server.send_request("GET", f"data/late-upload/points/{restore_point}.json")
+    wait_until(lambda: relay.deleted_paths and file_name not in server.list_names(directory))
     assert client.restore_backup(url, overwrite=True)["record_count"] == len(RECORDS)
 
 
