@@ -151,3 +151,18 @@ Two clusters ran side by side, without disk caps, and took the jobs in turn. The
 without a remaining relay opened a direct connection, and handovers repeated thousands of offers.
 
 **The next question.** Which of the two reactions costs the time, and does either gain? It needs the real hosts' stolen time and the grid of three dimensions, so it needs 400 machines again.
+
+Five clusters ran side by side on another set, whose hosts were busier still, with a switch in `e0c93b16`. Three jobs each, in turn; the answers were not checked.
+
+| Reaction to a slow node | Times (s) | Median program (s) |
+|---|---|---|
+| `027f131` | 11.95, 15.53, 15.25 | 3.0, 4.4, 4.2 |
+| It hands over, and withdraws as a relay | 9.36, 13.59, 14.90 | 4.2, 4.8, 4.4 |
+| **It hands over, and keeps relaying** | 10.15, 11.17, 10.28 | 3.8, 4.2, 3.7 |
+| None | 20.17, 13.96, 16.22 | 4.8, 4.5, 4.7 |
+| None, and no failure domains | 21.00, 24.68, 32.41 | 4.6, 5.1, 5.0 |
+
+So handovers gain, and withdrawals lose. Stolen time caused 141 of 156 verdicts in the run with 3 billion records, and is now no reason to withdraw; the other causes still are. That exact rule has not run on 400 machines.
+
+**Unexplained:** without any reaction, the new code was slower than `027f131` in two of three turns, and much slower without failure domains. Candidates are the launch order, which puts more programs in flight at once,
+links that are a third larger (454 against 345 MB), and 50% more previews. On the earlier set, the launch order was no worse than that of the file.

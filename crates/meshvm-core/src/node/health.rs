@@ -15,7 +15,7 @@ impl Node {
         let is_report_due =
             services.health.update_state(groups.clone(), self.mtu_check.has_failed(), &mut services.liveness, context);
         context.announce_slowness(services.health.avoids_leadership);
-        if services.is_stopping || services.health.avoids_relaying(context.now) {
+        if services.is_stopping || services.health.avoids_relaying() {
             context.router.withdraw_as_relay(context.now);
         }
         // On a congested link, the leader's answer stands in for its heartbeat. It knows best whether it should resign.

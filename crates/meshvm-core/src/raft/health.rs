@@ -23,9 +23,8 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(1800);
 const SLOWNESS_FACTOR: u32 = 3;
 /// A node with a shorter delay costs less than uneven leaders do.
 const DELAY_MIN: Duration = Duration::from_millis(10);
-/// From this share of stolen CPU time on, a node should not lead, and from the second on it should not relay.
+/// From this share of stolen CPU time on, a node should not lead.
 const STEAL_PERCENT_MIN: u32 = 40;
-const RELAY_STEAL_PERCENT_MIN: u32 = 25;
 /// One of this many peers may be slow too. A node with two peers must be worse than both.
 const PEERS_PER_EXCEPTION: usize = 4;
 /// Late commits show a slow link only if some node has committed this many times as fast. Otherwise they show a hot shard.
@@ -104,9 +103,6 @@ pub(crate) struct NodeHealth {
     last_verdict_end: Timestamp,
     /// Since when a peer has been much worse than this node, and waits for the end of its verdict.
     worse_peer_start: Option<Timestamp>,
-    /// The consecutive updates in which the host has taken too much CPU time for a relay.
-    steal_count: u32,
-    withdrawal_end: Timestamp,
     /// The node is slow or loses large packets, or has not caught up since.
     pub avoids_leadership: bool,
 }
@@ -156,8 +152,10 @@ impl NodeHealth {
         self.verdict.is_some()
     }
 
-    pub(crate) fn avoids_relaying(&self, now: Timestamp) -> bool {
-        self.avoids_leadership || now < self.withdrawal_end
+    /// Stolen time affects many machines at once, and the paths around all of them cost more than their delay does
+    /// (journal/decisions/time-account.md).
+    pub(crate) fn avoids_relaying(&self) -> bool {
+        self.avoids_leadership && !matches!(self.verdict, Some(Evidence { symptom: Symptom::StolenTime(..), .. }))
     }
 
     pub(super) fn is_commit_late(&self, shard: ShardId, now: Timestamp) -> bool {
@@ -206,17 +204,12 @@ impl NodeHealth {
         // There is no evidence unless all of them have reported.
         let reports = BTreeSet::from_iter(peers).into_iter().map(|peer| Some(self.peer_reports.get(&peer)?.1));
         let reports = reports.collect::<Option<Vec<_>>>().unwrap_or_default();
-        let has_steal = self.compare_steal(&reports, RELAY_STEAL_PERCENT_MIN).is_some();
-        self.steal_count = if has_steal { self.steal_count + 1 } else { 0 };
-        if self.steal_count > 1 {
-            self.withdrawal_end = now + BACKOFF_MIN;
-        }
         self.update_verdict(self.compare_with_peers(&reports, now), context);
         self.avoids_leadership =
             self.is_slow() || loses_large_packets || (self.avoids_leadership && self.lag.is_behind_in_any_shard);
         self.estimate.get_delay() >= DELAY_MIN
             || self.lag.inbound_lag.max(self.lag.outbound_lag) > LAG_MAX / 2
-            || self.estimate.steal_percent >= RELAY_STEAL_PERCENT_MIN
+            || self.estimate.steal_percent >= STEAL_PERCENT_MIN
             || !jitter.is_zero()
     }
 
@@ -234,10 +227,10 @@ impl NodeHealth {
         self.report.steal_percent = steal_percent.max(previous.steal_percent);
     }
 
-    fn compare_steal(&self, reports: &[HealthReport], percent_min: u32) -> Option<Symptom> {
+    fn compare_steal(&self, reports: &[HealthReport]) -> Option<Symptom> {
         let (own, peer) =
             (self.estimate.steal_percent, find_reference(reports, |report| report.steal_percent)?.steal_percent);
-        (own >= percent_min.max(SLOWNESS_FACTOR * peer)).then_some(Symptom::StolenTime(own, peer))
+        (own >= STEAL_PERCENT_MIN.max(SLOWNESS_FACTOR * peer)).then_some(Symptom::StolenTime(own, peer))
     }
 
     fn compare_with_peers(&self, reports: &[HealthReport], now: Timestamp) -> Option<Evidence> {
@@ -245,7 +238,7 @@ impl NodeHealth {
         let HealthReport { sync_duration, loop_delay, .. } = self.estimate;
         let create_evidence =
             |symptom, own_duration, peer_duration| Some(Evidence { symptom, own_duration, peer_duration, time: now });
-        if let Some(symptom) = self.compare_steal(reports, STEAL_PERCENT_MIN) {
+        if let Some(symptom) = self.compare_steal(reports) {
             return create_evidence(symptom, Duration::ZERO, Duration::ZERO);
         }
         if self.estimate.get_delay() >= DELAY_MIN.max(SLOWNESS_FACTOR * reference.get_delay()) {
@@ -303,5 +296,14 @@ impl NodeHealth {
             tracing::info!("this node is no longer slow, and takes its shards back");
             self.last_verdict_end = now;
         }
+    }
+}
+
+#[test]
+fn node_with_stolen_time_keeps_relaying() {
+    for (symptom, expected) in [(Symptom::StolenTime(60, 5), false), (Symptom::SlowSyncs, true)] {
+        let (own_duration, peer_duration, time) = Default::default();
+        let verdict = Some(Evidence { symptom, own_duration, peer_duration, time });
+        assert_eq!(NodeHealth { verdict, avoids_leadership: true, ..Default::default() }.avoids_relaying(), expected);
     }
 }
