@@ -16,7 +16,7 @@ time to their hosts during a job, and none when idle. The median machine lost 2%
 |---|---|---|
 | What is the loop delay? | The driver subtracts sleep and four times the CPU time from each round, and the core takes the mean wait of a random instant. | The lateness of the heartbeat timer locks in phase with a periodic throttle, and includes the node's own long steps, so a hot shard would chase itself round its replicas. Reasoned, not run. |
 | Which sync time? | The log writer's. | The core's view includes its busy rounds. |
-| Short slices of stolen time | The share of steal in `/proc/stat`. The thresholds of 40% and 25% select about 3% and 10% of those 400 VMs. | The loop delay alone: slices of 10 ms for half of the time give only 2.5 ms. |
+| Short slices of stolen time | The share of steal in `/proc/stat`. The thresholds of 40% and 25% select about 3% and 10% of those 400 VMs. The second one, for relays, [cost time](time-account.md#old-against-new-on-the-same-400-machines) and was removed. | The loop delay alone: slices of 10 ms for half of the time give only 2.5 ms. |
 | How do estimates travel? | A node with a high estimate queries its peers on the bypass lane. | In heartbeats, they would wait behind the very backlog that they report. |
 | Who may hand over at once? | A node must be worse than both of two peers, or three of four, and a peer that has handed over counts as worst. | One failure domain at a time in the whole cluster, as first planned. The slow VMs are in all three domains, so two thirds of them would keep their shards, and the metadata shard would have to decide. |
 | When does a node return? | 60 s after its last symptom, and four times later with each relapse. | When its estimate is good again: an idle VM has no stolen time. |
