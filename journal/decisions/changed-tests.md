@@ -227,3 +227,8 @@ The 30 s, and the 90 s in which all clients must finish, are unchanged.
 `test_late_upload_of_an_abandoned_cut_deletes_no_file_of_the_restore_point` paused the leader of the metadata shard at the first upload, which it took for the catalog. Its cluster had no job, so the catalog had no file, and the first upload was a
 record file of any node. If the paused node had not begun an upload, it had nothing to delete, and the test waited in vain. The test now runs a job first. It also asserts that the held upload is a job file, that the restore point
 has a file with the same content, and that the late file is gone before the restore starts. Its timeouts are unchanged.
+
+## Full disks
+
+`promises_hold_under_every_kind_of_fault` has a 17th round, for `full-disk`, which also changes the order of its faults. The chaos workload repeats an import of a URL that a full disk has refused, and then applies the same checks.
+In the simulator, a command that may be interrupted may also end with a full disk, and an operation may fail with one. Ten of 31 consecutive seeds have that fault.
