@@ -6,3 +6,4 @@
   and one task started again when its node was removed. The metadata leader then changed, and the new coordinator waited its 10 s for the dead node's lease.
 - **Fix:** The first stored output of a task also counts as progress. Polls, pages and repeated tasks do not, and both timeouts are unchanged.
 - **What users still see:** An export or a backup ends 10 s later if a node that may have one of its tasks is silent. Each change of the metadata leader starts that wait again.
+- **Second reading:** A task that is redone for a new cut or import round has a new key, and so does count as progress ([changed tests](../decisions/changed-tests.md)).

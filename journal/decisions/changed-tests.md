@@ -226,3 +226,15 @@ The 30 s, and the 90 s in which all clients must finish, are unchanged.
 `test_late_upload_of_an_abandoned_cut_deletes_no_file_of_the_restore_point` paused the leader of the metadata shard at the first upload, which it took for the catalog. Its cluster had no job, so the catalog had no file, and the first upload was a
 record file of any node. If the paused node had not begun an upload, it had nothing to delete, and the test waited in vain. The test now runs a job first. It also asserts that the held upload is a job file, that the restore point
 has a file with the same content, and that the late file is gone before the restore starts. Its timeouts are unchanged.
+
+## A second reading of the stall check and of three tests
+
+By reading only. All were accepted.
+
+| Change | What it no longer catches |
+|---|---|
+| The simulator's stall check (B802) | It is slightly weaker. Any operation's new task resets the 30 s timeout, also one that is redone for a new cut or import round, so a temporary stall elsewhere can be missed. A stuck operation still fails at the unchanged limits of 90 and 900 s. |
+| The retry of a restored job | Its assertions are stricter, but it no longer makes the backup and the restore through the command line. |
+| The repeated restore | Nothing. |
+| The `detach` keyword | Nothing. |
+| The late upload | A cluster without jobs, and a late record file, which it had reached by chance. |
