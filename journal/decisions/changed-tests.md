@@ -202,6 +202,7 @@ The simulator's final outage begins only once no replica is pinned, and its oper
 
 A second reader accepted those changes by reading. With the default delay, the old assertions of `operator_ends_the_stall_that_ok_to_stop_predicts` describe a stall that no longer exists, and two new process tests cover the default.
 The simulator's final outage no longer checks that a shard goes on when a node fails just before a release. That is the new contract, which a lockstep test states.
+A pin that was never released would also have prevented that outage silently, so a run without a dead node must now end without pins.
 
 ## Tests that expected a restore to end running programs
 

@@ -73,9 +73,12 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// Requires that every node has the latest map and exactly its replicas, and that nothing is left to move.
+    /// Requires that every node has the latest map and exactly its replicas, that nothing is left to move, and that no
+    /// pin outlasts its silent node.
     pub(crate) fn check_placement(&self) -> Result<(), Violation> {
         let (map, dead_node) = (&*self.context.latest_map.borrow(), self.get_dead_node());
+        let pinned_node = self.machines.iter().find(|(_, machine)| machine.has_pin()).map(|(node, _)| node);
+        require!(dead_node.is_some() || pinned_node.is_none(), NodesStayHealthy, "{pinned_node:?} is still pinned");
         // A recovery ends the operator's client, which may not have had the answer to its last join.
         let unanswered_join = self.rollbacks.is_loss_accepted.then(|| build_member(self.machines.len() as u32 + 1));
         let has_machines = map
