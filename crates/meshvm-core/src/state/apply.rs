@@ -302,6 +302,7 @@ impl Shard {
 
     /// The leader names each link once, so the count stays exact.
     fn delete_link(&mut self, link: LinkId) {
+        debug_assert!(self.ledger.link_counts.contains_key(&link.home), "a link of {} was deleted twice", link.home);
         self.table.delete_link(link);
         if let Some(count) = self.ledger.link_counts.get_mut(&link.home) {
             *count -= 1;
