@@ -51,6 +51,10 @@ BUGS = {
         (Edit("raft/group.rs", "RaftKind::PreVoteResponse) {", "RaftKind::PreVoteResponse | RaftKind::Vote) {"),),
         test_name="candidate_requests_votes_once_it_has_synced_its_own",
     ),
+    "vote-stores-the-own-last-entry": Bug(
+        (Edit("raft/group.rs", "floor: self.floor.and(self.learned_floor),", "floor: self.floor,"),),
+        test_name="uncommitted_entry_that_its_only_disk_has_lost_prevents_no_election",
+    ),
     "rejoin-ignores-the-epoch-of-its-floor": Bug(
         (Edit("raft/rejoin.rs", "fold(floor.epoch, Epoch::max)", "fold(epoch, Epoch::max)"),),
         test_name="replica_adopts_the_epoch_of_a_floor_that_all_disks_have_lost",

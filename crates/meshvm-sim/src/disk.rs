@@ -64,6 +64,11 @@ impl DiskImage {
         self.truncate_log(self.durable_end, 0);
     }
 
+    #[cfg(test)]
+    pub(crate) fn drop_records_from(&mut self, position: LogPosition) {
+        self.truncate_log(position, 0);
+    }
+
     /// Keeps `kept_count` records from `position`, and makes them durable.
     fn truncate_log(&mut self, position: LogPosition, kept_count: usize) {
         if let Some((&first_lost, _)) = self.records.range(position..).nth(kept_count) {

@@ -69,6 +69,9 @@ pub(crate) struct Group {
     /// `None` on a blank disk.
     pub(super) saved_vote: Option<Vote>,
     pub(super) floor: Option<EntryId>,
+    /// What the vote stores while there is a `floor`. It omits this replica's own last entry, which may be uncommitted and on
+    /// no other disk: the vote in a checkpoint would outlast its loss, and exclude every candidate.
+    pub(super) learned_floor: Option<EntryId>,
     pub(super) mark: Mark,
     pub(super) saved_mark: Mark,
     /// See [`Vote::replicated_index`].
@@ -118,6 +121,7 @@ impl Group {
             peers: Peer::list(&effective, context.node),
             saved_vote,
             floor: saved_vote.and_then(|vote| vote.floor),
+            learned_floor: saved_vote.and_then(|vote| vote.floor),
             mark: Mark::default(),
             saved_mark: Mark::default(),
             replicated_index: saved_vote.map_or(0, |vote| vote.replicated_index),
@@ -203,7 +207,7 @@ impl Group {
         Vote {
             epoch: self.epoch(),
             candidate,
-            floor: self.floor,
+            floor: self.floor.and(self.learned_floor),
             configuration: Some(self.configurations.committed),
             replicated_index: self.logged_replication.0,
         }

@@ -511,11 +511,14 @@ impl Group {
         let (epoch, index) = self.configurations.committed.entry;
         let positions = rejoin.answers.values().map(|answer| answer.reported_position);
         let positions = positions.chain([rejoin.get_best_position()]);
-        let floor = positions.fold(own_disk.position.max(EntryId { epoch, index }), EntryId::max);
+        let positions = positions.chain(self.floor.and(self.learned_floor));
+        let learned_floor = positions.fold(EntryId { epoch, index }, EntryId::max);
+        let floor = learned_floor.max(own_disk.position);
         // A reported position may be of an epoch that no disk has any more. No entry of an earlier epoch would reach it.
         let epoch = disks().map(|disk| disk.epoch).fold(floor.epoch, Epoch::max);
         self.replicated_index = disks().map(|disk| disk.replicated_index).max().unwrap_or(0);
         self.floor = (floor.index > 0).then_some(floor);
+        self.learned_floor = (learned_floor.index > 0).then_some(learned_floor);
         disks().for_each(|disk| self.mark.merge(disk.mark));
         self.observe_epoch(epoch);
         if self.raw.raft.vote == INVALID_ID && epoch > Epoch(0) {

@@ -138,6 +138,30 @@ fn replica_adopts_the_epoch_of_a_floor_that_all_disks_have_lost() {
     assert_eq!((floor_epoch, cluster.get_replica(CANDIDATE).epoch), (lost_epoch, lost_epoch));
 }
 
+/// The checkpoint has the vote, but not the entry. A floor with that entry would exclude every candidate.
+#[test]
+fn uncommitted_entry_that_its_only_disk_has_lost_prevents_no_election() {
+    let mut cluster = Cluster::elect_first_leader();
+    let request = ShardRequest::Catalog(CatalogRequest::GetJob { name: "job".to_owned() });
+    let request = Request::Shard(ShardId::METADATA, request);
+    cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(2), request });
+    cluster.run_isolated(4 * STEP_DURATION);
+    let lost_entry = cluster.get_recovery_state(FIRST_LEADER).last_entry;
+    assert!(lost_entry > cluster.get_recovery_state(VOTER).last_entry);
+
+    cluster.start_node(FIRST_LEADER);
+    let is_delivered = |_, _, message: &PeerMessage| !has_raft_message(message, "PreVote");
+    cluster.run_until(|cluster| cluster.get_recovery_state(FIRST_LEADER).floor == lost_entry, is_delivered);
+    cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(3), request: Request::CompactStore });
+    cluster.run_until(|cluster| cluster.members[0].unwritten_checkpoint.is_some(), is_delivered);
+    cluster.write_checkpoints(&[FIRST_LEADER]);
+    cluster.get_member(FIRST_LEADER).loses_log_after_checkpoint = true;
+
+    ALL_NODES.into_iter().for_each(|id| cluster.start_node(id));
+    assert!(cluster.get_recovery_state(FIRST_LEADER).last_entry < lost_entry);
+    cluster.run_until(|cluster| cluster.get_replica(VOTER).leader.is_some(), |_, _, _| true);
+}
+
 /// Otherwise the replica would acknowledge the leader's entries up to its own commit index without having them.
 #[test]
 fn lost_entries_are_detected_on_a_disk_that_is_put_back_during_an_election() {

@@ -75,6 +75,8 @@ struct Member {
     pending_sync: Option<(Timestamp, u64)>,
     synced_position: u64,
     is_checkpoint_stalled: bool,
+    /// At its next start.
+    loses_log_after_checkpoint: bool,
     unwritten_checkpoint: Option<Checkpoint>,
     /// The long stops that wait for `run_tasks`.
     tasks: Vec<StopTask>,
@@ -152,6 +154,9 @@ impl Cluster {
         let (identity, now) = (Identity { node: id, boot_id: self.start_count, map }, Timestamp(self.now));
         let member = self.get_member(id);
         let mut startup = Startup::new(identity, config, member.disk.open_store().unwrap()).unwrap();
+        if std::mem::take(&mut member.loses_log_after_checkpoint) {
+            member.disk.0.borrow_mut().image.drop_records_from(startup.replay_position());
+        }
         for (position, record) in member.disk.list_records(startup.replay_position()).unwrap() {
             startup.replay_record(position, record).unwrap();
         }
