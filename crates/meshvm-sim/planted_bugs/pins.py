@@ -90,6 +90,10 @@ BUGS = {
         "!absent_nodes.contains(&pin.holder)",
         "true",
     ),
+    "download-outlasts-the-exclusion-of-its-source": Bug(
+        (Edit("replica/mod.rs", "self.group.is_excluded_by_pin(source)", "source != source"),),
+        test_name="pin_ends_a_download_from_an_excluded_source",
+    ),
     "floor-of-learner-does-not-count": plant_for_test(
         "floor_of_a_joiner_that_has_lost_its_promotion_counts",
         REJOIN,

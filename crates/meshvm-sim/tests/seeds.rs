@@ -158,6 +158,15 @@ fn backup_leaves_a_replica_whose_disk_hangs() {
     run_seed(7209, Mode::WithinPromise);
 }
 
+/// A joiner dies while a voter copies a snapshot from the leaving leader, which the pins of the other two then exclude.
+#[test]
+fn move_with_a_snapshot_survives_the_death_of_its_joiner() {
+    let scenario = Scenario::from_seed(20043, Mode::WithinPromise);
+    let scenario = Scenario { has_backup: true, has_undo_rounds: true, has_late_requests: true, ..scenario };
+    assert!(matches!(scenario.outage, Some((_, FaultKind::Crash))) && !scenario.operations.is_empty(), "{scenario:?}");
+    run_scenario(&scenario, false).unwrap();
+}
+
 /// Hash tables and tokio draw their seeds once per process.
 #[test]
 fn seed_replays_in_another_process() {

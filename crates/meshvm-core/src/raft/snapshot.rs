@@ -128,6 +128,10 @@ impl Snapshots {
         self.download.is_some()
     }
 
+    pub(crate) fn get_download_source(&self) -> Option<NodeId> {
+        self.download.as_ref().map(|download| download.source)
+    }
+
     /// The entries after this index must be kept for the receivers.
     pub(crate) fn get_pinned_index(&self, get_match_index: impl Fn(NodeId) -> u64) -> Option<u64> {
         self.uploads.iter().map(|(&receiver, upload)| upload.index.max(get_match_index(receiver))).min()

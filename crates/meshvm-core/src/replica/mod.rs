@@ -276,6 +276,10 @@ impl Replica {
     }
 
     pub(crate) fn tick_group(&mut self, raft_services: &mut RaftServices, context: &mut Context) -> Result<()> {
+        // The chunks of that source are dropped. During a move it may stay alive, and so would never be replaced.
+        if self.snapshots.get_download_source().is_some_and(|source| self.group.is_excluded_by_pin(source)) {
+            self.snapshots.cancel_download(raft_services, context);
+        }
         self.snapshots.tick(self.shard.id, raft_services, context);
         if self.durability == Durability::Durable {
             self.snapshots.end_installation();

@@ -4,6 +4,7 @@ mod moves;
 
 use meshvm_protocol::{AcceptanceOptions, DiskAcceptance, NodeState, PinState, RequestError};
 
+use super::catch_up::draw_text;
 use super::*;
 
 const OWNER: NodeId = FIRST_LEADER;
@@ -23,7 +24,11 @@ fn has_pin_message(message: &PeerMessage, kind: &str) -> bool {
 
 impl Cluster {
     fn start_with_host_locks() -> Self {
-        let mut cluster = Self { data_shard_count: 1, ..Self::default() };
+        Self::start_with_host_locks_and_config(Config::default())
+    }
+
+    fn start_with_host_locks_and_config(config: Config) -> Self {
+        let mut cluster = Self { data_shard_count: 1, config, ..Self::default() };
         for (index, member) in (0..).zip(&mut cluster.members) {
             member.host_locks = Some(HostLocks { machine: index, directory: index });
         }
@@ -423,4 +428,26 @@ fn recovery_releases_the_pin_of_a_holder_on_another_machine() {
     lost_disks::recover_running_nodes(&mut cluster);
     assert_eq!(cluster.get_pin(OWNER), None);
     assert_eq!(cluster.count_records(SHARD), 1);
+}
+
+/// The source is replaced without the wait for its silence, because during a move a live voter can be excluded.
+#[test]
+fn pin_ends_a_download_from_an_excluded_source() {
+    let pin_delay = Duration::from_millis(700);
+    let config = Config { checkpoint_log_bytes: 10_000, retained_log_bytes: 1, pin_delay, ..Config::default() };
+    let mut cluster = Cluster::start_with_host_locks_and_config(config);
+    let (source, receiver) = (cluster.find_leader(SHARD).unwrap(), cluster.find_follower());
+    let paused_node = cluster.get_member(receiver).node.take();
+    cluster.import_texts((0..3).map(|index| vec![(index, draw_text(index, 20_000))]));
+    cluster.get_member(receiver).node = paused_node;
+    let is_chunk = |message: &PeerMessage| format!("{message:?}").contains("Chunk(");
+    cluster.run_until(
+        |cluster| cluster.undelivered.iter().any(|(_, _, message)| is_chunk(message)),
+        |_, _, message| !is_chunk(message),
+    );
+
+    let expected_index = cluster.get_shard_replica(source, SHARD).applied_index;
+    cluster.get_member(source).node = None;
+    cluster.run_for(2 * pin_delay, |_, _, _| true);
+    assert!(cluster.get_shard_replica(receiver, SHARD).applied_index >= expected_index);
 }
