@@ -167,6 +167,12 @@ fn move_with_a_snapshot_survives_the_death_of_its_joiner() {
     run_scenario(&scenario, false).unwrap();
 }
 
+/// A copy of an undo's request arrives between the purges of a job and of its retry.
+#[test]
+fn delayed_undo_leaves_no_plan_of_a_deleted_job() {
+    assert!(run_seed(4043, Mode::WithinPromise).counters.keys().any(|name| name.starts_with("job rounds")));
+}
+
 /// Hash tables and tokio draw their seeds once per process.
 #[test]
 fn seed_replays_in_another_process() {

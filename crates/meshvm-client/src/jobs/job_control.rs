@@ -254,6 +254,10 @@ impl Client {
                 self.purge_on_shards(retry.number).await?;
                 self.update_job(&retry.name, JobEvent::Advance(JobPhase::Deleted)).await?;
             }
+            // While a retry had history, a delayed request of an undo could build the job's plan again.
+            if !job.retries.is_empty() {
+                self.purge_on_shards(job.number).await?;
+            }
             self.update_job(&job.name, JobEvent::Advance(JobPhase::Deleted)).await?;
             self.purge_unlisted_jobs(job).await?;
         }
