@@ -173,6 +173,13 @@ fn delayed_undo_leaves_no_plan_of_a_deleted_job() {
     assert!(run_seed(4043, Mode::WithinPromise).counters.keys().any(|name| name.starts_with("job rounds")));
 }
 
+/// The cut outlasts the recovery, but its running programs do not.
+#[test]
+fn backup_takes_a_new_cut_after_a_recovery() {
+    assert!(Scenario::from_seed(5033, Mode::BeyondPromise).has_backup);
+    assert!(run_seed(5033, Mode::BeyondPromise).counters.keys().any(|name| name.starts_with("recovered")));
+}
+
 /// Hash tables and tokio draw their seeds once per process.
 #[test]
 fn seed_replays_in_another_process() {

@@ -1,0 +1,8 @@
+# B807: A backup asks for ever for programs that a recovery has dropped
+
+- **Found by:** the simulator, `--beyond-promise --seed 5033` at the commit "Purge a job again after its retries".
+- **Symptom:** After `cluster recover`, a `backup URL` from before it never ends. Its cut stays open, so `job delete` fails with "a backup is reading the jobs".
+- **Cause:** The cut outlasted the recovery, and listed the transfers of abandoned programs. A backup noticed a recovery only by pages of different incarnations, and this one had read none before it.
+- **Fix:** A program whose serial precedes its home's incarnation counts as a closed cut, so the operation starts again with a new one.
+- **Test:** `backup_takes_a_new_cut_after_a_recovery`.
+- **Open:** A cut without running programs can still outlast a recovery. Whether its backup is then consistent was not examined.
