@@ -547,3 +547,14 @@ def test_trace_shows_the_tree_of_children(page: Page, address: str, tmp_path: Pa
     expect(page.get_by_label("Program")).to_have_value("0/0.1/0.0")
     expect(page.locator("#trace-summary")).to_contain_text("completed")
     assert page.evaluate(LIST_CLIPPED_ELEMENTS) == []
+
+
+def test_job_shows_its_combined_value_or_the_error(page: Page, address: str, tmp_path: Path) -> None:
+    inputs = [{"id": str(number), "input": 2**53 + number} for number in range(2)]
+    for job_id, expression, expected in [("sum", "left + right", str(2**54 + 1)), ("error", "1 // 0", "ZeroDivision")]:
+        (tmp_path / "sum.py").write_text(
+            f"def main(number): return number\ndef combine(left, right): return {expression}"
+        )
+        list(Client(address).run(tmp_path / "sum.py", inputs, job_id=f"combined-{job_id}", combine=True))
+        page.goto(f"http://{address}/#job=combined-{job_id}")
+        expect(page.locator("#job-combined")).to_contain_text(expected)

@@ -23,6 +23,8 @@ pub(crate) struct History {
     pub url_import_outcome: Option<Result<usize, String>>,
     pub backup_rounds: Vec<BackupRound>,
     pub tree_rounds: Vec<TreeRound>,
+    /// The violation of each job with `--combine`, if any.
+    pub combined_rounds: Vec<Option<String>>,
     pub commands: Vec<CommandRun>,
     pub reads: Vec<HeadRead>,
     pub faults: Vec<FaultRun>,

@@ -15,12 +15,14 @@
 //! | `url_exports` | Exports that the nodes write, for the checker of `transactions` |
 //! | `backups`, `bad_programs`, `repeats`, `transactions`, `undo`, `url_imports`, `writers` | The other workloads, each with its checker |
 //! | `trees` | The workload with children, which it also undoes |
+//! | `combining` | The workload with `--combine` |
 //! | `report`, `load` | The outcome of a run, and the rounds that start the workloads |
 
 mod backups;
 mod bad_programs;
 mod checks;
 mod clients;
+mod combining;
 mod counters;
 mod faults;
 mod history;
@@ -123,6 +125,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     report.verdicts.push(url_imports::check_url_imports(history.url_import_outcome.as_ref()));
     report.verdicts.push(backups::check_backup_rounds(&history.backup_rounds));
     report.verdicts.push(trees::check_tree_rounds(&history.tree_rounds));
+    report.verdicts.push(combining::check_combined_rounds(&history.combined_rounds));
     report.passed = report.problems.is_empty() && report.verdicts.iter().all(|verdict| verdict.violation_count == 0);
     report.log_directory = options.log_directory.clone();
     if !report.passed && report.log_directory.is_none() {

@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng};
 use crate::backups::{BACKUP_PERIOD, run_backup_round};
 use crate::bad_programs::run_bad_job;
 use crate::clients::Clients;
+use crate::combining::run_combined_round;
 use crate::faults::{FaultKind, Injector};
 use crate::history::{CommandKind, FaultRun, Operation, RepeatedCommand};
 use crate::transactions::Transactions;
@@ -177,6 +178,9 @@ impl<'a> Rounds<'a, '_> {
         let tree_name = format!("{}{round_index}-tree", clients.repeat_prefix);
         let tree_rng = SmallRng::seed_from_u64(self.options.seed.rotate_left(40) ^ round_index as u64);
         threads.push(scope.spawn(move || run_tree_round(&tree_name, clients, tree_rng)));
+        let combined_name = format!("{}{round_index}-combined", clients.repeat_prefix);
+        let combined_rng = SmallRng::seed_from_u64(self.options.seed.rotate_left(48) ^ round_index as u64);
+        threads.push(scope.spawn(move || run_combined_round(&combined_name, clients, combined_rng)));
 
         let writer = format!("{}{round_index}-feed-", clients.repeat_prefix);
         threads.push(scope.spawn(move || run_fenced_feed(writer, clients)));

@@ -88,6 +88,7 @@ fn describe_promise(promise: Promise) -> &'static str {
         Promise::UrlImportsAreExact => "A URL is imported whole or not at all",
         Promise::RestoredProgramsContinueOnce => "Restored programs continue once",
         Promise::TreesRunOnce => "Each child runs exactly once",
+        Promise::ValuesAreCombinedOnce => "Each value is combined exactly once",
         Promise::RepeatsRunOnce => "A repeated command runs programs once",
     }
 }

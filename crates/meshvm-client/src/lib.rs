@@ -61,6 +61,7 @@ pub use connection::{Client, ClientOptions, NodeStatusReader, query_node_status}
 pub use environment::{Environment, run_in_environment};
 pub use error::{ClientError, OverlapReason, Result};
 pub use jobs::call::CallOptions;
+pub use jobs::combiner::CombineError;
 pub use jobs::definition::DefinitionArguments;
 pub use jobs::duration::parse_duration;
 pub use jobs::inputs::Inputs;

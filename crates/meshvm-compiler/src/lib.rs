@@ -37,9 +37,28 @@ pub fn compile_with_modules(source: &str, modules: &Modules) -> Result<Vec<u8>, 
 
 /// Like [`compile_with_modules`], and makes `get_parameters()` return the value of the JSON text `parameters`.
 pub fn compile_with_parameters(source: &str, modules: &Modules, parameters: &str) -> Result<Vec<u8>, CompileErrors> {
+    compile_entry(source, modules, parameters, Entry::Main)
+}
+
+/// The function of the main file that a module calls after the top level.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Entry {
+    /// `main(input)`.
+    Main,
+    /// `combine(left, right)`. The input is the list of both.
+    Combine,
+}
+
+/// Like [`compile_with_parameters`], for a module that calls `entry`.
+pub fn compile_entry(
+    source: &str,
+    modules: &Modules,
+    parameters: &str,
+    entry: Entry,
+) -> Result<Vec<u8>, CompileErrors> {
     parse::run_on_large_stack(|| {
         let files = files::parse_files(source, &mut |path| modules.get(path).cloned());
-        compile_files(&files, parameters).map_err(|mut refusals| {
+        compile_files(&files, parameters, entry).map_err(|mut refusals| {
             refusals.sort();
             CompileErrors::new(
                 refusals.into_iter().map(|refusal| files[refusal.file].locate_refusal(refusal)).collect(),
@@ -48,7 +67,7 @@ pub fn compile_with_parameters(source: &str, modules: &Modules, parameters: &str
     })
 }
 
-fn compile_files(files: &[files::SourceFile], parameters: &str) -> Result<Vec<u8>, Vec<source::Refusal>> {
+fn compile_files(files: &[files::SourceFile], parameters: &str, entry: Entry) -> Result<Vec<u8>, Vec<source::Refusal>> {
     let syntax_errors = files
         .iter()
         .enumerate()
@@ -58,7 +77,7 @@ fn compile_files(files: &[files::SourceFile], parameters: &str) -> Result<Vec<u8
         return Err(syntax_errors);
     }
     let generate_bytes = |hoists_imports| {
-        let module = lower::lower_program(files, parameters, hoists_imports)?;
+        let module = lower::lower_program(files, parameters, entry, hoists_imports)?;
         let (bytes, has_snapshot) = codegen::generate_program(&module).map_err(|refusal| vec![refusal])?;
         Ok::<_, Vec<_>>((bytes, module.has_hoisted_imports && !has_snapshot))
     };

@@ -72,6 +72,8 @@ define_job_request! {
         allow_empty: bool,
         #[serde(default)]
         add_programs: bool,
+        #[serde(default)]
+        combine: bool,
         retry_failed: Option<String>,
         #[serde(default)]
         repeat_writes: bool,
@@ -136,10 +138,11 @@ pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result
         spool_directory = Some(api.metric_sources.data_directory.clone());
     }
     let parse_body = move |body: &[u8]| Ok((parse_launch(body, spool_directory)?, id_permit));
-    let ((source, arguments, input_source, options), id_permit) = run_parser(&api, body, parse_body).await?;
+    let ((source, (arguments, combines), input_source, options), id_permit) =
+        run_parser(&api, body, parse_body).await?;
     // The other sources have no ids in memory, and may wait for a job.
     let id_permit = id_permit.filter(|_| matches!(input_source, InputSource::Request(_)));
-    let (definition, source) = arguments.compile_job(source, None).await?;
+    let (definition, source) = arguments.compile_run(source, None, combines).await?;
     let client = &api.get_client().await?;
     let inputs = match input_source {
         InputSource::Request(inputs) => inputs,
@@ -155,13 +158,16 @@ pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result
     response
 }
 
+/// With whether the job has a combiner.
+type RunDefinition = (DefinitionArguments, bool);
+
 /// With `spool_directory`, the inputs are kept in a file there.
 fn parse_launch(
     body: &[u8],
     spool_directory: Option<PathBuf>,
-) -> Result<(JobSource, DefinitionArguments, InputSource, RunOptions), ApiError> {
+) -> Result<(JobSource, RunDefinition, InputSource, RunOptions), ApiError> {
     let request: LaunchRequest<'_> = serde_json::from_slice(body).map_err(ApiError::invalid)?;
-    let arguments = request.get_definition();
+    let arguments = (request.get_definition(), request.combine);
     let input_source =
         match (request.inputs, request.partitions, request.inputs_from.clone(), request.retry_failed.clone()) {
             (Some(rows), None, None, None) => {

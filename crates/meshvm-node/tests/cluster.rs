@@ -345,6 +345,7 @@ async fn a_batch_of_launches_whose_log_entry_might_exceed_a_frame_is_refused() {
         budget: Default::default(),
         placement: Default::default(),
         max_attempts: None,
+        combiner: None,
     };
     let launches = vec![Launch::new("a".into(), &[]); 600_000];
     let request = Request::Shard(

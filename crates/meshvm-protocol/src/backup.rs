@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    HistoryBlock, HistoryPosition, Incarnation, InstallationPart, JobDefinition, JobNumber, JobPhase, ProgramIdBlock,
-    ProgramPath, RetryOrigin, Status,
+    CombinedValue, HistoryBlock, HistoryPosition, Incarnation, InstallationPart, JobDefinition, JobNumber, JobPhase,
+    ProgramIdBlock, ProgramPath, RetryOrigin, Status,
 };
 
 /// Random for each backup.
@@ -42,6 +42,8 @@ pub enum JobEntry {
     RetryOrigin(RetryOrigin),
     /// A child of `map_parallel` that has started. It belongs to the home of its root.
     Child(JobNumber, ProgramPath, ChildState),
+    /// It belongs to the home of its first program.
+    CombinedValue(JobNumber, CombinedValue),
 }
 
 /// A key of the metadata shard, and its value.
@@ -171,7 +173,7 @@ pub enum RestoreRequest {
     LoadResults(Vec<(LaunchedProgram, Option<RestoredResult>)>),
     /// Like `RecordRequest::OpenImport`. The end of `RestorePhase::Loading` closes the import.
     OpenImport { nonce: u64 },
-    /// Stores the entries `ProgramIds`, `History`, `IncompleteHistory` and `Child`, and returns `Done`.
+    /// Stores the entries `ProgramIds`, `History`, `IncompleteHistory`, `Child` and `CombinedValue`, and returns `Done`.
     LoadHistory(Vec<JobEntry>),
     /// Metadata shard. Returns `Done`. If the catalog has no job yet, a restore that is abandoned before `EndCatalog`
     /// deletes it, because its keys refer to each other.

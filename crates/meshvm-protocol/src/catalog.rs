@@ -84,6 +84,9 @@ pub struct JobRecord {
     /// Whether the job or its retries may have written. The deletion of a separate retry sets it before any purge.
     #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
     pub had_writes: Option<bool>,
+    /// Whether its definition has a combiner.
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub combines: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

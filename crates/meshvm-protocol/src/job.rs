@@ -21,6 +21,7 @@ const OUTCOME_BYTES_MAX: usize = 128 << 20;
 
 /// What every program of a job shares.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedDefinition", into = "EncodedDefinition")]
 pub struct JobDefinition {
     /// The output of `meshvm_compiler::compile`.
     pub module: Bytes,
@@ -28,6 +29,48 @@ pub struct JobDefinition {
     pub placement: Placement,
     /// After this many lost conflicts, an atomic program ends with `Status::Conflict`.
     pub max_attempts: Option<NonZeroU32>,
+    /// The module that calls `combine`, if the homes fold the job's values. A retry has that of its job.
+    pub combiner: Option<Bytes>,
+}
+
+/// Shards compare definitions by their bytes, so one without a combiner keeps the encoding of format version 1.
+#[derive(Serialize, Deserialize)]
+struct EncodedDefinition(Bytes, Budget, Placement, DefinitionOptions);
+
+/// The first two variants are encoded like an `Option`.
+#[derive(Serialize, Deserialize)]
+enum DefinitionOptions {
+    None,
+    MaxAttempts(NonZeroU32),
+    Combiner(Bytes, Option<NonZeroU32>),
+}
+
+impl From<JobDefinition> for EncodedDefinition {
+    fn from(JobDefinition { module, budget, placement, max_attempts, combiner }: JobDefinition) -> Self {
+        let options = match combiner {
+            Some(combiner) => DefinitionOptions::Combiner(combiner, max_attempts),
+            None => max_attempts.map_or(DefinitionOptions::None, DefinitionOptions::MaxAttempts),
+        };
+        Self(module, budget, placement, options)
+    }
+}
+
+impl From<EncodedDefinition> for JobDefinition {
+    fn from(EncodedDefinition(module, budget, placement, options): EncodedDefinition) -> Self {
+        let (combiner, max_attempts) = match options {
+            DefinitionOptions::None => (None, None),
+            DefinitionOptions::MaxAttempts(max_attempts) => (None, Some(max_attempts)),
+            DefinitionOptions::Combiner(combiner, max_attempts) => (Some(combiner), max_attempts),
+        };
+        Self { module, budget, placement, max_attempts, combiner }
+    }
+}
+
+impl JobDefinition {
+    /// The length of its modules.
+    pub fn count_module_bytes(&self) -> usize {
+        self.module.len() + self.combiner.as_ref().map_or(0, Bytes::len)
+    }
 }
 
 /// Where a stop runs. Results, gas and hop counts are the same for each choice.
@@ -130,5 +173,23 @@ impl ProgramResult {
         let encoded = unpack(&self.packed_outcome, OUTCOME_BYTES_MAX).map_err(|error| describe(error.to_string()))?;
         let (outcome, reads) = postcard::take_from_bytes(&encoded).map_err(|error| describe(error.to_string()))?;
         Ok(Outcome { reads: encoded.slice_ref(reads), ..outcome })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn definition_keeps_its_encoding_unless_it_has_a_combiner() {
+        for max_attempts in [None, NonZeroU32::new(3)] {
+            let (module, budget, placement) = (Bytes::from("module"), Budget::default(), Placement::Move);
+            let expected = postcard::to_stdvec(&(&module, budget, placement, max_attempts)).unwrap();
+            let plain = JobDefinition { module, budget, placement, max_attempts, combiner: None };
+            assert_eq!(postcard::to_stdvec(&plain).unwrap(), expected);
+            for definition in [plain.clone(), JobDefinition { combiner: Some("combiner".into()), ..plain }] {
+                assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&definition).unwrap()), Ok(definition));
+            }
+        }
     }
 }

@@ -8,6 +8,7 @@ mod catalog;
 mod catalog_fence;
 mod children;
 mod cluster_map;
+mod combining;
 mod cut;
 mod cut_transfers;
 mod disk_acceptance;
@@ -44,6 +45,9 @@ pub use catalog::{
 pub use catalog_fence::{CatalogId, FencedRequest};
 pub use children::{ChildPosition, ChildRange, ChildSummary, ProgramPath};
 pub use cluster_map::{ClusterMap, ClusterMapError, Member, NodeState, REPLICA_COUNT, extract_host};
+pub use combining::{
+    CombineFailure, CombinedValue, ProgramTotals, encode_operands, extract_combined_document, is_folded,
+};
 pub use cut::{
     CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, CutSettings,
     CutStatus,

@@ -5,8 +5,9 @@
 //! the dependencies, and requires the same reads and the same final records. So a history that passes is strictly
 //! serializable, whatever the first step may have missed. Each export is a further transaction that reads all records.
 //!
-//! [`undo`] and [`trees`] are further workloads, each with its own checker.
+//! [`undo`], [`trees`] and [`combining`] are further workloads, each with its own checker.
 
+pub mod combining;
 mod history;
 mod order;
 mod replay;

@@ -10,7 +10,7 @@ use meshvm_protocol::{JobEntry, NamedToken, Outcome, Record, StorageUrl};
 use tempfile::TempDir;
 
 use crate::JobPlan;
-use crate::clients::{JobRound, TreeRound};
+use crate::clients::{CombinedRound, JobRound, TreeRound};
 
 pub(crate) type PartitionRecords = BTreeMap<String, Bytes>;
 
@@ -50,6 +50,7 @@ pub(crate) struct History {
     /// The job rounds that have begun.
     pub(crate) job_rounds: Vec<JobRound>,
     pub(crate) tree_rounds: Vec<TreeRound>,
+    pub(crate) combined_rounds: Vec<CombinedRound>,
     /// By partition and key: what the import rounds have confirmed last.
     pub(crate) imported_records: BTreeMap<(String, String), Bytes>,
     /// See `Report::client_requests`.

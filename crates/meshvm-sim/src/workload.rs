@@ -98,7 +98,13 @@ impl JobPlan {
             ProgramKind::Walk => MODULE.clone(),
             ProgramKind::Transaction { is_atomic } => TRANSACTION_MODULES[usize::from(is_atomic)].clone(),
         };
-        JobDefinition { module, budget: self.budget, placement: self.placement, max_attempts: self.max_attempts }
+        JobDefinition {
+            module,
+            budget: self.budget,
+            placement: self.placement,
+            max_attempts: self.max_attempts,
+            combiner: None,
+        }
     }
 
     pub(crate) fn is_atomic(&self) -> bool {

@@ -15,6 +15,7 @@ mod shapes;
 mod shared_partitions;
 mod sparse_replay;
 mod store;
+mod sweep;
 mod transfers;
 mod verdict;
 
@@ -27,6 +28,7 @@ pub use replay::{Replay, Requests, verify_run};
 pub use shapes::Shape;
 pub use shared_partitions::SharedPartitions;
 pub use sparse_replay::SparseReplay;
+pub use sweep::{SWEEP_SOURCE, verify_sweep};
 pub use transfers::{Transfer, TransferLedger, TransferOptions};
 pub use verdict::Verdict;
 

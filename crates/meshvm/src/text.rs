@@ -48,6 +48,9 @@ pub(crate) fn describe_results(counts: &ResultCounts) -> String {
     if counts.retry_count > 0 {
         text += &format!("; {} repeated after a conflict", format_count(counts.retry_count, "attempt"));
     }
+    if let Some(error) = &counts.combine_error {
+        text += &format!("; no combined value: {error}");
+    }
     text
 }
 

@@ -87,6 +87,7 @@ fn latency_and_memory_cases_report_their_figures() {
         ("atomic-counter", "ratio_to_plain"),
         ("atomic-conflict", "ratio_to_best"),
         ("large-invoice", "ratio_to_split"),
+        ("sweep", "ratio_to_uncombined"),
     ] {
         let report = run_case(&sandbox, case, 30, "--nodes 4 --duration 1");
         assert!(report["details"][figure].as_f64() > Some(0.0), "{report}");

@@ -6,6 +6,8 @@ mod availability;
 mod backup;
 #[path = "export/children.rs"]
 mod children;
+#[path = "export/combining.rs"]
+mod combining;
 #[path = "export/credits.rs"]
 mod credits;
 #[path = "export/history.rs"]

@@ -21,12 +21,13 @@ from meshvm._program import (
     scan,
     update,
 )
-from meshvm._result import Result
+from meshvm._result import CombinedResult, Result
 from meshvm._stream import Stream
 
 __all__ = [
     "ChildError",
     "Client",
+    "CombinedResult",
     "ConflictError",
     "Job",
     "MeshvmError",

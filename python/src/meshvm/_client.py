@@ -34,7 +34,7 @@ from meshvm._options import (
     format_value,
 )
 from meshvm._release import wait_for_releases
-from meshvm._result import Result
+from meshvm._result import CombinedResult, Result
 from meshvm._rows import FilePath, Rows, unpack_series
 from meshvm._stream import CallReader, Stream
 
@@ -132,6 +132,8 @@ class Client:
         After a crash, the same call launches only what is missing and yields every result. Without `job_id`, that
         holds until the iteration has ended. A call that is a statement by itself waits for every result, and raises
         `MeshvmError` unless all programs have completed.
+
+        With `combine=True`, it yields the results of the unsuccessful programs or, without any, one `CombinedResult`.
         """
         return _create_run(self, self._start_run("run", program, inputs, options), sys._getframe().f_back)
 
@@ -295,7 +297,7 @@ class Run(Stream[Result]):
 
     def __next__(self) -> Result:
         result = super().__next__()
-        self._unread_count -= 1
+        self._unread_count = 0 if isinstance(result, CombinedResult) else self._unread_count - 1
         if self._unread_count == 0:
             # Its parent ends a daemon, such as a worker of a `Pool`, with SIGTERM, after which no finalizer runs.
             if multiprocessing.current_process().daemon:
@@ -454,6 +456,8 @@ def _create_run(client: Client, reader: CallReader, caller: FrameType | None) ->
 
 
 def _find_failures(summary: dict[str, Any]) -> MeshvmError | None:
+    if error := summary.get("combine_error"):
+        return MeshvmError(f"job {summary['job_id']!r} has no combined value: {error['type']}: {error['message']}")
     counts = {"unknown": summary["unknown_count"], **summary["status_counts"], "completed": 0}
     failures = ", ".join(f"{count} {status}" for status, count in counts.items() if count)
     return MeshvmError(f"programs of job {summary['job_id']!r} did not complete: {failures}") if failures else None

@@ -115,6 +115,7 @@ class ProgramOptions(FileOptions, DefinitionOptions, total=False):
     id_template: str | None
     inputs_from: str | None
     allow_empty: bool
+    combine: bool
     retry_failed: str | None
     repeat_writes: bool
 

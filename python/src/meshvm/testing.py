@@ -11,8 +11,9 @@ import os
 import runpy
 import sys
 import traceback
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, nullcontext, redirect_stdout
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from types import ModuleType
@@ -29,7 +30,7 @@ from meshvm._program import (
     current_execution,
     encode_value,
 )
-from meshvm._result import Result, Status
+from meshvm._result import CombinedResult, Result, Status
 
 __all__ = ["Store"]
 
@@ -37,6 +38,7 @@ Program = Callable[[Any], Any] | str | os.PathLike[str]
 DEFAULT_MAX_HOPS = 10_000
 BUILTINS = {"ConflictError": ConflictError}
 """What the VM defines without an import, and CPython does not."""
+NO_DATA_ACCESS_MESSAGE = "combine() has no data access, so it cannot call hop() or map_parallel()"
 MAIN_MODULE_NAME = "<run_path>"
 PRELOADED_MODULES = "__future__ __main__ abc collections datetime decimal hashlib itertools json math meshvm re typing"
 """The modules that no file of a program hides."""
@@ -71,8 +73,42 @@ class Store:
         `program` is the path of a program file or its `main` function. Only a path gives each run, and each child of
         `map_parallel`, fresh globals. Children run one after another.
         """
+        return self._call_entry(program, "main", [request], parameters, max_hops)
+
+    def run_combined(
+        self,
+        program: str | os.PathLike[str],
+        requests: Iterable[Any],
+        *,
+        parameters: Any = None,
+        max_hops: int = DEFAULT_MAX_HOPS,
+    ) -> list[Result]:
+        """Run one program per request, and fold their values in that order with the file's `combine`.
+
+        Like `meshvm run --combine`, return the results of the unsuccessful programs or, without any, one
+        `CombinedResult`. If `combine` fails, the values that are left precede that. An id is the index of its request.
+        """
+        results = [
+            replace(self.run(program, request, parameters=parameters, max_hops=max_hops), id=str(index))
+            for index, request in enumerate(requests)
+        ]
+        if unsuccessful := [result for result in results if result.status != "completed"]:
+            return unsuccessful
+        value = results[0].value if results else None
+        for index, result in enumerate(results[1:], 1):
+            fold = Store()._call_entry(program, "combine", [value, result.value], parameters, max_hops=0)
+            if fold.error is not None:
+                error = {"program_id": result.id, **fold.error}
+                if fold.status == "hops_exhausted":
+                    error |= {"type": "RuntimeError", "message": NO_DATA_ACCESS_MESSAGE, "limit": None}
+                partial_result = replace(results[0], value=value, program_count=index)
+                return [partial_result, *results[index:], CombinedResult.create(None, error, 0)]
+            value = fold.value
+        return [CombinedResult.create(value, None, len(results))]
+
+    def _call_entry(self, program: Program, name: str, arguments: list[Any], parameters: Any, max_hops: int) -> Result:
         execution = Execution(self._partitions, max_hops, encode_value(parameters))
-        request = json.loads(encode_value(request))
+        arguments = [json.loads(encode_value(argument)) for argument in arguments]
         output = io.StringIO()
         value = None
         backup = None
@@ -83,12 +119,12 @@ class Store:
             with redirect_stdout(output), _isolate_modules(program_path) as namespace:
                 if not callable(program):
                     namespace.update(runpy.run_path(os.fspath(program), BUILTINS, MAIN_MODULE_NAME))
-                main = program if callable(program) else namespace["main"]
+                main = program if callable(program) else namespace[name]
                 execution.load_function = nullcontext if callable(program) else partial(_reload_function, program)
                 execution.is_atomic = hasattr(main, ATOMIC_ATTRIBUTE)
                 if execution.is_atomic:
                     backup = {partition: dict(records) for partition, records in self._partitions.items()}
-                result_text = encode_value(main(request))
+                result_text = encode_value(main(*arguments))
                 measure_document(result_text, RESULT_BYTES_MAX)
                 value = json.loads(result_text)
         except (Exception, SystemExit, GeneratorExit, HopsExhausted) as exception:
@@ -179,7 +215,7 @@ def _describe_failure(failure: BaseException, execution: Execution, program_path
     def is_program_frame(frame: traceback.FrameSummary) -> bool:
         return os.path.dirname(frame.filename) != os.path.dirname(__file__)
 
-    # The first frame is Store.run, and the frames below a data function are not the program's either.
+    # The first frame is Store._call_entry, and the frames below a data function are not the program's either.
     frames = itertools.takewhile(is_program_frame, traceback.extract_tb(failure.__traceback__)[1:])
     return {
         "type": type(failure).__name__,

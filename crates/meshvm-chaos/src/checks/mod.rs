@@ -39,6 +39,7 @@ pub enum Promise {
     UrlImportsAreExact,
     RestoredProgramsContinueOnce,
     TreesRunOnce,
+    ValuesAreCombinedOnce,
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -76,7 +76,7 @@ impl RunCommandArguments {
     ) -> Result<(Client, RunPlan), E> {
         let (program, input_paths) = self.split_paths()?;
         let (definition, source) =
-            self.run.definition.compile_job(read_program(program)?, Some(program.clone())).await?;
+            self.run.definition.compile_run(read_program(program)?, Some(program.clone()), self.run.combine).await?;
         let (options, connection) = (self.run.create_options(source), SetOnce::new());
         let read_inputs = async {
             let inputs = Box::pin(self.read_inputs(rows, input_paths, &definition.module, &connection)).await;

@@ -43,6 +43,9 @@ pub struct RunArguments {
     repeat_writes: bool,
     #[command(flatten)]
     pub(crate) definition: DefinitionArguments,
+    /// Fold the programs' values with the file's combine(left, right), and write that one value instead of their results
+    #[arg(long)]
+    pub(crate) combine: bool,
     /// Launch at most this many programs per second
     #[arg(long, value_name = "N")]
     rate: Option<NonZeroU32>,

@@ -194,6 +194,10 @@ impl Client {
         let job = refuse_deleted(self.get_job(&job_id).await?)?;
         refuse_retry(&job)?;
         refuse_undone(&job)?;
+        if job.combines {
+            let message = format!("job {job_id} has run with --combine, so it would not keep the value of a call");
+            return Err(ClientError::InvalidArgument(message));
+        }
         if !job.accepts_calls && !job.is_abandoned() {
             self.update_job(&job_id, JobEvent::AcceptCalls).await?;
         }

@@ -5,12 +5,13 @@ use std::collections::HashMap;
 use std::sync::Mutex;
 
 use bytes::Bytes;
+use meshvm_compiler::Entry;
 use meshvm_protocol::{JobDefinition, JobNumber};
 use meshvm_vm::bytecode::{Constant, Function, Handler, Instruction, MAGIC, Parameter, ParameterDefault, Program};
 use serde_json::{Value, json};
 use twox_hash::XxHash3_128;
 
-use crate::jobs::program_file::compile_source;
+use crate::jobs::program_file::compile_entry;
 use crate::task_stream::run_blocking;
 use crate::{Client, Result};
 
@@ -40,10 +41,20 @@ pub(crate) fn compute_code_hash(module: &Bytes) -> u128 {
     if let Some((_, hash)) = LAST_HASH.lock().unwrap().as_ref().filter(|(last_module, _)| last_module == module) {
         return *hash;
     }
-    let program = module.get(MAGIC.len()..).and_then(|payload| postcard::from_bytes(payload).ok());
-    let hash = program.as_ref().and_then(hash_program).unwrap_or_else(|| XxHash3_128::oneshot(module));
+    let hash = decode_program(module).as_ref().and_then(hash_program).unwrap_or_else(|| XxHash3_128::oneshot(module));
     *LAST_HASH.lock().unwrap() = Some((module.clone(), hash));
     hash
+}
+
+fn decode_program(module: &[u8]) -> Option<Program> {
+    postcard::from_bytes(module.get(MAGIC.len()..)?).ok()
+}
+
+/// Like `compute_code_hash`, for the last function of `module` with this name, and the functions that it names.
+pub(crate) fn hash_function(module: &[u8], name: &str) -> Option<u128> {
+    let program = decode_program(module)?;
+    let has_name = |function: &Function| function.name.rsplit(':').next() == Some(name);
+    hash_reachable_code(&program, program.functions.iter().rposition(has_name)?)
 }
 
 impl Client {
@@ -56,16 +67,39 @@ impl Client {
         submitted: &JobDefinition,
     ) -> Result<bool> {
         let code_hash = compute_code_hash(&submitted.module);
-        Ok(*stored == JobDefinition { module: stored.module.clone(), ..submitted.clone() }
+        let modules = (stored.module.clone(), stored.combiner.clone());
+        Ok(*stored == JobDefinition { module: modules.0, combiner: modules.1, ..submitted.clone() }
+            && self.have_equivalent_combiners(job, stored, submitted).await?
             && (compute_code_hash(&stored.module) == code_hash
                 || self.compare_source(job, code_hash).await? == Some(true)))
     }
 
+    /// The code hash of a module may omit `combine`, which `main` does not call.
+    async fn have_equivalent_combiners(
+        &self,
+        job: JobNumber,
+        stored: &JobDefinition,
+        submitted: &JobDefinition,
+    ) -> Result<bool> {
+        let (Some(stored), Some(submitted)) = (&stored.combiner, &submitted.combiner) else {
+            return Ok(stored.combiner == submitted.combiner);
+        };
+        let code_hash = compute_code_hash(submitted);
+        Ok(compute_code_hash(stored) == code_hash
+            || self.compare_entry(job, Entry::Combine, code_hash).await? == Some(true))
+    }
+
     /// Whether this compiler gives the source of `job` the hash `code_hash`; `None` if the source is not stored.
     pub(crate) async fn compare_source(&self, job: JobNumber, code_hash: u128) -> Result<Option<bool>> {
+        self.compare_entry(job, Entry::Main, code_hash).await
+    }
+
+    async fn compare_entry(&self, job: JobNumber, entry: Entry, code_hash: u128) -> Result<Option<bool>> {
         let Some(source) = self.find_source(job).await? else { return Ok(None) };
         run_blocking(move || {
-            Ok(Some(compile_source(&source, None).is_ok_and(|module| compute_code_hash(&module.into()) == code_hash)))
+            Ok(Some(
+                compile_entry(&source, None, entry).is_ok_and(|module| compute_code_hash(&module.into()) == code_hash),
+            ))
         })
         .await
     }
@@ -85,13 +119,18 @@ struct Traversal {
     numbers: HashMap<Item, usize>,
 }
 
+fn hash_program(program: &Program) -> Option<u128> {
+    hash_reachable_code(program, 0)
+}
+
 /// Returns `None` if the program has an invalid index, or an instruction with a field of unknown meaning. The patterns
 /// here and below are exhaustive, so that a new field or variant of the bytecode cannot be omitted.
-fn hash_program(program: &Program) -> Option<u128> {
+fn hash_reachable_code(program: &Program, function: usize) -> Option<u128> {
     // Fallbacks are library functions, which are linked for the builtins that the code names.
     let Program { constants, global_names, functions, fallbacks: _, is_atomic } = program;
-    let (mut traversal, mut hasher) = (Traversal::default(), XxHash3_128::with_seed((*is_atomic).into()));
-    let mut next_number = traversal.number_item(Item::Function(0));
+    let (mut traversal, mut hasher) =
+        (Traversal::default(), XxHash3_128::with_seed((*is_atomic && function == 0).into()));
+    let mut next_number = traversal.number_item(Item::Function(function));
     while let Some(&item) = traversal.items.get(next_number) {
         let description = match item {
             Item::Constant(index) => traversal.describe_constant(constants.get(index)?),

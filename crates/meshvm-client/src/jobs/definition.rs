@@ -3,10 +3,11 @@
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
+use meshvm_compiler::Entry;
 use meshvm_protocol::{Budget, JobDefinition, JobSource, Placement};
 use tokio::sync::Semaphore;
 
-use crate::jobs::program_file::{compile_source, normalize_parameters, read_parameters};
+use crate::jobs::program_file::{compile_entry, normalize_parameters, read_parameters};
 use crate::task_stream::run_blocking;
 use crate::{Result, parse_variant};
 
@@ -38,10 +39,16 @@ pub struct DefinitionArguments {
 
 impl DefinitionArguments {
     /// Compiles `source` with the parameters, and returns it with them. `path` names its main file in errors.
-    pub async fn compile_job(
+    pub async fn compile_job(&self, source: JobSource, path: Option<PathBuf>) -> Result<(JobDefinition, JobSource)> {
+        self.compile_run(source, path, false).await
+    }
+
+    /// Like `compile_job`. With `combines`, the definition has a combiner.
+    pub async fn compile_run(
         &self,
         mut source: JobSource,
         path: Option<PathBuf>,
+        combines: bool,
     ) -> Result<(JobDefinition, JobSource)> {
         let mut arguments = self.clone();
         if let Some(path) = self.parameters_file.clone() {
@@ -57,9 +64,15 @@ impl DefinitionArguments {
             let _permit = permit;
             source.parameters =
                 arguments.parameters.as_deref().map(normalize_parameters).transpose()?.or(source.parameters);
-            let module = compile_source(&source, path.as_deref())?.into();
-            let defaults =
-                JobDefinition { module, budget: Budget::default(), placement: Placement::Auto, max_attempts: None };
+            let compile = |entry| compile_entry(&source, path.as_deref(), entry).map(Into::into);
+            let (module, combiner) = (compile(Entry::Main)?, combines.then(|| compile(Entry::Combine)).transpose()?);
+            let defaults = JobDefinition {
+                module,
+                budget: Budget::default(),
+                placement: Placement::Auto,
+                max_attempts: None,
+                combiner,
+            };
             Ok((arguments.apply_to(defaults), source))
         })
         .await
@@ -78,6 +91,7 @@ impl DefinitionArguments {
             },
             placement: self.placement.unwrap_or(base.placement),
             max_attempts: self.max_attempts.or(base.max_attempts),
+            combiner: base.combiner,
         }
     }
 }

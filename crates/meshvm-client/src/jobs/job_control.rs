@@ -29,6 +29,9 @@ pub struct JobStatus {
     pub retries: Vec<String>,
     /// The locks for which most of the job's programs are waiting.
     pub lock_waits: Vec<LockWaitStatus>,
+    /// Whether its values are folded with `combine`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub combines: bool,
 }
 
 /// A `HistoryState`, and whether the undo has reverted everything.
@@ -113,6 +116,7 @@ impl Client {
             counts,
             retries,
             lock_waits,
+            combines: job.combines,
         })
     }
 

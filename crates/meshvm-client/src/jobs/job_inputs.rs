@@ -96,6 +96,9 @@ impl Client {
         let name = format!("the results of job {job_id}");
         let refuse = |reason: String| Err(ClientError::InvalidArgument(format!("{name} cannot be inputs: {reason}")));
         let convert_error = |cause| ClientError::Read { file_name: "results into a temporary file".to_owned(), cause };
+        if self.get_job(job_id).await?.combines {
+            return refuse("it has run with --combine, so it has not kept the values of its programs".to_owned());
+        }
         let mut results = self.open_results(job_id).await?;
         // The catalog checks this again when it records the run.
         let job = self.get_retried_job(self.get_job(job_id).await?).await?;

@@ -9,6 +9,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::sleep;
 
 use crate::jobs::catalog::{JOB_POLL_INTERVAL, SILENT_POLL_COUNT, refuse_deleted};
+use crate::jobs::combined_results::CombinedRead;
 use crate::jobs::job_control::JobSnapshot;
 use crate::jobs::lost_retries::{LostRetries, is_failure};
 use crate::jobs::result_cursor::ResultCursor;
@@ -92,7 +93,17 @@ pub(crate) fn count_final_results(shards: &[(ShardId, JobProgress)]) -> u64 {
 
 impl Client {
     /// Waits until no client is launching programs of `job_id`, then starts to read the latest result of each id.
+    /// For a job with a combiner, it reads the output of `stream_combined_results`.
     pub async fn open_results(&self, job_id: &str) -> Result<JobResults> {
+        self.open_counted_results(job_id, Arc::default()).await
+    }
+
+    /// If the job has a combiner, `finished_count` receives the number of its finished programs, or of its latest retry.
+    pub(crate) async fn open_counted_results(
+        &self,
+        job_id: &str,
+        finished_count: Arc<AtomicU64>,
+    ) -> Result<JobResults> {
         let job = self.wait_until_launched(job_id).await?;
         let (mut retries, mut interruption, mut unknown_count) = (Vec::new(), None, 0);
         for link in job.retries.iter().rev() {
@@ -112,10 +123,14 @@ impl Client {
         unknown_count = self.count_abandoned_ids(&job, &retry_records, unknown_count + snapshot.unknown_count).await?;
         let program_count =
             (count_final_results(&snapshot.shards) + snapshot.unknown_count).saturating_sub(unknown_count);
-        let batches = if retries.is_empty() && !lost_retries.has_replaced_results() {
+        let batches = if job.combines {
+            let is_complete = interruption.is_none() && unknown_count == 0;
+            let jobs = retries.into_iter().chain([(job, snapshot)]).collect();
+            self.stream_combined_results(CombinedRead { jobs, lost_retries, is_complete, finished_count })
+        } else if retries.is_empty() && !lost_retries.has_replaced_results() {
             self.stream_results(job.number, snapshot.shards)
         } else {
-            self.stream_latest_results(retries.into_iter().chain([(job, snapshot)]).collect(), lost_retries)
+            self.stream_latest_results(retries.into_iter().chain([(job, snapshot)]).collect(), lost_retries, false)
         };
         let counts = ResultCounts::default();
         Ok(JobResults { interruption, program_count, unknown_count, counts, batches })
@@ -165,21 +180,27 @@ impl Client {
             }
             snapshots.push((job, snapshot));
         }
-        Ok(self.stream_latest_results(snapshots, lost_retries))
+        Ok(self.stream_latest_results(snapshots, lost_retries, false))
     }
 
-    /// Takes the retries of a job, newest first, and then the job.
+    /// Takes the retries of a job, newest first, and then the job. `skips_folded` omits the results of the job whose values
+    /// are folded.
     pub(crate) fn stream_latest_results(
         &self,
         jobs: Vec<(JobRecord, JobSnapshot)>,
         lost_retries: LostRetries,
+        skips_folded: bool,
     ) -> TaskStream<ResultBatch> {
         let (client, (sender, mut latest_batches)) = (self.clone(), self.create_page_stream());
         latest_batches.spawn(async move {
             let (mut replaced_ids, mut may_replace_any_id) = (HashSet::new(), false);
             for (job, snapshot) in jobs {
                 let (is_retry, is_abandoned) = (job.retried_job.is_some(), snapshot.is_abandoned());
-                let mut batches = client.prepare_inner_stream().stream_results(job.number, snapshot.shards);
+                let mut batches = if skips_folded && !is_retry {
+                    client.prepare_inner_stream().stream_unfolded_results(job.number, snapshot.shards)
+                } else {
+                    client.prepare_inner_stream().stream_results(job.number, snapshot.shards)
+                };
                 while let Some(slot) = client.reserve_page(&sender).await
                     && let Some(batch) = batches.next().await?
                 {

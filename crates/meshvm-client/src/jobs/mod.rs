@@ -5,13 +5,15 @@
 //! | What a job runs | `program_file`, `definition`, `inputs`, `input_file`, `hop_estimator`, `job_inputs`, `partitions` |
 //! | Running it | `run_options`, `run`, `call`, `dry_run`, `latency` |
 //! | Repeated and concurrent runs | `submission`, `code_hash`, `retry`, `retry_counts`, `lost_retries` |
-//! | Results | `results`, `result_cursor`, `rollback_check`, `job_results`, `result_groups` |
+//! | Results | `results`, `result_cursor`, `rollback_check`, `job_results`, `result_groups`, `combiner`, `combined_results` |
 //! | Existing jobs | `catalog`, `job_list`, `job_control`, `duration`, `retention`, `trace`, `trace_tree`, `profile`, `changes`, `undo` |
 
 pub(crate) mod call;
 pub(crate) mod catalog;
 pub(crate) mod changes;
 pub(crate) mod code_hash;
+pub(crate) mod combined_results;
+pub(crate) mod combiner;
 pub(crate) mod definition;
 pub(crate) mod dry_run;
 pub(crate) mod duration;

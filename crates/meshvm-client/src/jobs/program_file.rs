@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
-use meshvm_compiler::{compile_with_parameters, read_modules, read_source};
+use meshvm_compiler::{Entry, read_modules, read_source};
 use meshvm_protocol::JobSource;
 
 use crate::{ClientError, Result};
@@ -19,7 +19,7 @@ pub const DEFAULT_FILE_NAME: &str = "__main__.py";
 /// Returns the module of the program at `path` and the files that it imports, or the compile errors with their source
 /// excerpts.
 pub fn compile_file(path: &Path) -> Result<Vec<u8>> {
-    compile_source(&read_program(path)?, Some(path))
+    compile_entry(&read_program(path)?, Some(path), Entry::Main)
 }
 
 /// Reads the program at `path` and the files that it imports.
@@ -32,14 +32,18 @@ pub(crate) fn read_program(path: &Path) -> Result<JobSource> {
 }
 
 /// `path` names the main file in errors.
-pub(crate) fn compile_source(source: &JobSource, path: Option<&Path>) -> Result<Vec<u8>> {
+pub(crate) fn compile_entry(source: &JobSource, path: Option<&Path>, entry: Entry) -> Result<Vec<u8>> {
     let path = path.unwrap_or(Path::new(source.file_name.as_deref().unwrap_or(DEFAULT_FILE_NAME)));
-    compile_with_parameters(&source.source, &source.modules, source.parameters.as_deref().unwrap_or("null")).map_err(
-        |errors| {
-            let rendered = errors.render(&path.to_string_lossy(), &source.source, &source.modules);
-            ClientError::Compile { message: rendered.strip_prefix("error: ").unwrap_or(&rendered).to_owned(), errors }
-        },
+    meshvm_compiler::compile_entry(
+        &source.source,
+        &source.modules,
+        source.parameters.as_deref().unwrap_or("null"),
+        entry,
     )
+    .map_err(|errors| {
+        let rendered = errors.render(&path.to_string_lossy(), &source.source, &source.modules);
+        ClientError::Compile { message: rendered.strip_prefix("error: ").unwrap_or(&rendered).to_owned(), errors }
+    })
 }
 
 /// Returns the text of a file of parameters, which is UTF-8 or has a byte order mark.

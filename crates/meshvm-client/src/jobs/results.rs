@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::json::{write_document, write_member};
-use crate::{Client, ClientError, Result};
+use crate::{Client, ClientError, CombineError, Result};
 
 #[derive(Clone, Debug)]
 pub struct FinishedProgram {
@@ -35,6 +35,8 @@ pub struct ResultBatch {
     pub json_lines: Vec<u8>,
     /// In a stream of the latest results, the job or the retry that has run `programs`.
     pub(crate) job_id: Option<String>,
+    /// In a job with a combiner, a batch can have these counts instead of `programs`, and any `json_lines`.
+    pub(crate) counts: Option<Box<ResultCounts>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -50,6 +52,8 @@ pub struct ResultCounts {
     pub hop_count: u64,
     pub write_count: u64,
     pub gas_used: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub combine_error: Option<CombineError>,
 }
 
 impl ResultCounts {
@@ -57,7 +61,23 @@ impl ResultCounts {
         self.status_counts.keys().all(|&status| status == Status::Completed)
     }
 
+    /// Whether all programs have completed, and `combine` has not failed.
+    pub fn is_success(&self) -> bool {
+        self.is_all_completed() && self.combine_error.is_none()
+    }
+
     pub fn add_batch(&mut self, batch: &ResultBatch) {
+        if let Some(counts) = &batch.counts {
+            self.result_count += counts.result_count;
+            for (&status, count) in &counts.status_counts {
+                *self.status_counts.entry(status).or_default() += count;
+            }
+            self.retry_count += counts.retry_count;
+            self.hop_count += counts.hop_count;
+            self.write_count += counts.write_count;
+            self.gas_used = self.gas_used.saturating_add(counts.gas_used);
+            self.combine_error = self.combine_error.take().or_else(|| counts.combine_error.clone());
+        }
         for program @ FinishedProgram { outcome: outcome @ Outcome { status, usage, .. }, .. } in &batch.programs {
             self.result_count += 1;
             *self.status_counts.entry(*status).or_default() += 1;
@@ -80,9 +100,24 @@ struct LocatedError<'a> {
 }
 
 impl ResultBatch {
-    /// Returns the JSON lines of the programs that have one of `statuses`, or all lines if `statuses` is empty.
+    /// `counts` are those of completed programs.
+    pub(crate) fn from_counts(counts: ResultCounts, json_lines: Vec<u8>) -> Self {
+        Self { json_lines, counts: Some(counts.into()), ..Default::default() }
+    }
+
+    /// Drops the lines of completed programs, and keeps their counts.
+    pub(crate) fn into_counts(self) -> Self {
+        let mut counts = ResultCounts::default();
+        counts.add_batch(&self);
+        Self::from_counts(counts, Vec::new())
+    }
+
+    /// Returns the JSON lines of the programs that have one of `statuses`, or all lines if `statuses` is empty. A combined
+    /// value counts as completed, and a failure of `combine` is always selected.
     pub fn select_lines(self, statuses: &[Status]) -> Vec<u8> {
-        if statuses.is_empty() {
+        let is_selected =
+            |counts: &ResultCounts| counts.combine_error.is_some() || statuses.contains(&Status::Completed);
+        if statuses.is_empty() || self.counts.as_deref().is_some_and(is_selected) {
             return self.json_lines;
         }
         self.select_programs(|program| statuses.contains(&program.outcome.status)).json_lines
@@ -91,7 +126,7 @@ impl ResultBatch {
     pub(crate) fn select_programs(self, mut is_selected: impl FnMut(&FinishedProgram) -> bool) -> Self {
         let lines = self.programs.into_iter().zip(self.json_lines.split_inclusive(|&byte| byte == b'\n'));
         let (programs, lines): (_, Vec<_>) = lines.filter(|(program, _)| is_selected(program)).unzip();
-        Self { programs, json_lines: lines.concat(), job_id: self.job_id }
+        Self { programs, json_lines: lines.concat(), job_id: self.job_id, counts: None }
     }
 
     /// Takes results, each with its latency, until the batch is full. They are compressed, so the results of one

@@ -2,13 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
+use bytes::Bytes;
 use futures_util::TryStreamExt;
+use meshvm_compiler::Entry;
 use meshvm_protocol::{
-    JobCounts, JobDefinition, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX, RequestError, RetryClaim, RetryLink,
-    RunPhase, Status,
+    JobCounts, JobDefinition, JobPhase, JobProgress, JobRecord, JobSource, NAME_BYTES_MAX, RequestError, RetryClaim,
+    RetryLink, RunPhase, Status,
 };
 
 use crate::jobs::catalog::{generate_job_id, refuse_deleted, refuse_retry};
+use crate::jobs::code_hash::hash_function;
+use crate::jobs::program_file::compile_entry;
+use crate::task_stream::run_blocking;
 use crate::{Client, ClientError, Inputs, JobRetry, Result, RetryOptions, RunOptions, RunPlan};
 
 pub(crate) struct RetrySelection {
@@ -234,7 +239,12 @@ impl Client {
             snapshot
                 .shards
                 .retain(|(_, shard)| shard.finished_counts.get(&Status::Completed) != Some(&shard.launched_count));
-            let mut batches = self.stream_results(record.number, snapshot.shards);
+            let is_finished = |(_, shard): &(_, JobProgress)| shard.finished_count() == shard.get_final_result_count();
+            let mut batches = if record.combines && !may_hide_writes && snapshot.shards.iter().all(is_finished) {
+                self.stream_unfolded_results(record.number, snapshot.shards)
+            } else {
+                self.stream_results(record.number, snapshot.shards)
+            };
             while let Some(batch) = batches.next().await? {
                 for program in batch.programs {
                     unseen_ids.remove(&program.program_id);
@@ -431,7 +441,28 @@ impl Client {
             let compiled =
                 request.definition.compile_job(JobSource { parameters, ..files }, request.source_path.clone()).await?;
             (definition.module, source) = (compiled.0.module, Some(compiled.1));
+            if let Some((combiner, source)) =
+                stored.combiner.clone().zip(source.clone()).filter(|_| request.source.is_some())
+            {
+                refuse_changed_combine(combiner, source).await?;
+            }
         }
         Ok((request.definition.apply_to(definition), source))
     }
+}
+
+/// A retry keeps the job's `combiner`, so an edit of `combine` in `source` would have no effect.
+async fn refuse_changed_combine(combiner: Bytes, source: JobSource) -> Result<()> {
+    let is_changed = run_blocking(move || {
+        let edited = compile_entry(&source, None, Entry::Combine).ok();
+        Ok(edited.is_some_and(|edited| hash_function(&edited, "combine") != hash_function(&combiner, "combine")))
+    });
+    if is_changed.await? {
+        return refuse(
+            "a retry cannot change `combine`, because the job has already folded values with it; restore the earlier \
+             function, or remove it from the file"
+                .to_owned(),
+        );
+    }
+    Ok(())
 }

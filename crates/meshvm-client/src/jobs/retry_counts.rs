@@ -112,7 +112,7 @@ impl Client {
         let id_count = count_final_results(&snapshot.shards) + snapshot.unknown_count;
         snapshots.push((job.clone(), snapshot));
         let (mut batches, mut latest) =
-            (self.stream_latest_results(snapshots, LostRetries::default()), ResultCounts::default());
+            (self.stream_latest_results(snapshots, LostRetries::default(), false), ResultCounts::default());
         while let Some(batch) = batches.next().await? {
             latest.add_batch(&batch);
         }

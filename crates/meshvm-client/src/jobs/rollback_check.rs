@@ -169,7 +169,7 @@ async fn is_job_purged(client: &Client, shard: ShardId, job: JobNumber) -> bool 
     matches!(response, Err(ClientError::Refused(RequestError::JobDeleted)))
 }
 
-fn create_rollback_error(shard: ShardId) -> ClientError {
+pub(crate) fn create_rollback_error(shard: ShardId) -> ClientError {
     ClientError::InvalidResponse(format!(
         "shard {shard} has lost results or launches of this job, as it does when two of its disks are older copies. \
          Programs may run again, and end with other results than those written so far"

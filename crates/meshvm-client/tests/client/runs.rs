@@ -16,6 +16,7 @@ pub(crate) fn create_definition() -> JobDefinition {
         budget: Budget::default(),
         placement: Default::default(),
         max_attempts: None,
+        combiner: None,
     }
 }
 

@@ -26,7 +26,7 @@ macro_rules! include_modules {
 }
 
 /// In the order of initialization: the top level of a module uses only earlier ones.
-static MODULES: [(&str, LazyLock<LibraryModule>); 27] = include_modules![
+static MODULES: [(&str, LazyLock<LibraryModule>); 28] = include_modules![
     "_generators",
     "_patterns",
     "_classes",
@@ -37,6 +37,7 @@ static MODULES: [(&str, LazyLock<LibraryModule>); 27] = include_modules![
     "_borrowed_methods",
     "_parameters",
     "_children",
+    "_combining",
     "builtins",
     "_slots",
     "abc",

@@ -41,6 +41,7 @@ use unit::{CodeSource, MAIN_FILE, Unit};
 pub(crate) fn lower_program(
     files: &[SourceFile],
     parameters: &str,
+    entry: crate::Entry,
     hoists_imports: bool,
 ) -> std::result::Result<Module, Vec<Refusal>> {
     let mut survey = Survey::default();
@@ -67,7 +68,7 @@ pub(crate) fn lower_program(
     };
     lowerer.module.defines_comparisons =
         lowerer.survey.mentions_any(&["__eq__", "__ne__", "__lt__", "__le__", "__gt__", "__ge__"]);
-    lowerer.lower_entry_point(hoists_imports);
+    lowerer.lower_entry_point(entry, hoists_imports);
     lowerer.check_unknown_attributes();
     if lowerer.refusals.is_empty() { Ok(lowerer.module) } else { Err(lowerer.refusals) }
 }

@@ -11,12 +11,14 @@ use super::function::get_docstring;
 use super::generator::has_cleanup_around_yield;
 use super::scope::Symbol;
 use super::unit::{CodeSource, MAIN_FILE, Phase};
+use crate::Entry;
 use crate::bindings::{Bindings, find_first_reads, get_bound_name, get_clauses, get_defaults, is_script_guard};
 use crate::fold::is_worth_propagating;
 use crate::ir::{Constant, Expression, ExpressionKind, Function, Signature, Statement, StatementKind, VariableId};
 use crate::source::{Refusal, Result};
 
 const MAIN_HINT: &str = "define `def main(request):` at the top level; its return value is the program's result";
+const COMBINE_HINT: &str = "define `def combine(left, right):` at the top level; it returns one value for two";
 
 /// Adds the assignments that the functions of `bindings`, at any depth, make to `global` names.
 fn count_global_assignments<'a>(bindings: &Bindings<'a>, counts: &mut IndexMap<&'a str, usize>) {
@@ -51,24 +53,30 @@ fn get_defined_name(statement: &Stmt) -> Option<&str> {
 }
 
 impl<'a> Lowerer<'a> {
-    /// Lowers the whole program. The entry point runs the top level of the main file and returns `main(request)`.
-    pub(super) fn lower_entry_point(&mut self, hoists_imports: bool) {
+    /// Lowers the whole program. The entry point runs the top level of the main file and returns `main(request)`
+    /// or `combine(*request)`.
+    pub(super) fn lower_entry_point(&mut self, entry: Entry, hoists_imports: bool) {
         for (unit, is_circular) in self.units.iter_mut().zip(crate::import_graph::find_circular_files(self.files)) {
             unit.is_circular = is_circular;
         }
         self.declare_file(MAIN_FILE);
         let mut body = self.lower_top_level(MAIN_FILE);
-        if hoists_imports {
+        if hoists_imports && entry == Entry::Main {
             let statement_count = body.len();
             self.hoist_imports_of_main(&mut body);
             self.module.has_hoisted_imports = body.len() > statement_count;
         }
         let request = self.create_temporary("request");
         // Line 0 keeps this frame out of the tracebacks of `main`.
-        let main = self.recover_from(Self::resolve_main);
+        let main = self.recover_from(|lowerer| lowerer.resolve_entry(entry));
         let flag_initializers = self.lower_imported_files();
         if let Some(main) = main {
-            body.push(StatementKind::Return(self.call_entry(main.at_line(0), request.read_at(0))).at_line(0));
+            let (function, request) = (main.at_line(0), request.read_at(0));
+            let call = match entry {
+                Entry::Main => self.call_entry(function, request),
+                Entry::Combine => self.call_library("_combining", "call_combine", vec![function, request], 0),
+            };
+            body.push(StatementKind::Return(call).at_line(0));
         }
         if self.survey.mentions_any(&["getattr", "attrgetter", "methodcaller"]) {
             for name in std::mem::take(&mut self.survey.special_name_literals) {
@@ -114,7 +122,7 @@ impl<'a> Lowerer<'a> {
 
     /// Runs the modules that `main` begins by importing just before its call, so that they are part of the snapshot.
     fn hoist_imports_of_main(&mut self, body: &mut Vec<Statement>) {
-        let Some(main) = self.find_main().filter(|main| self.main_range == Some(main.range)) else { return };
+        let Some(main) = self.find_function("main").filter(|main| self.main_range == Some(main.range)) else { return };
         if self.select_runtime_decorators(main).is_empty() {
             let statements = main.body.iter().skip(get_docstring(&main.body).is_some().into());
             for import in statements.take_while(|statement| matches!(statement, Stmt::Import(_) | Stmt::ImportFrom(_)))
@@ -208,7 +216,7 @@ impl<'a> Lowerer<'a> {
             binding_counts.iter().for_each(|(name, count)| self.declare_submodule_variable(file_index, name, *count));
         }
         if file_index == MAIN_FILE {
-            self.main_range = self.find_main().filter(|_| binding_counts["main"] == 1).map(Ranged::range);
+            self.main_range = self.find_function("main").filter(|_| binding_counts["main"] == 1).map(Ranged::range);
         }
         let (first_reads, unit) = (find_first_reads(&statements), &self.units[file_index]);
         let (is_circular, is_read_early) = (unit.is_circular, unit.is_read_early);
@@ -363,25 +371,30 @@ impl<'a> Lowerer<'a> {
         self.lower_expression(expression).ok()?.as_constant().cloned()
     }
 
-    fn find_main(&self) -> Option<&'a StmtFunctionDef> {
+    fn find_function(&self, name: &str) -> Option<&'a StmtFunctionDef> {
         let mut functions = self.files[MAIN_FILE].statements.iter().filter_map(Stmt::as_function_def_stmt);
-        functions.rfind(|function| function.name.as_str() == "main")
+        functions.rfind(|function| function.name.as_str() == name)
     }
 
-    fn resolve_main(&mut self) -> Result<ExpressionKind> {
-        if let Some(main) = self.find_main()
-            && self.select_runtime_decorators(main).is_empty()
+    fn resolve_entry(&mut self, entry: Entry) -> Result<ExpressionKind> {
+        let (name, argument_count, arguments, hint) = match entry {
+            Entry::Main => ("main", 1, "one argument", MAIN_HINT),
+            Entry::Combine => ("combine", 2, "two arguments", COMBINE_HINT),
+        };
+        if let Some(function) = self.find_function(name)
+            && self.select_runtime_decorators(function).is_empty()
         {
-            let parameters = &main.parameters;
+            let parameters = &function.parameters;
             let mut positional = parameters.posonlyargs.iter().chain(&parameters.args);
-            let accepts_request = positional.next().is_some() || parameters.vararg.is_some();
-            if !accepts_request || positional.chain(&parameters.kwonlyargs).any(|other| other.default.is_none()) {
-                return Err(Refusal::new(&main.name, "`main` must take exactly one argument").with_help(MAIN_HINT));
+            let accepts_arguments = positional.nth(argument_count - 1).is_some() || parameters.vararg.is_some();
+            if !accepts_arguments || positional.chain(&parameters.kwonlyargs).any(|other| other.default.is_none()) {
+                let message = format!("`{name}` must take exactly {arguments}");
+                return Err(Refusal::new(&function.name, message).with_help(hint));
             }
         }
-        let main = self.find_symbol("main").cloned().ok_or_else(|| {
-            Refusal::new(TextRange::default(), "the program has no function `main`").with_help(MAIN_HINT)
+        let symbol = self.find_symbol(name).cloned().ok_or_else(|| {
+            Refusal::new(TextRange::default(), format!("the program has no function `{name}`")).with_help(hint)
         })?;
-        Self::convert_symbol(main, TextRange::default())
+        Self::convert_symbol(symbol, TextRange::default())
     }
 }

@@ -81,9 +81,19 @@ impl RunningStop {
     /// says why the input is unusable.
     pub(crate) fn start(job: &LoadedJob, launch: &State, runtime: &mut Runtime) -> Result<Self, String> {
         let input = unpack(&launch.input, INPUT_BYTES_MAX).map_err(|error| error.to_string())?;
+        Self::start_unpacked(job, &launch.image, input, runtime)
+    }
+
+    /// Like `start`. `child_start` is empty unless the program is a child.
+    pub(crate) fn start_unpacked(
+        job: &LoadedJob,
+        child_start: &[u8],
+        input: Bytes,
+        runtime: &mut Runtime,
+    ) -> Result<Self, String> {
         // The VM refuses data access before the first hop, so the partition is not used.
         let mut stop = Self::new(job, "", 0, runtime);
-        catch_vm_panic(|| match &launch.image[..] {
+        catch_vm_panic(|| match child_start {
             [] => stop.machine.start(&job.module, job.budget, input),
             child_start => stop.machine.start_child(&job.module, child_start, input),
         })?

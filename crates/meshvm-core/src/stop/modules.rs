@@ -47,6 +47,8 @@ pub(crate) struct LoadedJob {
     pub prediction_score: PredictionScore,
     pub inline_slice: Rc<InlineSlice>,
     pub max_attempts: Option<NonZeroU32>,
+    /// Runs `JobDefinition::combiner`.
+    pub combiner: Option<Rc<LoadedJob>>,
 }
 
 struct CachedJob {
@@ -99,6 +101,11 @@ impl ModuleCache {
         self.jobs.get(&number).map(|cached| cached.job.placement)
     }
 
+    /// Returns `None` unless the job is cached.
+    pub(crate) fn has_combiner(&self, number: JobNumber) -> Option<bool> {
+        self.jobs.get(&number).map(|cached| cached.job.combiner.is_some())
+    }
+
     /// Returns the encoded definition if it should precede the job's next state.
     pub(crate) fn take_forwarded_definition(&mut self, number: JobNumber) -> Option<Bytes> {
         let forwarding = &mut self.jobs.get_mut(&number)?.forwarding;
@@ -107,22 +114,35 @@ impl ModuleCache {
         Some(definition)
     }
 
-    pub(crate) fn load(&mut self, number: JobNumber, definition: &JobDefinition) -> Result<LoadedJob, LoadError> {
-        let shared = self.modules.entry(Module::compute_hash(&definition.module)).or_default();
-        let module = shared.upgrade().map_or_else(|| Module::load(&definition.module).map(Arc::new), Ok)?;
+    fn load_module(
+        &mut self,
+        bytes: &[u8],
+        budget: Budget,
+        definition: &JobDefinition,
+    ) -> Result<LoadedJob, LoadError> {
+        let shared = self.modules.entry(Module::compute_hash(bytes)).or_default();
+        let module = shared.upgrade().map_or_else(|| Module::load(bytes).map(Arc::new), Ok)?;
         *shared = Arc::downgrade(&module);
-        let job = LoadedJob {
+        Ok(LoadedJob {
             module,
-            budget: definition.budget,
+            budget,
             placement: definition.placement,
             scanned_bytes: Rc::default(),
             input_request_count: Rc::default(),
             prediction_score: PredictionScore::default(),
             inline_slice: Rc::default(),
             max_attempts: definition.max_attempts,
-        };
-        let forwarding =
-            (definition.module.len() <= FORWARDED_BYTES_MAX).then(|| (encode(definition).into(), FORWARD_COUNT));
+            combiner: None,
+        })
+    }
+
+    pub(crate) fn load(&mut self, number: JobNumber, definition: &JobDefinition) -> Result<LoadedJob, LoadError> {
+        let mut job = self.load_module(&definition.module, definition.budget, definition)?;
+        if let Some(combiner) = &definition.combiner {
+            job.combiner = Some(Rc::new(self.load_module(combiner, definition.get_combiner_budget(), definition)?));
+        }
+        let forwarding = (definition.count_module_bytes() <= FORWARDED_BYTES_MAX)
+            .then(|| (encode(definition).into(), FORWARD_COUNT));
         let sweep = self.sweep_count;
         self.reloads.record_load(number);
         self.jobs.insert(number, CachedJob { job: job.clone(), forwarding, load_sweep: sweep, last_use_sweep: sweep });
@@ -144,7 +164,8 @@ impl ModuleCache {
 
         let jobs = self.jobs.iter().map(|(&number, cached)| {
             let idle_sweep_count = Some(sweep - cached.last_use_sweep).filter(|&count| count >= HEAP_SWEEP_COUNT);
-            (idle_sweep_count, cached.job.module.get_running_bytes(), number)
+            let combiner_bytes = cached.job.combiner.as_ref().map_or(0, |combiner| combiner.module.memory_bytes());
+            (idle_sweep_count, cached.job.module.get_running_bytes() + combiner_bytes, number)
         });
         let (mut kept_hashes, mut kept_modules, mut kept_bytes) = (FxHashSet::default(), Vec::new(), 0);
         let mut idle_job_count = 0;
@@ -189,7 +210,13 @@ mod tests {
 
     fn compile_job(source: &str) -> JobDefinition {
         let module = meshvm_compiler::compile(source).unwrap().into();
-        JobDefinition { module, budget: Budget::default(), placement: Placement::Auto, max_attempts: None }
+        JobDefinition {
+            module,
+            budget: Budget::default(),
+            placement: Placement::Auto,
+            max_attempts: None,
+            combiner: None,
+        }
     }
 
     fn load_job(cache: &mut ModuleCache, number: u64, variant: u64) -> Arc<Module> {

@@ -115,6 +115,10 @@ enum Space {
     ParkedState = 121,
     /// Job, the path of a child (see `join_path`): its `ChildResult`.
     ChildResult = 122,
+    /// Job: the `CombinedValue` of this home. With a 1 and the id of its first program: one that a restore has loaded.
+    CombinedValue = 128,
+    /// Job: empty. Present at a home if the job has a combiner.
+    Combines = 129,
 }
 
 #[inline(always)]
@@ -513,6 +517,27 @@ pub(crate) fn encode_restore() -> Key {
 
 pub(crate) fn encode_partial_catalog() -> Key {
     join(Space::Restore, &[&[1]])
+}
+
+pub(crate) fn get_combined_value_prefix() -> Key {
+    join(Space::CombinedValue, &[])
+}
+
+pub(crate) fn is_combined_value(key: &[u8]) -> bool {
+    key.first() == Some(&(Space::CombinedValue as u8))
+}
+
+/// Also the prefix of the restored values of `job`.
+pub(crate) fn encode_combined_value(job: JobNumber) -> Key {
+    join(Space::CombinedValue, &[&job.0.to_be_bytes()])
+}
+
+pub(crate) fn encode_restored_combined_value(job: JobNumber, first_program_id: &str) -> Key {
+    join(Space::CombinedValue, &[&job.0.to_be_bytes(), &[1], first_program_id.as_bytes()])
+}
+
+pub(crate) fn encode_combines(job: JobNumber) -> Key {
+    join(Space::Combines, &[&job.0.to_be_bytes()])
 }
 
 pub(crate) fn get_restored_state_prefix() -> Key {

@@ -26,6 +26,7 @@ const SCRIPTS: &[(&str, &str, &str)] = include_scripts![
     "api",
     "chart",
     "cluster",
+    "combined-value",
     "dom",
     "format",
     "job-counts",

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessRole, HistoryBlock, HistoryRequest, HistoryResponse, JobDefinition, JobNumber, JobProgress, Launch,
-    LaunchSelection, ProgramResult, Receipt, RetryOrigin, TraceRequest, TraceResponse, UndoMode,
+    AccessRole, CombinedValue, HistoryBlock, HistoryRequest, HistoryResponse, JobDefinition, JobNumber, JobProgress,
+    Launch, LaunchSelection, ProgramResult, Receipt, RetryOrigin, TraceRequest, TraceResponse, UndoMode,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,6 +66,12 @@ pub enum JobRequest {
     /// Returns `RetryOrigins`, confirmed by a quorum: those that name `job`, or all without it. It omits that of a retry which
     /// is not separate and has not written on this shard.
     ListRetryOrigins { job: Option<JobNumber> },
+    /// Returns `CombinedValues`, confirmed by a quorum. The home's own value comes first, and then those of a restore, in
+    /// the order of their first programs. `start_after` is the `next_page` of the last response.
+    ReadCombinedValues { job: JobNumber, start_after: Option<String> },
+    /// Returns `UnfoldedResults`, confirmed by a quorum: the results at the first of `indexes` that are unsuccessful or
+    /// have a value.
+    ReadUnfoldedResults { job: JobNumber, indexes: Range<u64> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,6 +108,17 @@ pub enum JobResponse {
     ResultEnd {
         end_index: u64,
         pending_serials: Range<u64>,
+    },
+    CombinedValues {
+        /// Of the same state as `values`.
+        progress: JobProgress,
+        /// The first page has none while the home has unfinished programs.
+        values: Vec<CombinedValue>,
+        next_page: Option<String>,
+    },
+    UnfoldedResults {
+        results: Vec<ProgramResult>,
+        next_index: u64,
     },
 }
 
@@ -143,6 +160,8 @@ impl JobRequest {
             Self::GetJobDefinition { .. }
             | Self::ReadLaunches { .. }
             | Self::ReadResults { .. }
+            | Self::ReadCombinedValues { .. }
+            | Self::ReadUnfoldedResults { .. }
             | Self::ReadRetainedInputs { .. }
             | Self::GetJobProgress { .. }
             | Self::FindResultEnd { .. }
@@ -164,7 +183,7 @@ impl JobRequest {
     pub(super) fn estimate_batch_bytes(&self) -> usize {
         match self {
             Self::Launch { launches, definition, .. } => {
-                let module_bytes = definition.iter().map(|definition| definition.module.len());
+                let module_bytes = definition.iter().map(JobDefinition::count_module_bytes);
                 launches.iter().map(Launch::estimate_bytes).chain(module_bytes).sum()
             }
             Self::Call(call) => call.launch.estimate_bytes(),
@@ -188,7 +207,10 @@ impl HistoryRequest {
 impl JobResponse {
     pub(super) fn estimate_page_bytes(&self) -> usize {
         match self {
-            Self::Results(results, _) => results.iter().map(ProgramResult::estimate_bytes).sum(),
+            Self::Results(results, _) | Self::UnfoldedResults { results, .. } => {
+                results.iter().map(ProgramResult::estimate_bytes).sum()
+            }
+            Self::CombinedValues { values, .. } => values.iter().map(CombinedValue::estimate_bytes).sum(),
             Self::History(HistoryResponse::Writes { blocks, .. }) => {
                 blocks.iter().map(HistoryBlock::estimate_bytes).sum()
             }

@@ -126,6 +126,7 @@ impl Context {
             budget: Budget::default(),
             placement: self.choose_item(&[Placement::Auto, Placement::Move, Placement::Fetch]),
             max_attempts: None,
+            combiner: None,
         };
         let partitions = Vec::from_iter(iter_partitions());
         let inputs = Vec::from_iter((0..12).map(|index| {

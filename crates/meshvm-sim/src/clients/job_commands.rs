@@ -1,16 +1,20 @@
 //! Commands on a job that several workloads use.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshvm_client::{Client, ClientError};
 use meshvm_protocol::RequestError;
 use meshvm_serializability::undo::RecordName;
+use serde_json::Value;
 
 use super::Context;
-use super::command::parse_lines;
-use crate::Violation;
+use super::command::{collect_lines, parse_lines};
+use super::records::Line;
+use crate::{Scenario, Violation};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const START_DELAY_MAX: Duration = Duration::from_millis(300);
 
 impl Context {
     /// Waits until another client has created the job.
@@ -22,6 +26,37 @@ impl Context {
             }
         };
         Ok(self.prepare_command(format!("wait for {job_id}")).run(wait).await?)
+    }
+
+    /// Sleeps until just before the next launch of the scenario's jobs, at which faults and backups aim.
+    pub(super) async fn sleep_until_next_launch(&self, scenario: &Scenario) {
+        let launch_times = scenario.jobs.iter().flat_map(|job| &job.batches).map(|&(time, _)| time);
+        let next_launch_time = launch_times.filter(|&time| time > self.get_time()).min();
+        self.sleep_until(next_launch_time.map_or(Duration::ZERO, |time| time.saturating_sub(START_DELAY_MAX))).await;
+        self.sleep_randomly(START_DELAY_MAX).await;
+    }
+
+    /// If `is_enabled`, cancels the job up to `delay_max` after another client has created it.
+    pub(super) async fn cancel_randomly(
+        &self,
+        job_id: &str,
+        is_enabled: bool,
+        delay_max: Duration,
+    ) -> Result<(), Violation> {
+        if is_enabled {
+            self.wait_for_job(job_id).await?;
+            self.sleep_randomly(delay_max).await;
+            let cancel = async |client: Client| client.cancel_job(job_id).await;
+            self.prepare_command(format!("job cancel {job_id}")).repeat(cancel).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the records of the partitions that start with `job_id` and a slash.
+    pub(super) async fn export_values(&self, job_id: &str) -> Result<BTreeMap<RecordName, Value>, Violation> {
+        let export = async |client: Client| collect_lines(client.export_current_records(&format!("{job_id}/"))).await;
+        let lines: Vec<Line> = self.prepare_command(format!("records of {job_id}")).repeat(export).await?;
+        Ok(lines.into_iter().map(|Line { partition, key, value }| (RecordName { partition, key }, value)).collect())
     }
 
     /// Repeats `meshvm job undo` until it succeeds. Returns the number of reverted records, and the sorted conflicts.

@@ -3,6 +3,7 @@
 //! They run commands of the production client (`command`). `call_shard` bypasses it, for the requests that it would not
 //! send, or not at that time or to that node.
 
+mod combined_jobs;
 mod command;
 mod exports;
 mod id_lists;
@@ -43,6 +44,7 @@ use meshvm_protocol::{ClusterMap, NodeId, Request, RequestError, Response, Shard
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
+pub(crate) use self::combined_jobs::CombinedRound;
 pub(crate) use self::job_rounds::JobRound;
 pub(crate) use self::trees::TreeRound;
 pub(crate) use self::workers::NewWorker;
@@ -120,6 +122,7 @@ impl Context {
             Box::pin(self.run_installation_rounds(scenario)),
             Box::pin(self.run_undo_rounds(scenario)),
             Box::pin(self.run_tree_rounds(scenario)),
+            Box::pin(self.run_combined_rounds(scenario)),
             Box::pin(self.send_late_requests(scenario)),
             Box::pin(self.change_settings(scenario)),
             Box::pin(self.send_late_claims(scenario)),

@@ -9,7 +9,6 @@ use futures::future::try_join3;
 use meshvm_client::{Client, ClientError, Inputs, RunOptions};
 use meshvm_protocol::{Budget, JobDefinition, Placement, RequestError, Status};
 use meshvm_serializability::trees::{SOURCE, TreeJob, check_changes};
-use meshvm_serializability::undo::RecordName;
 use meshvm_vm::{Machine, Module, Outcome, StateError, Usage};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -17,7 +16,6 @@ use serde_json::{Value, json};
 
 use super::Context;
 use super::command::{CommandError, collect_lines};
-use super::records::Line;
 use crate::violation::{require, violation};
 use crate::workload::{decode_document, encode_document};
 use crate::{Scenario, Violation};
@@ -25,7 +23,6 @@ use crate::{Scenario, Violation};
 /// The share of the seeds that have trees.
 const SEED_SHARE: f64 = 0.5;
 const SPIN_COUNT: u32 = 3000;
-const START_DELAY_MAX: Duration = Duration::from_millis(300);
 const INSPECTION_DELAY_MAX: Duration = Duration::from_millis(400);
 
 static MODULE: LazyLock<Bytes> = LazyLock::new(|| meshvm_compiler::compile(SOURCE).expect("trees.py compiles").into());
@@ -56,8 +53,13 @@ impl TreeRound {
 
     fn build_run(&self) -> Result<(JobDefinition, Inputs), ClientError> {
         let budget = self.get_budget();
-        let definition =
-            JobDefinition { module: MODULE.clone(), budget, placement: self.placement, max_attempts: None };
+        let definition = JobDefinition {
+            module: MODULE.clone(),
+            budget,
+            placement: self.placement,
+            max_attempts: None,
+            combiner: None,
+        };
         Ok((definition, Inputs::from_json(self.job.iter_inputs().map(|(id, input)| (id, input.to_string())))?))
     }
 
@@ -89,11 +91,7 @@ impl TreeRound {
 }
 
 impl Context {
-    /// Starts a round beside each launch of the scenario's jobs, at which faults and backups aim.
     pub(super) async fn run_tree_rounds(&self, scenario: &Scenario) -> Result<(), Violation> {
-        let mut launch_times =
-            scenario.jobs.iter().flat_map(|job| &job.batches).map(|&(time, _)| time).collect::<Vec<_>>();
-        launch_times.sort();
         for round_index in self.iter_rounds(scenario, scenario.has_client_rounds && self.draw_bool(SEED_SHARE)) {
             let mut round = {
                 let random = &mut self.get_scheduler().random;
@@ -110,10 +108,7 @@ impl Context {
                 }
             };
             round.predictions = round.predict_results();
-            let next_launch_time = launch_times.iter().find(|&&time| time > self.get_time());
-            self.sleep_until(next_launch_time.map_or(Duration::ZERO, |time| time.saturating_sub(START_DELAY_MAX)))
-                .await;
-            self.sleep_randomly(START_DELAY_MAX).await;
+            self.sleep_until_next_launch(scenario).await;
             self.history.borrow_mut().tree_rounds.push(round.clone());
             self.run_tree_round(&round).await?;
             self.count_event("tree rounds");
@@ -127,15 +122,7 @@ impl Context {
             let run = async |client: Client| round.run_job(&client).await;
             Ok(self.prepare_command(format!("run {name}")).repeat(run).await?)
         };
-        let cancel = async {
-            if round.is_cancelled {
-                self.wait_for_job(name).await?;
-                self.sleep_randomly(INSPECTION_DELAY_MAX).await;
-                let cancel = async |client: Client| client.cancel_job(name).await;
-                self.prepare_command(format!("job cancel {name}")).repeat(cancel).await?;
-            }
-            Ok(())
-        };
+        let cancel = self.cancel_randomly(name, round.is_cancelled, INSPECTION_DELAY_MAX);
         let (results, ..) = try_join3(run, cancel, self.trace_running_node(&round.job)).await?;
         self.check_tree_round(round, &results).await?;
         self.delete_job(name).await
@@ -161,13 +148,9 @@ impl Context {
 
     async fn check_tree_round(&self, round: &TreeRound, results: &[Value]) -> Result<(), Violation> {
         let TreeRound { job, is_cancelled, predictions, .. } = round;
-        let read = async |client: Client| {
-            let lines: Vec<Line> = collect_lines(client.export_current_records(&format!("{}/", job.name))).await?;
-            Ok((lines, collect_lines::<Value>(client.read_changes(&job.name).await?).await?))
-        };
-        let (lines, changes) = self.prepare_command(format!("records of {}", job.name)).repeat(read).await?;
-        let records = lines.into_iter().map(|Line { partition, key, value }| (RecordName { partition, key }, value));
-        let records = BTreeMap::from_iter(records);
+        let records = self.export_values(&job.name).await?;
+        let read = async |client: Client| collect_lines::<Value>(client.read_changes(&job.name).await?).await;
+        let changes = self.prepare_command(format!("job changes {}", job.name)).repeat(read).await?;
         let outcome = job.check_outcome(*is_cancelled, predictions, results, &records);
         outcome.map_err(|description| violation!(OneCorrectResult, "{description}"))?;
         check_changes(&changes, &records).map_err(|description| violation!(UndoIsExact, "{description}"))?;

@@ -97,6 +97,7 @@ impl Context {
             budget: Budget::default(),
             placement: self.choose_item(&[Placement::Auto, Placement::Move, Placement::Fetch]),
             max_attempts: None,
+            combiner: None,
         };
         let run = async |client: Client| {
             let inputs = Inputs::from_json(plan.iter_inputs().map(|(id, input)| (id, input.to_string())))?;

@@ -45,7 +45,8 @@ impl Cluster {
         if let ShardRequest::Jobs(JobRequest::Launch { job, definition, launches, .. }) = &mut request {
             let module = meshvm_compiler::compile(&source).unwrap().into();
             let placement = Placement::Move;
-            (*job, *definition) = (number, Some(JobDefinition { module, budget, placement, max_attempts }));
+            (*job, *definition) =
+                (number, Some(JobDefinition { module, budget, placement, max_attempts, combiner: None }));
             *launches = ids.take(program_count).map(|id| Launch::new(id, &input)).collect();
         }
         let response = self.call_shard(home, request);

@@ -83,8 +83,13 @@ impl Cluster {
         let map = self.build_map();
         let id = (0..).map(|index| format!("i{index}")).find(|id| map.locate_program(JOB, id) == home).unwrap();
         let module = meshvm_compiler::compile(source).unwrap().into();
-        let definition =
-            JobDefinition { module, budget: Budget::default(), placement: Placement::Auto, max_attempts: None };
+        let definition = JobDefinition {
+            module,
+            budget: Budget::default(),
+            placement: Placement::Auto,
+            max_attempts: None,
+            combiner: None,
+        };
         let launches = vec![Launch::new(id, &encode_document(input))];
         ShardRequest::Jobs(JobRequest::Launch {
             job: JOB,

@@ -68,6 +68,7 @@ impl<'a> Load<'a> {
         ensure!(!parts.is_empty(), "{} is empty", inputs_path.display());
         let definition = JobDefinition {
             max_attempts: None,
+            combiner: None,
             module: meshvm_client::compile_file(&session.program_path)?.into(),
             budget: Budget::default(),
             placement: session.settings.placement,

@@ -25,6 +25,8 @@ pub(super) struct Session<Cluster = LocalCluster> {
     pub(super) scope: TemporaryScope,
     pub(super) dataset: Dataset,
     pub(super) program_path: PathBuf,
+    /// Replace the dataset's inputs in `run_job`.
+    pub(super) input_arguments: Option<&'static [&'static str]>,
     pub(super) settings: Settings,
     pub(super) seed: u64,
     /// `None` stands for `reconcile.py`.
@@ -133,7 +135,18 @@ impl<Cluster: Target> Session<Cluster> {
 
         let cluster = open_cluster(&scope, &machine)?;
         let (settings, import_duration) = (settings.clone(), Duration::ZERO);
-        Ok(Self { cluster, scope, dataset, program_path, settings, seed, shape, machine, import_duration })
+        Ok(Self {
+            cluster,
+            scope,
+            dataset,
+            program_path,
+            input_arguments: None,
+            settings,
+            seed,
+            shape,
+            machine,
+            import_duration,
+        })
     }
 
     pub(super) fn import_records(&mut self) -> Result<()> {
@@ -182,11 +195,11 @@ impl<Cluster: Target> Session<Cluster> {
     /// Times `meshvm run` on the dataset's inputs.
     pub(super) fn run_job(&self, results_path: &Path) -> Result<(WorkSummary, ClientUsage)> {
         let mut command = self.cluster.build_client_command()?;
-        command
-            .args(["run", "--json", "--new-job"])
-            .arg(&self.program_path)
-            .arg("--inputs")
-            .arg(&self.dataset.inputs_path);
+        command.args(["run", "--json", "--new-job"]).arg(&self.program_path);
+        match self.input_arguments {
+            Some(arguments) => command.args(arguments),
+            None => command.arg("--inputs").arg(&self.dataset.inputs_path),
+        };
         command.arg("--output").arg(results_path);
         command.arg("--placement").arg(format_variant(&self.settings.placement));
         command.args(self.settings.rate.map(|rate| format!("--rate={rate}")));

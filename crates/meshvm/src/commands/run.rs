@@ -26,10 +26,11 @@ const EXAMPLES: &str = r#"Examples:
   meshvm run audit.py --input '{"manifest": "manifest/17"}'
   meshvm run audit.py --inputs invoices.csv --id-column invoice --job-id nightly-0108 --detach
   meshvm run audit.py --partitions manifest/ --dry-run    # a full pass that shows its writes and applies none
+  meshvm run sweep.py --partitions manifest/ --combine    # one value for the whole job
   meshvm run bill.py --inputs-from nightly-0108 --allow-empty --parameters '{"day": "2027-01-08"}'
 
 After a crash, run the same command again: it launches only what is missing and writes every result once.
-Exit status: 0 if every program completed, 1 if some did not, 2 for any other error."#;
+Exit status: 0 if every program completed, 1 if some did not or combine() failed, 2 for any other error."#;
 
 /// Launches one program for each input and writes one result for each program
 #[derive(Args)]
@@ -119,7 +120,7 @@ async fn execute_dry_run(
     } else {
         eprintln!("dry run, no write was applied: {}", describe_results(&counts));
     }
-    Ok(exit_code::from_success(counts.is_all_completed()))
+    Ok(exit_code::from_success(counts.is_success()))
 }
 
 async fn write_results(run: &mut JobRun, mut output: DataOutput, is_detached: bool) -> Result<()> {

@@ -259,7 +259,7 @@ fn repeated_launch_request_reports_the_same_new_count() {
         let client = Client::connect(&[cluster.cluster.nodes()[0].address.clone()], Default::default()).await.unwrap();
         let (module, (budget, placement, max_attempts)) =
             (meshvm_compiler::compile(COUNTER_SOURCE).unwrap().into(), Default::default());
-        let definition = JobDefinition { module, budget, placement, max_attempts };
+        let definition = JobDefinition { module, budget, placement, max_attempts, combiner: None };
         let job = client.create_job("job", definition.clone()).await.unwrap().number;
         for (run_id, expected_count) in [(1, 1), (1, 1), (2, 0)] {
             let (shard, launch) =

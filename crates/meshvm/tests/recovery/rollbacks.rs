@@ -548,8 +548,13 @@ fn run_whose_job_a_rollback_has_lost_launches_nothing() {
     let test = &start_with_options(ClusterOptions { shard_count: Some(2), ..ClusterOptions::new(3) });
     let (budget, placement, max_attempts) = Default::default();
     let source = "from meshvm import hop, put\ndef main(name):\n    hop(name)\n    put('k', 1)\n";
-    let definition =
-        JobDefinition { module: meshvm_compiler::compile(source).unwrap().into(), budget, placement, max_attempts };
+    let definition = JobDefinition {
+        module: meshvm_compiler::compile(source).unwrap().into(),
+        budget,
+        placement,
+        max_attempts,
+        combiner: None,
+    };
     let inputs = Inputs::from_json((0..20).map(|index| (index.to_string(), format!("\"{index}\"")))).unwrap();
     run_job(test, "earlier").assert_success();
     // The tasks of the run, which send its launches, proceed only during `block_on`.

@@ -134,6 +134,7 @@ impl EntryFilter {
             JobEntry::Definition(job, _) => return self.defined_jobs.insert(*job),
             JobEntry::Program(LaunchedProgram { job, .. }, _)
             | JobEntry::ProgramIds(job, _)
+            | JobEntry::CombinedValue(job, _)
             | JobEntry::Child(job, ..) => {
                 return !self.deleted_jobs.contains(job);
             }

@@ -431,6 +431,10 @@ impl Client {
                         let home = self.map().locate_program(job, &path.root_id);
                         history.push((home, byte_count, JobEntry::Child(job, path, state)));
                     }
+                    JobEntry::CombinedValue(job, ref value) => {
+                        let home = self.map().locate_program(job, &value.first_program_id);
+                        history.push((home, value.estimate_bytes(), entry));
+                    }
                     JobEntry::History(block) => history.extend(split_history_block(block, self.map())),
                     JobEntry::IncompleteHistory(ref numbers) => {
                         if incomplete_jobs.insert(numbers.clone()) {

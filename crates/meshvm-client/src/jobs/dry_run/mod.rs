@@ -15,9 +15,10 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use self::read_ahead::ReadAhead;
+use crate::jobs::combiner::Combiner;
 use crate::json::{write_document, write_member};
 use crate::task_stream::run_blocking;
-use crate::{Client, ClientError, Inputs, Result, ResultBatch, TaskStream};
+use crate::{Client, ClientError, FinishedProgram, Inputs, Result, ResultBatch, ResultCounts, TaskStream};
 
 /// Each program has a thread, which mostly waits for a read.
 const CONCURRENT_PROGRAM_COUNT: usize = 64;
@@ -35,11 +36,13 @@ type Writes = BTreeMap<String, Option<Vec<u8>>>;
 impl Client {
     /// Yields one batch per input, in input order. Its JSON line has the additional member `writes`. A program sees
     /// the current records and its own writes, but not those of other programs. Its children run one after another,
-    /// and count as a part of it.
+    /// and count as a part of it. With a combiner, only the programs that write or do not complete have a line, and the
+    /// combined value follows.
     pub fn start_dry_run(&self, definition: &JobDefinition, inputs: Inputs) -> Result<TaskStream<ResultBatch>> {
         let module = Arc::new(Module::load(&definition.module).map_err(create_argument_error)?);
         let (client, budget) = (self.clone(), definition.budget);
         let large_programs = Arc::new(Semaphore::new(LARGE_PROGRAM_COUNT));
+        let (mut combiner, mut counts) = (Combiner::load(definition)?, ResultCounts::default());
         let (sender, mut batches) = TaskStream::new();
         batches.spawn(async move {
             let mut chunks = inputs.into_launches(&client);
@@ -50,10 +53,25 @@ impl Client {
                 });
                 let mut runs = runs.buffered(CONCURRENT_PROGRAM_COUNT);
                 while let Some(batch) = runs.next().await {
-                    if sender.send(batch?).await.is_err() {
+                    let mut batch = batch?;
+                    counts.add_batch(&batch);
+                    if let (Some(combiner), [FinishedProgram { program_id, outcome, .. }]) =
+                        (&mut combiner, &batch.programs[..])
+                        && let Some(value) = &outcome.value
+                    {
+                        combiner.add_value(program_id, value).await?;
+                        if outcome.usage.write_count == 0 {
+                            batch = batch.into_counts();
+                        }
+                    }
+                    if sender.send(batch).await.is_err() {
                         return Ok(());
                     }
                 }
+            }
+            if let Some(combiner) = combiner.filter(|combiner| counts.is_all_completed() || combiner.failure.is_some())
+            {
+                let _ = sender.send(combiner.finish(counts.result_count)?).await;
             }
             Ok(())
         });

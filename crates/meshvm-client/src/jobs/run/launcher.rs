@@ -43,7 +43,7 @@ pub(crate) struct RunState {
     /// Of the first and the latest acknowledgement.
     pub(crate) acknowledgement_times: Mutex<Option<(Instant, Instant)>>,
     pub(crate) new_count: AtomicU64,
-    pub(crate) received_count: AtomicU64,
+    pub(crate) received_count: Arc<AtomicU64>,
     pub(crate) rollback_checks: RollbackChecks,
     pub(crate) is_submission_closed: AtomicBool,
     pub is_cancelled: AtomicBool,

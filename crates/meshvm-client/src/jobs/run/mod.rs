@@ -66,7 +66,7 @@ pub struct RunSummary {
 
 impl RunSummary {
     pub fn is_success(&self) -> bool {
-        self.unknown_count == 0 && self.missing_results == MissingResults::default() && self.counts.is_all_completed()
+        self.unknown_count == 0 && self.missing_results == MissingResults::default() && self.counts.is_success()
     }
 }
 
@@ -211,7 +211,9 @@ impl Client {
         state.rollback_checks.attach_to(&mut heartbeats);
         state.rollback_checks.attach_to(&mut batches);
         let (is_retry, missing_results) = (job.retried_job.is_some(), Arc::new(OnceLock::new()));
-        if !options.is_detached && (is_retry || !job.retries.is_empty() || has_lost_retry) {
+        let combined_output = (job.combines && !options.is_detached).then(|| sender.clone());
+        let reads_results = !options.is_detached && !job.combines;
+        if reads_results && (is_retry || !job.retries.is_empty() || has_lost_retry) {
             let (own_sender, own_batches) = mpsc::channel(1);
             batches.spawn(self.clone().send_latest_results(
                 job.clone(),
@@ -230,11 +232,21 @@ impl Client {
                 Ok(())
             });
         }
-        let output = (!options.is_detached || checks_results).then_some(sender);
+        let output = (reads_results || checks_results).then_some(sender);
         let launching = launch_inputs(state.clone(), launches, type_causes, options.rate, output);
         let (client, job_id) = (self.clone(), job.retried_job.as_ref().unwrap_or(&job.name).clone());
-        batches.spawn(async move { client.explain_closed_job(&job_id, launching.await).await });
-        batches.spawn(close_when_launched(state.clone(), job.clone(), key, ids.program_count));
+        let closing = close_when_launched(state.clone(), job.clone(), key, ids.program_count);
+        if let Some(output) = combined_output {
+            let (state, missing_results) = (state.clone(), missing_results.clone());
+            batches.spawn(async move {
+                let launching = async { client.explain_closed_job(&job_id, launching.await).await };
+                futures_util::future::try_join(launching, closing).await?;
+                Box::pin(forward_combined_results(&state, &job_id, output, &missing_results)).await
+            });
+        } else {
+            batches.spawn(async move { client.explain_closed_job(&job_id, launching.await).await });
+            batches.spawn(closing);
+        }
 
         let final_phase = match (is_partial, options.is_detached) {
             (true, _) => RunPhase::Working,
@@ -285,7 +297,11 @@ impl JobRun {
     pub fn get_progress(&self) -> RunProgress {
         RunProgress {
             acknowledged_count: *self.state.acknowledged_count.borrow(),
-            result_count: self.counts.result_count,
+            result_count: if self.job.combines {
+                self.state.received_count.load(Relaxed)
+            } else {
+                self.counts.result_count
+            },
         }
     }
 
@@ -374,6 +390,22 @@ impl JobRun {
             elapsed_seconds: self.started_at.elapsed().as_secs_f64(),
         })
     }
+}
+
+/// Follows the launches of a job with a combiner. Its output is that of the whole job, whichever runs have launched it.
+async fn forward_combined_results(
+    state: &RunState,
+    job_id: &str,
+    output: mpsc::Sender<ResultBatch>,
+    missing: &OnceLock<MissingResults>,
+) -> Result<()> {
+    let mut results = state.client.open_counted_results(job_id, state.received_count.clone()).await?;
+    let (interruption, abandoned_count) = (results.interruption, results.unknown_count);
+    missing.get_or_init(|| MissingResults { interruption, abandoned_count, may_lack_calls: false });
+    while let Some(batch) = results.next_batch().await?
+        && output.send(batch).await.is_ok()
+    {}
+    Ok(())
 }
 
 /// Closes the submission `key` once all its `program_count` launches are acknowledged.

@@ -48,6 +48,8 @@ pub(crate) struct AttemptResult<'a> {
     pub holder: NodeId,
     pub status: Status,
     pub image: &'a Bytes,
+    /// The writes of a fold, and the packed outcome that goes with them. They count only if the attempt commits.
+    pub fold: Option<(Memtable, Bytes)>,
 }
 
 #[derive(Default)]
@@ -163,7 +165,7 @@ impl Coordinator {
     /// Decides the attempt whose result has arrived.
     pub(crate) fn propose_decision(
         &mut self,
-        AttemptResult { token, holder, mut status, image }: AttemptResult<'_>,
+        AttemptResult { token, holder, mut status, image, fold }: AttemptResult<'_>,
         services: &mut LeaderServices,
         tail: &mut Tail,
         shard: &Shard,
@@ -192,6 +194,10 @@ impl Coordinator {
             writes.delete(keys::encode_attempt(program.serial));
         }
         let commits = status == Status::Completed;
+        if let Some((fold_writes, folded_outcome)) = fold.filter(|_| commits) {
+            writes.absorb(fold_writes);
+            packed_outcome = folded_outcome;
+        }
         let (participants, clock) = (attempt.participants, tail.get_cuts().clock);
         let decision = Decision { program, attempt: attempt.number, commits, participants, clock };
 
@@ -200,7 +206,8 @@ impl Coordinator {
         if is_final {
             self.finishing_serials.insert(program.serial);
         }
-        let reservation = Some(context.memory.uncommitted_stops.reserve(size_of::<Completion>() + image.len()));
+        let held_bytes = size_of::<Completion>() + image.len() + 2 * writes.memory_bytes();
+        let reservation = Some(context.memory.uncommitted_stops.reserve(held_bytes));
         let completion = Completion::Decision(DecisionCompletion {
             inbound,
             decision: decision.clone(),

@@ -31,7 +31,16 @@ pub(crate) fn propose_fork(
     let (parent, (image, trace)) = (token.transfer.program, split_trace(image));
     let Some(parent_path) = read_path(parent, shard)? else {
         // The home has lost the launch, which applying a result reports.
-        return propose_result(inbound, parent, Status::Unknown, &Bytes::new(), tail, shard, context).map(|()| 0);
+        return propose_result(
+            inbound,
+            (parent, Status::Unknown),
+            &Bytes::new(),
+            Memtable::default(),
+            tail,
+            shard,
+            context,
+        )
+        .map(|()| 0);
     };
     let convert_error = |error| FatalError::ViolatedInvariant(format!("the fork of {parent:?}: {error}"));
     let (fork, summary) = (Fork::split(image).map_err(convert_error)?, read_summary(image).map_err(convert_error)?);

@@ -108,6 +108,11 @@ impl Arrival {
         matches!(self.cause, ArrivalCause::Transfer { token, .. } if matches!(token.transfer.kind, TransferKind::Hop { .. }))
     }
 
+    /// Whether the arrival is the result of a program, at its home.
+    pub(crate) fn is_result(&self) -> bool {
+        matches!(self.cause, ArrivalCause::Transfer { token, .. } if matches!(token.transfer.kind, TransferKind::Result(_)))
+    }
+
     pub(crate) fn is_transfer(&self, id: TransferId) -> bool {
         matches!(self.cause, ArrivalCause::Transfer { token, .. } if token.id == id)
     }

@@ -53,24 +53,28 @@ pub(crate) fn propose_stop(
     })
 }
 
+/// `writes` are those of a fold, or empty.
 pub(crate) fn propose_result(
     inbound: Inbound,
-    program: ProgramKey,
-    status: Status,
+    (program, status): (ProgramKey, Status),
     packed_outcome: &Bytes,
+    writes: Memtable,
     tail: &mut Tail,
     shard: &Shard,
     context: &mut Context,
 ) -> Result<()> {
-    let reservation = Some(context.memory.uncommitted_stops.reserve(size_of::<Completion>() + packed_outcome.len()));
+    let held_bytes = size_of::<Completion>() + packed_outcome.len() + 2 * writes.memory_bytes();
+    let (reservation, has_writes) = (Some(context.memory.uncommitted_stops.reserve(held_bytes)), !writes.is_empty());
     let end = ProgramEnd::new(status, split_trace(packed_outcome).1, context.config.clock_origin + context.now.0);
     let proposal =
-        Proposal { completion: Completion::Result(inbound, program, end), reservation, ..Proposal::default() };
-    tail.propose(proposal, shard, context, |entry, _| Command::Result {
-        inbound: inbound.id,
-        program,
-        status,
-        outcome: entry.add_payload(packed_outcome),
+        Proposal { writes, completion: Completion::Result(inbound, program, end), reservation, decision_clock: None };
+    tail.propose(proposal, shard, context, |entry, writes| {
+        let (inbound, outcome) = (inbound.id, entry.add_payload(packed_outcome));
+        if has_writes {
+            Command::CombinedResult { inbound, program, outcome, writes }
+        } else {
+            Command::Result { inbound, program, status, outcome }
+        }
     })
 }
 

@@ -209,6 +209,7 @@ impl LongStops {
                     || (task.stop.is_protected() && stop.is_protected())
             };
             if stop.is_deferred
+                || (stop.arrival.is_result() && self.has_running_fold(job))
                 || tasks.any(excludes_stop)
                 || (stop.is_protected()
                     && (!may_protect(partition, stop.waiting_since) || inbox.has_resumed_stops(partition)))
@@ -218,6 +219,12 @@ impl LongStops {
             return Some(StartableStop { job, index, queue_time: stop.queue_time });
         }
         None
+    }
+
+    /// Whether a worker has read the combined value of `job`, and its result is not proposed yet.
+    pub(super) fn has_running_fold(&self, job: JobNumber) -> bool {
+        let mut arrivals = self.running.iter().map(|task| &task.stop.arrival);
+        arrivals.any(|arrival| arrival.is_result() && arrival.get_program().job == job)
     }
 
     /// Ignores the tasks of other leaders.
@@ -333,7 +340,13 @@ impl StopRunner<'_> {
             self.block_stop(stop.into_arrival(context), tracker, attempt, context);
             return Ok(None);
         }
-        let running_stop = match self.begin_stop(&stop.arrival, &loaded_job, &state, context) {
+        let running_stop = if stop.arrival.is_result() {
+            let Some(fold) = self.begin_long_fold(&stop.arrival, &loaded_job, shard, context)? else { return Ok(None) };
+            Ok(fold)
+        } else {
+            self.begin_stop(&stop.arrival, &loaded_job, &state, context)
+        };
+        let running_stop = match running_stop {
             Ok(running_stop) => running_stop,
             Err(error) => {
                 return self
@@ -345,7 +358,7 @@ impl StopRunner<'_> {
         let partition_prefix = running_stop.partition_prefix.clone();
         let read_first_page =
             || RecordPage::read(&self.tail.read(shard), partition_prefix.clone(), context.config.page_bytes_max);
-        let first_page = matches!(stop.arrival.cause, ArrivalCause::Transfer { .. })
+        let first_page = (matches!(stop.arrival.cause, ArrivalCause::Transfer { .. }) && !stop.arrival.is_result())
             .then(|| shard.table.call_without_blocking(read_first_page).ok())
             .flatten()
             .transpose()?;
@@ -441,6 +454,8 @@ impl StopRunner<'_> {
         };
         if matches!(run.end, RunEnd::Interrupted) && !is_too_large && is_unchanged {
             context.counters.tasks_preempted += 1;
+        } else if stop.arrival.is_result() {
+            return self.finish_long_fold(stop.into_arrival(context), &loaded_job, (run.end, run.gas), shard, context);
         } else if is_valid {
             if is_contended {
                 self.find_conflicts(tracker, list_accesses(tracker).into_iter());

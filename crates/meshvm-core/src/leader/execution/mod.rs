@@ -1,6 +1,7 @@
-//! Runs a leader's stops (`runner`, `long_stops`, `cached_stops`), and requests what they lack: `module_waits`,
-//! `remote_input`, `previews`.
+//! Runs a leader's stops (`runner`, `long_stops`, `cached_stops`), consumes `arrived_results`, and requests what they
+//! lack: `module_waits`, `remote_input`, `previews`.
 
+mod arrived_results;
 mod cached_stops;
 mod long_stops;
 mod module_waits;

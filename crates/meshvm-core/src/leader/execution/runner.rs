@@ -12,16 +12,16 @@ use super::cached_stops::find_foreign_partition;
 use super::previews::send_preview;
 use crate::context::Context;
 use crate::error::Result;
-use crate::leader::atomic::{AttemptResult, Coordinator, Participant, create_size_error};
-use crate::leader::children::{propose_child_result, propose_fork};
-use crate::leader::custody::{Arrival, ArrivalCause, FinishedStop, Inbox, propose_result, propose_stop};
+use crate::leader::atomic::{Coordinator, Participant, create_size_error};
+use crate::leader::children::propose_fork;
+use crate::leader::custody::{Arrival, ArrivalCause, FinishedStop, Inbox, propose_stop};
 use crate::leader::delegation::HotPartitions;
 use crate::leader::payloads::PayloadRequests;
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::{Inbound, Successor, Tail};
 use crate::locks::{Footprint, Owner};
 use crate::placement::{estimate_stop_cost, get_copy_bytes_max};
-use crate::state::{Shard, split_trace, strip_trace};
+use crate::state::{Shard, strip_trace};
 use crate::stop::{
     AccessTracker, Attempt, DELEGATED_GAS_MAX, Ending, LoadedJob, RunEnd, RunningStop, STOP_OVERHEAD_GAS, StopMode,
     StopRun, Stopwatch, Tracer,
@@ -30,7 +30,7 @@ use crate::store::{LOAD_COUNT_MAX, Memtable, PartitionCopy};
 use crate::token::{FencingToken, InputReference, TransferKind};
 use crate::wire::{PredictedStop, PreparedStop};
 
-fn create_error(type_name: &str, message: String) -> ProgramError {
+pub(super) fn create_error(type_name: &str, message: String) -> ProgramError {
     ProgramError { type_name: type_name.to_owned(), message, traceback: Vec::new(), limit: None, partition: None }
 }
 
@@ -38,7 +38,7 @@ fn read_partition_name(arrival: &Arrival) -> Option<String> {
     Some(read_summary(&strip_trailers(arrival).ok()?).ok()?.partition.to_owned())
 }
 
-fn strip_trailers(arrival: &Arrival) -> Result<Bytes> {
+pub(super) fn strip_trailers(arrival: &Arrival) -> Result<Bytes> {
     let image = strip_trace(&arrival.state.image);
     Ok(if arrival.get_attempt_id().is_atomic() { Attempt::split(&image)?.0 } else { image })
 }
@@ -82,28 +82,8 @@ impl StopRunner<'_> {
     /// Returns the work beyond `STOP_OVERHEAD_GAS`.
     fn run_stop(&mut self, mut arrival: Arrival, shard: &Shard, context: &mut Context) -> Result<u64> {
         let program = arrival.get_program();
-        if let ArrivalCause::Transfer { token, holder } = arrival.cause
-            && let TransferKind::Result(status) = token.transfer.kind
-        {
-            let (inbound, image) = (Inbound::new(&token, holder), &arrival.state.image);
-            if token.transfer.get_attempt_id().is_atomic() {
-                self.coordinator.propose_decision(
-                    AttemptResult { token: &token, holder, status, image },
-                    self.services,
-                    self.tail,
-                    shard,
-                    context,
-                )?;
-            } else {
-                self.executor.remote_inputs.release(program.serial);
-                let tracer =
-                    Tracer { inbound: Some((&token, image)), epoch: self.tail.epoch, context, mode: StopMode::INLINE };
-                let result = tracer.finish_trace(split_trace(image).0);
-                if !propose_child_result(inbound, (program, status), &result, self.tail, shard, context)? {
-                    propose_result(inbound, program, status, &result, self.tail, shard, context)?;
-                }
-            }
-            return Ok(0);
+        if arrival.is_result() {
+            return self.handle_result(arrival, shard, context);
         }
         if self.forward_restored_state(&arrival, shard, context)? {
             return Ok(0);
@@ -269,7 +249,7 @@ impl StopRunner<'_> {
         self.propose_ending(arrival, attempt, footprint, (ending, StopMode::Direct { running_us }), shard, context)
     }
 
-    fn queue_for_worker(&mut self, arrival: Arrival, is_deferred: bool, context: &Context) {
+    pub(super) fn queue_for_worker(&mut self, arrival: Arrival, is_deferred: bool, context: &Context) {
         let has_claims = self.participant.has_claims(arrival.get_attempt_id());
         self.executor.long_stops.add_arrival(arrival, has_claims, is_deferred, &mut self.services.quotas, context);
     }

@@ -43,6 +43,7 @@ const HOME_SECTIONS: &[Section] = &[
     add_incomplete_jobs,
     add_child_results,
     add_restored_children,
+    add_combined_values,
 ];
 
 struct PageBuilder<'a> {
@@ -135,15 +136,19 @@ pub(crate) fn read_job_page(
     Ok((JobPage { entries: page.entries, next, incarnation: shard.ledger.incarnation }, page.bytes))
 }
 
+/// For a key whose before-image is an `Option` of its value.
+fn decode_cut_value(value: CutValue<'_>) -> Result<Option<&[u8]>> {
+    match value {
+        CutValue::Current(value) => Ok(Some(value)),
+        CutValue::Image(image) => decode(image),
+    }
+}
+
 fn add_catalog(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
     let reader = page.shard.table.read();
     for prefix in (0..=u8::MAX).map(|space| [space]).filter(|prefix| keys::is_catalog_data(prefix)) {
         let flow = scan_cut(&reader, page.clock, &prefix, first_key, |key, value| {
-            let value = match value {
-                CutValue::Current(value) => Some(value),
-                CutValue::Image(image) => decode(image)?,
-            };
-            let Some(value) = value else { return Ok(page.finish_key(key, 0)) };
+            let Some(value) = decode_cut_value(value)? else { return Ok(page.finish_key(key, 0)) };
             if key.starts_with(&keys::encode_catalog("")) {
                 let JobRecord { name, number, phase, created_at_ms, .. } = decode_job(value)?;
                 page.entries.push(JobEntry::Summary(JobSummary { name, number, phase, created_at_ms }));
@@ -251,6 +256,20 @@ fn add_restored_children(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result
             page.entries.push(JobEntry::Child(job, path, ChildState::Suspended(decode(state)?)));
         }
         Ok(page.finish_key(key, state.len()))
+    })?;
+    Ok(())
+}
+
+fn add_combined_values(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
+    let reader = page.shard.table.read();
+    let _ = scan_cut(&reader, page.clock, &keys::get_combined_value_prefix(), first_key, |key, value| {
+        let (job, value) = (JobNumber(keys::decode_first_number(key)?), decode_cut_value(value)?);
+        if let Some(value) = value
+            && page.shard.has_job(job)?
+        {
+            page.entries.push(JobEntry::CombinedValue(job, decode(value)?));
+        }
+        Ok(page.finish_key(key, value.map_or(0, <[u8]>::len)))
     })?;
     Ok(())
 }

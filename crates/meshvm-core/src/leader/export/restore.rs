@@ -225,14 +225,23 @@ pub(crate) fn handle_restore_request(
             return Ok(());
         }
         RestoreRequest::LoadHistory(mut entries) if !is_metadata => {
-            let children = Vec::from_iter(entries.extract_if(.., |entry| matches!(entry, JobEntry::Child(..))));
+            let belongs_to_home =
+                |entry: &mut JobEntry| matches!(entry, JobEntry::Child(..) | JobEntry::CombinedValue(..));
+            let home_entries = Vec::from_iter(entries.extract_if(.., belongs_to_home));
             writes = load_history(entries, shard.id, &tail.read(shard), context)?;
-            for entry in children {
-                let JobEntry::Child(job, path, state) = entry else { continue };
-                check_length("a trace", state.get_trace().len(), TRACE_BYTES_MAX)?;
-                // Excludes the last child, because a single one may be larger.
-                check_length("the batch of children", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
-                load_child((job, path, state), &mut writes, tail, shard, context)?;
+            for entry in home_entries {
+                // Excludes the last entry, because a single one may be larger.
+                check_length("the batch of children and combined values", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
+                if let JobEntry::CombinedValue(job, value) = entry {
+                    let program_id = &value.first_program_id;
+                    check_length("a program id", program_id.len(), NAME_BYTES_MAX)?;
+                    check_length("a combined value", value.document.len(), meshvm_vm::limits::RESULT_BYTES_MAX)?;
+                    check_shard(program_id, context.map.locate_program(job, program_id), shard.id)?;
+                    writes.put(keys::encode_restored_combined_value(job, program_id), encode(&value)[..].into());
+                } else if let JobEntry::Child(job, path, state) = entry {
+                    check_length("a trace", state.get_trace().len(), TRACE_BYTES_MAX)?;
+                    load_child((job, path, state), &mut writes, tail, shard, context)?;
+                }
             }
         }
         RestoreRequest::LoadStates(states) if !is_metadata => writes = load_states(states, tail, shard, context)?,

@@ -40,7 +40,7 @@ impl Launcher {
     ) -> Result<u64, Failure> {
         let input_bytes: usize =
             launches.iter().map(|launch| launch.program_id.len() + launch.packed_input.len()).sum();
-        let module_bytes = definition.as_ref().map_or(0, |definition| definition.module.len());
+        let module_bytes = definition.as_ref().map_or(0, JobDefinition::count_module_bytes);
         let entry_bytes = input_bytes + launches.len() * LAUNCH_OVERHEAD_BYTES + module_bytes;
         check_length("the launch batch", entry_bytes, REQUEST_BYTES_MAX)?;
         if tail.get_job_flags().is_closed(job) {
@@ -70,6 +70,9 @@ impl Launcher {
             (None, Some(definition)) => {
                 let loaded = services.runtime.modules.load(job, &definition);
                 writes.put(keys::encode_retains_inputs(job), [][..].into());
+                if definition.combiner.is_some() {
+                    writes.put(keys::encode_combines(job), [][..].into());
+                }
                 writes.put(definition_key, encode(&definition)[..].into());
                 Some(loaded.map_err(|error| create_invalid_failure(error.to_string()))?.module.is_atomic())
             }

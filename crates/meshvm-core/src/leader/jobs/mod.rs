@@ -3,6 +3,7 @@
 
 mod calls;
 mod catalog;
+mod combined_values;
 mod launch_queries;
 mod launcher;
 mod launches;
@@ -16,6 +17,7 @@ pub(crate) use self::calls::{Calls, WaitingCall};
 pub(crate) use self::catalog::{
     LeaderProcess, decide_catalog_request, decide_definition_request, decode_job, read_last_job,
 };
+pub(crate) use self::combined_values::{read_combined_values, read_unfolded_results};
 pub(crate) use self::launch_queries::{read_definition, read_launches};
 pub(crate) use self::launcher::Launcher;
 pub(crate) use self::launches::LaunchBatch;

@@ -95,6 +95,8 @@ impl Purger {
             keys::encode_undo_plan_prefix(job),
             keys::encode_restored_state(job, ""),
             keys::encode_job_child_result_prefix(job),
+            keys::encode_combined_value(job),
+            keys::encode_combines(job),
         ] {
             tail.read(shard).scan(&prefix, &purge.next_key, |key, value| {
                 if deletions.len() >= KEY_COUNT_MIN && deletions.memory_bytes() > bytes_max {

@@ -15,6 +15,9 @@ use crate::io::{RequestId, Timestamp};
 use crate::state::{Shard, strip_trace};
 use crate::store::{UnpackedCommands, keys};
 
+/// The space, the job and the index.
+const RESULT_KEY_OVERHEAD_BYTES: usize = 1 + 2 * size_of::<u64>();
+
 struct Reader {
     request: RequestId,
     job: JobNumber,
@@ -72,15 +75,10 @@ impl Reader {
             return Ok(());
         }
         let (mut results, mut bytes) = (Vec::new(), 0);
-        let mut cache = UnpackedCommands::default();
-        let first_key = keys::encode_result(self.job, self.first_index, &[]);
-        shard.table.read().scan(&keys::encode_result_prefix(self.job), &first_key, |key, value| {
-            let program_id =
-                keys::decode_result(key).ok_or_else(|| FatalError::ViolatedInvariant(format!("result key {key:?}")))?;
-            let packed_outcome = strip_trace(&value.read_cached(&context.disk.log, &mut cache)?);
-            bytes += key.len() + packed_outcome.len();
-            results.push(ProgramResult { program_id: program_id.to_owned(), packed_outcome });
-            Ok(if bytes < BATCH_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        scan_results(self.job, self.first_index, shard, context, |result| {
+            bytes += RESULT_KEY_OVERHEAD_BYTES + result.program_id.len() + result.packed_outcome.len();
+            results.push(result);
+            if bytes < BATCH_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         if results.is_empty() && shard.ledger.is_abandoned(self.job) {
             context.refuse(self.request, RequestError::JobAbandoned);
@@ -94,6 +92,23 @@ impl Reader {
         }
         Ok(())
     }
+}
+
+/// Visits the applied results of `job` from `first_index` on, without their traces.
+pub(super) fn scan_results(
+    job: JobNumber,
+    first_index: u64,
+    shard: &Shard,
+    context: &Context,
+    mut visit: impl FnMut(ProgramResult) -> ControlFlow<()>,
+) -> Result<()> {
+    let (mut cache, first_key) = (UnpackedCommands::default(), keys::encode_result(job, first_index, &[]));
+    shard.table.read().scan(&keys::encode_result_prefix(job), &first_key, |key, value| {
+        let program_id =
+            keys::decode_result(key).ok_or_else(|| FatalError::ViolatedInvariant(format!("result key {key:?}")))?;
+        let packed_outcome = strip_trace(&value.read_cached(&context.disk.log, &mut cache)?);
+        Ok(visit(ProgramResult { program_id: program_id.to_owned(), packed_outcome }))
+    })
 }
 
 /// Results are in the order of completion, so those of later launches may precede those of the first `launched_count`.

@@ -12,8 +12,8 @@ use crate::leader::Leader;
 use crate::leader::failure::{Failure, create_invalid_failure};
 use crate::leader::history::{list_other_jobs, read_program_ids, read_writes};
 use crate::leader::jobs::{
-    LaunchBatch, WaitingCall, answer_trace_request, find_result_end, list_retry_origins, read_definition,
-    read_launches, read_retained_launches, store_retry_origins,
+    LaunchBatch, WaitingCall, answer_trace_request, find_result_end, list_retry_origins, read_combined_values,
+    read_definition, read_launches, read_retained_launches, read_unfolded_results, store_retry_origins,
 };
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::Completion;
@@ -74,6 +74,16 @@ impl Leader {
             }
             JobRequest::ReadResults { job, first_index } => {
                 self.result_readers.add(id, job, first_index, shard, context)?
+            }
+            JobRequest::ReadCombinedValues { job, start_after } => {
+                let response = read_combined_values(job, start_after, shard)?;
+                let byte_count = response.estimate_page_bytes();
+                self.tail.respond_after_commit(id, response, byte_count, context);
+            }
+            JobRequest::ReadUnfoldedResults { job, indexes } => {
+                let response = read_unfolded_results(job, indexes, shard, context)?;
+                let byte_count = response.estimate_page_bytes();
+                self.tail.respond_after_commit(id, response, byte_count, context);
             }
             JobRequest::FindResultEnd { job, launched_count, pending_serials } => {
                 let response = find_result_end(job, launched_count, pending_serials, shard)?;

@@ -6,7 +6,7 @@
 //! | An input hash | the start or the result | `UNFINISHED`: the cut lacks the result |
 //! | A program id | the same | The `UnfinishedProgram` |
 //! | A transfer from below the cut | the command that consumes it | The `CutTransfer` |
-//! | A key of the catalog | any change | An `Option` of its value |
+//! | A key of the catalog, or a combined value | any change | An `Option` of its value |
 
 use std::ops::ControlFlow;
 
@@ -187,7 +187,7 @@ impl Tail {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<(), Failure> {
-        if self.log_catalog_images(writes, get_copy_limit(context), shard, context)? {
+        if self.log_value_images(writes, get_copy_limit(context), shard, context)? {
             return Ok(());
         }
         let image_count = context.counters.before_images_logged;
@@ -195,7 +195,7 @@ impl Tail {
         Err(Failure::Immediate(create_progress_error(reason, image_count)))
     }
 
-    pub(super) fn log_catalog_images(
+    pub(super) fn log_value_images(
         &mut self,
         writes: &Memtable,
         bytes_max: usize,
@@ -203,8 +203,9 @@ impl Tail {
         context: &mut Context,
     ) -> Result<bool> {
         let mut images = Memtable::default();
-        for clock in self.cuts.list_job_clocks().into_iter().filter(|_| shard.id == ShardId::METADATA) {
-            for (key, _) in writes.iter_from(&[]).filter(|(key, _)| keys::is_catalog_data(key)) {
+        let is_in_cut = if shard.id == ShardId::METADATA { keys::is_catalog_data } else { keys::is_combined_value };
+        for clock in self.cuts.list_job_clocks() {
+            for (key, _) in writes.iter_from(&[]).filter(|(key, _)| is_in_cut(key)) {
                 let image_key = keys::encode_before_image(clock, key);
                 if self.proposals.read(shard).get(&image_key)?.is_some() {
                     continue;

@@ -171,7 +171,7 @@ impl Tail {
                 self.log_program_images(program, shard, context)?;
             }
             self.log_launch_images(&proposal.writes, context);
-            self.log_catalog_images(&proposal.writes, usize::MAX, shard, context)?;
+            self.log_value_images(&proposal.writes, usize::MAX, shard, context)?;
         }
         self.watches.record_writes(&proposal.writes);
         self.watches.imports.record_writes(&proposal.writes, shard.applied.index);

@@ -1,6 +1,7 @@
 // The status and the results of the selected job.
 
 import { fetchJson, fetchResponse, getJobPath } from "./api.js";
+import { fetchCombinedValue } from "./combined-value.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
 import { formatCount, formatQuantity, formatTime } from "./format.js";
 import { createLockWait, createStatusLinks, formatProgress } from "./job-counts.js";
@@ -102,6 +103,14 @@ async function refreshResults(job, signal) {
   renderResultsAge(false);
 }
 
+async function refreshCombinedValue(job, signal) {
+  const isComplete = job.combines && job.is_launch_complete && job.status_counts.completed === job.launched_count;
+  const programCount = isComplete ? job.launched_count : null;
+  if (programCount === selection.combinedCount) return;
+  renderChildren(getElement("job-combined"), isComplete && (await fetchCombinedValue(job, signal)));
+  selection.combinedCount = programCount;
+}
+
 async function refreshRunningPrograms(job, signal) {
   if (job.running_count === 0) return renderChildren(getElement("job-running"));
   if (performance.now() < selection.nextLocatingTime) return;
@@ -116,6 +125,7 @@ async function refreshJob(signal) {
   const job = await fetchJson(getJobPath(selection.jobId), signal);
   renderStatus(job);
   renderStaleness(null);
+  await refreshCombinedValue(job, signal);
   await refreshResults(job, signal);
   await refreshRunningPrograms(job, signal);
   getElement("download").hidden = !(await canDownload(job, signal));
@@ -125,7 +135,7 @@ async function refreshJob(signal) {
 
 function clearStatus() {
   getElement("download").hidden = true;
-  for (const id of ["job-status", "job-running"]) renderChildren(getElement(id));
+  for (const id of ["job-status", "job-combined", "job-running"]) renderChildren(getElement(id));
   renderResultsAge(false);
 }
 

@@ -76,6 +76,7 @@ pub(super) fn measure_conflict(settings: &Settings, seed: u64, in_flight_count: 
         budget: Budget::default(),
         placement: settings.placement,
         max_attempts: None,
+        combiner: None,
     };
     let closed_loop = ClosedLoop { client: runtime.block_on(session.connect())?, definition, options };
     let lower_counts = std::iter::successors(Some(1), |count| Some(count * CONCURRENCY_FACTOR));

@@ -11,6 +11,7 @@ mod large_job;
 mod lone;
 mod memory;
 mod sustained;
+mod sweep;
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -95,6 +96,8 @@ pub(crate) enum Case {
     AtomicConflict,
     /// One invoice with lines in 2,000 manifests and one child for each, against the same invoice split by the client
     LargeInvoice,
+    /// The totals and the top 100 of 50,000 partitions with --combine, against the same with one result per partition
+    Sweep,
 }
 
 impl Case {
@@ -157,6 +160,7 @@ impl Case {
             }
             Self::AtomicConflict => atomic::measure_conflict(settings, options.seed, options.program_count),
             Self::LargeInvoice => large_invoice::compare_with_split(settings, options.seed, options.program_count),
+            Self::Sweep => sweep::compare_with_results(settings, options.seed, options.program_count),
             _ => run_single_job(settings, &options, self.get_shape()),
         };
         Ok(Report { case: Some(self), ..report? })

@@ -227,7 +227,7 @@ async fn write_results(
         );
     }
     Ok(exit_code::from_success(
-        results.interruption.is_none() && results.unknown_count == 0 && results.counts.is_all_completed(),
+        results.interruption.is_none() && results.unknown_count == 0 && results.counts.is_success(),
     ))
 }
 

@@ -17,7 +17,13 @@ const ECHO_SOURCE: &str = "def main(request):\n return request";
 
 fn create_echo_definition() -> JobDefinition {
     let (budget, placement, max_attempts) = Default::default();
-    JobDefinition { module: meshvm_compiler::compile(ECHO_SOURCE).unwrap().into(), budget, placement, max_attempts }
+    JobDefinition {
+        module: meshvm_compiler::compile(ECHO_SOURCE).unwrap().into(),
+        budget,
+        placement,
+        max_attempts,
+        combiner: None,
+    }
 }
 
 /// Returns the job id once all results are read. Unless `is_finished`, the run then ends like one that is killed.

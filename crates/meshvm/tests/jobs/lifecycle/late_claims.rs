@@ -18,7 +18,7 @@ fn claim_from_before_a_finished_repeat_creates_no_job() {
         let (module, (budget, placement, max_attempts)) =
             (meshvm_compiler::compile(COUNTER_SOURCE).unwrap().into(), Default::default());
         let opening = SubmissionOpening {
-            definition: JobDefinition { module, budget, placement, max_attempts },
+            definition: JobDefinition { module, budget, placement, max_attempts, combiner: None },
             program: job.program.clone().unwrap(),
             claim: Some(JobClaim { owner: 1, checked_jobs: checked_jobs.clone(), previous_owner: None }),
             created_at_ms: job.created_at_ms,

@@ -183,13 +183,16 @@ impl<'a> Catalog<'a> {
             history: HistoryState::Recorded,
             incarnation: self.shard.ledger.incarnation,
             created_format_version: JobRecord::FORMAT_VERSION,
+            combines: definition.combiner.is_some(),
             ..Default::default()
         })
     }
 
     /// Returns the hash of `definition`.
     fn save_definition(&mut self, job: JobNumber, definition: &JobDefinition) -> Result<u128, Failure> {
-        check_length("the module", definition.module.len(), meshvm_vm::bytecode::PROGRAM_BYTES_MAX)?;
+        for module in definition.combiner.iter().chain([&definition.module]) {
+            check_length("the module", module.len(), meshvm_vm::bytecode::PROGRAM_BYTES_MAX)?;
+        }
         let encoded = encode(definition);
         self.writes.put(keys::encode_job_definition(job), encoded[..].into());
         Ok(XxHash3_128::oneshot(&encoded))

@@ -68,9 +68,11 @@ impl Catalog<'_> {
         check_length("the program's file name", get_length(&opening.program.file_name), NAME_BYTES_MAX)?;
         check_length("the partition prefix", get_length(&opening.partition_prefix), PARTITION_BYTES_MAX)?;
         let existing_job = match self.find_job(&job_name)? {
-            Some(job) if opening.is_job_empty && self.lacks_definition(&job)? => {
-                Some(JobRecord { definition_hash: self.save_definition(job.number, &opening.definition)?, ..job })
-            }
+            Some(job) if opening.is_job_empty && self.lacks_definition(&job)? => Some(JobRecord {
+                combines: opening.definition.combiner.is_some(),
+                definition_hash: self.save_definition(job.number, &opening.definition)?,
+                ..job
+            }),
             _ => self.find_matching_job(&job_name, &opening.definition)?,
         };
         // If the job has the claim's owner, an earlier copy of this request has succeeded.

@@ -1,0 +1,116 @@
+//! Calls a job's `combine` in this process, and writes the lines that end the output of such a job.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meshvm_protocol::{
+    Budget, CombineFailure, JobDefinition, ProgramError, ProgramTotals, Status, encode_operands,
+    extract_combined_document,
+};
+use meshvm_vm::{Machine, Module, Step};
+use serde::Serialize;
+
+use crate::json::{write_document, write_member};
+use crate::task_stream::run_blocking;
+use crate::{ClientError, Result, ResultBatch, ResultCounts};
+
+/// Why a job has no combined value although its programs may have completed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct CombineError {
+    /// The program whose value `combine` was adding, or the first of several.
+    pub program_id: Option<String>,
+    #[serde(flatten)]
+    pub error: ProgramError,
+}
+
+impl From<CombineFailure> for CombineError {
+    fn from(CombineFailure { program_id, error }: CombineFailure) -> Self {
+        Self { program_id: Some(program_id), error }
+    }
+}
+
+impl std::fmt::Display for CombineError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let ProgramError { type_name, message, traceback, .. } = &self.error;
+        let Some(program_id) = &self.program_id else { return formatter.write_str(message) };
+        let location = traceback.last().map(|frame| format!(" at {}", frame.format_location())).unwrap_or_default();
+        write!(
+            formatter,
+            "combine() failed{location}, with the value of program {program_id:?}: {type_name}: {message}"
+        )
+    }
+}
+
+/// The fold of the values that were added so far, in that order.
+pub(crate) struct Combiner {
+    module: Arc<Module>,
+    budget: Budget,
+    document: Option<Bytes>,
+    /// Values that are added after a failure are ignored.
+    pub(crate) failure: Option<CombineError>,
+}
+
+impl Combiner {
+    /// Returns `None` unless `definition` has a combiner.
+    pub(crate) fn load(definition: &JobDefinition) -> Result<Option<Self>> {
+        let Some(module) = &definition.combiner else { return Ok(None) };
+        let module = Module::load(module).map_err(|error| ClientError::InvalidArgument(error.to_string()))?.into();
+        Ok(Some(Self { module, budget: definition.get_combiner_budget(), document: None, failure: None }))
+    }
+
+    pub(crate) async fn add_value(&mut self, program_id: &str, right: &Bytes) -> Result<()> {
+        let input = match &self.document {
+            _ if self.failure.is_some() => return Ok(()),
+            Some(left) => encode_operands(left, right),
+            None => {
+                self.document = Some(right.clone());
+                return Ok(());
+            }
+        };
+        let (module, budget) = (self.module.clone(), self.budget);
+        let call_combine = move || {
+            let mut machine = Machine::new();
+            machine.start(&module, budget, input)?;
+            match machine.run(&mut std::collections::BTreeMap::new(), u64::MAX) {
+                Step::Finished(outcome) => Ok(extract_combined_document(outcome)),
+                step => unreachable!("a combiner has no hop and no slice, but ended with {step:?}"),
+            }
+        };
+        match run_blocking(call_combine).await? {
+            Ok(document) => self.document = Some(document),
+            Err(error) => {
+                self.failure = Some(CombineFailure { program_id: program_id.to_owned(), error: *error }.into())
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the last line of the output: the failure, or else the value of `program_count` programs.
+    pub(crate) fn finish(self, program_count: u64) -> Result<ResultBatch> {
+        let mut line = Vec::new();
+        if let Some(error) = &self.failure {
+            write_member(br#"{"combine_error":"#, error, &mut line);
+        } else {
+            line.extend_from_slice(br#"{"combined":"#);
+            write_document(self.document.as_deref().unwrap_or(meshvm_document::NIL), &mut line)?;
+            write_member(br#","program_count":"#, &program_count, &mut line);
+        }
+        line.extend_from_slice(b"}\n");
+        Ok(ResultBatch::from_counts(ResultCounts { combine_error: self.failure, ..Default::default() }, line))
+    }
+}
+
+impl From<ProgramTotals> for ResultCounts {
+    fn from(ProgramTotals { program_count, gas_used, hop_count, write_count, retry_count }: ProgramTotals) -> Self {
+        let status_counts = (program_count > 0).then_some((Status::Completed, program_count)).into_iter().collect();
+        Self {
+            result_count: program_count,
+            status_counts,
+            gas_used,
+            hop_count,
+            write_count,
+            retry_count,
+            ..Default::default()
+        }
+    }
+}

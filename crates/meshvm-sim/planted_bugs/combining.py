@@ -1,0 +1,44 @@
+"""Planted bugs in the folds of `run --combine`."""
+
+from . import Bug, Edit, plant
+
+FOLDS = "leader/execution/arrived_results.rs"
+
+
+def plant_in_client(path: str, old: str, new: str) -> Bug:
+    return Bug((Edit(path, old, new, crate="meshvm-client"),))
+
+
+BUGS = {
+    "fold-ignores-the-tail": plant(
+        FOLDS, "get_program(), self.tail.read(shard))", "get_program(), shard.table.read())"
+    ),
+    "folded-result-keeps-its-value": plant(FOLDS, "(outcome.value, outcome.output) = Default::default();", ""),
+    "failed-fold-drops-the-value": plant(
+        FOLDS,
+        "combined.failure = Some(CombineFailure { program_id, error: *error }),",
+        "(combined.failure, outcome.value) = (Some(CombineFailure { program_id, error: *error }), None),",
+    ),
+    "inline-fold-overlaps-a-worker": plant(FOLDS, "|| self.executor.long_stops.has_running_fold(number)", ""),
+    "folds-overlap-on-workers": plant(
+        "leader/execution/long_stops.rs", "|| (stop.arrival.is_result() && self.has_running_fold(job))", ""
+    ),
+    "aborted-attempt-is-folded": plant("leader/atomic/coordinator.rs", "fold.filter(|_| commits)", "fold"),
+    "backup-has-later-folds": plant("leader/tail/job_images.rs", "keys::is_combined_value", "|_: &[u8]| false"),
+    "restored-values-share-a-key": plant(
+        "leader/export/restore.rs", "restored_combined_value(job, program_id)", 'restored_combined_value(job, "")'
+    ),
+    "retry-changes-the-combiner": plant_in_client(
+        "jobs/retry.rs",
+        "(definition.module, source) = (compiled.0.module, Some(compiled.1));",
+        "let edited = compile_entry(&compiled.1, None, Entry::Combine).ok().map(Into::into);"
+        "definition.combiner = definition.combiner.and(edited);"
+        "(definition.module, source) = (compiled.0.module, Some(compiled.1));",
+    ),
+    "final-fold-omits-kept-values": plant_in_client(
+        "jobs/combined_results.rs", "home_values.chain(kept_values)", "home_values.chain(kept_values.take(0))"
+    ),
+    "unsuccessful-job-has-a-value": plant_in_client(
+        "jobs/combined_results.rs", "is_complete && unsuccessful_count == 0", "is_complete"
+    ),
+}
