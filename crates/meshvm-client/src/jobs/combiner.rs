@@ -14,6 +14,9 @@ use crate::json::{write_document, write_member};
 use crate::task_stream::run_blocking;
 use crate::{ClientError, Result, ResultBatch, ResultCounts};
 
+/// The gas after which a call of `combine` checks whether its caller still waits.
+const SLICE_GAS: u64 = 1_000_000;
+
 /// Why a job has no combined value although its programs may have completed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct CombineError {
@@ -68,13 +71,19 @@ impl Combiner {
             }
         };
         let (module, budget) = (self.module.clone(), self.budget);
+        let caller = Arc::new(());
+        let waiting_caller = Arc::downgrade(&caller);
         let call_combine = move || {
             let mut machine = Machine::new();
             machine.start(&module, budget, input)?;
-            match machine.run(&mut std::collections::BTreeMap::new(), u64::MAX) {
-                Step::Finished(outcome) => Ok(extract_combined_document(outcome)),
-                step => unreachable!("a combiner has no hop and no slice, but ended with {step:?}"),
+            while waiting_caller.strong_count() > 0 {
+                match machine.run(&mut std::collections::BTreeMap::new(), SLICE_GAS) {
+                    Step::Finished(outcome) => return Ok(extract_combined_document(outcome)),
+                    Step::Yielded => {}
+                    Step::Hopped(_) => unreachable!("the budget of a combiner has no hop"),
+                }
             }
+            Err(ClientError::RuntimeShutdown)
         };
         match run_blocking(call_combine).await? {
             Ok(document) => self.document = Some(document),
