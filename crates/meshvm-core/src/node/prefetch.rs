@@ -104,7 +104,10 @@ impl Node {
                 .iter()
                 .filter_map(|launch| prefetch_key(&keys::encode_input_hash(*job, &launch.program_id)))
                 .max(),
-            ShardRequest::Jobs(JobRequest::ReadResults { job, first_index, .. }) => {
+            ShardRequest::Jobs(
+                JobRequest::ReadResults { job, first_index }
+                | JobRequest::ReadUnfoldedResults { job, indexes: std::ops::Range { start: first_index, .. } },
+            ) => {
                 let first_key = keys::encode_result(*job, *first_index, &[]);
                 table.prefetch_range(&keys::encode_result_prefix(*job), &first_key, BATCH_BYTES)
             }

@@ -3,7 +3,7 @@
 use std::ops::{ControlFlow, Range};
 
 use meshvm_protocol::{
-    BATCH_BYTES, CombinedValue, JobNumber, JobResponse, NAME_BYTES_MAX, RequestError, Response, is_folded,
+    CombinedValue, FORWARDED_PAGE_BYTES, JobNumber, JobResponse, NAME_BYTES_MAX, RequestError, Response, is_folded,
 };
 
 use super::results::scan_results;
@@ -33,7 +33,8 @@ pub(crate) fn read_combined_values(
         shard.table.read().scan(&prefix, &first_key.unwrap_or_default(), |key, stored| {
             let value: CombinedValue = decode(stored.expect_inline())?;
             byte_count += value.estimate_bytes();
-            next_page = (byte_count >= BATCH_BYTES && key != &prefix[..]).then(|| value.first_program_id.clone());
+            next_page =
+                (byte_count >= FORWARDED_PAGE_BYTES && key != &prefix[..]).then(|| value.first_program_id.clone());
             values.push(value);
             Ok(if next_page.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
@@ -53,7 +54,7 @@ pub(crate) fn read_unfolded_results(
     let end_index = indexes.end.min(indexes.start.saturating_add(SCANNED_COUNT_MAX));
     let (mut results, mut byte_count, mut next_index) = (Vec::new(), 0, indexes.start);
     scan_results(job, indexes.start, shard, context, |result| {
-        if next_index >= end_index || byte_count >= BATCH_BYTES {
+        if next_index >= end_index || byte_count >= FORWARDED_PAGE_BYTES {
             return ControlFlow::Break(());
         }
         next_index += 1;
