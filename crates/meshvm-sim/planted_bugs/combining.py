@@ -24,9 +24,13 @@ BUGS = {
         "leader/execution/long_stops.rs", "|| (stop.arrival.is_result() && self.has_running_fold(job))", ""
     ),
     "aborted-attempt-is-folded": plant("leader/atomic/coordinator.rs", "fold.filter(|_| commits)", "fold"),
-    "backup-has-later-folds": plant("leader/tail/job_images.rs", "keys::is_combined_value", "|_: &[u8]| false"),
+    "backup-has-later-folds": Bug(
+        (Edit("leader/tail/job_images.rs", "keys::is_combined_value", "|_: &[u8]| false"),),
+        test_name="combining::backup_beside_a_running_job_has_each_value_once",
+        test_targets=("--package", "meshvm", "--test", "export"),
+    ),
     "restored-values-share-a-key": plant(
-        "leader/export/restore.rs", "restored_combined_value(job, program_id)", 'restored_combined_value(job, "")'
+        "leader/export/restore.rs", "combined_value(job, program_id)", 'combined_value(job, "")'
     ),
     "retry-changes-the-combiner": plant_in_client(
         "jobs/retry.rs",

@@ -32,8 +32,8 @@ impl Bank {
     }
 
     fn restore_into_shards(&self, shard_count: u32) -> Self {
-        let target = Self::start_with_shards(shard_count);
-        target.test.run_client(&["restore", &self.create_backup("backup")]).assert_success();
+        let (backup, target) = (self.create_backup("backup"), Self::start_with_shards(shard_count));
+        target.test.run_client(&["restore", &backup]).assert_success();
         target
     }
 }
@@ -56,4 +56,34 @@ fn job_with_an_unknown_program_has_no_combined_value() {
     let output = bank.run_command("job results sweep");
     assert_eq!((output.code, &output.stdout[..]), (Some(1), ""));
     bank.run_command("job delete sweep").assert_success();
+}
+
+#[test]
+fn backup_beside_a_running_job_has_each_value_once() {
+    const COUNT: u64 = 6000;
+    let bank = Bank::start_with_shards(3);
+    let source =
+        "def main(number):\n    hop(str(number))\n    return number\ndef combine(left, right): return left + right";
+    let prepare_files = |bank: &Bank| {
+        bank.write_program("sum.py", source);
+        bank.write_lines("sum.jsonl", (0..COUNT).map(|index| json!({"id": index, "input": index})));
+    };
+    let (run, expected) = (
+        "run sum.py --inputs sum.jsonl --job-id sum --combine",
+        json!({"combined": COUNT * (COUNT - 1) / 2, "program_count": COUNT}),
+    );
+    prepare_files(&bank);
+    let target = std::thread::scope(|threads| {
+        let job = threads.spawn(|| bank.run_command(&format!("{run} --rate 2000")).assert_success().parse_json());
+        let has_results = || {
+            let status = bank.run_command("job status sum --json");
+            Ok(status.code == Some(0) && status.parse_json()["finished_count"] != 0)
+        };
+        wait_until("a program has finished", TIMEOUT, has_results).unwrap();
+        let target = bank.restore_into_shards(2);
+        assert_eq!(job.join().unwrap(), expected);
+        target
+    });
+    prepare_files(&target);
+    assert_eq!(target.run_command(run).assert_success().parse_json(), expected);
 }
