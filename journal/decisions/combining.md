@@ -35,3 +35,10 @@ No message or rule of custody changed, so there is no new model.
 
 A fold of ten parcels into the top 100 takes about 5,900 gas. Each one decodes, encodes and logs the home's whole value. Logging only the last value of an entry would
 save most of the added log bytes, and was not tried.
+
+`job results` received 9,510 bytes for a job of 1,000 programs, and 12,988 for one of 100,000, where the value of each home was 400 bytes longer.
+
+## Checks
+
+With calls of 10,000 gas, no simulator seed detected an inline fold beside one on a worker, because the worker ended before the next result arrived. The workload's long
+calls now take over a million gas. A missing before-image of a value went undetected for 200 seeds, so a test takes a backup beside a job that is folding.

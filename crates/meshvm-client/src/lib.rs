@@ -61,7 +61,6 @@ pub use connection::{Client, ClientOptions, NodeStatusReader, query_node_status}
 pub use environment::{Environment, run_in_environment};
 pub use error::{ClientError, OverlapReason, Result};
 pub use jobs::call::CallOptions;
-pub use jobs::combiner::CombineError;
 pub use jobs::definition::DefinitionArguments;
 pub use jobs::duration::parse_duration;
 pub use jobs::inputs::Inputs;
@@ -72,7 +71,7 @@ pub use jobs::latency::find_percentile_ms;
 pub use jobs::profile::{JobProfile, PartitionProfile, ProgramProfile, StopTimes};
 pub use jobs::program_file::{DEFAULT_FILE_NAME, compile_file};
 pub use jobs::result_groups::{ResultExample, ResultGroup, ResultGroups};
-pub use jobs::results::{FinishedProgram, ResultBatch, ResultCounts, parse_variant};
+pub use jobs::results::{CombineError, FinishedProgram, ResultBatch, ResultCounts, parse_variant};
 pub use jobs::retention::{Retention, enforce_retention};
 pub use jobs::run::{JobRun, RunEnding, RunProgress, RunSummary};
 pub use jobs::run_options::{JobRetry, RetryOptions, RunOptions, RunPlan};

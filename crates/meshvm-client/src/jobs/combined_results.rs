@@ -12,12 +12,12 @@ use meshvm_protocol::{
 };
 use tokio::sync::mpsc;
 
-use crate::jobs::combiner::{CombineError, Combiner};
+use crate::jobs::combiner::Combiner;
 use crate::jobs::job_control::JobSnapshot;
 use crate::jobs::lost_retries::LostRetries;
 use crate::jobs::rollback_check::create_rollback_error;
 use crate::records::EXPORT_CONCURRENCY;
-use crate::{Client, ClientError, FinishedProgram, Result, ResultBatch, TaskStream};
+use crate::{Client, ClientError, CombineError, FinishedProgram, Result, ResultBatch, TaskStream};
 
 /// What `open_results` has found out about a job.
 pub(crate) struct CombinedRead {

@@ -4,45 +4,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    Budget, CombineFailure, JobDefinition, ProgramError, ProgramTotals, Status, encode_operands,
-    extract_combined_document,
+    Budget, CombineFailure, JobDefinition, ProgramTotals, Status, encode_operands, extract_combined_document,
 };
 use meshvm_vm::{Machine, Module, Step};
-use serde::Serialize;
 
 use crate::json::{write_document, write_member};
 use crate::task_stream::run_blocking;
-use crate::{ClientError, Result, ResultBatch, ResultCounts};
+use crate::{ClientError, CombineError, Result, ResultBatch, ResultCounts};
 
 /// The gas after which a call of `combine` checks whether its caller still waits.
 const SLICE_GAS: u64 = 1_000_000;
-
-/// Why a job has no combined value although its programs may have completed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct CombineError {
-    /// The program whose value `combine` was adding, or the first of several.
-    pub program_id: Option<String>,
-    #[serde(flatten)]
-    pub error: ProgramError,
-}
-
-impl From<CombineFailure> for CombineError {
-    fn from(CombineFailure { program_id, error }: CombineFailure) -> Self {
-        Self { program_id: Some(program_id), error }
-    }
-}
-
-impl std::fmt::Display for CombineError {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let ProgramError { type_name, message, traceback, .. } = &self.error;
-        let Some(program_id) = &self.program_id else { return formatter.write_str(message) };
-        let location = traceback.last().map(|frame| format!(" at {}", frame.format_location())).unwrap_or_default();
-        write!(
-            formatter,
-            "combine() failed{location}, with the value of program {program_id:?}: {type_name}: {message}"
-        )
-    }
-}
 
 /// The fold of the values that were added so far, in that order.
 pub(crate) struct Combiner {

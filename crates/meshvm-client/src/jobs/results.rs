@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use meshvm_protocol::{
-    BATCH_BYTES, JobNumber, JobRequest, JobResponse, Outcome, PageOrigin, ProgramError, ProgramResult, Response,
-    ShardId, ShardRequest, Status,
+    BATCH_BYTES, CombineFailure, JobNumber, JobRequest, JobResponse, Outcome, PageOrigin, ProgramError, ProgramResult,
+    Response, ShardId, ShardRequest, Status,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::json::{write_document, write_member};
-use crate::{Client, ClientError, CombineError, Result};
+use crate::{Client, ClientError, Result};
 
 #[derive(Clone, Debug)]
 pub struct FinishedProgram {
@@ -88,6 +88,33 @@ impl ResultCounts {
             self.write_count += usage.write_count;
             self.gas_used = self.gas_used.saturating_add(usage.gas_used);
         }
+    }
+}
+
+/// Why a job has no combined value although its programs may have completed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct CombineError {
+    /// The program whose value `combine` was adding, or the first of several.
+    pub program_id: Option<String>,
+    #[serde(flatten)]
+    pub error: ProgramError,
+}
+
+impl From<CombineFailure> for CombineError {
+    fn from(CombineFailure { program_id, error }: CombineFailure) -> Self {
+        Self { program_id: Some(program_id), error }
+    }
+}
+
+impl std::fmt::Display for CombineError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let ProgramError { type_name, message, traceback, .. } = &self.error;
+        let Some(program_id) = &self.program_id else { return formatter.write_str(message) };
+        let location = traceback.last().map(|frame| format!(" at {}", frame.format_location())).unwrap_or_default();
+        write!(
+            formatter,
+            "combine() failed{location}, with the value of program {program_id:?}: {type_name}: {message}"
+        )
     }
 }
 
