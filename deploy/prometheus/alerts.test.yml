@@ -103,7 +103,27 @@ tests:
         alertname: MeshvmDiskAlmostFull
         exp_alerts:
           - exp_labels: {severity: critical, job: meshvm, instance: a}
-            exp_annotations: {summary: "a has less than 4 GiB of disk left, and exits when it is full."}
+            exp_annotations: {summary: "a has less than 4 GiB of disk left."}
+  - interval: 1m
+    input_series:
+      - series: 'meshvm_is_disk_full{job="meshvm", instance="a"}'
+        values: 0x20 1x30
+      - series: 'meshvm_shards_without_space{job="meshvm", instance="a"}'
+        values: 0x20 3x30
+    alert_rule_test:
+      - {eval_time: 20m, alertname: MeshvmDiskFull}
+      - {eval_time: 20m, alertname: MeshvmNoSpaceForReplica}
+      - eval_time: 45m
+        alertname: MeshvmDiskFull
+        exp_alerts:
+          - exp_labels: {severity: critical, job: meshvm, instance: a}
+            exp_annotations: {summary: "a is below its disk reserve, so its shards refuse imports and launches."}
+      - eval_time: 45m
+        alertname: MeshvmNoSpaceForReplica
+        exp_alerts:
+          - exp_labels: {severity: critical, job: meshvm}
+            exp_annotations:
+              summary: "3 shards cannot replace a replica of a dead or draining node, because no node has the disk space."
   - interval: 1m
     input_series:
       - series: 'meshvm_anonymous_bytes{job="meshvm", instance="a"}'

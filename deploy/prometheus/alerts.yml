@@ -55,7 +55,19 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has less than 4 GiB of disk left, and exits when it is full."
+          summary: "{{ $labels.instance }} has less than 4 GiB of disk left."
+      - alert: MeshvmDiskFull
+        expr: meshvm_is_disk_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is below its disk reserve, so its shards refuse imports and launches."
+      - alert: MeshvmNoSpaceForReplica
+        expr: max by (job) (meshvm_shards_without_space) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards cannot replace a replica of a dead or draining node, because no node has the disk space."
       - alert: MeshvmMemoryOverBudget
         expr: meshvm_anonymous_bytes > meshvm_memory_budget_bytes
         for: 5m

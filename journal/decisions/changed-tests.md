@@ -239,3 +239,7 @@ By reading only. All were accepted.
 | The repeated restore | Nothing. |
 | The `detach` keyword | Nothing. |
 | The late upload | A cluster without jobs, and a late record file, which it had reached by chance. |
+## Full disks
+
+`promises_hold_under_every_kind_of_fault` has a 17th round, for `full-disk`, which also changes the order of its faults. The chaos workload repeats an import of a URL that a full disk has refused, and then applies the same checks.
+In the simulator, a command that may be interrupted may also end with a full disk, and an operation may fail with one. Ten of 31 consecutive seeds have that fault.

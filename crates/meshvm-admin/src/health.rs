@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use meshvm_protocol::{
-    ClusterMap, Epoch, NodeId, NodeState, NodeStatus, REPLICA_COUNT, ReplicaRole, ReplicaStatus, RequestError, ShardId,
-    Slowness,
+    ClusterMap, Epoch, FullDisk, NodeId, NodeState, NodeStatus, REPLICA_COUNT, ReplicaRole, ReplicaStatus,
+    RequestError, ShardId, Slowness,
 };
 use serde::Serialize;
 
@@ -20,11 +20,13 @@ const REPORTED_LAG_ENTRY_COUNT_MIN: u64 = 100;
 pub struct ClusterHealth {
     /// Every shard has a leader and a quorum.
     pub is_available: bool,
-    /// In addition, every node answers, none is slow at present, every replica takes part in its shard, and no restore
+    /// In addition, every node answers, none is slow at present or has a full disk, every replica takes part in its shard, and no restore
     /// is incomplete.
     pub is_healthy: bool,
     /// The shards with a replica that is moving to another node.
     pub move_count: usize,
+    /// The shards that must replace a replica, for which no node has the disk space.
+    pub shards_without_space: Vec<ShardId>,
     /// Not serialized, because `meshvm cluster status` adds fields to each node.
     #[serde(skip)]
     pub nodes: Vec<NodeHealth>,
@@ -45,6 +47,7 @@ pub struct NodeHealth {
     /// It was silent for the rebuild timeout.
     pub is_dead: bool,
     pub slowness: Option<Slowness>,
+    pub full_disk: Option<FullDisk>,
     /// Includes the replicas that are moving to or from the node.
     pub replica_count: usize,
     pub leader_count: usize,
@@ -90,12 +93,14 @@ impl ClusterHealth {
             }
         }
         let failure_domains = assess_failure_domains(map, |node| statuses.get(&node).is_some_and(Result::is_ok));
+        let planner_status = shards[0].leader.and_then(|node| statuses[&node].as_ref().ok());
+        let shards_without_space = planner_status.map(|status| status.shards_without_space.clone()).unwrap_or_default();
         let nodes: Vec<_> = (statuses.into_iter())
             .map(|(id, status)| {
                 let error = status.as_ref().err().map(|error| format!("{error:#}"));
                 let failure_domain = map.members[&id].failure_domain.clone();
                 let requested_domain = status.as_ref().ok().and_then(|status| status.requested_failure_domain.clone());
-                let NodeStatus { counters, gauges, slowness, .. } = status.unwrap_or_default();
+                let NodeStatus { counters, gauges, slowness, full_disk, .. } = status.unwrap_or_default();
                 let leader_count = shards.iter().filter(|shard| shard.leader == Some(id)).count();
                 NodeHealth {
                     id,
@@ -106,6 +111,7 @@ impl ClusterHealth {
                     state: map.get_node_state(id),
                     is_dead: map.dead_nodes.contains(&id),
                     slowness,
+                    full_disk,
                     replica_count: replica_counts.get(&id).copied().unwrap_or(0),
                     leader_count,
                     counters,
@@ -117,12 +123,15 @@ impl ClusterHealth {
             is_available: shards.iter().all(|shard| shard.leader.is_some()),
             is_healthy: false,
             move_count: map.count_moves(),
+            shards_without_space,
             nodes,
             shards,
             failure_domains,
         };
         let has_slow_node = health.nodes.iter().flat_map(|node| &node.slowness).any(|slowness| slowness.is_current);
-        health.is_healthy = health.has_healthy_replicas() && !health.has_incomplete_restore() && !has_slow_node;
+        let has_full_disk = health.nodes.iter().any(|node| node.full_disk.is_some());
+        health.is_healthy =
+            health.has_healthy_replicas() && !health.has_incomplete_restore() && !has_slow_node && !has_full_disk;
         health
     }
 
@@ -134,9 +143,11 @@ impl ClusterHealth {
         self.nodes.iter().any(|node| node.gauges.get("restoring_shards") > Some(&0))
     }
 
-    /// Whether no replica is moving, and no changed failure domain is about to move any.
+    /// Whether no replica is moving or waits for disk space, and no changed failure domain is about to move any.
     pub fn has_final_placement(&self) -> bool {
-        self.move_count == 0 && self.nodes.iter().all(|node| node.pending_failure_domain.is_none())
+        self.move_count == 0
+            && self.shards_without_space.is_empty()
+            && self.nodes.iter().all(|node| node.pending_failure_domain.is_none())
     }
 
     /// Whether every shard is led by its preferred replica, unless that is slow, so that no transfer is pending.
@@ -230,6 +241,18 @@ impl fmt::Display for ClusterHealth {
             if let Some(slowness) = &node.slowness {
                 write!(formatter, "\n  node {} ({}) is {slowness}", node.id, node.address)?;
             }
+        }
+        for full_disk in self.nodes.iter().flat_map(|node| node.full_disk).take(LISTED_SHARD_COUNT_MAX) {
+            write!(formatter, "\n  {full_disk}")?;
+        }
+        if !self.shards_without_space.is_empty() {
+            let ids = self.shards_without_space.iter().take(LISTED_SHARD_COUNT_MAX).map(ToString::to_string);
+            write!(
+                formatter,
+                "\n  {} shards cannot replace a replica, because no node has the disk space for it: {}",
+                self.shards_without_space.len(),
+                Vec::from_iter(ids).join(", ")
+            )?;
         }
         if self.move_count > 0 {
             write!(formatter, "\n  {} shards are moving a replica", self.move_count)?;

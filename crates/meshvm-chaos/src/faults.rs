@@ -17,7 +17,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use serde::Serialize;
 
-use crate::PeerBlocker;
+use crate::{DiskFiller, PeerBlocker};
 
 const FAULT_DURATION_MIN: Duration = Duration::from_millis(200);
 const FAULT_DURATION_MAX: Duration = Duration::from_secs(2);
@@ -55,6 +55,8 @@ pub enum FaultKind {
     RestartWhilePinned,
     /// Let one node run a tenth of the time, until its leaderships have moved
     SlowNode,
+    /// Let one node, or each node, measure less free disk space than its reserve
+    FullDisk,
     /// SIGKILL, SIGTERM or SIGSTOP all nodes of a zone
     ZoneLoss,
     /// Cut the links between two zones
@@ -189,6 +191,18 @@ impl<'a> Injector<'a> {
                     }
                     thread::sleep(duration);
                 })
+            }
+            FaultKind::FullDisk => {
+                let (filler, fills_all) = (DiskFiller::new(self.directory), self.rng.random_ratio(1, 3));
+                let nodes = Vec::from_iter(peers().filter(|_| fills_all).chain([target]));
+                let health = cluster.get_health();
+                let reserves = health.nodes.iter().filter_map(|node| node.gauges.get("disk_reserve_bytes"));
+                let reserve_bytes = *reserves.max().context("no node has reported its disk reserve")?;
+                for node in &nodes {
+                    filler.limit_free_bytes(node.id, Some(self.rng.random_range(0..reserve_bytes.max(1))))?;
+                }
+                thread::sleep(FAULT_DURATION_MIN + duration);
+                nodes.iter().try_for_each(|node| filler.limit_free_bytes(node.id, None))
             }
             FaultKind::ZoneLoss => {
                 let zone = self.list_zone(node);

@@ -8,7 +8,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `peer_blocker`, `faults`, `counters`, `options` | The cluster under test, and its faults |
+//! | `peer_blocker`, `full_disk`, `faults`, `counters`, `options` | The cluster under test, and its faults |
 //! | `lines`, `reference` | The lines that commands print, and the uninterrupted run that predicts them |
 //! | `workload`, `history`, `checks` | The main workload, what its clients received, and its checkers |
 //! | `clients` | Runs commands, and records them in the history |
@@ -25,6 +25,7 @@ mod clients;
 mod combining;
 mod counters;
 mod faults;
+mod full_disk;
 mod history;
 mod lines;
 mod load;
@@ -56,6 +57,7 @@ use crate::clients::Clients;
 use crate::counters::sample_counters_during;
 pub use crate::faults::FaultKind;
 use crate::faults::Injector;
+pub use crate::full_disk::DiskFiller;
 pub use crate::options::{ChaosOptions, Target};
 pub use crate::peer_blocker::PeerBlocker;
 pub use crate::report::Report;
@@ -76,8 +78,14 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     let scope = TemporaryScope::new()?;
     let (cluster, addresses, credentials) = match &options.target {
         Target::Local { node_count, node_arguments } => {
-            let mut node_arguments =
-                [&node_arguments[..], &[PeerBlocker::new(scope.directory()).format_node_argument()]].concat();
+            let mut node_arguments = [
+                &node_arguments[..],
+                &[
+                    PeerBlocker::new(scope.directory()).format_node_argument(),
+                    DiskFiller::new(scope.directory()).format_node_argument(),
+                ],
+            ]
+            .concat();
             if !node_arguments.iter().any(|argument| argument.starts_with(CHECKPOINT_OPTION)) {
                 node_arguments.push(format!("{CHECKPOINT_OPTION}={CHECKPOINT_LOG_SIZE}"));
             }

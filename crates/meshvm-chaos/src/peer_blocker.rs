@@ -7,6 +7,12 @@ use anyhow::Result;
 use meshvm_admin::LocalCluster;
 use meshvm_protocol::NodeId;
 
+/// A node must not read a file that is half written.
+pub(crate) fn replace_file(path: &Path, content: String) -> Result<()> {
+    fs_err::write(path.with_extension("new"), content)?;
+    Ok(fs_err::rename(path.with_extension("new"), path)?)
+}
+
 /// For each node, a file with the peers to which it drops its messages. A node notices a change within 50 ms.
 pub struct PeerBlocker {
     directory: PathBuf,
@@ -27,10 +33,7 @@ impl PeerBlocker {
         for node in cluster.nodes() {
             let receivers = links.iter().filter(|(sender, _)| *sender == node.id);
             let content: String = receivers.map(|(_, receiver)| format!("{receiver}\n")).collect();
-            // A node must not read a file that is half written.
-            let path = self.get_path(node.id);
-            fs_err::write(path.with_extension("new"), content)?;
-            fs_err::rename(path.with_extension("new"), path)?;
+            replace_file(&self.get_path(node.id), content)?;
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use serde_json::json;
 
 use crate::checks::{Promise, Verdict};
-use crate::clients::{Clients, retry_command};
+use crate::clients::{Clients, RETRY_DELAY, retry_command};
 use crate::lines::Record;
 use crate::url_exports::{add_location, run_operation};
 
@@ -45,6 +45,30 @@ fn check_records(records: &[Record], stored_round: Option<usize>) -> Result<()> 
     Ok(())
 }
 
+/// Returns the last status. An import that a full disk has stopped may have stored some rows, so it is repeated to its end.
+fn import_file(
+    clients: &Clients<'_>,
+    id: &str,
+    url: &str,
+    is_cancelled: bool,
+    rng: &mut SmallRng,
+) -> Result<Option<serde_json::Value>> {
+    let mut attempt_index = 0;
+    loop {
+        let id = format!("{id}-{attempt_index}");
+        let command = format!("import {url} --operation-id {id} --json");
+        let status = run_operation(clients, &id, &command, is_cancelled && attempt_index == 0, rng)?;
+        if status
+            .as_ref()
+            .is_none_or(|status| !status["error"].to_string().contains("bytes are free, and its reserve is"))
+        {
+            return Ok(status);
+        }
+        attempt_index += 1;
+        thread::sleep(RETRY_DELAY);
+    }
+}
+
 /// Imports until `is_finished` is set, and returns the number of imports that have ended, or the first violation.
 pub(crate) fn run_url_imports(clients: &Clients<'_>, mut rng: SmallRng, is_finished: &AtomicBool) -> Result<usize> {
     let ((directory, url), mut stored_round, mut round) = (add_location(clients, "imports")?, None, 0);
@@ -52,9 +76,10 @@ pub(crate) fn run_url_imports(clients: &Clients<'_>, mut rng: SmallRng, is_finis
         let (id, is_invalid) = (format!("import-{round}"), rng.random_bool(INVALID_ROW_PROBABILITY));
         let path = directory.join(format!("{id}.jsonl"));
         fs_err::write(&path, format_rows(round) + if is_invalid { "{" } else { "" })?;
-        let (command, is_cancelled) =
-            (format!("import {url}/{id}.jsonl --operation-id {id} --json"), rng.random_bool(CANCELLATION_PROBABILITY));
-        let Some(status) = run_operation(clients, &id, &command, is_cancelled, &mut rng)? else { break };
+        let is_cancelled = rng.random_bool(CANCELLATION_PROBABILITY);
+        let Some(status) = import_file(clients, &id, &format!("{url}/{id}.jsonl"), is_cancelled, &mut rng)? else {
+            break;
+        };
         let is_expected = match status["state"].as_str() {
             Some("succeeded") => !is_invalid && status["replaced_row_count"] == RECORD_COUNT,
             Some("cancelled") => is_cancelled,

@@ -228,4 +228,6 @@ define_counters! {
     replicas_deleted,
     /// Client requests that were refused with a retry hint.
     requests_refused_busy,
+    /// Client requests that were refused because the disk of a replica is full.
+    requests_refused_disk_full,
 }

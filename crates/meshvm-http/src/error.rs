@@ -72,6 +72,9 @@ impl From<ClientError> for ApiError {
             )
             | ClientError::ProgramNotFound { .. }
             | ClientError::SourceNotFound(_) => Self::new(StatusCode::NOT_FOUND, "not_found", message),
+            ClientError::Refused(RequestError::DiskFull(_)) => {
+                Self::new(StatusCode::INSUFFICIENT_STORAGE, "disk_full", message)
+            }
             ClientError::Refused(RequestError::JobDeleted) => Self::new(StatusCode::GONE, "job_deleted", message),
             ClientError::Refused(RequestError::JobUndone | RequestError::InputJobUndone(_)) => {
                 Self::new(StatusCode::GONE, "job_undone", message)

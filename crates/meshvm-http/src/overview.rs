@@ -67,6 +67,7 @@ fn find_problem(status: &NodeStatus) -> Option<String> {
         .replicas
         .iter()
         .find_map(|replica| Some(format!("shard {}: {}", replica.shard.0, replica.describe_problem()?)))
+        .or_else(|| status.full_disk.as_ref().map(ToString::to_string))
         .or_else(|| status.slowness.as_ref().map(ToString::to_string))
 }
 

@@ -11,6 +11,7 @@ mod authorization;
 mod clients;
 mod connection_slots;
 mod disk;
+mod disk_meter;
 mod driver;
 mod fault_injection;
 mod http;

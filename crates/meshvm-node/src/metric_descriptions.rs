@@ -34,6 +34,16 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("log_sync_duration", "The time to write and sync one group of log records."),
     ("log_syncs", "Syncs of the log."),
     ("log_zero_bytes_written", "Zeros written ahead of the log's records."),
+    (
+        "is_disk_full",
+        "1 while this node has less free disk space than its reserve, so that its shards refuse new data.",
+    ),
+    ("disk_reserve_bytes", "The free disk space below which this node's shards refuse new data."),
+    (
+        "paused_shards",
+        "Shards led by this node that run no stops, because a replica has less than half its disk reserve.",
+    ),
+    ("shards_without_space", "Shards that must replace a replica, for which no node has the disk space."),
     ("is_removed", "1 if this node was removed from the cluster."),
     (
         "is_slow",

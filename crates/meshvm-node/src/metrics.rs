@@ -55,6 +55,10 @@ impl Metrics {
         self.record_memory_bytes.store(files.heap_bytes as u64, Relaxed);
     }
 
+    pub(crate) fn get_other_key_bytes(&self) -> u64 {
+        self.store_used_bytes.load(Relaxed).saturating_sub(self.record_file_bytes.load(Relaxed))
+    }
+
     pub(crate) fn extend_status(&self, status: &mut NodeStatus, log: &LogStatistics) {
         let counters = [
             ("network_bytes_sent", &self.network_bytes_sent.0),

@@ -6,10 +6,11 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use meshvm_core::WorkerEvent;
-use meshvm_operations::{ClientOptions, EnvironmentStores, WorkerOptions, run_worker};
+use meshvm_operations::{ClientOptions, EnvironmentStores, ScratchDirectory, WorkerOptions, run_worker};
 use tokio::sync::mpsc;
 
 use crate::NodeOptions;
+use crate::disk_meter::DiskMeter;
 use crate::inbox::{Event, Inbox};
 use crate::workers::lower_priority;
 
@@ -24,13 +25,15 @@ pub(crate) struct OperationWorker {
 
 impl OperationWorker {
     pub(crate) fn new(options: &NodeOptions, inbox: Inbox) -> Self {
+        let disk_meter = DiskMeter::new(options);
+        let measure_space = Arc::new(move || disk_meter.measure_space());
         let options = WorkerOptions::new(
             options.node,
             options.map.members[&options.node].address.clone(),
             ClientOptions { credentials: options.credentials.clone(), ..ClientOptions::default() },
             options.config.memory_budget_bytes,
             Arc::new(EnvironmentStores::read()),
-            options.data_directory.clone(),
+            ScratchDirectory { node: options.node, path: options.data_directory.clone(), measure_space },
         );
         Self { options, inbox, thread: None }
     }

@@ -40,6 +40,10 @@ pub struct NodeOptions {
     /// Messages to the node ids in this file, separated by white space, are dropped. The file is read every 50 ms.
     #[doc(hidden)]
     pub blocked_peers_file: Option<PathBuf>,
+    /// Off by default; fault tests turn it on to fill a disk without privileges (journal/decisions/full-disks.md). While this
+    /// file has a number, the node measures at most so many free bytes.
+    #[doc(hidden)]
+    pub free_bytes_file: Option<PathBuf>,
 }
 
 impl NodeOptions {
@@ -58,6 +62,7 @@ impl NodeOptions {
             has_exclusive_volumes: false,
             release_free_memory: None,
             blocked_peers_file: None,
+            free_bytes_file: None,
         }
     }
 

@@ -6,8 +6,9 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use meshvm_core::{FatalError, RecordFiles, RecordWriter};
+use meshvm_protocol::SpaceUse;
 use meshvm_sorted_files::{ReadMode, SortedFile};
-use meshvm_storage::check_merge_space;
+use meshvm_storage::check_space;
 
 use crate::merge_pacing::{LoadSampler, MergePace, choose_pace, compute_urgent_duration, is_urgent};
 
@@ -87,7 +88,7 @@ impl RecordMaintenance {
             self.next_merge = start + POSTPONEMENT_INTERVAL;
             return Ok(MergeProgress::Running);
         };
-        let result = check_merge_space(&self.directory).map_err(FatalError::Io);
+        let result = check_space("a merge", &self.directory, SpaceUse::Reclamation, 0).map_err(FatalError::Io);
         let progress = match result.and_then(|()| writer.run_merge_step(work_bytes)) {
             Ok(true) => MergeProgress::Merged,
             Ok(false) => MergeProgress::Running,

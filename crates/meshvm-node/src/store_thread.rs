@@ -9,11 +9,12 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use meshvm_core::{Checkpoint, FatalError, RecordFiles, RecordWriter};
-use meshvm_protocol::{ClusterResponse, RequestError, Response};
+use meshvm_protocol::{ClusterResponse, RequestError, Response, SpaceUse};
 use meshvm_storage::{CompactionProgress, StoreSize};
 
 use crate::clients::Responder;
 use crate::disk::BackgroundLogReader;
+use crate::disk_meter::DiskMeter;
 use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
 use crate::record_maintenance::{MergeProgress, RecordMaintenance};
@@ -30,6 +31,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const RESERVED_CHECKPOINT_COUNT: u64 = 3;
 const RECLAIMED_BYTES_MIN: u64 = 32 << 20;
 const COMPACTION_RETRY_INTERVAL: Duration = Duration::from_secs(3600);
+/// How often a full disk gets a merge of all deltas, and a compaction if that frees `FULL_DISK_RECLAIMED_BYTES_MIN`.
+const RECLAMATION_INTERVAL: Duration = Duration::from_secs(10);
+const FULL_DISK_RECLAIMED_BYTES_MIN: u64 = 1 << 20;
 const CLOSE_INTERVAL: Duration = Duration::from_millis(100);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -55,6 +59,7 @@ impl StoreThread {
     pub(crate) fn start(
         files: StoreFiles,
         maintenance: RecordMaintenance,
+        disk_meter: DiskMeter,
         log: BackgroundLogReader,
         inbox: Inbox,
         metrics: Arc<Metrics>,
@@ -64,6 +69,8 @@ impl StoreThread {
         let mut worker = Worker {
             files,
             maintenance,
+            disk_meter,
+            next_reclamation: now,
             log,
             inbox,
             metrics,
@@ -112,6 +119,8 @@ fn needs_compaction(size: StoreSize, reserved_bytes: u64) -> bool {
 struct Worker {
     files: StoreFiles,
     maintenance: RecordMaintenance,
+    disk_meter: DiskMeter,
+    next_reclamation: Instant,
     log: BackgroundLogReader,
     inbox: Inbox,
     metrics: Arc<Metrics>,
@@ -140,6 +149,7 @@ impl Worker {
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
+            self.reclaim_space_if_due()?;
             self.advance_merge()?;
             while self.maintenance.is_merge_urgent(&self.files.records, Instant::now()) {
                 self.advance_merge()?;
@@ -150,7 +160,7 @@ impl Worker {
                 self.next_step = Instant::now() + step_pause;
             }
             let deadline = self.maintenance.get_deadline(&self.files.records).unwrap_or(self.next_step);
-            pause = deadline.min(self.next_step).saturating_duration_since(Instant::now());
+            pause = deadline.min(self.next_step).min(self.next_reclamation).saturating_duration_since(Instant::now());
             if self.files.keys.close_replaced_files() {
                 pause = pause.min(CLOSE_INTERVAL);
             }
@@ -160,6 +170,27 @@ impl Worker {
             }
             self.flags.is_writing.store(false, Ordering::Relaxed);
         }
+    }
+
+    /// On a full disk, frees the space of deleted records and jobs without waiting until that pays for the work.
+    fn reclaim_space_if_due(&mut self) -> io::Result<()> {
+        let now = Instant::now();
+        if now < self.next_reclamation {
+            return Ok(());
+        }
+        self.next_reclamation = now + RECLAMATION_INTERVAL;
+        if self.disk_meter.measure_space().ok().is_none_or(|space| space.has_room(SpaceUse::NewData, 0)) {
+            return Ok(());
+        }
+        if !self.files.records.has_unfinished_full_merge() {
+            self.maintenance.request_full_merges(&mut self.files.records);
+        }
+        let StoreSize { file_bytes, used_bytes, .. } = self.files.keys.store().measure_size();
+        if file_bytes - used_bytes >= FULL_DISK_RECLAIMED_BYTES_MIN.max(used_bytes / 4) {
+            self.next_step = now;
+            self.advance_compaction(file_bytes)?;
+        }
+        Ok(())
     }
 
     fn is_compaction_awaited(&self) -> bool {

@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -16,7 +15,7 @@ use tokio::sync::{OnceCell, RwLock};
 use crate::error::{Error, Result};
 use crate::lease::{ChangeLock, Lease};
 use crate::local_node::LocalNode;
-use crate::scratch::Staging;
+use crate::scratch::{ScratchDirectory, Staging};
 use crate::store::{Store, StoreProvider};
 
 /// The delay before work that has failed is repeated.
@@ -77,7 +76,7 @@ pub struct WorkerOptions {
     pub memory_bytes: usize,
     pub stores: Arc<dyn StoreProvider>,
     /// For temporary files.
-    pub scratch_directory: PathBuf,
+    pub scratch_directory: ScratchDirectory,
     pub import_sizes: ImportSizes,
 }
 
@@ -88,7 +87,7 @@ impl WorkerOptions {
         client_options: ClientOptions,
         memory_budget_bytes: usize,
         stores: Arc<dyn StoreProvider>,
-        scratch_directory: PathBuf,
+        scratch_directory: ScratchDirectory,
     ) -> Self {
         // A cut must outlast the failover of its coordinator.
         let client_options = ClientOptions { cut_timeout: CUT_TIMEOUT_MAX, ..client_options };
@@ -149,7 +148,7 @@ pub(crate) struct OperationContext {
     pub node: LocalNode,
     /// For all tasks of this node together.
     pub memory_bytes: usize,
-    pub scratch_directory: PathBuf,
+    pub scratch_directory: ScratchDirectory,
     pub import_sizes: ImportSizes,
     /// The tasks of one generation share it, and it ends with them.
     pub staging: Staging,

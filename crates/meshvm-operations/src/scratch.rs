@@ -4,11 +4,13 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meshvm_protocol::{ErrorKind, NodeId, RunPage, RunPageId, ShardId, pack, pack_quickly, unpack};
+use meshvm_protocol::{
+    DiskSpace, ErrorKind, NodeId, RunPage, RunPageId, ShardId, SpaceUse, pack, pack_quickly, unpack,
+};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use twox_hash::XxHash3_64;
@@ -25,8 +27,30 @@ pub(crate) fn convert_scratch_error(error: std::io::Error) -> Error {
     Error::new(ErrorKind::Storage, format!("cannot use a temporary file in the data directory: {error}"))
 }
 
-pub(crate) fn create_scratch_file(directory: &Path) -> Result<File> {
-    tempfile::tempfile_in(directory).map_err(convert_scratch_error)
+/// Where a node keeps temporary files.
+#[derive(Clone)]
+pub struct ScratchDirectory {
+    pub node: NodeId,
+    pub path: PathBuf,
+    pub measure_space: Arc<dyn Fn() -> std::io::Result<DiskSpace> + Send + Sync>,
+}
+
+impl ScratchDirectory {
+    /// Returns the system's temporary directory, without a check of its space, for tests.
+    pub fn create_unlimited(node: NodeId) -> Self {
+        Self { node, path: std::env::temp_dir(), measure_space: Arc::new(|| Ok(DiskSpace::new(u64::MAX, u64::MAX))) }
+    }
+
+    pub(crate) fn create_file(&self) -> Result<File> {
+        tempfile::tempfile_in(&self.path).map_err(convert_scratch_error)
+    }
+
+    /// Fails the operation, which frees its files, rather than take the disk's reserve.
+    pub(crate) fn write_bytes(&self, file: &File, bytes: &[u8], offset: u64) -> Result<()> {
+        let space = (self.measure_space)().map_err(convert_scratch_error)?.subtract_bytes(bytes.len() as u64);
+        space.check_room(self.node, SpaceUse::NewData).map_err(Error::permanent)?;
+        file.write_all_at(bytes, offset).map_err(convert_scratch_error)
+    }
 }
 
 pub(crate) fn unpack_block(packed: &[u8]) -> Result<Bytes> {
@@ -41,6 +65,7 @@ pub(crate) struct BlockReference {
 }
 
 pub(crate) struct BlockFile {
+    directory: ScratchDirectory,
     file: File,
     /// These follow the `written_bytes` in `file`.
     unwritten_bytes: Vec<u8>,
@@ -50,8 +75,14 @@ pub(crate) struct BlockFile {
 }
 
 impl BlockFile {
-    pub(crate) fn create(directory: &Path, uses_zstd: bool) -> Result<Self> {
-        Ok(Self { file: create_scratch_file(directory)?, unwritten_bytes: Vec::new(), written_bytes: 0, uses_zstd })
+    pub(crate) fn create(directory: &ScratchDirectory, uses_zstd: bool) -> Result<Self> {
+        Ok(Self {
+            directory: directory.clone(),
+            file: directory.create_file()?,
+            unwritten_bytes: Vec::new(),
+            written_bytes: 0,
+            uses_zstd,
+        })
     }
 
     /// The block can be read after `finish`.
@@ -67,7 +98,7 @@ impl BlockFile {
 
     pub(crate) fn finish(&mut self) -> Result<()> {
         let bytes = std::mem::take(&mut self.unwritten_bytes);
-        self.file.write_all_at(&bytes, self.written_bytes).map_err(convert_scratch_error)?;
+        self.directory.write_bytes(&self.file, &bytes, self.written_bytes)?;
         self.written_bytes += bytes.len() as u64;
         Ok(())
     }
@@ -153,4 +184,15 @@ impl Staging {
         let page = run_blocking(move || split.read_page(id)).await;
         page.inspect_err(|error| tracing::warn!("a staged part of an import is lost: {error}")).ok()
     }
+}
+
+#[test]
+fn temporary_file_leaves_the_reserve() {
+    let measure_space = Arc::new(|| Ok(DiskSpace { free_bytes: 810, reserve_bytes: 800 }));
+    let directory = ScratchDirectory { measure_space, ..ScratchDirectory::create_unlimited(NodeId(7)) };
+    let file = directory.create_file().unwrap();
+    directory.write_bytes(&file, &[0; 10], 0).unwrap();
+    let message = directory.write_bytes(&file, &[0; 11], 0).unwrap_err().to_string();
+    assert!(message.starts_with("the disk of node 7 is full: 799 bytes are free"), "{message}");
+    assert_eq!(file.metadata().unwrap().len(), 10);
 }

@@ -190,6 +190,21 @@ pub enum RestoreRequest {
     Install(InstallationPart),
 }
 
+impl RestoreRequest {
+    /// Whether a full disk refuses the request. It refuses records only if the shard does not have them yet.
+    pub fn adds_data(&self) -> bool {
+        matches!(
+            self,
+            Self::LoadCatalog(_)
+                | Self::LoadDefinition(..)
+                | Self::LoadPrograms(_)
+                | Self::LoadResults(_)
+                | Self::LoadHistory(_)
+                | Self::LoadStates(_)
+        )
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoredResult {
     pub status: Status,

@@ -12,6 +12,7 @@ mod combining;
 mod cut;
 mod cut_transfers;
 mod disk_acceptance;
+mod disk_space;
 pub mod format;
 mod founding;
 mod histogram;
@@ -54,6 +55,7 @@ pub use cut::{
 };
 pub use cut_transfers::{CutTransfer, TRANSFER_PAGE_LENGTH, TransferName, TransferRequest};
 pub use disk_acceptance::{AcceptanceError, AcceptanceOptions, AuditState, DiskAcceptance, PinState, accept_disks};
+pub use disk_space::{DiskSpace, FullDisk, SpaceUse};
 pub use founding::{FoundingConflict, FoundingId, FoundingState, select_founding};
 pub use histogram::Histogram;
 pub use history::{

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Epoch, FoundingState, Histogram, Incarnation, NodeId, ShardId};
+use crate::{ClusterId, Epoch, FoundingState, FullDisk, Histogram, Incarnation, NodeId, ShardId};
 
 pub const HOT_PARTITION_COUNT_MAX: usize = 10;
 
@@ -22,6 +22,10 @@ pub struct NodeStatus {
     pub unreachable_peers: Vec<NodeId>,
     /// Present while the node avoids leaderships because it is several times slower than its peers.
     pub slowness: Option<Slowness>,
+    /// Present while the node has less free disk space than its reserve.
+    pub full_disk: Option<FullDisk>,
+    /// From the metadata shard's leader: the shards that must replace a replica, for which no node has room.
+    pub shards_without_space: Vec<ShardId>,
     /// The node's `--failure-domain`, which the cluster map may not list yet.
     pub requested_failure_domain: Option<String>,
     /// Of the shards that the node leads, averaged over about 10 s.

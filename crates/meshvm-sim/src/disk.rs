@@ -7,7 +7,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_core::{FatalError, LoadSequence, Log, LogPosition, LogReader, RecordWriter, StoreState};
+use meshvm_core::{FatalError, Input, LoadSequence, Log, LogPosition, LogReader, RecordWriter, StoreState};
+use meshvm_protocol::DiskSpace;
 use rand::Rng;
 
 use crate::read_monitor::ReadMonitor;
@@ -43,6 +44,11 @@ pub(crate) enum LogDamage {
 }
 
 impl DiskImage {
+    pub(crate) fn measure_bytes(&self) -> u64 {
+        let log_bytes = self.log_end.saturating_sub(self.discarded_before);
+        log_bytes + self.store.directory.get_byte_count() + self.store.measure_entries()
+    }
+
     /// Keeps a random prefix of the records that are not durable. The segment header of their sync may persist without them.
     pub(crate) fn lose_power(&mut self, random: &mut impl Rng) {
         self.store.directory.lose_power(random);
@@ -132,6 +138,13 @@ impl Disk {
         drop(state);
         self.open_record_files()?;
         Ok(self.view_store())
+    }
+
+    /// Returns what the driver of a disk with `capacity_bytes` passes to its core.
+    pub(crate) fn measure_space(&self, capacity_bytes: u64, reserve_bytes: u64) -> Input {
+        let image = &self.0.borrow().image;
+        let space = DiskSpace { free_bytes: capacity_bytes.saturating_sub(image.measure_bytes()), reserve_bytes };
+        Input::DiskMeasured { space, other_key_bytes: image.store.measure_entries() }
     }
 
     #[cfg(test)]

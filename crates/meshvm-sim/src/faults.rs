@@ -77,6 +77,8 @@ pub enum FaultKind {
     SlowDisk(Duration),
     /// The process runs only for the last `THROTTLED_RUN_DURATION` of each period of this length.
     ThrottleCpu(Duration),
+    /// Other files leave this many sixteenths of the disk's reserve free. The node's own files then take and free space.
+    FullDisk(u32),
     /// One of the next reads of the log or the store fails.
     FailRead,
     /// One of the next reads of a record file has a flipped bit. The node may stop, and then starts from its intact files,
@@ -117,6 +119,7 @@ impl FaultKind {
         match self {
             Self::CutDomainOf(_) => "CutDomainOf".to_owned(),
             Self::SlowDisk(_) => "SlowDisk".to_owned(),
+            Self::FullDisk(_) => "FullDisk".to_owned(),
             Self::ThrottleCpu(_) => "ThrottleCpu".to_owned(),
             _ => format!("{self:?}"),
         }
@@ -236,6 +239,10 @@ impl Simulation<'_> {
             }
             FaultKind::SlowDisk(delay) => machine.sync_delay = (delay, until),
             FaultKind::ThrottleCpu(period) => machine.throttle_period = (period, until),
+            FaultKind::FullDisk(sixteenth_count) => {
+                let free_bytes = self.scenario.disk_reserve_bytes.unwrap_or(0) / 16 * u64::from(sixteenth_count);
+                machine.disk_capacity = (disk.image.measure_bytes() + free_bytes, until);
+            }
             FaultKind::Pause => machine.paused_until = until,
             FaultKind::StallDisk => machine.disk_stalled_until = until,
             FaultKind::FailRead => disk.reads.lock().reads_until_error = Some(scheduler.random.random_range(0..8)),
@@ -370,7 +377,7 @@ impl Simulation<'_> {
         for (&node, machine) in &mut self.machines {
             machine.disk.0.borrow().reads.lock().reads_until_error = None;
             machine.disk.0.borrow().reads.lock().pending_damage = None;
-            (machine.sync_delay, machine.throttle_period) = Default::default();
+            (machine.sync_delay, machine.throttle_period, machine.disk_capacity) = Default::default();
             scheduler.schedule_event(Duration::ZERO, Event::Start(node));
         }
     }

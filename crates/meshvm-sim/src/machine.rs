@@ -23,6 +23,8 @@ const NANOSECONDS_PER_GAS: std::ops::Range<u64> = 1..10;
 /// How often a task that has run ahead of the clock is checked for its cancellation.
 const CANCELLATION_INTERVAL: Duration = Duration::from_millis(2);
 const THROTTLED_RUN_DURATION: Duration = Duration::from_millis(20);
+const DISK_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(50);
+const DEFAULT_DISK_BYTES: u64 = 1 << 40;
 /// One of this many consecutive seeds runs under memory pressure.
 const MEMORY_PRESSURE_SEED_PERIOD: u64 = 7;
 /// In one of this many consecutive seeds, reads miss the page cache.
@@ -64,6 +66,8 @@ pub(crate) struct Machine {
     pub(crate) sync_delay: (Duration, Duration),
     /// The same for `FaultKind::ThrottleCpu`.
     pub(crate) throttle_period: (Duration, Duration),
+    /// The size of the disk during a `FaultKind::FullDisk`, and the end of that fault.
+    pub(crate) disk_capacity: (u64, Duration),
     pub(crate) clock_offset: Duration,
     process: Option<Process>,
 }
@@ -73,6 +77,7 @@ struct Process {
     boot_id: u64,
     inputs: Vec<Input>,
     wake_time: Duration,
+    next_disk_measurement: Duration,
     is_syncing: bool,
     sync_duration: Duration,
     sync_position: u64,
@@ -142,6 +147,7 @@ impl Machine {
             disk_stalled_until: Duration::ZERO,
             sync_delay: Default::default(),
             throttle_period: Default::default(),
+            disk_capacity: Default::default(),
             clock_offset: Duration::ZERO,
             process: None,
         }
@@ -232,6 +238,7 @@ impl Machine {
             boot_id,
             inputs: Vec::new(),
             wake_time: Duration::MAX,
+            next_disk_measurement: Duration::ZERO,
             is_syncing: false,
             sync_duration: Duration::ZERO,
             sync_position,
@@ -433,6 +440,14 @@ impl Machine {
         }
         let now = Timestamp(scheduler.now + self.clock_offset);
         let earlier_load = self.disk.0.borrow().last_load;
+        if let Some(reserve_bytes) = scenario.disk_reserve_bytes
+            && scheduler.now >= process.next_disk_measurement
+        {
+            process.next_disk_measurement = scheduler.now + DISK_MEASUREMENT_INTERVAL;
+            let capacity_bytes =
+                if scheduler.now < self.disk_capacity.1 { self.disk_capacity.0 } else { DEFAULT_DISK_BYTES };
+            process.node.handle(now, self.disk.measure_space(capacity_bytes, reserve_bytes))?;
+        }
         for input in process.inputs.drain(..) {
             process.node.handle(now, input)?;
         }

@@ -33,6 +33,8 @@ pub struct Scenario {
     pub node_count: u32,
     /// The founders are in this many failure domains, in turn. With 0, each has its own.
     pub zone_count: u32,
+    /// Without it, the nodes do not measure their disks.
+    pub disk_reserve_bytes: Option<u64>,
     pub data_shard_count: u32,
     pub partition_count: u32,
     pub config: Config,
@@ -96,6 +98,7 @@ impl Scenario {
             mode,
             node_count,
             zone_count: 0,
+            disk_reserve_bytes: None,
             data_shard_count: generator.0.random_range(1..=7),
             partition_count,
             config: Config {
@@ -149,6 +152,9 @@ impl Scenario {
         }
         if seed % 23 < 8 {
             generator.add_slow_nodes(&mut scenario);
+        }
+        if seed % 31 < 10 {
+            generator.add_full_disks(&mut scenario);
         }
         scenario
     }
@@ -341,6 +347,24 @@ impl Generator {
             {
                 *outage_kind = kind;
             }
+        }
+    }
+
+    /// Fills the disks of single nodes, of a shard or of all nodes, around launches and changes of the membership.
+    fn add_full_disks(&mut self, scenario: &mut Scenario) {
+        scenario.disk_reserve_bytes = Some(self.draw_number(16_000..=4_000_000).into());
+        for _ in 0..self.draw_number(1..=5) {
+            let shard = ShardId(self.0.random_range(0..=scenario.data_shard_count));
+            let node = Target::Node(self.draw_node(scenario));
+            let target = [node, node, Target::Replicas(shard), Target::AllNodes][self.0.random_range(0..4)];
+            let operation = scenario.operations.get(self.0.random_range(0..=2 * scenario.operations.len()));
+            let time = operation.map_or_else(|| self.draw_launch_time(scenario), |&(time, _)| time);
+            scenario.faults.push(Fault {
+                time: (time + self.draw_duration(1_000..=600_000)).saturating_sub(Duration::from_millis(200)),
+                target,
+                kind: FaultKind::FullDisk(self.0.random_range(1..=28)),
+                duration: self.draw_duration(500_000..=10_000_000),
+            });
         }
     }
 

@@ -29,6 +29,12 @@ pub(crate) struct StoreImage {
     pub(crate) directory: MemoryDirectory,
 }
 
+impl StoreImage {
+    pub(crate) fn measure_entries(&self) -> u64 {
+        self.entries.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+}
+
 impl Clone for StoreImage {
     fn clone(&self) -> Self {
         Self { entries: self.entries.clone(), directory: self.directory.copy() }

@@ -14,7 +14,7 @@ use crate::files::{
     IoContext, build_write_options, create_directory, is_corruption, remove_file_if_present, replace_file,
     report_corruption, restrict_to_owner, sync_directory,
 };
-use crate::free_space::check_copy_space;
+use crate::free_space::check_space;
 use crate::legacy_provenance::{VERSION_3_MARKER_FILE, is_legacy_copy};
 use crate::log::{SYNC_MARKER_FILE, move_segments_with_header};
 use crate::provenance::{CopiedDirectory, HostId, MARKER_PREFIX, PROVENANCE_FILE, write_provenance};
@@ -193,7 +193,7 @@ impl DataDirectory {
             // The records and the other keys are both copied, and neither grows. Until `node.json` is replaced, the
             // earlier release can still start.
             let used_bytes = Store::read_used_bytes(&self.store_path());
-            check_copy_space("the conversion", &self.store_path(), used_bytes)
+            check_space("the conversion", &self.store_path(), meshvm_protocol::SpaceUse::NewData, used_bytes)
                 .map_err(DataDirectoryError::Conversion)?;
         }
         if stored.format_version < expected.format_version.min(FIRST_PROVENANCE_VERSION) {

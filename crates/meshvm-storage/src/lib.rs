@@ -16,7 +16,7 @@ pub use data_directory::{
     DataDirectory, DataDirectoryError, NodeMetadata, encode_metadata, has_quarantined_data, is_locked, read_metadata,
 };
 pub use files::{create_directory, is_corruption, replace_file};
-pub use free_space::check_merge_space;
+pub use free_space::{check_space, measure_disk_space};
 pub use host_locks::HostLockGuard;
 pub use log::{LogAppender, LogReader, LogReplay, LogStatistics, SEGMENT_BYTES};
 pub use page_loader::PageLoader;

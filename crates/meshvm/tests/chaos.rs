@@ -7,7 +7,7 @@ use serde_json::Value;
 #[test]
 fn promises_hold_under_every_kind_of_fault() {
     let output = Command::new(env!("CARGO_BIN_EXE_meshvm"))
-        .args(["chaos", "--programs=1000", "--nodes=4", "--rounds=16", "--seed=1", "--json"])
+        .args(["chaos", "--programs=1000", "--nodes=4", "--rounds=17", "--seed=1", "--json"])
         .env_remove("MESHVM_ADDRESS")
         .output()
         .unwrap();
@@ -30,6 +30,7 @@ fn promises_hold_under_every_kind_of_fault() {
         "restart-beside-dead",
         "restart-while-pinned",
         "slow-node",
+        "full-disk",
         "zone-loss",
         "zone-partition",
     ] {

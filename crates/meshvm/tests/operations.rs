@@ -4,6 +4,8 @@
 mod credentials;
 #[path = "operations/failure_domains.rs"]
 mod failure_domains;
+#[path = "operations/full_disks.rs"]
+mod full_disks;
 #[path = "operations/outages.rs"]
 mod outages;
 mod support;

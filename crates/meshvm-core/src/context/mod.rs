@@ -1,5 +1,6 @@
 //! What every layer of a node needs. The state of one layer is in `RaftServices` or `LeaderServices` instead.
 
+mod disk_space;
 mod outgoing;
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use meshvm_protocol::{ClusterMap, FoundingId, NodeId, RecoveryHistory, ShardId};
 use twox_hash::XxHash3_64;
 
+use self::disk_space::SpaceTracker;
 use self::outgoing::Outgoing;
 use crate::config::{Config, Identity};
 use crate::flow::{Congestion, Memory, Pool};
@@ -45,6 +47,7 @@ pub(crate) struct Context {
     pub config: Config,
     pub now: Timestamp,
     pub disk: Disk,
+    pub space: SpaceTracker,
     /// Present if all nodes are on one host.
     pub shared_files: Option<Rc<dyn SharedFiles>>,
     pub memory: Memory,
@@ -81,6 +84,7 @@ impl Context {
             map: identity.map,
             now,
             disk,
+            space: SpaceTracker::default(),
             shared_files: None,
             memory: Memory::new(config.memory_budget_bytes),
             read_sets: Pool::new((config.memory_budget_bytes / 16).min(READ_SETS_BYTES_MAX)),

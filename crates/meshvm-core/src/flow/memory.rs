@@ -136,6 +136,8 @@ pub(crate) struct Memory {
     pub checkpoint_lag: CheckpointLag,
     /// What remains of the two checkpoint intervals by which the log may grow while one checkpoint is being written.
     pub remaining_log_bytes: u64,
+    /// What the log gets at the end of this step.
+    pub unlogged_bytes: u64,
     /// Since when writes have been waiting for the checkpoint in progress.
     pub checkpoint_wait_start: Option<Timestamp>,
     /// Of the checkpoint in progress.
@@ -180,6 +182,7 @@ impl Memory {
             memtable_bytes: 0,
             checkpoint_lag: CheckpointLag::new(memtable_limit),
             remaining_log_bytes: u64::MAX,
+            unlogged_bytes: 0,
             checkpoint_wait_start: None,
             checkpoint_start: None,
             link_count: 0,
@@ -248,6 +251,7 @@ impl Memory {
     /// Counts bytes that the log gets only at the end of the step.
     pub(crate) fn reserve_log_bytes(&mut self, byte_count: usize) {
         self.remaining_log_bytes = self.remaining_log_bytes.saturating_sub(byte_count as u64);
+        self.unlogged_bytes += byte_count as u64;
     }
 
     /// Whether writes must wait for a checkpoint.

@@ -1,6 +1,6 @@
 //! The ways in which a leader refuses a client's request, and the checks that several requests share.
 
-use meshvm_protocol::{RequestError, ShardId};
+use meshvm_protocol::{RequestError, ShardId, SpaceUse};
 
 use crate::context::Context;
 use crate::error::{FatalError, create_busy_error};
@@ -41,4 +41,17 @@ pub(crate) fn check_shard(name: &str, expected: ShardId, actual: ShardId) -> Res
 pub(super) fn create_quota_failure(writer: &str, context: &Context) -> Failure {
     let reason = format!("{writer} waits for a checkpoint of node {} or of its peers", context.node);
     Failure::Immediate(create_busy_error(reason))
+}
+
+/// Fails unless each replica of `shard` has room for `usage`. A request waits if a checkpoint will show whether it has.
+pub(super) fn check_disk_space(shard: ShardId, usage: SpaceUse, context: &mut Context) -> Result<(), Failure> {
+    let shortage = context.iter_shortages(shard, usage).min_by_key(|(_, estimate)| estimate.current.has_room(usage, 0));
+    let Some((node, estimate)) = shortage else { return Ok(()) };
+    let Err(full_disk) = estimate.current.check_room(node, usage) else {
+        let reason = format!("node {node} has little disk space, and is writing a checkpoint");
+        return Err(Failure::Immediate(create_busy_error(reason)));
+    };
+    context.counters.requests_refused_disk_full += 1;
+    // The successor of a deposed leader may have accepted an earlier copy of the request.
+    Err(Failure::Confirmed(full_disk.into()))
 }

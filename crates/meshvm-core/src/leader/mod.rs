@@ -148,8 +148,8 @@ impl Leader {
         self.tail.is_empty()
     }
 
-    pub(crate) fn has_runnable_stops(&self, context: &Context) -> bool {
-        self.custody.inbox.has_runnable_stops(context)
+    pub(crate) fn has_runnable_stops(&self, shard: &Shard, context: &Context) -> bool {
+        self.custody.inbox.has_runnable_stops(shard, context)
     }
 
     /// Iterates over the long stops that a worker could run now, one for each job.

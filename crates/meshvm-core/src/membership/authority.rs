@@ -1,7 +1,6 @@
 //! The metadata shard's leader as the author of the cluster map. One new version is in the log at a time.
 
 use std::collections::BTreeMap;
-use std::mem;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -10,6 +9,7 @@ use meshvm_protocol::{
     REPLICA_COUNT, RequestError, Response, ShardId, TokenRequest,
 };
 
+use super::capacity::{Capacity, SpaceSurvey};
 use super::outages::OutageDetector;
 use super::{encode_map, placement};
 use crate::context::Context;
@@ -37,6 +37,9 @@ pub(crate) struct Authority {
     failure_domains: BTreeMap<NodeId, String>,
     pub(super) outage_detector: OutageDetector,
     next_path_probe: Timestamp,
+    pub(super) survey: SpaceSurvey,
+    /// Those that must replace a replica, for which no node has room.
+    pub shards_without_space: Vec<ShardId>,
 }
 
 impl Authority {
@@ -69,14 +72,32 @@ impl Authority {
             && self.proposal != (replica.group.epoch(), applied_version + 1)
     }
 
-    /// Plans on top of `map`, and proposes the result unless it equals the node's map.
-    fn propose_map(&mut self, mut map: ClusterMap, replica: &mut Replica, context: &mut Context) {
-        placement::plan_moves(&mut map, &self.faults);
+    /// Plans on top of `base`, and proposes the result unless it equals the node's map. Returns false, without any effect on
+    /// the map, while the plan waits for the nodes' disk space.
+    fn propose_map(&mut self, base: ClusterMap, replica: &mut Replica, context: &mut Context) -> bool {
+        let mut map = base.clone();
+        let mut shards_without_space = placement::plan_moves(&mut map, &self.faults, &Capacity::default());
+        if map.count_moves() > 0 && context.estimate_disk_space().is_some() {
+            let Some(capacity) = self.survey.poll_capacity(context) else { return false };
+            map = base;
+            shards_without_space = placement::plan_moves(&mut map, &self.faults, capacity);
+        }
+        if self.shards_without_space.is_empty() && !shards_without_space.is_empty() {
+            tracing::warn!(shards = ?shards_without_space, "no node has the disk space for another replica");
+        }
+        self.shards_without_space = shards_without_space;
         if map == context.map {
             self.planned_version = Some(map.version);
-            return;
+        } else {
+            self.propose_successor(map, replica, context);
         }
-        self.propose_successor(map, replica, context);
+        true
+    }
+
+    fn clear_reports(&mut self) {
+        self.configurations.clear();
+        self.failure_domains.clear();
+        self.liveness.clear();
     }
 
     fn propose_successor(&mut self, mut map: ClusterMap, replica: &mut Replica, context: &mut Context) {
@@ -103,10 +124,12 @@ impl Authority {
     pub(super) fn tick(&mut self, replica: Option<&mut Replica>, context: &mut Context) {
         let rebuild_timeout = context.config.rebuild_timeout;
         self.outage_detector.expire_reports(rebuild_timeout, context.now);
+        if self.survey.expire_reports(context.now) {
+            self.planned_version = None;
+        }
         let Some(replica) = replica.filter(|replica| replica.leader.is_some()) else {
-            self.configurations.clear();
-            self.failure_domains.clear();
-            return self.liveness.clear();
+            self.shards_without_space.clear();
+            return self.clear_reports();
         };
         self.probe_cut_paths(context);
         let mut silent_nodes = self.outage_detector.list_outage_nodes(&context.map);
@@ -123,19 +146,19 @@ impl Authority {
             return;
         }
         let mut map = context.map.clone();
-        for (shard, configuration) in mem::take(&mut self.configurations) {
+        for &(shard, configuration) in &self.configurations {
             let published = &mut map.get_replica_set_mut(shard).configuration;
             if configuration.version > published.version {
                 *published = configuration;
             }
         }
-        for (node, name) in mem::take(&mut self.failure_domains) {
+        for (node, name) in self.failure_domains.clone() {
             if let Some(member) = map.members.get_mut(&node).filter(|member| member.failure_domain != name) {
                 tracing::info!(%node, "changing the failure domain from {:?} to {name:?}", member.failure_domain);
                 member.failure_domain = name;
             }
         }
-        for (node, is_alive) in mem::take(&mut self.liveness) {
+        for (&node, &is_alive) in &self.liveness {
             if is_alive {
                 if map.dead_nodes.remove(&node) {
                     placement::cancel_rebuilds(&mut map, node);
@@ -148,8 +171,8 @@ impl Authority {
                 tracing::warn!(%node, "the node was silent for the rebuild timeout, so its replicas will move");
             }
         }
-        if !is_plan_current || map != context.map {
-            self.propose_map(map, replica, context);
+        if (is_plan_current && map == context.map) || self.propose_map(map, replica, context) {
+            self.clear_reports();
         }
     }
 
@@ -173,8 +196,9 @@ impl Authority {
                     return Response::Cluster(ClusterResponse::ClusterMap(context.map.clone()));
                 }
                 Ok(()) => {
-                    self.propose_map(map, replica, context);
-                    self.last_change = self.last_change.max(self.proposal);
+                    if self.propose_map(map, replica, context) {
+                        self.last_change = self.last_change.max(self.proposal);
+                    }
                 }
             }
         }

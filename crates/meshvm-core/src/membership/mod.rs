@@ -5,6 +5,7 @@
 //! has never changed sends nothing here, except from nodes that have no working replica.
 
 mod authority;
+mod capacity;
 mod outages;
 mod placement;
 
@@ -91,6 +92,12 @@ impl Membership {
             MembershipMessage::PathRepaired(node) => {
                 _ = self.authority.outage_detector.cut_paths.remove(&(sender, node))
             }
+            MembershipMessage::SpaceRequest => {
+                if let Some(report) = capacity::create_report(replicas, context) {
+                    context.send(sender, Body::Membership(MembershipMessage::Space(report)));
+                }
+            }
+            MembershipMessage::Space(report) => self.authority.survey.capacity.record_report(sender, report),
             MembershipMessage::ReportRequest => self.is_report_requested = true,
             MembershipMessage::Report(report) => {
                 self.compare_versions(sender, report.map_version, context);

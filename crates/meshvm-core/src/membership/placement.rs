@@ -1,4 +1,4 @@
-//! Chooses the target nodes of each shard: a pure function of the cluster map.
+//! Chooses the target nodes of each shard: a pure function of the cluster map and the nodes' disk space.
 //!
 //! Every step lowers one of these, and raises none before it: the replicas on nodes that are dead or draining, the
 //! replicas that share a failure domain, and the sums of the squares of the nodes' replica counts and leader counts.
@@ -7,7 +7,9 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshvm_protocol::{ClusterMap, NodeId, NodeState, REPLICA_COUNT, ShardId};
+use meshvm_protocol::{ClusterMap, NodeId, NodeState, REPLICA_COUNT, ShardId, SpaceUse};
+
+use super::capacity::Capacity;
 
 /// The replicas that one node receives at a time. This limits the rate of rebuilding and balancing.
 const INCOMING_COUNT_MAX: usize = 2;
@@ -19,6 +21,8 @@ struct Load {
     replica_count: usize,
     leader_count: usize,
     incoming_count: usize,
+    /// What the node has yet to copy.
+    missing_bytes: u64,
     peers: BTreeSet<NodeId>,
 }
 
@@ -43,19 +47,24 @@ struct MovePlanner<'a> {
     /// Of the nodes that may hold replicas.
     loads: BTreeMap<NodeId, Load>,
     faults: &'a Faults,
+    capacity: &'a Capacity,
+    shards_without_space: Vec<ShardId>,
 }
 
-pub(super) fn plan_moves(map: &mut ClusterMap, faults: &Faults) {
+/// Returns the shards that must replace a replica, for which no node has room.
+pub(super) fn plan_moves(map: &mut ClusterMap, faults: &Faults, capacity: &Capacity) -> Vec<ShardId> {
     supersede_lost_plans(map);
     remove_empty_nodes(map);
-    let mut planner = MovePlanner::new(map, faults);
+    let mut planner = MovePlanner::new(map, faults, capacity);
     for shard in planner.map.all_shards() {
+        planner.cancel_copies_without_room(shard);
         planner.repair_shard(shard);
     }
     planner.balance_replicas();
     for shard in planner.map.all_shards() {
         planner.balance_leader(shard);
     }
+    planner.shards_without_space
 }
 
 /// Makes `node`, which is no longer marked dead, a target of the shards in which it still votes.
@@ -101,10 +110,10 @@ fn remove_empty_nodes(map: &mut ClusterMap) {
 }
 
 impl<'a> MovePlanner<'a> {
-    fn new(map: &'a mut ClusterMap, faults: &'a Faults) -> Self {
+    fn new(map: &'a mut ClusterMap, faults: &'a Faults, capacity: &'a Capacity) -> Self {
         let usable_nodes = map.members.keys().copied().filter(|&node| map.may_hold_replicas(node));
         let loads = usable_nodes.map(|node| (node, Load::default())).collect();
-        let mut planner = Self { map, loads, faults };
+        let mut planner = Self { map, loads, faults, capacity, shards_without_space: Vec::new() };
         planner.map.all_shards().for_each(|shard| planner.count_shard(shard, 1));
         planner
     }
@@ -118,6 +127,8 @@ impl<'a> MovePlanner<'a> {
             add(&mut load.replica_count, true);
             add(&mut load.leader_count, index == 0);
             add(&mut load.incoming_count, !replicas.configuration.voters.contains(&node));
+            let missing_bytes = self.capacity.get_missing_bytes(node, shard) as i64;
+            load.missing_bytes = load.missing_bytes.saturating_add_signed(sign as i64 * missing_bytes);
             load.peers.extend(replicas.target);
         }
     }
@@ -142,6 +153,28 @@ impl<'a> MovePlanner<'a> {
 
     fn count_new_peers(&self, node: NodeId, target: [NodeId; REPLICA_COUNT]) -> usize {
         target.iter().filter(|peer| !self.loads[&node].peers.contains(peer)).count()
+    }
+
+    /// Whether `node`, which is not a target of `shard`, has the disk space to become one.
+    fn has_room(&self, node: NodeId, shard: ShardId) -> bool {
+        let byte_count = self.loads[&node].missing_bytes + self.capacity.get_missing_bytes(node, shard);
+        self.map.get_replica_set(shard).configuration.has_voter(node)
+            || self.capacity.has_room(node, SpaceUse::NewReplica, byte_count)
+    }
+
+    /// Returns to the old voter if the copy would take its node below the reserve.
+    fn cancel_copies_without_room(&mut self, shard: ShardId) {
+        let replicas = *self.map.get_replica_set(shard);
+        for node in replicas.target.into_iter().filter(|&node| !replicas.configuration.has_voter(node)) {
+            let target = self.map.get_replica_set(shard).target;
+            if let Some(load) = self.loads.get(&node)
+                && self.capacity.get_missing_bytes(node, shard) > 0
+                && !self.capacity.has_room(node, SpaceUse::NewData, load.missing_bytes)
+                && let Some(voter) = replicas.configuration.voters.into_iter().find(|voter| !target.contains(voter))
+            {
+                self.set_target(shard, self.substitute_node(shard, node, voter));
+            }
+        }
     }
 
     /// Replaces a target that may not hold replicas, or else one that shares a failure domain needlessly.
@@ -170,6 +203,8 @@ impl<'a> MovePlanner<'a> {
             None => return,
         };
         let candidates = self.loads.iter().filter(|(node, _)| !replicas.target.contains(node) && is_usable(node));
+        let has_candidate = candidates.clone().next().is_some();
+        let candidates = candidates.filter(|(node, _)| self.has_room(**node, shard));
         let options = candidates.flat_map(|candidate| old_nodes.iter().map(move |&old| (old, candidate)));
         let best = options
             .map(|(old, (&new, load))| {
@@ -184,6 +219,8 @@ impl<'a> MovePlanner<'a> {
             && conflict_count < conflict_limit
         {
             self.set_target(shard, target);
+        } else if best.is_none() && has_candidate && conflict_limit == usize::MAX {
+            self.shards_without_space.push(shard);
         }
     }
 
@@ -208,10 +245,11 @@ impl<'a> MovePlanner<'a> {
     fn choose_move_to(&self, node: NodeId) -> Option<(ShardId, [NodeId; REPLICA_COUNT])> {
         let own_count = self.loads[&node].replica_count;
         let shards = self.map.all_shards().map(|shard| (shard, self.map.get_replica_set(shard)));
-        let movable_shards = shards.filter(|(_, replicas)| {
+        let movable_shards = shards.filter(|&(shard, replicas)| {
             !replicas.is_moving()
                 && !self.faults.is_cut_off(node, replicas.configuration.voters)
                 && replicas.target.iter().all(|other| *other != node && self.loads.contains_key(other))
+                && self.has_room(node, shard)
         });
         let options = movable_shards.flat_map(|(shard, replicas)| {
             replicas.target.into_iter().filter_map(move |old| {
@@ -265,7 +303,7 @@ mod tests {
         let mut copy_count = 0;
         for _ in 0..1000 {
             let old = map.clone();
-            plan_moves(map, &Faults::default());
+            plan_moves(map, &Faults::default(), &Capacity::default());
             if *map == old {
                 return copy_count;
             }
@@ -334,7 +372,7 @@ mod tests {
         complete_moves(&mut map);
         map.get_replica_set_mut(ShardId(1)).configuration.plan_version = 7;
         let expected_target = map.get_replica_set(ShardId(1)).target;
-        plan_moves(&mut map, &Faults::default());
+        plan_moves(&mut map, &Faults::default(), &Capacity::default());
         let replicas = map.get_replica_set(ShardId(1));
         assert_eq!((replicas.plan_version, replicas.target), (8, expected_target));
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{ClusterMap, FoundingId, NodeId, RecoveryHistory, Response, ShardId};
+use meshvm_protocol::{ClusterMap, FoundingId, NodeId, RecoveryHistory, Response, ShardId, SpaceUse};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::encode;
@@ -38,6 +38,8 @@ const NEW_ENTRY_COUNT_MAX: usize = 200_000;
 /// A node whose log has grown by less than `IDLE_GROWTH_BYTES_MAX` in this time frees its memtables and log, if they
 /// are worth it. Periodic requests append a few entries also to an idle log.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Replaces `IDLE_TIMEOUT` while the disk is full, so that deletions free their space soon.
+const FULL_DISK_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 const IDLE_GROWTH_BYTES_MAX: u64 = 64 << 10;
 /// Growth at the start of that time does not count. It is the end of a burst, and may be just below the limit.
 const BURST_END_DURATION: Duration = Duration::from_secs(2);
@@ -245,6 +247,7 @@ impl Checkpointer {
         }
         // Large values take log but no memtable, so without this a slow checkpoint would let the log fill the disk.
         context.memory.remaining_log_bytes = self.log_end_max.saturating_sub(context.disk.log.end());
+        context.memory.unlogged_bytes = 0;
         let wait_start = context.memory.checkpoint_wait_start.unwrap_or(context.now);
         context.memory.checkpoint_wait_start = context.memory.must_await_checkpoint().then_some(wait_start);
         match mem::replace(&mut self.phase, Phase::Writing) {
@@ -280,17 +283,22 @@ impl Checkpointer {
             self.last_growth.0 = end;
         }
         let has_grown = end - self.last_growth.0 >= IDLE_GROWTH_BYTES_MAX;
-        let has_timed_out = !has_grown && context.now - self.last_growth.1 >= IDLE_TIMEOUT;
+        let is_disk_full = !context.has_disk_room(SpaceUse::NewData, 0);
+        let idle_timeout = if is_disk_full { FULL_DISK_IDLE_TIMEOUT } else { IDLE_TIMEOUT };
+        let has_timed_out = !has_grown && context.now - self.last_growth.1 >= idle_timeout;
         if has_grown || has_timed_out {
             self.last_growth = (end, context.now);
         }
         let has_garbage =
             end - self.referenced_position >= IDLE_LOG_BYTES_MIN || !context.disk.tables.dropped.is_empty();
         let is_idle = has_timed_out && (has_garbage || has_many_tombstones(replicas));
+        let log_bytes_max = context.get_checkpoint_log_bytes();
+        let lacks_space = context.memory.memtable_bytes as u64 > context.get_checkpoint_space_limit();
         let is_due = mem::take(&mut self.is_entry_requested)
+            || lacks_space
             || is_idle
             || !self.next_requests.is_empty()
-            || end - self.log_position >= context.config.checkpoint_log_bytes
+            || end - self.log_position >= log_bytes_max
             || context.memory.memtable_bytes >= context.memory.memtable_limit
             || count_entries(replicas) >= self.retained_entry_count + NEW_ENTRY_COUNT_MAX
             || replicas.values().any(|replica| replica.durability == Durability::NeedsCheckpoint);
@@ -300,11 +308,12 @@ impl Checkpointer {
         // Values that are smaller than their keys in the memtables cost more to keep in the log than to store.
         let has_small_values = context.memory.memtable_bytes >= context.memory.memtable_limit
             && end - self.log_position < context.memory.memtable_limit as u64 / 2;
-        let keep_position = if mem::take(&mut self.is_forced) || is_idle || has_small_values {
+        let keep_position = if mem::take(&mut self.is_forced) || is_idle || has_small_values || lacks_space {
             end
         } else {
-            end.saturating_sub(context.config.checkpoint_log_bytes)
+            end.saturating_sub(log_bytes_max)
         };
+        context.space.frozen_bytes = context.memory.memtable_bytes as u64;
         let checkpoint = freeze(replicas, keep_position, raft_services, context);
         let saved_replicas = checkpoint.manifest.replicas.values();
         self.frozen_indexes = saved_replicas.map(|saved| (saved.table, saved.applied.index)).collect();
@@ -329,11 +338,13 @@ impl Checkpointer {
         (self.phase, self.log_end_max) = (Phase::Idle, LogPosition::MAX);
         (context.memory.checkpoint_wait_start, context.memory.checkpoint_start) = (None, None);
         context.counters.checkpoints_written += 1;
+        context.space.finish_checkpoint();
         self.stored_indexes = self.frozen_indexes.clone();
-        let retained_position = self.log_position.saturating_sub(context.config.retained_log_bytes);
+        let retained_bytes = context.config.retained_log_bytes.min(context.get_checkpoint_space_limit());
+        let retained_position = self.log_position.saturating_sub(retained_bytes);
         // A snapshot would put more load on a follower that is behind because of its load.
         let follower_position =
-            retained_position.min(self.log_position.saturating_sub(context.config.checkpoint_log_bytes));
+            retained_position.min(self.log_position.saturating_sub(context.get_checkpoint_log_bytes()));
         let mut needed_position = self.referenced_position;
         for replica in replicas.values_mut() {
             replica.iter_tables().for_each(|table| table.finish_checkpoint(&store));

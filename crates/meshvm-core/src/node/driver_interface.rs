@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshvm_protocol::{NodeId, Request, Response};
+use meshvm_protocol::{DiskSpace, NodeId, Request, Response};
 
 use super::checkpoint::Checkpoint;
 use super::worker_interface::{NodeCall, WorkerEvent};
@@ -42,6 +42,8 @@ pub enum Input {
     StealMeasured(u32),
     /// An optional measurement of the node's anonymous memory in bytes. Near the budget, the queues shrink.
     MemoryMeasured(usize),
+    /// An optional measurement, once per heartbeat interval. `other_key_bytes` is the size of the store without its records.
+    DiskMeasured { space: DiskSpace, other_key_bytes: u64 },
 }
 
 /// What the driver must do. The core emits a message or response only once its preconditions are durable.

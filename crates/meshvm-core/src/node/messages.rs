@@ -108,6 +108,7 @@ impl Node {
             Body::FoundingRefusal(_) => {}
             Body::KnownProcess(process) => self.handle_known_process(process),
             Body::MtuProbe { is_answer, .. } => self.handle_mtu_probe(sender, is_answer),
+            Body::DiskSpace(estimate) => context.record_space_estimate(sender, estimate),
             Body::Health { report, is_query } => self.handle_health_report(sender, report, is_query),
             Body::Admission(message) => self.handle_admission_message(sender, message)?,
             Body::Consensus {

@@ -141,6 +141,7 @@ impl Node {
                 let record_file_bytes = context.disk.tables.store.record_files.heap_bytes;
                 context.memory.scale_limits(context.config.memory_budget_bytes, record_file_bytes, bytes)
             }
+            Input::DiskMeasured { space, other_key_bytes } => context.record_disk_space(space, other_key_bytes),
             Input::ConsensusProgress(node, byte_count) => {
                 self.raft_services.health.record_progress(byte_count, context.now);
                 self.raft_services.liveness.record_progress(node, context.now);
@@ -180,6 +181,7 @@ impl Node {
         if let Some(checkpoint) = self.checkpointer.poll(&mut self.replicas, &self.raft_services, context) {
             effects.checkpoint = Some(checkpoint);
         }
+        context.update_own_shortage();
         let has_lag_ended = self.checkpointer.update_lag(&mut self.replicas, context);
         self.return_responses(effects);
         self.drain_worker_events(&mut effects.worker_events);

@@ -173,6 +173,9 @@ impl Node {
         let under_replicated_shards = replicas.iter().filter(|replica| {
             replica.role == ReplicaRole::Leader && iter_unreachable_voters(replica.shard).next().is_some()
         });
+        let is_paused = |replica: &&Replica| replica.leader.is_some() && context.space.is_paused(replica.shard.id);
+        let (full_disk, shards_without_space) =
+            (context.find_full_disk(), self.membership.authority.shards_without_space.clone());
         let gauges = [
             (
                 "ghost_bytes",
@@ -210,6 +213,10 @@ impl Node {
             ("cluster_shards", u64::from(context.map.data_shard_count()) + 1),
             ("unreachable_peers", unreachable_peers.len() as u64),
             ("is_slow", self.raft_services.health.is_slow().into()),
+            ("is_disk_full", full_disk.is_some().into()),
+            ("disk_reserve_bytes", context.estimate_disk_space().map_or(0, |estimate| estimate.current.reserve_bytes)),
+            ("paused_shards", self.replicas.values().filter(is_paused).count() as u64),
+            ("shards_without_space", shards_without_space.len() as u64),
             ("loop_delay_microseconds", self.raft_services.health.get_loop_delay().as_micros() as u64),
             ("leaderless_shards", replicas.iter().filter(|replica| replica.leader.is_none()).count() as u64),
             ("under_replicated_shards", under_replicated_shards.count() as u64),
@@ -227,6 +234,8 @@ impl Node {
             histograms: histograms.map(|(name, histogram)| (name.to_owned(), histogram.clone())).into(),
             unreachable_peers: unreachable_peers.into_iter().collect(),
             slowness: self.raft_services.health.describe_slowness(context.now),
+            full_disk,
+            shards_without_space,
             requested_failure_domain: context.config.failure_domain.clone(),
             stops_per_second,
             hot_partitions: HotPartition::select_hottest(rates, stops_per_second),

@@ -83,7 +83,7 @@ impl Node {
         }
         leaders.iter_mut().try_for_each(|(leader, shard)| leader.issue_grants(shard, context))?;
         self.services.delegate.caches.send_requests(context);
-        let has_runnable_stops = leaders.iter().any(|(leader, _)| leader.has_runnable_stops(context));
+        let has_runnable_stops = leaders.iter().any(|(leader, shard)| leader.has_runnable_stops(shard, context));
         let has_backlog = has_started_programs
             || self.services.delegate.has_runnable_stops()
             || self.services.run_ahead.has_runnable_stops()

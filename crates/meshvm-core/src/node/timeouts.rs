@@ -83,6 +83,9 @@ impl Node {
         for node in self.replicas.values().flat_map(|replica| replica.group.iter_backlogged_peers(now)) {
             context.record_backlog(node);
         }
+        context.exchange_space_estimates(|| {
+            self.replicas.values().flat_map(|replica| replica.group.iter_peers()).collect()
+        });
         self.membership.tick(&mut self.replicas, &mut self.raft_services, context)?;
         context.routes.age_hop_latency();
         context.router.detect_lost_channels(context.get_detour_timeout(), now);

@@ -287,6 +287,7 @@ impl Group {
                 if backlog > context.memory.log_backlog_limit
                     || context.memory.must_await_checkpoint()
                     || self.has_apply_backlog
+                    || !context.has_disk_room(meshvm_protocol::SpaceUse::Replication, 2 * message.entry_bytes() as u64)
                 {
                     return;
                 }

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{Configuration, NodeId, ShardId};
+use meshvm_protocol::{Configuration, NodeId, ShardId, SpaceUse};
 use twox_hash::XxHash3_64;
 
 use super::RaftServices;
@@ -40,6 +40,10 @@ const DISK_WAIT_INTERVAL_COUNT_MAX: u64 = 3;
 /// During a whole transfer, it may grow by that much, and by this multiple of the bytes that the receiver has got.
 /// The receiver's downloads share its rate, and all of them must outlast a log that grows at four times that rate.
 const LOG_BYTES_PER_RECEIVED_BYTE: u64 = 4 * DOWNLOAD_COUNT_MAX as u64;
+
+fn must_await_disk(context: &Context) -> bool {
+    context.memory.must_await_checkpoint() || !context.has_disk_room(SpaceUse::Snapshot, 0)
+}
 
 struct Upload {
     index: u64,
@@ -78,7 +82,7 @@ impl Upload {
     }
 
     fn has_expired(&self, context: &Context) -> bool {
-        let growth_max = context.config.checkpoint_log_bytes.saturating_mul(DISK_WAIT_INTERVAL_COUNT_MAX);
+        let growth_max = context.get_checkpoint_log_bytes().saturating_mul(DISK_WAIT_INTERVAL_COUNT_MAX);
         let has_log_grown = |(time, position), bytes_max| {
             context.now - time >= SILENCE_TIMEOUT && context.disk.log.end() - position > bytes_max
         };
@@ -343,7 +347,7 @@ impl Snapshots {
             if download.get_silence(raft_services, now) > SILENCE_TIMEOUT {
                 return self.cancel_download(raft_services, context);
             }
-            if download.request.is_none() && now >= download.resume_time && !context.memory.must_await_checkpoint() {
+            if download.request.is_none() && now >= download.resume_time && !must_await_disk(context) {
                 (download.request, self.next_message) = (Some((context.draw_random(), now)), now);
             }
         }
@@ -360,7 +364,7 @@ impl Snapshots {
                 (*source, SnapshotMessage::Request(request))
             }
             (Some(Download { source, applied: Some(applied), .. }), _) => {
-                let awaits_disk = context.memory.must_await_checkpoint();
+                let awaits_disk = must_await_disk(context);
                 (*source, SnapshotMessage::Keepalive { index: applied.index, is_complete: false, awaits_disk })
             }
             (_, Some((source, index))) => {

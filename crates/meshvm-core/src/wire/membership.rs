@@ -3,6 +3,7 @@
 use meshvm_protocol::{Configuration, NodeId, RecoveryHistory, ShardId};
 use serde::{Deserialize, Serialize};
 
+use super::disk_space::SpaceReport;
 use crate::state::EncodedMap;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +22,9 @@ pub(crate) enum MembershipMessage {
     PathProbe,
     /// Tells the metadata shard that the `PathProbe` of this node has reached the sender.
     PathRepaired(NodeId),
+    /// From the metadata shard's leader, before it plans copies.
+    SpaceRequest,
+    Space(SpaceReport),
 }
 
 /// For the leader of the metadata shard. It also shows that its sender is alive.

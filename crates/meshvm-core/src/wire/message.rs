@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::audit::AuditResponse;
 use super::delegation::{DelegateMessage, DelegateRequest, UpdateCause};
+use super::disk_space::SpaceEstimate;
 use super::gateway::GatewayMessage;
 use super::health::HealthReport;
 use super::membership::MembershipMessage;
@@ -169,6 +170,8 @@ pub(crate) enum Body {
         report: HealthReport,
         is_query: bool,
     },
+    /// To the peers, while the sender is short of disk space, and once afterwards.
+    DiskSpace(SpaceEstimate),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -293,9 +296,10 @@ impl CustodyMessage {
 impl Body {
     pub(crate) fn get_lane(&self) -> Lane {
         match self {
-            Body::Consensus { bypasses_entries: true, .. } | Body::MtuProbe { .. } | Body::Health { .. } => {
-                Lane::Bypass
-            }
+            Body::Consensus { bypasses_entries: true, .. }
+            | Body::MtuProbe { .. }
+            | Body::Health { .. }
+            | Body::DiskSpace(_) => Lane::Bypass,
             Body::Consensus { .. }
             | Body::Admission(_)
             | Body::FoundingRefusal(_)
@@ -435,6 +439,7 @@ impl PeerMessage {
             Body::Admission(_) | Body::FoundingRefusal(_) | Body::KnownProcess(_) => "admission",
             Body::MtuProbe { .. } => "mtu_probe",
             Body::Health { .. } => "health",
+            Body::DiskSpace(_) => "disk_space",
             Body::Ping(_) | Body::Pong => "ping",
             Body::RelayWithdrawal => "relay_withdrawal",
             Body::PathLoss(_) => "path_loss",

@@ -2,6 +2,7 @@
 
 mod audit;
 mod delegation;
+mod disk_space;
 mod gateway;
 mod health;
 mod membership;
@@ -19,6 +20,7 @@ pub(crate) use self::delegation::{
     DelegateRequest, DelegatedStop, JobLoad, PreparedStop, RefreshRequest, RefreshResponse, Rejection, Renewal,
     UpdateCause,
 };
+pub(crate) use self::disk_space::{ReplicaSize, SpaceEstimate, SpaceReport};
 pub(crate) use self::gateway::{CallKey, GatewayMessage};
 pub(crate) use self::health::HealthReport;
 pub(crate) use self::membership::{MembershipMessage, Report};

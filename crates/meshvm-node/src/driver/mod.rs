@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use meshvm_core::{Config, Effects, FatalError, Identity, Input, LoadSequence, Node, RequestId, Startup, Timestamp};
 use meshvm_protocol::{ClusterResponse, NodeId, Request, Response};
@@ -20,6 +20,7 @@ use rustc_hash::FxHashMap;
 use self::interruptions::StealMeter;
 use crate::clients::Responder;
 use crate::disk::{BackgroundLogReader, SharedLog};
+use crate::disk_meter::DiskMeter;
 use crate::inbox::{Event, Inbox};
 use crate::memory_monitor::MemoryMonitor;
 use crate::metrics::Metrics;
@@ -31,6 +32,11 @@ use crate::store_files::StoreFiles;
 use crate::store_thread::StoreThread;
 use crate::workers::WorkerPool;
 use crate::{NodeError, NodeOptions};
+
+const DISK_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(50);
+/// Only whole segments of the log are freed, so one takes at most this part of the disk's reserve.
+const RESERVE_SEGMENT_COUNT: u64 = 8;
+const SEGMENT_BYTES_MIN: u64 = 1 << 20;
 
 pub(crate) struct Driver {
     channels: PeerChannels,
@@ -54,6 +60,8 @@ pub(crate) struct Driver {
     memory_monitor: Option<MemoryMonitor>,
     shared_files: Option<Rc<HostFiles>>,
     steal_meter: StealMeter,
+    disk_meter: DiskMeter,
+    next_disk_measurement: Timestamp,
     node_id: NodeId,
     data_directory: PathBuf,
     credentials: Option<meshvm_transport::Credentials>,
@@ -89,7 +97,9 @@ impl Driver {
             startup.replay_record(position, record)?;
         }
         let (log_inbox, core_thread) = (inbox.clone(), std::thread::current());
-        let appender = replay.finish(SEGMENT_BYTES, move |result| {
+        let disk_meter = DiskMeter::new(options);
+        let segment_bytes = disk_meter.measure_space()?.reserve_bytes / RESERVE_SEGMENT_COUNT;
+        let appender = replay.finish(segment_bytes.clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES), move |result| {
             log_inbox.push(result.map_or_else(|error| Event::Failure(FatalError::Io(error)), Event::LogSynced));
             core_thread.unpark();
         })?;
@@ -98,7 +108,8 @@ impl Driver {
         let log = SharedLog(Rc::new(RefCell::new(appender)), page_loader.clone());
         let mut node = startup.finish(Box::new(log.clone()), Timestamp(clock_origin.elapsed()))?;
         // It removes files, so it starts only when the store has been found to match the log.
-        let store_thread = StoreThread::start(store, maintenance, log_reader, inbox.clone(), metrics.clone())?;
+        let store_thread =
+            StoreThread::start(store, maintenance, disk_meter.clone(), log_reader, inbox.clone(), metrics.clone())?;
         if let Some(CopiedDirectory { cause, .. }) = &copied_directory {
             tracing::warn!("the data directory was copied or restored, so it may be old: {cause}");
             node.distrust_disk();
@@ -133,6 +144,8 @@ impl Driver {
             memory_monitor: MemoryMonitor::open(options),
             shared_files,
             steal_meter: StealMeter::default(),
+            disk_meter,
+            next_disk_measurement: Timestamp::default(),
             node_id: options.node,
             data_directory: options.data_directory.clone(),
             credentials: options.credentials.clone(),
@@ -159,6 +172,16 @@ impl Driver {
         let monitor = self.memory_monitor.as_mut();
         let Some(bytes) = monitor.and_then(|monitor| monitor.poll(self.clock_origin + now.0)) else { return Ok(()) };
         self.node.handle(now, Input::MemoryMeasured(bytes + files.map_or(0, |files| files.measure_bytes())))
+    }
+
+    fn measure_disk(&mut self, now: Timestamp) -> Result<(), FatalError> {
+        if now < self.next_disk_measurement {
+            return Ok(());
+        }
+        self.next_disk_measurement = now + DISK_MEASUREMENT_INTERVAL;
+        // The next write shows whether the disk has failed.
+        let Ok(space) = self.disk_meter.measure_space() else { return Ok(()) };
+        self.node.handle(now, Input::DiskMeasured { space, other_key_bytes: self.metrics.get_other_key_bytes() })
     }
 
     fn read_clock(&self) -> Timestamp {

@@ -119,6 +119,7 @@ impl Driver {
                 self.node.handle(now, Input::StealMeasured(percent))?;
             }
             self.measure_memory(now)?;
+            self.measure_disk(now)?;
             for event in events.drain(..) {
                 if self.handle_event(now, event)?.is_break() {
                     return Ok(None);

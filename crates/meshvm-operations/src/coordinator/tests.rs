@@ -151,7 +151,7 @@ impl MockCluster {
             ClientOptions::default(),
             0,
             stores,
-            Default::default(),
+            crate::ScratchDirectory::create_unlimited(meshvm_protocol::NodeId(1)),
         );
         let worker = WorkerContext::new(options, LocalNode { id: node, send_call: Rc::new(drop) });
         let (client, id) =

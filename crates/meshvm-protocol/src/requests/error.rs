@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CUT_COPY_BYTES_MAX, NodeId, OPEN_IMPORT_COUNT_MAX, ShardId};
+use crate::{CUT_COPY_BYTES_MAX, FullDisk, NodeId, OPEN_IMPORT_COUNT_MAX, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum RequestError {
@@ -92,4 +92,7 @@ pub enum RequestError {
     LocationNotFound(String),
     #[error("{0} is outside every location; an admin can allow it with `meshvm location add NAME URL`")]
     OutsideLocations(String),
+    /// A replica of the shard is below its reserve. The request had no effect.
+    #[error(transparent)]
+    DiskFull(#[from] FullDisk),
 }

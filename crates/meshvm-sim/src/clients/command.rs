@@ -89,11 +89,11 @@ fn is_loss(error: &ClientError) -> bool {
     }
 }
 
-/// Whether `error` says only that the cluster or the client was silent for too long.
+/// Whether `error` says only that the cluster or the client was silent for too long, or that a disk was full.
 pub(super) fn is_timeout(error: &ClientError) -> bool {
     match error {
         ClientError::Unreachable { .. } | ClientError::ShardUnavailable { .. } | ClientError::CutTimeout(_) => true,
-        ClientError::Refused(RequestError::CutClosed(_)) => true,
+        ClientError::Refused(RequestError::CutClosed(_) | RequestError::DiskFull(_)) => true,
         ClientError::ImportFailed { cause, .. } => is_timeout(cause),
         _ => false,
     }
@@ -111,6 +111,11 @@ pub(super) async fn collect_lines<T: DeserializeOwned>(mut blocks: TaskStream<Ve
 pub(super) fn parse_lines<T: DeserializeOwned>(block: &[u8]) -> Result<Vec<T>, ClientError> {
     let lines = serde_json::Deserializer::from_slice(block).into_iter().collect::<Result<_, _>>();
     lines.map_err(|error| ClientError::InvalidResponse(format!("the client has written an invalid line: {error}")))
+}
+
+fn hide_full_disk(response: Response) -> Response {
+    let Response::Error(RequestError::DiskFull(full_disk)) = response else { return response };
+    Response::Error(RequestError::Busy { reason: full_disk.to_string(), retry_after_ms: 100, progress: None })
 }
 
 fn find_shard_request(request: &mut Request) -> Option<(ShardId, &mut ShardRequest)> {
@@ -220,7 +225,8 @@ impl<'a> Command<'a> {
         let context = self.context;
         for attempt_index in 0..if policy == Policy::Repeat { u32::MAX } else { 1 } {
             let (mut options, mut kill_position) = (self.options.clone(), None);
-            if policy != Policy::Run && attempt_index < INTERRUPTION_COUNT_MAX {
+            let may_fail = policy != Policy::Run && attempt_index < INTERRUPTION_COUNT_MAX;
+            if may_fail {
                 kill_position = context.draw_fault_position(KILL_PROBABILITY);
                 if context.has_client_faults && context.draw_bool(TIMEOUT_PROBABILITY) {
                     options.request_timeout = context.get_scheduler().draw_duration(SHORT_REQUEST_TIMEOUT_MAX);
@@ -228,7 +234,7 @@ impl<'a> Command<'a> {
             }
             let addresses = context.choose_addresses();
             let process = Box::pin(async { main(Client::connect(&addresses, options).await?).await });
-            let Some(outcome) = self.run_process(kill_position, process).await else { continue };
+            let Some(outcome) = self.run_process(kill_position, may_fail, process).await else { continue };
             context.get_scheduler().trace_event(format_args!("EXIT `{}`: {outcome:?}", self.name));
             match outcome {
                 // Some commands have a timeout of their own, so this may also follow the last interruption.
@@ -239,10 +245,12 @@ impl<'a> Command<'a> {
         Ok(())
     }
 
-    /// Returns `None` if the process is killed, which happens once it has sent `kill_position` requests.
+    /// Returns `None` if the process is killed, which happens once it has sent `kill_position` requests. Unless it
+    /// `may_fail`, it takes the refusal of a full disk for `Busy`.
     pub(super) async fn run_process(
         &self,
         kill_position: Option<u32>,
+        may_fail: bool,
         mut main: Main<'_>,
     ) -> Option<Result<(), ClientError>> {
         let context = self.context;
@@ -259,7 +267,9 @@ impl<'a> Command<'a> {
                 if let Some(time) = send_time.filter(|&time| time > context.get_time()) {
                     context.sleep_until(time).await;
                 }
-                calls.push(self.send_request(connection, request).map(move |response| (call, response)));
+                calls.push(self.send_request(connection, request).map(move |response| {
+                    (call, response.map(|response| if may_fail { response } else { hide_full_disk(response) }))
+                }));
                 (request_count, idle_interval) = (request_count + 1, IDLE_INTERVAL_MIN);
                 if output.is_none() && kill_position == Some(request_count) {
                     context.count_event("client kills");

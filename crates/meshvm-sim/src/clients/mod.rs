@@ -178,7 +178,9 @@ impl Context {
                 None | Some(Response::Error(RequestError::Unreachable(_))) => {
                     self.leader_hints.borrow_mut().remove(&shard);
                 }
-                Some(Response::Error(error @ (RequestError::NotLeader { .. } | RequestError::Busy { .. }))) => {
+                Some(Response::Error(
+                    error @ (RequestError::NotLeader { .. } | RequestError::Busy { .. } | RequestError::DiskFull(_)),
+                )) => {
                     if let RequestError::NotLeader { leader: Some(leader), .. } = error {
                         self.leader_hints.borrow_mut().insert(shard, leader);
                     }

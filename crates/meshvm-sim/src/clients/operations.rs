@@ -16,6 +16,11 @@ const CANCELLATION_DELAY_MAX: Duration = Duration::from_millis(1500);
 const FIRST_FILE_TIMEOUT: Duration = Duration::from_secs(5);
 const FILE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+/// Whether the `error` of an operation is a fault of the object store or a full disk.
+pub(super) fn is_injected_failure(error: &str) -> bool {
+    error.contains(INJECTED_FAILURE) || error.contains("bytes are free, and its reserve is")
+}
+
 fn get_directory(id: &str) -> StorageUrl {
     format!("{LOCATION_URL}/{id}").parse().expect("the id is a valid name")
 }
@@ -39,7 +44,7 @@ impl Context {
     }
 
     /// Runs the operation that `start` starts with `id`, and cancels it with `cancellation_probability`. Returns its last
-    /// status. It may fail only through the faults of the object store.
+    /// status. It may fail only through the faults of the object store, or on a full disk.
     pub(super) async fn run_operation(
         &self,
         id: &str,
@@ -67,7 +72,7 @@ impl Context {
         let is_expected = match status.state {
             OperationPhase::Succeeded => cancelled_status.is_none(),
             OperationPhase::Cancelled => cancelled_status.as_ref() == Some(&status),
-            OperationPhase::Failed => status.error.as_ref().is_some_and(|error| error.contains(INJECTED_FAILURE)),
+            OperationPhase::Failed => status.error.as_ref().is_some_and(|error| is_injected_failure(error)),
             OperationPhase::Running | OperationPhase::Aborting => false,
         };
         require!(is_expected, CommandsKeepPromises, "{status:?} follows the cancellation {cancelled_status:?}");

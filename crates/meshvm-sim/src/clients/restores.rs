@@ -254,7 +254,7 @@ impl Context {
         };
         match select(
             pin!(command.repeat(wait)),
-            pin!(command.run_process(None, Box::pin(join_all(sweepers).map(|_| Ok(()))))),
+            pin!(command.run_process(None, false, Box::pin(join_all(sweepers).map(|_| Ok(()))))),
         )
         .await
         {

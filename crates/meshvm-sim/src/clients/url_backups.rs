@@ -15,9 +15,9 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::Context;
+use super::operations::is_injected_failure;
 use crate::Violation;
 use crate::history::{BackupHistory, BackupStorage, UrlBackup};
-use crate::object_store::INJECTED_FAILURE;
 use crate::violation::{require, violation};
 
 const CANCELLATION_PROBABILITY: f64 = 0.2;
@@ -49,7 +49,7 @@ pub(super) async fn restore_from_url(
     for attempt in 0.. {
         let started = client.start_url_restore(backup.url.clone(), &plan, Some(format!("{name}-{attempt}"))).await?;
         match client.follow_operation(started, false).await {
-            Err(ClientError::OperationFailed { error: Some(error), .. }) if error.contains(INJECTED_FAILURE) => {}
+            Err(ClientError::OperationFailed { error: Some(error), .. }) if is_injected_failure(&error) => {}
             Err(ClientError::OperationFailed { error: Some(error), .. }) => {
                 return Err(ClientError::InvalidArgument(error));
             }
@@ -106,9 +106,7 @@ impl Context {
         }
 
         let list = async |client: Client| match client.list_restore_points(url.clone()).await {
-            Err(ClientError::OperationFailed { error: Some(error), .. }) if error.contains(INJECTED_FAILURE) => {
-                Ok(None)
-            }
+            Err(ClientError::OperationFailed { error: Some(error), .. }) if is_injected_failure(&error) => Ok(None),
             list => list.map(|list| Some(list.restore_points)),
         };
         let points =

@@ -9,9 +9,9 @@ use rand::Rng;
 use serde_json::json;
 
 use super::Context;
+use super::operations::is_injected_failure;
 use super::records::Line;
 use crate::Violation;
-use crate::object_store::INJECTED_FAILURE;
 use crate::violation::require;
 
 const CANCELLATION_PROBABILITY: f64 = 0.2;
@@ -106,8 +106,7 @@ impl Context {
             }
         };
         let error = self.prepare_command(id).repeat(import).await?;
-        let is_expected =
-            error.as_ref().is_some_and(|error| error.contains(position) || error.contains(INJECTED_FAILURE));
+        let is_expected = error.as_ref().is_some_and(|error| error.contains(position) || is_injected_failure(error));
         require!(is_expected, CommandsKeepPromises, "{id} has the error {error:?}, expected one at {position}");
         self.count_event("refused imports from a URL");
         Ok(())

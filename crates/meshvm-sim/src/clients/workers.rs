@@ -44,7 +44,7 @@ impl Context {
             address: build_member(node.0).address,
             client_options: command.options.clone(),
             memory_bytes,
-            scratch_directory: std::env::temp_dir(),
+            scratch_directory: meshvm_operations::ScratchDirectory::create_unlimited(node),
             import_sizes,
             stores: Arc::new(self.object_store.clone()),
         };
@@ -63,7 +63,7 @@ impl Context {
             }
             Ok(())
         };
-        command.run_process(None, Box::pin(main)).await;
+        command.run_process(None, true, Box::pin(main)).await;
     }
 
     fn record_finished_tasks(&self, request: &ShardRequest, response: Option<&Response>) {

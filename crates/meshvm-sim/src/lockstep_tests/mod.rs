@@ -7,6 +7,7 @@ mod catch_up;
 mod checkpoints;
 mod elections;
 mod foundings;
+mod full_disks;
 mod installations;
 mod late_batches;
 mod locks;
@@ -60,6 +61,7 @@ const VOTER: NodeId = NodeId(3);
 const JOINER: NodeId = NodeId(4);
 const ALL_NODES: [NodeId; 3] = [FIRST_LEADER, CANDIDATE, VOTER];
 const STEP_DURATION: Duration = Duration::from_millis(5);
+const DISK_RESERVE_BYTES: u64 = 400_000;
 const STEP_COUNT_MAX: usize = 2000;
 
 #[derive(Default)]
@@ -69,6 +71,8 @@ struct Member {
     disk: Disk,
     /// Without them, the node takes no part in pins.
     host_locks: Option<HostLocks>,
+    /// Without it, the node does not measure its disk.
+    disk_capacity: Option<u64>,
     is_disk_stalled: bool,
     sync_duration: Duration,
     /// The start time and the log position of the sync in progress.
@@ -177,6 +181,7 @@ impl Cluster {
             let Member {
                 node: Some(node),
                 disk,
+                disk_capacity,
                 is_disk_stalled,
                 sync_duration,
                 pending_sync,
@@ -188,6 +193,11 @@ impl Cluster {
             else {
                 continue;
             };
+            if let Some(capacity_bytes) = *disk_capacity {
+                let used_bytes = disk.0.borrow().image.measure_bytes();
+                assert!(used_bytes <= capacity_bytes, "node {sender} uses {used_bytes} of {capacity_bytes} bytes");
+                node.handle(now, disk.measure_space(capacity_bytes, DISK_RESERVE_BYTES)).unwrap();
+            }
             node.step(now, &mut effects).unwrap();
             *unwritten_checkpoint = effects.checkpoint.or(unwritten_checkpoint.take());
             tasks.append(&mut effects.tasks);

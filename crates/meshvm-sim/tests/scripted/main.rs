@@ -54,6 +54,7 @@ fn build_scenario(program_count: u32, faults: impl IntoIterator<Item = Fault>) -
         mode: Mode::WithinPromise,
         node_count: 4,
         zone_count: 0,
+        disk_reserve_bytes: None,
         data_shard_count: 4,
         partition_count: 4,
         config: Config::default(),

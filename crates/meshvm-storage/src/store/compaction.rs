@@ -9,9 +9,11 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, io};
 
+use meshvm_protocol::SpaceUse;
+
 use super::{DATA_FILE, HASH_FILE, Store};
 use crate::files::{IoContext, sync_directory};
-use crate::free_space::check_copy_space;
+use crate::free_space::{check_space, measure_disk_space};
 
 const DIRECTORY_PREFIX: &str = "compaction-";
 
@@ -44,7 +46,10 @@ impl Compaction {
     pub(super) fn begin(source: &Store, omitted_ranges: Vec<Range<Vec<u8>>>) -> io::Result<Self> {
         // With omitted keys the size of the copy is unknown, and each step checks for its own space.
         if omitted_ranges.is_empty() {
-            check_copy_space("a compaction", &source.paths.directory, source.measure_size().used_bytes)?;
+            // The copy must not make the node refuse new data, unless it does so already.
+            let is_full = !measure_disk_space(&source.paths.directory)?.has_room(SpaceUse::NewData, 0);
+            let usage = if is_full { SpaceUse::Reclamation } else { SpaceUse::NewData };
+            check_space("a compaction", &source.paths.directory, usage, source.measure_size().used_bytes)?;
         }
         let index = NEXT_DIRECTORY_INDEX.fetch_add(1, Ordering::Relaxed);
         let directory = source.paths.directory.join(format!("{DIRECTORY_PREFIX}{index}"));
@@ -72,7 +77,8 @@ impl Compaction {
             self.next_key = Some(range.end.clone());
         }
         let write_entries = || {
-            check_copy_space("a compaction", &source.paths.directory, bytes_max as u64)?;
+            let byte_count = entries.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
+            check_space("a compaction", &source.paths.directory, SpaceUse::Reclamation, byte_count)?;
             let mut transaction = self.target.begin_transaction()?;
             entries.into_iter().try_for_each(|(key, value)| transaction.put(key, value))?;
             transaction.commit()

@@ -58,6 +58,7 @@ const CODE_EXPANSION_FACTOR: usize = 8;
 pub struct Module {
     hash: [u8; 32],
     code_bytes: usize,
+    only_deletes: bool,
     pub(crate) functions: Vec<Function>,
     pub(crate) constants: Vec<Value>,
     /// The objects that `constants` and `snapshot` refer to: the first words of every heap.
@@ -184,7 +185,9 @@ impl Module {
         };
         let has_read_set =
             !program.is_atomic && ["meshvm.put", "meshvm.put_many", "meshvm.delete"].into_iter().any(has_builtin);
+        let adds_data = ["meshvm.put", "meshvm.put_many", "meshvm.update", "meshvm.add"].into_iter().any(has_builtin);
         Ok(Self {
+            only_deletes: has_builtin("meshvm.delete") && !adds_data,
             hash: Self::compute_hash(bytes),
             code_bytes: CODE_EXPANSION_FACTOR * (bytes.len() - snapshot_bytes.len()),
             functions,
@@ -249,6 +252,11 @@ impl Module {
         code.instructions[address] = Instruction::Return { source: bytecode::Operand::Register(0) };
         operations[address].opcode = specialize::Opcode::Generic;
         Some(address)
+    }
+
+    /// Whether the program refers to `delete`, and to no other function that writes records.
+    pub fn only_deletes(&self) -> bool {
+        self.only_deletes
     }
 
     /// Whether `main` is decorated with `@atomic`.

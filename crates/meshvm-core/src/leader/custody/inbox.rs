@@ -16,6 +16,7 @@ use super::run_queue::RunQueue;
 use crate::context::Context;
 use crate::flow::Reservation;
 use crate::io::{NEXT_TICK, Timestamp};
+use crate::state::Shard;
 use crate::token::{AttemptId, FencingToken, QueueKey, TransferId};
 use crate::wire::Body;
 
@@ -106,13 +107,19 @@ pub(crate) struct Inbox {
     blocked_bytes: FxHashMap<QueueKey, usize>,
 }
 
+/// A cancelled job ends also on a shard that is paused for lack of disk space, so that it can be deleted.
+fn may_run_job(job: JobNumber, shard: &Shard, context: &Context) -> bool {
+    context.memory.checkpoint_lag.has_quota(job)
+        && (!context.space.is_paused(shard.id) || shard.ledger.job_flags.is_cancelled(job))
+}
+
 impl Inbox {
     pub(crate) fn len(&self) -> usize {
         self.admissions.len()
     }
 
-    pub(crate) fn has_runnable_stops(&self, context: &Context) -> bool {
-        self.runnable.has_runnable_job(&context.memory.checkpoint_lag)
+    pub(crate) fn has_runnable_stops(&self, shard: &Shard, context: &Context) -> bool {
+        self.runnable.has_runnable_job(|job| may_run_job(job, shard, context))
     }
 
     pub(crate) fn count_runnable_queues(&self, job: JobNumber) -> usize {
@@ -300,19 +307,24 @@ impl Inbox {
         &mut queue.ready
     }
 
-    pub(crate) fn take_next(&mut self, context: &Context) -> Option<Arrival> {
+    pub(crate) fn take_next(&mut self, shard: &Shard, context: &Context) -> Option<Arrival> {
         loop {
-            let mut arrival = self.runnable.take_next(&context.memory.checkpoint_lag, |key| {
-                let Entry::Occupied(mut entry) = self.queues.entry(key) else { unreachable!("runnable queues exist") };
-                let queue = entry.get_mut();
-                let arrival = queue.ready.pop_front().expect("runnable queues have an arrival");
-                queue.ready_bytes -= arrival.memory_bytes();
-                let has_more = !queue.ready.is_empty();
-                if queue.is_unused() {
-                    entry.remove();
-                }
-                (arrival, has_more)
-            })?;
+            let mut arrival = self.runnable.take_next(
+                |job| may_run_job(job, shard, context),
+                |key| {
+                    let Entry::Occupied(mut entry) = self.queues.entry(key) else {
+                        unreachable!("runnable queues exist")
+                    };
+                    let queue = entry.get_mut();
+                    let arrival = queue.ready.pop_front().expect("runnable queues have an arrival");
+                    queue.ready_bytes -= arrival.memory_bytes();
+                    let has_more = !queue.ready.is_empty();
+                    if queue.is_unused() {
+                        entry.remove();
+                    }
+                    (arrival, has_more)
+                },
+            )?;
             let Some(parked) = self.parked.get_mut(&arrival.get_queue_key()) else { return Some(arrival) };
             parked.resumed_count -= usize::from(std::mem::take(&mut arrival.was_parked));
             if !parked.is_acquired {

@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use meshvm_protocol::JobNumber;
 use rustc_hash::FxHashMap;
 
-use crate::flow::CheckpointLag;
 use crate::token::QueueKey;
 
 const TURN_GAS: u64 = 200_000;
@@ -20,8 +19,8 @@ pub(super) struct RunQueue {
 }
 
 impl RunQueue {
-    pub(super) fn has_runnable_job(&self, lag: &CheckpointLag) -> bool {
-        self.jobs.iter().any(|&job| lag.has_quota(job))
+    pub(super) fn has_runnable_job(&self, may_run: impl Fn(JobNumber) -> bool) -> bool {
+        self.jobs.iter().any(|&job| may_run(job))
     }
 
     pub(super) fn count_queues(&self, job: JobNumber) -> usize {
@@ -39,10 +38,10 @@ impl RunQueue {
     /// `take_stop` also returns whether the queue has more stops.
     pub(super) fn take_next<T>(
         &mut self,
-        lag: &CheckpointLag,
+        may_run: impl Fn(JobNumber) -> bool,
         take_stop: impl FnOnce((JobNumber, QueueKey)) -> (T, bool),
     ) -> Option<T> {
-        if let index @ 1.. = self.jobs.iter().position(|&job| lag.has_quota(job))? {
+        if let index @ 1.. = self.jobs.iter().position(|&job| may_run(job))? {
             self.jobs.rotate_left(index);
             self.turn_gas = 0;
         }

@@ -88,6 +88,7 @@ impl DelegationServer<'_> {
         if !is_current
             || would_outdate_local_stop
             || !context.memory.can_run_stop()
+            || context.space.is_paused(shard.id)
             || !self.tail.preserve_written_records(&writes, shard, context)?
         {
             return Ok(Verdict::Rejected(Rejection::Outdated));

@@ -70,7 +70,7 @@ impl StopRunner<'_> {
     }
 
     fn run_next_arrival(&mut self, shard: &Shard, context: &mut Context) -> Result<u64> {
-        let Some(arrival) = self.inbox.take_next(context) else { return self.run_next_preview(shard, context) };
+        let Some(arrival) = self.inbox.take_next(shard, context) else { return self.run_next_preview(shard, context) };
         let Some(arrival) = self.apply_preview(arrival, context) else { return Ok(STOP_OVERHEAD_GAS) };
         let job = arrival.get_program().job;
         let gas = STOP_OVERHEAD_GAS + self.run_stop(arrival, shard, context)?;

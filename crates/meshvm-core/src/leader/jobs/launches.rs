@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use meshvm_protocol::{INPUT_BYTES_MAX, JobDefinition, JobNumber, Launch, NAME_BYTES_MAX, RequestError};
+use meshvm_protocol::{INPUT_BYTES_MAX, JobDefinition, JobNumber, Launch, NAME_BYTES_MAX, RequestError, SpaceUse};
 
 use super::launcher::Launcher;
 use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::io::RequestId;
-use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure, create_quota_failure};
+use crate::leader::failure::{
+    Failure, check_disk_space, check_length, check_shard, create_invalid_failure, create_quota_failure,
+};
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::{
     Completion, Proposal, REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES, StoredRestore, Tail, refuse_during_restore,
@@ -113,6 +115,11 @@ impl Launcher {
         // A launch that the shard lacks may be among those that it has lost.
         if is_abandoned && (!new_launches.is_empty() || !shard.has_job(job)?) {
             return Err(Failure::Confirmed(RequestError::JobAbandoned));
+        }
+        if !new_launches.is_empty() && context.iter_shortages(shard.id, SpaceUse::NewData).next().is_some() {
+            let loaded_job = services.runtime.modules.find_job(job, shard)?;
+            let only_deletes = loaded_job.is_some_and(|loaded_job| loaded_job.module.only_deletes());
+            check_disk_space(shard.id, if only_deletes { SpaceUse::Programs } else { SpaceUse::NewData }, context)?;
         }
         if !new_launches.is_empty() && self.queued_count() >= context.config.backlog_max {
             let reason = format!("shard {} has {} launches that wait to start", shard.id, self.queued_count());

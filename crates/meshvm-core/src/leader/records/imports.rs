@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meshvm_protocol::{
     InstallationPart, KEY_BYTES_MAX, OPEN_IMPORT_COUNT_MAX, PARTITION_BYTES_MAX, PartContent, RECORD_BYTES_MAX, Record,
-    RecordResponse, RequestError, Response, ShardId, WriterEpoch,
+    RecordResponse, RequestError, Response, ShardId, SpaceUse, WriterEpoch,
 };
 
 use super::installations::{self, create_status_response, install_file_or_report};
@@ -25,7 +25,9 @@ use crate::flow::Reservation;
 use crate::io::{RequestId, Timestamp};
 use crate::leader::atomic::Participant;
 use crate::leader::custody::Inbox;
-use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure, create_quota_failure};
+use crate::leader::failure::{
+    Failure, check_disk_space, check_length, check_shard, create_invalid_failure, create_quota_failure,
+};
 use crate::leader::tail::{BatchVersion, REQUEST_BYTES_MAX, Tail};
 use crate::locks::{Access, LockTable, Owner};
 use crate::state::Shard;
@@ -393,6 +395,9 @@ impl Imports {
                 || self.refused.iter().any(|refused| refused.import_id == batch.import_id && refused.owner.is_some());
             let error = create_progress_error(reason, (next_index, row_index));
             return Err(Failure::Immediate(if waits_for_lock { batch.pace_error(error) } else { error }));
+        }
+        if Some(batch.batch_index) == next_index {
+            check_disk_space(shard.id, SpaceUse::NewData, context)?;
         }
         let byte_count = batch.records.iter().map(|record| SLOT_OVERHEAD_BYTES + measure_record(record)).sum();
         if !context.memory.checkpoint_lag.try_record_import(batch.import_id, byte_count) {

@@ -2,14 +2,16 @@
 //! its first record. It needs no sign of life, because its operation does not depend on a client.
 
 use bytes::Bytes;
-use meshvm_protocol::{InstallationPart, InstallationStatus, PartContent, RecordResponse, Response};
+use meshvm_protocol::{InstallationPart, InstallationStatus, PartContent, RecordResponse, Response, SpaceUse};
 use meshvm_sorted_files::SortedFile;
 
 use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
 use crate::io::RequestId;
-use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure, create_quota_failure};
+use crate::leader::failure::{
+    Failure, check_disk_space, check_length, check_shard, create_invalid_failure, create_quota_failure,
+};
 use crate::leader::tail::{Completion, Proposal, REQUEST_BYTES_MAX, Tail};
 use crate::locks::LockTable;
 use crate::state::Shard;
@@ -65,6 +67,7 @@ fn install_file(
     context: &mut Context,
 ) -> Result<(), Failure> {
     check_length("the record file", bytes.len(), REQUEST_BYTES_MAX)?;
+    check_disk_space(shard.id, SpaceUse::NewData, context)?;
     if tail.has_proposed_file() {
         return Err(Failure::Immediate(create_busy_error(format!("shard {} is installing another file", shard.id))));
     }

@@ -1,11 +1,11 @@
 //! Dispatches the requests to the job catalog.
 
-use meshvm_protocol::{CatalogRequest, JobNumber};
+use meshvm_protocol::{CatalogRequest, JobNumber, SpaceUse, SubmissionRequest};
 
 use crate::context::Context;
 use crate::io::RequestId;
 use crate::leader::Leader;
-use crate::leader::failure::Failure;
+use crate::leader::failure::{Failure, check_disk_space};
 use crate::leader::jobs::{LeaderProcess, decide_catalog_request, decide_definition_request};
 use crate::leader::tail::StoredRestore;
 use crate::state::Shard;
@@ -20,7 +20,14 @@ impl Leader {
     ) -> Result<(), Failure> {
         StoredRestore::check_catalog_request(&self.tail.read(shard), &request)?;
         let process = LeaderProcess { boot_id: context.boot_id, history: context.get_history_id() };
+        let may_add_job = matches!(
+            request,
+            CatalogRequest::CreateJob { .. } | CatalogRequest::Submission { request: SubmissionRequest::Open(_), .. }
+        );
         let (writes, response) = decide_catalog_request(request, process, shard, &self.tail.read(shard))?;
+        if may_add_job && !writes.is_empty() {
+            check_disk_space(shard.id, SpaceUse::Programs, context)?;
+        }
         self.tail.preserve_catalog(&writes, shard, context)?;
         Ok(self.tail.write_and_respond(writes, id, response, shard, context)?)
     }

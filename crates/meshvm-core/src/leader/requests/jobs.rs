@@ -2,14 +2,14 @@
 
 use meshvm_protocol::{
     Call, HistoryId, HistoryRequest, HistoryResponse, JobNumber, JobRequest, JobResponse, RequestError, Response,
-    StopWait, UndoRequest,
+    SpaceUse, StopWait, UndoMode, UndoRequest,
 };
 
 use super::Admission;
 use crate::context::Context;
 use crate::io::RequestId;
 use crate::leader::Leader;
-use crate::leader::failure::{Failure, create_invalid_failure};
+use crate::leader::failure::{Failure, check_disk_space, create_invalid_failure};
 use crate::leader::history::{list_other_jobs, read_program_ids, read_writes};
 use crate::leader::jobs::{
     LaunchBatch, WaitingCall, answer_trace_request, find_result_end, list_retry_origins, read_combined_values,
@@ -131,6 +131,9 @@ impl Leader {
         let (locks, tail) = (&mut self.participant.locks, &mut self.tail);
         let response = Response::Jobs(JobResponse::History(match request {
             HistoryRequest::Undo(request) => {
+                if request.mode == UndoMode::Revert {
+                    check_disk_space(shard.id, SpaceUse::Programs, context)?;
+                }
                 return self.undos.handle_request(id, request, locks, tail, shard, context);
             }
             HistoryRequest::ListOtherJobs { job } => {

@@ -1,7 +1,7 @@
 //! Dispatches the requests of cuts, restores and persisted operations.
 
 use meshvm_protocol::{
-    ControlRequest, CutRequest, OperationRequest, OperationResponse, Response, RestoreRequest, ShardId,
+    ControlRequest, CutRequest, OperationRequest, OperationResponse, Response, RestoreRequest, ShardId, SpaceUse,
 };
 
 use super::Admission;
@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::io::RequestId;
 use crate::leader::Leader;
 use crate::leader::export::{admit_installation, handle_restore_request, read_image_page};
-use crate::leader::failure::{Failure, create_invalid_failure};
+use crate::leader::failure::{Failure, check_disk_space, create_invalid_failure};
 use crate::leader::operations::{decide_control_request, decide_coordinator_request};
 use crate::state::Shard;
 use crate::store::Memtable;
@@ -49,6 +49,9 @@ impl Leader {
                 self.imports.install_part(id, part, &mut self.participant.locks, &mut self.tail, shard, context)?
             }
             OperationRequest::Restore(backup, request) => {
+                if request.adds_data() {
+                    check_disk_space(shard.id, SpaceUse::NewData, context)?;
+                }
                 handle_restore_request(id, backup, request, &mut self.tail, shard, context)?
             }
             OperationRequest::ReadImages(cut, first_key) => {

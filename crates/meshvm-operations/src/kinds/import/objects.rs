@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::io::Seek;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use meshvm_client::RECORD_SHAPE;
@@ -16,7 +15,7 @@ use super::splits::Boundary;
 use super::stager::Stager;
 use crate::blocking::run_blocking;
 use crate::error::Result;
-use crate::scratch::{convert_scratch_error, create_scratch_file};
+use crate::scratch::convert_scratch_error;
 use crate::store::ObjectInfo;
 use crate::task::TaskContext;
 
@@ -189,12 +188,13 @@ impl ObjectReader<'_> {
     /// Returns a file that has each byte of `ranges` at its offset from `origin`.
     async fn download_ranges(&self, ranges: impl Iterator<Item = Range<u64>>, origin: u64) -> Result<File> {
         let directory = self.context.scratch_directory.clone();
-        let file = Arc::new(run_blocking(move || create_scratch_file(&directory)).await?);
+        let file = Arc::new(run_blocking(move || directory.create_file()).await?);
         for range in ranges {
             for start in range.clone().step_by(DOWNLOAD_BYTES as usize) {
                 let part = start..range.end.min(start + DOWNLOAD_BYTES);
                 let (bytes, file) = (self.context.get_store()?.read_range(self.object, part).await?, file.clone());
-                run_blocking(move || file.write_all_at(&bytes, start - origin).map_err(convert_scratch_error)).await?;
+                let directory = self.context.scratch_directory.clone();
+                run_blocking(move || directory.write_bytes(&file, &bytes, start - origin)).await?;
             }
         }
         reopen_file(&file)

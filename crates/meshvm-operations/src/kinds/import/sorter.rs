@@ -3,14 +3,13 @@
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
-use std::path::PathBuf;
 
 use bytes::{Buf, Bytes};
 
 use super::entries::Entry;
 use crate::context::ImportSizes;
 use crate::error::Result;
-use crate::scratch::{BlockFile, BlockReference, unpack_block};
+use crate::scratch::{BlockFile, BlockReference, ScratchDirectory, unpack_block};
 
 /// This many runs of one level become a run of the next, which bounds the memory of a merge.
 const FAN_IN: usize = 64;
@@ -46,7 +45,7 @@ impl RunBuilder {
 }
 
 pub(super) struct Sorter {
-    directory: PathBuf,
+    directory: ScratchDirectory,
     sizes: ImportSizes,
     buffer: Vec<u8>,
     /// Of the entries in `buffer`.
@@ -58,7 +57,7 @@ pub(super) struct Sorter {
 }
 
 impl Sorter {
-    pub(super) fn new(directory: PathBuf, sizes: ImportSizes) -> Self {
+    pub(super) fn new(directory: ScratchDirectory, sizes: ImportSizes) -> Self {
         let (buffer, offsets, runs) = Default::default();
         Self { directory, sizes, buffer, offsets, runs, entry_count: 0, byte_count: 0 }
     }
@@ -190,7 +189,8 @@ impl SortedEntries {
 #[test]
 fn equal_keys_stay_in_file_order_through_several_levels_of_runs() {
     let sizes = ImportSizes { sort_buffer_bytes: 45, ..ImportSizes::new(1 << 20) };
-    let (mut sorter, mut expected) = (Sorter::new(std::env::temp_dir(), sizes), Vec::new());
+    let (mut sorter, mut expected) =
+        (Sorter::new(ScratchDirectory::create_unlimited(meshvm_protocol::NodeId(1)), sizes), Vec::new());
     for (split_index, row_index) in [2, 0, 1].into_iter().flat_map(|split| (0..5000_u32).map(move |row| (split, row))) {
         let key = (row_index * 7919 % 1000).to_string();
         let entry = super::entries::encode_entry("p", &key, &row_index.to_be_bytes(), split_index);

@@ -72,6 +72,9 @@ struct StartArguments {
     /// Drops the messages to the node ids in this file, for fault tests
     #[arg(long, hide = true, value_name = "FILE")]
     blocked_peers_file: Option<PathBuf>,
+    /// Limits the measured free disk space to the bytes in this file, for fault tests
+    #[arg(long, hide = true, value_name = "FILE")]
+    free_bytes_file: Option<PathBuf>,
     /// Makes the VM panic after each stop on this partition, for fault tests
     #[arg(long, hide = true, value_name = "PARTITION")]
     vm_panic_partition: Option<String>,
@@ -147,6 +150,7 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
 
     let mut node_options = NodeOptions::new(directory.clone(), node, map);
     node_options.blocked_peers_file = arguments.blocked_peers_file;
+    node_options.free_bytes_file = arguments.free_bytes_file;
     node_options.config.vm_panic_partition = arguments.vm_panic_partition;
     node_options.config.slice_gas = arguments.slice_gas.unwrap_or(node_options.config.slice_gas);
     node_options.release_free_memory = Some(crate::allocator::release_free_memory);

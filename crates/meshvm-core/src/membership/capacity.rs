@@ -1,0 +1,89 @@
+//! The free bytes of the nodes and the sizes of the shards. The metadata shard asks for them only while it plans copies.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshvm_protocol::{NodeId, ShardId, SpaceUse};
+
+use crate::context::Context;
+use crate::io::Timestamp;
+use crate::replica::Replica;
+use crate::store::Table;
+use crate::wire::{Body, MembershipMessage, ReplicaSize, SpaceReport};
+
+/// How long a plan waits for the nodes that do not answer.
+const SURVEY_TIMEOUT: Duration = Duration::from_millis(500);
+const SURVEY_LIFETIME: Duration = Duration::from_secs(3);
+
+/// A node without a report, such as one that is about to join, counts as having room. Its report may cancel its copies.
+#[derive(Default)]
+pub(super) struct Capacity {
+    reports: BTreeMap<NodeId, SpaceReport>,
+    shard_sizes: BTreeMap<ShardId, u64>,
+}
+
+impl Capacity {
+    pub(super) fn record_report(&mut self, node: NodeId, report: SpaceReport) {
+        for (&shard, replica) in &report.replicas {
+            let size = self.shard_sizes.entry(shard).or_default();
+            *size = replica.byte_count.max(*size);
+        }
+        self.reports.insert(node, report);
+    }
+
+    /// The bytes of `shard` that `node` lacked when it measured its disk.
+    pub(super) fn get_missing_bytes(&self, node: NodeId, shard: ShardId) -> u64 {
+        let replica =
+            self.reports.get(&node).and_then(|report| report.replicas.get(&shard)).copied().unwrap_or_default();
+        let size = self.shard_sizes.get(&shard).filter(|_| !replica.is_complete);
+        size.map_or(0, |size| size.saturating_sub(replica.byte_count))
+    }
+
+    pub(super) fn has_room(&self, node: NodeId, usage: SpaceUse, byte_count: u64) -> bool {
+        self.reports.get(&node).is_none_or(|report| report.space.has_room(usage, byte_count))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct SpaceSurvey {
+    pub capacity: Capacity,
+    /// `None` unless the last plan has depended on the survey.
+    start_time: Option<Timestamp>,
+}
+
+impl SpaceSurvey {
+    /// Returns whether the survey has just expired, so that the plan needs a review.
+    pub(super) fn expire_reports(&mut self, now: Timestamp) -> bool {
+        self.start_time.take_if(|time| now - *time >= SURVEY_LIFETIME).is_some()
+    }
+
+    /// Returns `None` while it waits for answers.
+    pub(super) fn poll_capacity(&mut self, context: &mut Context) -> Option<&Capacity> {
+        if self.start_time.is_none() {
+            self.capacity = Capacity::default();
+        }
+        let is_late = context.now - *self.start_time.get_or_insert(context.now) >= SURVEY_TIMEOUT;
+        let is_awaited =
+            |node: &NodeId| !self.capacity.reports.contains_key(node) && !context.map.dead_nodes.contains(node);
+        let nodes = Vec::from_iter(context.map.members.keys().copied().filter(is_awaited));
+        nodes.iter().for_each(|&node| context.send(node, Body::Membership(MembershipMessage::SpaceRequest)));
+        (is_late || nodes.is_empty()).then_some(&self.capacity)
+    }
+}
+
+/// The store does not know each table's share of the keys that are not records. They spread evenly over the shards.
+pub(super) fn create_report(replicas: &mut BTreeMap<ShardId, Replica>, context: &Context) -> Option<SpaceReport> {
+    let measure_table = |table: &mut Table| {
+        let files = context.disk.tables.store.record_files.iter_table_files(table.id);
+        files.map(|file| file.get_reference().byte_count).sum::<u64>() + table.active_bytes() as u64
+    };
+    let other_key_bytes = context.space.other_key_bytes / replicas.len().max(1) as u64;
+    let replicas = replicas.iter_mut().map(|(&shard, replica)| {
+        let is_complete = replica.group.get_effective_configuration().has_voter(context.node)
+            && replica.shard.applied.index > 0
+            && !replica.snapshots.is_downloading();
+        let table_bytes = replica.iter_tables().map(measure_table).max().unwrap_or(0);
+        (shard, ReplicaSize { byte_count: table_bytes + u64::from(is_complete) * other_key_bytes, is_complete })
+    });
+    Some(SpaceReport { space: context.estimate_disk_space()?.get_remaining_space(), replicas: replicas.collect() })
+}

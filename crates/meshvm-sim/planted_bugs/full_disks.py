@@ -1,0 +1,52 @@
+"""Planted bugs in the rules that keep a disk from filling up."""
+
+from . import Bug, Edit
+
+IMPORT_TEST = "import_is_refused_at_the_reserve_of_any_replica_until_space_returns"
+LAUNCH_TEST = "full_disk_admits_only_repeated_launches_and_programs_that_only_delete"
+PAUSE_TEST = "running_program_pauses_at_half_the_reserve_and_then_continues_or_is_cancelled"
+CATCH_UP_TEST = "replica_that_has_missed_more_than_fits_catches_up_once_space_returns"
+CANCELLATION_TEST = "copy_is_cancelled_if_its_node_loses_the_space"
+SPACE = "context/disk_space.rs"
+
+
+def plant_for_test(test_name: str, path: str, old: str, new: str = "") -> Bug:
+    return Bug((Edit(path, old, new),), test_name=test_name)
+
+
+BUGS = {
+    "import-ignores-a-full-disk": plant_for_test(
+        IMPORT_TEST, "leader/records/imports.rs", "check_disk_space(shard.id, SpaceUse::NewData, context)?;"
+    ),
+    "leader-ignores-the-disks-of-followers": plant_for_test(IMPORT_TEST, SPACE, ".chain(peers)"),
+    "full-disk-outlives-its-node": plant_for_test(
+        "full_disk_of_a_dead_replica_refuses_nothing", SPACE, "now - *time < ESTIMATE_LIFETIME", "now >= *time"
+    ),
+    "launch-ignores-a-full-disk": plant_for_test(
+        LAUNCH_TEST, "leader/jobs/launches.rs", "if only_deletes {", "if true {"
+    ),
+    "stops-ignore-a-full-disk": plant_for_test(
+        PAUSE_TEST, "leader/custody/inbox.rs", "!context.space.is_paused(shard.id)", "true"
+    ),
+    "full-disk-pauses-a-cancelled-job": plant_for_test(
+        PAUSE_TEST, "leader/custody/inbox.rs", "|| shard.ledger.job_flags.is_cancelled(job)"
+    ),
+    "follower-appends-to-a-full-disk": plant_for_test(
+        CATCH_UP_TEST, "raft/group.rs", "|| !context.has_disk_room(", "|| false && !context.has_disk_room("
+    ),
+    "disk-estimate-omits-the-entries-of-a-step": plant_for_test(
+        "follower_counts_the_entries_that_arrive_in_one_step", SPACE, "+ 2 * self.memory.unlogged_bytes"
+    ),
+    "snapshot-fills-the-disk": plant_for_test(
+        CATCH_UP_TEST, "raft/snapshot.rs", "|| !context.has_disk_room(SpaceUse::Snapshot, 0)"
+    ),
+    "placement-ignores-disk-space": plant_for_test(
+        "copy_starts_only_if_it_leaves_more_than_the_reserve",
+        "membership/placement.rs",
+        "self.capacity.has_room(node, SpaceUse::NewReplica, byte_count)",
+        "self.capacity.has_room(node, SpaceUse::NewReplica, 0)",
+    ),
+    "copy-continues-without-disk-space": plant_for_test(
+        CANCELLATION_TEST, "membership/placement.rs", "planner.cancel_copies_without_room(shard);"
+    ),
+}
