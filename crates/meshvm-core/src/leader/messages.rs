@@ -37,7 +37,10 @@ impl Leader {
             CustodyMessage::Probe(mut tokens) => {
                 if check_epoch(&tokens, sender, context) {
                     tokens.retain(|token| !self.delegation.renewals.contains(token, context));
-                    tokens.into_iter().for_each(|token| self.handle_offer(token, None, sender, shard, context));
+                    for token in tokens {
+                        self.custody.inbox.repeat_probed_request(shard.id, &token, context);
+                        self.handle_offer(token, None, sender, shard, context);
+                    }
                 }
             }
             CustodyMessage::Delegation(request) => {

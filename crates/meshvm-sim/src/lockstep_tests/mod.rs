@@ -16,6 +16,7 @@ mod long_stops;
 mod lost_disks;
 mod lost_histories;
 mod lost_jobs;
+mod lost_states;
 mod marks;
 mod moves;
 mod operations;

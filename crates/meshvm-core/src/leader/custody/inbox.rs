@@ -511,6 +511,16 @@ impl Inbox {
         }
     }
 
+    /// Call for a probe. If its state is on request, the custodian takes its answer for lost, or has not had the request.
+    pub(crate) fn repeat_probed_request(&self, shard: ShardId, token: &FencingToken, context: &mut Context) {
+        if let Some(Admission { holder, source_epoch, progress: Progress::Requested { .. }, .. }) =
+            self.admissions.get(&token.id)
+            && *source_epoch == token.source_epoch
+        {
+            context.send(*holder, create_state_request(shard, token.id));
+        }
+    }
+
     pub(crate) fn expire_requests(&mut self, now: Timestamp) {
         while let Some((_, id)) = self.request_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
             let progress = self.admissions.get(&id).map(|admission| &admission.progress);
