@@ -64,4 +64,39 @@ Launches take 21% less time. The job's median gains 3%, which is within the spre
 
 A leader waits for its followers anyway, so its entries could share the sync of the next round. In simultaneous runs of
 `main --nodes 8 --programs 12000 -- --io-threads 0`, the nodes used 15.0, 14.4 and 15.3 CPU-seconds, against 14.7, 14.2 and 16.0 without it.
-It was not timed on several hosts, where syncs are smaller and it might pay.
+Between hosts it does save syncs, as the next section shows.
+
+## Two syncs per cycle of the schedule
+
+In the median job of `bench full-size` on 400 machines, a node synced 121 times per second, or 2.9 times per cycle of 24 ms. The phases of a cycle are the proposal, the
+followers' sync and the commit record, and the leader's own entries are needed only in the third. They now wait until the second, unless another record is due earlier. So
+do the records of `replicated_index` and of watermarks. No hop gets longer, because the followers' syncs start at the same moment.
+
+The counts are from 12 processes with a grid forced to three dimensions, `bench main --seed 1 --programs 2400 --rate 400 -- --io-threads 0 --relay-threshold 3 --spans-hosts`, with the data
+in memory and a load average of 45. It was one binary with switches, and every answer was right.
+
+| | Before | This change alone | Also [aligned heartbeats](cost-between-hosts.md#heartbeats-in-the-proposal-phase) |
+|---|---|---|---|
+| Syncs of the job | 10,669, 10,500 | 9,628 | 9,506, 9,550 |
+| Syncs per cycle in the steady 3.6 s | 2.47 | | 2.11 |
+| Seconds, which follow `--rate` | 7.25, 7.28 | 7.26 | 7.28, 7.27 |
+
+A loaded machine already merged some syncs by being late. With 600 programs at once, which took 1.6 s, the counts were within their spread: 2,750 and 3,004 against 3,072 and 2,970.
+A grid of two dimensions gains little, because its commit records are in the proposal phase. On 400 machines we expect 2.1 to 2.3 syncs per cycle, which would save 250,000 to 330,000 of the 1.2 million
+disk writes, and 2 to 4% of the machines' CPU time at 0.1 to 0.2 ms each. That was not measured.
+
+## Recycled segments, estimated again
+
+The same job wrote 4.65 GB of zeros beside 5.3 GB of records, and each sync took 4.08 disk writes and 47 KB. A script repeated the writer's system calls for 600 syncs of 18 KB, on ext4 on a loop device in memory, once each.
+The kernel counts a flush as a write.
+
+| Per sync | Without a journal: writes; reads; KB; thread CPU (µs) | With a journal |
+|---|---|---|
+| `fallocate` only | 4.00; 0; 30; 128 | 4.00; 0; 39; 126 |
+| Zeros ahead | 4.00; 0; 48; 114 | 3.03; 0; 45; 111 |
+| A recycled file in the page cache | 3.99; 0; 30; 108 | 3.00; 0; 26; 103 |
+| A recycled file that was evicted | 4.00; 1; 30; 124 | 3.00; 1; 26; 129 |
+
+Zeros without a journal reproduce the 400 machines. The four writes are the records, the header, the flush and, presumably, the inode with its new modification time; `lazytime` did not remove that one.
+So zeros cost a third of the bytes, but next to no operations. Recycling would save 6 to 8 µs per sync, which is 2 of the job's 1,420 CPU-seconds, plus the device's time for those bytes. An evicted file reads each
+partial page first, unless every write is padded. A recycled file also has its full length and no zeros after the end, on which the replay's checks and warnings rely. It was not built.

@@ -22,6 +22,8 @@ const STEP_DURATION_MIN: Duration = Duration::from_micros(20);
 const NANOSECONDS_PER_GAS: std::ops::Range<u64> = 1..10;
 /// How often a task that has run ahead of the clock is checked for its cancellation.
 const CANCELLATION_INTERVAL: Duration = Duration::from_millis(2);
+/// Just above one phase of the grid's schedule.
+const SYNC_DEFERRAL_MAX: Duration = Duration::from_millis(9);
 const THROTTLED_RUN_DURATION: Duration = Duration::from_millis(20);
 const DISK_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(50);
 const DEFAULT_DISK_BYTES: u64 = 1 << 40;
@@ -60,6 +62,8 @@ pub(crate) struct Machine {
     pub(crate) checkpoint_log_growth_max: u64,
     /// The commits of merges, by all processes.
     pub(crate) merge_commit_count: u64,
+    /// The steps after which log records have waited for a later sync.
+    pub(crate) sync_deferral_count: u64,
     pub(crate) paused_until: Duration,
     pub(crate) disk_stalled_until: Duration,
     /// The parameter of `FaultKind::SlowDisk`, and the end of that fault.
@@ -143,6 +147,7 @@ impl Machine {
             last_configurations: Vec::new(),
             checkpoint_log_growth_max: 0,
             merge_commit_count: 0,
+            sync_deferral_count: 0,
             paused_until: Duration::ZERO,
             disk_stalled_until: Duration::ZERO,
             sync_delay: Default::default(),
@@ -477,7 +482,12 @@ impl Machine {
         let step_duration = STEP_DURATION_MIN + scheduler.draw_duration(scenario.step_duration_max);
         process.wake_by(scheduler, self.id, (deadline - now).max(step_duration));
 
-        if !process.is_syncing && process.sync_position < self.disk.end() {
+        let due_log_end = process.node.get_due_log_end();
+        if due_log_end < self.disk.end() {
+            assert!(deadline - now <= SYNC_DEFERRAL_MAX, "node {} defers a sync for {:?}", self.id, deadline - now);
+            self.sync_deferral_count += 1;
+        }
+        if !process.is_syncing && process.sync_position < due_log_end {
             process.is_syncing = true;
             (process.sync_position, process.sync_map_version) = (self.disk.end(), process.node.map().version);
             let fault_delay = if scheduler.now < self.sync_delay.1 { self.sync_delay.0 } else { Duration::ZERO };

@@ -130,7 +130,9 @@ fn run_cluster(
         require!(counters[name] == 0, NodesStayHealthy, "{name} is {}", counters[name]);
     }
     let merge_commit_count = simulation.machines.values().map(|machine| machine.merge_commit_count).sum();
+    let sync_deferral_count = simulation.machines.values().map(|machine| machine.sync_deferral_count).sum();
     counters.insert("merges committed".to_owned(), merge_commit_count);
+    counters.insert("syncs deferred".to_owned(), sync_deferral_count);
     counters.insert("undo rounds".to_owned(), context.history.borrow().undo_count);
     counters.insert("replayed requests".to_owned(), context.history.borrow().replayed_count);
     let statuses = checks::count_statuses(&context.history.borrow());

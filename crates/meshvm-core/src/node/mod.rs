@@ -40,7 +40,7 @@ use self::worker_interface::WorkerQueue;
 pub use self::worker_interface::{NodeCall, PinStatus, WorkerEvent};
 use crate::context::Context;
 use crate::error::FatalError;
-use crate::io::{SharedFiles, Timestamp, find_earliest};
+use crate::io::{LogPosition, SharedFiles, Timestamp, find_earliest};
 use crate::leader::{Leader, LeaderServices};
 use crate::membership::Membership;
 use crate::raft::RaftServices;
@@ -164,6 +164,7 @@ impl Node {
     /// Does a bounded amount of work, appends to `effects`, and returns the latest time for the next call.
     pub fn step(&mut self, now: Timestamp, effects: &mut Effects) -> Result<Timestamp, FatalError> {
         self.advance_clock(now);
+        self.context.disk.sync_deferral.set_phase(self.context.router.get_proposal_phase());
         self.fire_timers()?;
         for replica in self.replicas.values_mut() {
             replica.advance(&mut self.services, &self.raft_services, &mut self.context)?;
@@ -194,10 +195,15 @@ impl Node {
 
         let work_deadline = (has_more_work || has_lag_ended || self.context.has_local_messages()).then_some(now);
         self.schedule_timers();
-        self.deadline =
-            find_earliest([work_deadline, self.timers.get_deadline(), self.context.router.get_deadline(now)])
-                .unwrap_or(now);
+        let has_deferred_records = self.get_due_log_end() < self.context.disk.log.end();
+        let router_deadline = self.context.router.get_deadline(has_deferred_records, now);
+        self.deadline = find_earliest([work_deadline, self.timers.get_deadline(), router_deadline]).unwrap_or(now);
         Ok(self.deadline)
+    }
+
+    /// The driver starts a sync if the previous one ends before this position. Any later records may wait for another step.
+    pub fn get_due_log_end(&self) -> LogPosition {
+        self.context.disk.get_due_log_end()
     }
 
     /// Call before the first input. The process must hold `locks` for as long as the node exists.

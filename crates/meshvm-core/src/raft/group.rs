@@ -524,8 +524,12 @@ impl Group {
         }
         let vote = self.get_vote();
         if self.rejoin.is_none() && self.saved_vote != Some(vote) {
+            let start = context.disk.log.end();
             LogRecord::Vote { shard: self.shard, vote }.append_to(&context.disk.log, Bytes::new());
             self.written_position = context.disk.log.end();
+            if self.saved_vote.is_some_and(|saved| Vote { replicated_index: vote.replicated_index, ..saved } == vote) {
+                context.disk.defer_sync(start);
+            }
             if self.saved_vote.is_some_and(|saved| (saved.epoch, saved.candidate) != (vote.epoch, vote.candidate)) {
                 self.last_vote_position = self.written_position;
             }
@@ -537,7 +541,7 @@ impl Group {
 
     fn process_ready(&mut self, context: &mut Context) {
         let mut ready = self.raw.ready();
-        let quorum_epoch = self.find_quorum_epoch(ready.entries(), context);
+        let (quorum_epoch, start) = (self.find_quorum_epoch(ready.entries(), context), context.disk.log.end());
         for entry in ready.take_entries() {
             let id = EntryId { epoch: Epoch(entry.term), index: entry.index };
             let has_quorum = quorum_epoch == Some(id.epoch);
@@ -547,6 +551,9 @@ impl Group {
                 self.entries_mut().salvageable_index = id.index;
             }
             self.written_position = context.disk.log.end();
+        }
+        if self.is_leader() && !self.peers.is_empty() {
+            context.disk.defer_sync(start);
         }
         if let Some(entry) = ready.committed_entries().last() {
             self.applicable_index = entry.index;

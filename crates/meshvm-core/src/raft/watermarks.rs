@@ -185,8 +185,9 @@ impl WatermarkTracker {
         self.received_watermarks.retain(|node, _| map.members.contains_key(node));
         let changed_nodes = std::mem::take(&mut self.changed_nodes);
         let changes = Vec::from_iter(changed_nodes.iter().filter_map(|node| self.table.get_key_value(node)));
-        let start = self.get_end_without_table(disk);
+        let (start, record_start) = (self.get_end_without_table(disk), disk.log.end());
         LogRecord::Watermarks.append_to(&disk.log, encode(&changes).into());
+        disk.defer_sync(record_start);
         (self.table_records, self.next_log_time) = ((start, disk.log.end()), now + LOG_INTERVAL);
     }
 }

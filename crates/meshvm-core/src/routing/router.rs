@@ -120,6 +120,11 @@ impl Router {
         !self.is_scheduled || self.schedule.is_cycle_start(self.grid.count_dimensions())
     }
 
+    /// Returns the number of the current phase if the node follows the schedule and its leaders may propose.
+    pub(crate) fn get_proposal_phase(&self) -> Option<u64> {
+        (self.is_scheduled && self.may_propose()).then(|| self.schedule.get_phase())
+    }
+
     /// Whether a busy node sends through relays.
     pub(crate) fn has_relays(&self) -> bool {
         self.grid.count_dimensions() > 1
@@ -385,9 +390,9 @@ impl Router {
         }
     }
 
-    /// When `drain_due` must be called at the latest.
-    pub(crate) fn get_deadline(&self, now: Timestamp) -> Option<Timestamp> {
-        if !self.due_channels.is_empty() || !self.may_propose() {
+    /// When `drain_due` must be called at the latest. With `awaits_next_phase`, the caller has work for that phase.
+    pub(crate) fn get_deadline(&self, awaits_next_phase: bool, now: Timestamp) -> Option<Timestamp> {
+        if awaits_next_phase || !self.due_channels.is_empty() || !self.may_propose() {
             return Some(self.schedule.get_phase_end(now));
         }
         self.deferred_channels.front().map(|&(end, _)| end)

@@ -43,6 +43,10 @@ impl Schedule {
         }
     }
 
+    pub(super) fn get_phase(&self) -> u64 {
+        self.phase
+    }
+
     pub(super) fn get_phase_end(&self, now: Timestamp) -> Timestamp {
         let end = Duration::from_micros((self.compute_phase(now) + 1) * PHASE_DURATION.as_micros() as u64);
         Timestamp(end - self.clock_offset)

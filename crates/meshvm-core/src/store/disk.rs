@@ -9,6 +9,7 @@ use bytes::Bytes;
 use meshvm_sorted_files::SortedFile;
 
 use super::StoreState;
+use super::sync_deferral::SyncDeferral;
 use super::table::{Table, TableId};
 use crate::io::{LoadSequence, Log, LogPosition, LogReader, Timestamp};
 
@@ -87,6 +88,7 @@ pub(crate) struct Disk {
     pub tables: Tables,
     /// Every log record before this position is durable.
     pub synced_position: LogPosition,
+    pub sync_deferral: SyncDeferral,
     pub finished_load: LoadSequence,
     /// The last load for which a request, a message or a stop has waited.
     awaited_load: Cell<LoadSequence>,
@@ -103,12 +105,22 @@ impl Disk {
             synced_position: log.end(),
             log,
             tables,
+            sync_deferral: SyncDeferral::default(),
             finished_load: 0,
             awaited_load: Cell::new(0),
             last_sync_progress: now,
             last_load_progress: now,
             recent_sync_durations: Default::default(),
         }
+    }
+
+    /// Lets the records from `start` to the end of the log wait for a later sync.
+    pub(crate) fn defer_sync(&self, start: LogPosition) {
+        self.sync_deferral.defer_records(start, self.log.end());
+    }
+
+    pub(crate) fn get_due_log_end(&self) -> LogPosition {
+        self.sync_deferral.get_due_end(self.log.end())
     }
 
     pub(crate) fn record_sync(&mut self, position: LogPosition, now: Timestamp) {
@@ -141,7 +153,7 @@ impl Disk {
     /// During `pause` the node could not notice syncs or loads.
     pub(crate) fn advance_clock(&mut self, now: Timestamp, pause: Duration) {
         self.last_sync_progress =
-            if self.synced_position >= self.log.end() { now } else { self.last_sync_progress + pause };
+            if self.synced_position >= self.get_due_log_end() { now } else { self.last_sync_progress + pause };
         self.last_load_progress = if self.has_load_wait() { self.last_load_progress + pause } else { now };
     }
 

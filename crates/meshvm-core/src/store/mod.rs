@@ -20,6 +20,7 @@ mod record_files;
 mod record_writer;
 mod sorted_map;
 mod stored_table;
+mod sync_deferral;
 mod table;
 mod value;
 mod writes;

@@ -73,7 +73,7 @@ impl Driver {
                 }
                 if self.handle_urgent_messages(receiver, &mut events)? {
                     deadline = self.step_until(round_end, &mut effects, receiver, &mut events).await?;
-                    self.log.0.borrow_mut().submit();
+                    self.submit_due_records();
                     self.dispatch_effects(&mut effects)?;
                 }
                 events.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
@@ -89,7 +89,7 @@ impl Driver {
                         _ = self.handle_event(now, event)?;
                     }
                     deadline = self.node.step(now, &mut effects)?;
-                    self.log.0.borrow_mut().submit();
+                    self.submit_due_records();
                     self.dispatch_effects(&mut effects)?;
                 }
             }
@@ -193,12 +193,24 @@ impl Driver {
         Ok(!peers.is_empty())
     }
 
-    /// Hands the appended records to the log's thread, or keeps them and returns true if this thread may sync them.
+    fn has_due_records(&self) -> bool {
+        self.node.get_due_log_end() > self.log.0.borrow().get_submitted_end()
+    }
+
+    fn submit_due_records(&self) {
+        if self.has_due_records() {
+            self.log.0.borrow_mut().submit();
+        }
+    }
+
+    /// Hands the due records to the log's thread, or keeps them and returns true if this thread may sync them.
     fn submit_unless_inline(&self, mode: IoMode) -> bool {
-        let mut log = self.log.0.borrow_mut();
-        let can_sync_inline = mode == IoMode::Inline && !self.store_thread.is_writing() && log.can_submit_inline();
+        let can_sync_inline = mode == IoMode::Inline
+            && self.has_due_records()
+            && !self.store_thread.is_writing()
+            && self.log.0.borrow().can_submit_inline();
         if !can_sync_inline {
-            log.submit();
+            self.submit_due_records();
         }
         can_sync_inline
     }

@@ -47,6 +47,20 @@ fn clients_reach_a_grid_of_150_nodes_through_gateways_while_nodes_fail() {
     assert_eq!(counters["result Completed"], u64::from(PROGRAM_COUNT));
 }
 
+#[test]
+fn only_scheduled_leaders_defer_their_syncs_and_crashes_then_lose_no_stop() {
+    for spans_hosts in [true, false] {
+        let faults = (1..=4).map(|index| {
+            build_fault(0, Target::TransferRecipient { skipped_count: 400 * index }, FaultKind::Crash, 300)
+        });
+        let mut scenario = build_large_scenario(9, faults);
+        (scenario.config.spans_hosts, scenario.config.relay_threshold) = (spans_hosts, 3);
+        let counters = check_scenarios([scenario], &["fault Crash"]);
+        assert_eq!(counters["syncs deferred"] > 0, spans_hosts, "{counters:?}");
+        assert_eq!(counters["result Completed"], u64::from(PROGRAM_COUNT));
+    }
+}
+
 /// Node 5 is alone in the second row, so node 1 is its only neighbour.
 #[test]
 fn a_node_whose_only_relay_is_dead_connects_directly() {

@@ -66,6 +66,11 @@ impl LogAppender {
         position
     }
 
+    /// The position after the last submitted record.
+    pub fn get_submitted_end(&self) -> u64 {
+        self.end - self.batch.length as u64
+    }
+
     /// Hands the queued records to the writer thread.
     pub fn submit(&mut self) {
         if let Some(batches) = self.batches.as_ref().filter(|_| self.batch.length > 0) {
@@ -76,7 +81,7 @@ impl LogAppender {
 
     /// Whether the queued records are few, all earlier ones are synced, and the disk has been idle and fast.
     pub fn can_submit_inline(&self) -> bool {
-        let start = self.end - self.batch.length as u64;
+        let start = self.get_submitted_end();
         start < self.end
             && self.committer.try_lock().is_ok_and(|committer| committer.allows_inline_commit(start, self.end))
     }
