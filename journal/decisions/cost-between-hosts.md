@@ -155,5 +155,15 @@ That is far from 180 µs. No row of the profile that is particular to hosts exce
 | Compressing states, with carried inputs | 15 |
 
 Each packet costs the 400 machines' tunnel about 0.3 ms, ten times what it costs the node, so fewer packets matter more than cheaper messages. On one machine, a sixth of the TCP segments
-of a scheduled cluster were bare acknowledgements. Heartbeats do not follow the schedule, and so are up to 40 packets per second of their own. A scheduled node also syncs up to three times per cycle, although the
-sync of its own entries could wait for that of the entries it follows. None of those three was changed.
+of a scheduled cluster were bare acknowledgements. That was not changed. The third sync of a cycle [was removed](log-writes.md#two-syncs-per-cycle-of-the-schedule).
+
+## Heartbeats in the proposal phase
+
+A heartbeat was a packet of its own to each peer. On the schedule, its timer now fires at the last start of a cycle within the interval, which is after 96 ms instead of 100. Rounding
+up would have used the slack of the failure detector. The silence of a peer is counted in the actual intervals, so a node is not declared dead 4% early.
+
+| [The same runs](log-writes.md#two-syncs-per-cycle-of-the-schedule) | Before | This change alone | Also deferred syncs |
+|---|---|---|---|
+| Consensus messages | 20,212, 19,997 | 19,507 | 19,022, 19,160 |
+
+That is 8 to 14 packets per node and second, of about 1,000 on 400 machines.

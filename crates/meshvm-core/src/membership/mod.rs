@@ -174,9 +174,10 @@ impl Membership {
         Ok(())
     }
 
-    /// Call once per heartbeat interval.
+    /// Call at each heartbeat, with the `interval` until the next.
     pub(crate) fn tick(
         &mut self,
+        interval: Duration,
         replicas: &mut Replicas,
         raft_services: &mut RaftServices,
         context: &mut Context,
@@ -188,8 +189,8 @@ impl Membership {
             self.adopt_map(map, replicas, raft_services, context)?;
         }
         self.authority.tick(replicas.get_mut(&ShardId::METADATA), context);
-        self.watch_peers(replicas, raft_services, context);
-        self.send_report(replicas, context);
+        self.watch_peers(interval, replicas, raft_services, context);
+        self.send_report(interval, replicas, context);
         self.is_outdated |= self.announcement.0 > context.map.version && now < self.announcement.1;
         if self.is_outdated || now >= *self.next_poll.get_or_insert(now + MAP_POLL_INTERVAL) {
             self.next_poll = None;
@@ -214,7 +215,13 @@ impl Membership {
     }
 
     /// Counts heartbeat intervals instead of reading the clock, so that a pause of this node adds nothing.
-    fn watch_peers(&mut self, replicas: &Replicas, raft_services: &RaftServices, context: &mut Context) {
+    fn watch_peers(
+        &mut self,
+        interval: Duration,
+        replicas: &Replicas,
+        raft_services: &RaftServices,
+        context: &mut Context,
+    ) {
         let mut silences = BTreeMap::<_, Silence>::new();
         for (&shard, replica) in replicas {
             for node in context.map.get_replica_set(shard).iter_nodes() {
@@ -226,9 +233,9 @@ impl Membership {
                 if !context.map.dead_nodes.contains(&node) {
                     let (old, new) =
                         (self.silences.get(&node).copied().unwrap_or_default(), silences.entry(node).or_default());
-                    new.duration = old.duration + context.config.heartbeat_interval;
+                    new.duration = old.duration + interval;
                     if replica.leader.is_some() {
-                        new.duration_as_leader = old.duration_as_leader + context.config.heartbeat_interval;
+                        new.duration_as_leader = old.duration_as_leader + interval;
                     }
                 }
             }
@@ -236,7 +243,7 @@ impl Membership {
         self.silences = silences;
     }
 
-    fn send_report(&mut self, replicas: &Replicas, context: &mut Context) {
+    fn send_report(&mut self, interval: Duration, replicas: &Replicas, context: &mut Context) {
         let committed = replicas.iter().map(|(&shard, replica)| (shard, *replica.group.get_committed_configuration()));
         let configurations: Vec<_> = committed
             .filter(|(shard, committed)| committed.version > context.map.get_replica_set(*shard).configuration.version)
@@ -249,7 +256,7 @@ impl Membership {
         let dead_nodes = list_nodes(&|silence| silence.duration_as_leader >= timeout);
         self.disk_stall_duration = match context.is_disk_stalled() || context.memory.is_checkpoint_overdue(context.now)
         {
-            true => self.disk_stall_duration + context.config.heartbeat_interval,
+            true => self.disk_stall_duration + interval,
             false => Duration::ZERO,
         };
         let is_disk_stalled = self.disk_stall_duration >= timeout / 2;

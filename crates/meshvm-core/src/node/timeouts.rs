@@ -76,7 +76,8 @@ impl Node {
     fn handle_heartbeat(&mut self) -> Result<()> {
         self.update_health();
         let (now, context) = (self.context.now, &mut self.context);
-        self.timers.schedule_timer(Timer::Heartbeat, Some(now + context.config.heartbeat_interval));
+        let next_heartbeat = context.router.choose_heartbeat_time(context.config.heartbeat_interval, now);
+        self.timers.schedule_timer(Timer::Heartbeat, Some(next_heartbeat));
         if self.idle_detector.is_heartbeat_due(&self.replicas, &self.raft_services, context) {
             self.replicas.values_mut().for_each(|replica| replica.send_heartbeats(&self.raft_services, context));
         }
@@ -86,7 +87,7 @@ impl Node {
         context.exchange_space_estimates(|| {
             self.replicas.values().flat_map(|replica| replica.group.iter_peers()).collect()
         });
-        self.membership.tick(&mut self.replicas, &mut self.raft_services, context)?;
+        self.membership.tick(next_heartbeat - now, &mut self.replicas, &mut self.raft_services, context)?;
         context.routes.age_hop_latency();
         context.router.detect_lost_channels(context.get_detour_timeout(), now);
         context.memory.link_count = self.replicas.values().map(|replica| replica.shard.ledger.count_links()).sum();

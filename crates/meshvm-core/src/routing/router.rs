@@ -125,6 +125,13 @@ impl Router {
         (self.is_scheduled && self.may_propose()).then(|| self.schedule.get_phase())
     }
 
+    /// Returns the time of the next heartbeat, at most `interval` from `now`. On the schedule, it shares the packets and
+    /// the sync of a proposal.
+    pub(crate) fn choose_heartbeat_time(&self, interval: Duration, now: Timestamp) -> Timestamp {
+        let cycle_start = self.schedule.find_cycle_start(now + interval, self.grid.count_dimensions());
+        if self.is_scheduled && cycle_start >= now + interval / 2 { cycle_start } else { now + interval }
+    }
+
     /// Whether a busy node sends through relays.
     pub(crate) fn has_relays(&self) -> bool {
         self.grid.count_dimensions() > 1
@@ -467,6 +474,25 @@ mod tests {
     fn choose_first_leg(router: &mut Router, destination: NodeId, now: Timestamp) -> NodeId {
         let mut header = RelayHeader { source: router.node, destination, relay_count: 0 };
         router.choose_next_node(&mut header, Duration::from_secs(1), now).unwrap_or(destination)
+    }
+
+    #[test]
+    fn heartbeats_of_a_scheduled_node_are_in_proposal_phases_and_never_later_than_the_interval() {
+        let (mut router, interval) = (create_router(400, 3), Duration::from_millis(100));
+        let mut now = Timestamp(Duration::from_micros(7_001_234));
+        router.schedule.observe_clock(Duration::from_micros(9_004_321), now);
+        assert_eq!(router.choose_heartbeat_time(interval, now), now + interval);
+        router.is_scheduled = true;
+        for delay_ms in 0..48 {
+            now = now + Duration::from_millis(delay_ms);
+            let time = router.choose_heartbeat_time(interval, now);
+            assert!((interval * 3 / 4..=interval).contains(&(time - now)), "{time:?} after {now:?}");
+            router.schedule.advance(Timestamp(time.0 - Duration::from_micros(1)));
+            router.schedule.advance(time);
+            assert!(router.get_proposal_phase().is_some(), "{time:?}");
+            assert!(router.choose_heartbeat_time(interval / 10, now) >= now + interval / 20);
+            now = time;
+        }
     }
 
     #[test]

@@ -52,6 +52,13 @@ impl Schedule {
         Timestamp(end - self.clock_offset)
     }
 
+    /// Returns the start of the cycle that includes `time`.
+    pub(super) fn find_cycle_start(&self, time: Timestamp, dimension_count: usize) -> Timestamp {
+        let first_phase = self.compute_phase(time) / dimension_count as u64 * dimension_count as u64;
+        let start = Duration::from_micros(first_phase * PHASE_DURATION.as_micros() as u64);
+        Timestamp(start.saturating_sub(self.clock_offset + WAKE_TOLERANCE))
+    }
+
     /// Later messages wait for the next phase, so that a channel carries only one packet in this one.
     pub(super) fn use_phase(&mut self) {
         self.is_used = true;
