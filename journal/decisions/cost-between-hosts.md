@@ -167,3 +167,32 @@ up would have used the slack of the failure detector. The silence of a peer is c
 | Consensus messages | 20,212, 19,997 | 19,507 | 19,022, 19,160 |
 
 That is 8 to 14 packets per node and second, of about 1,000 on 400 machines.
+
+## Estimates at full size
+
+The median job of `bench full-size` on 400 machines took 1,260 µs of machine CPU time per stop. By the costs of [the tunnel](routing.md#what-a-packet-costs), the schedule's 1,000 packets per node and second are about 650 µs of that,
+and the 12.2 KB are 170 µs. The sizes below are means from a dump of all messages of 600 programs on 12 nodes, and the counts of legs are those of the 400. None of these changes was built.
+
+| Messages | Legs (millions) | Bytes each | Bytes per stop | Finding |
+|---|---|---|---|---|
+| Receipts | 2.68 | 22 | 52 | They wait up to 20 ms for another message, and then for their phase. |
+| Pings and pongs | 1.03 | 13 | 12 | The same. |
+| Probes | 0.26 | 53 | 12 | They are no repeats, but the offers of the 0.25 million previews. |
+| `find_finished`, `finished` | 0.08 | 25 | 2 | |
+| Requests for records, and input parts | 5.14 | 39 | 180 | |
+| Records | 2.54 | 1,005 | 2,300 | |
+| Offers | 2.64 | 1,696 | 4,000 | The rest is mostly launches and replication. |
+
+A link has one packet per cycle, with 8 messages on average. So the first four rows are 0.6% of the bytes, and cause a packet only on a link without other traffic. In that short job, 13% of the
+transfer lane's packets had only receipts, pings or `finished`. That is the tail of a job, when CPU time is not the limit, and a longer wait would delay detours and repeated offers.
+
+| Option | Estimated gain per stop | Why not |
+|---|---|---|
+| Send each trace entry to the home, or rebuild the trace from links | 0.6 KB, or 8 µs, less a message of its own | It needs its own durability, for under 0.7%. |
+| The founding once per frame | 0.13 KB, or 2 µs | |
+| An entropy coder for states: zlib at level 1 makes 1,345 bytes of an image of 2,246, and LZ4 about 1,620 | 0.6 KB, or 9 µs | Coding 2 KB probably takes longer than that. It was not timed. |
+| Replace an image's segments earlier. An image grows by 177 bytes per stop: 30 of trace, 46 of read set, and about 60 that are overwritten later | At most 0.5 KB | Each replacement is a long link, on three disks. |
+| `TCP_QUICKACK` off before each read | Bare acknowledgements went from 84 to 76 of 580 segments per node and second, in one run with the client's connections | On the transfer lane they were only 6% of the segments. |
+
+Even 8 KB per stop would save only 60 µs, or 5%. The large term is the number of links per second, which is 20 per 24 ms on 8 x 8 x 7. A grid of 4 x 5 x 5 x 4 with the same 8 ms has 14 per 32 ms. That would save
+about 40% of all packets, or 250 µs, for a third more time per crossing and about a fifth more legs. It was tried only with phases of 4 ms, on machines that were not bound by their CPU time.
