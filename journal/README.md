@@ -22,6 +22,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [The production client in the simulator](decisions/client-in-the-simulator.md)
 - [The client's launch path](decisions/client-launch-path.md)
 - [Limits on what clients take from a node](decisions/client-limits.md)
+- [Combined values](decisions/combining.md)
 - [Compatibility: formats, execution and the input's hash](decisions/compatibility.md)
 - [The compiler](decisions/compiler.md)
 - [When `put` conflicts: the cases](decisions/conflict-cases.md)
@@ -39,6 +40,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [What the correctness fixes cost](decisions/fix-costs.md)
 - [Admission and the hot partition](decisions/flow-control.md)
 - [What the fixes of format version 4 cost](decisions/format-4-costs.md)
+- [Full disks](decisions/full-disks.md)
 - [A benchmark of 3 billion records on a client of 32 GiB](decisions/full-size-benchmark.md)
 - [Gateways](decisions/gateways.md)
 - [History and undo](decisions/history-and-undo.md)
@@ -636,6 +638,11 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B801: A cancelled parent omits the usage of its restored children](bugs/B801-cancelled-restored-parent-omits-its-children.md)
 - [B802: A backup beside a dead node exceeds the simulator's stall timeout](bugs/B802-backup-beside-a-dead-node-exceeds-the-stall-timeout.md)
 - [B803: A backup or an export waits for ever for a node whose disk hangs](bugs/B803-backup-waits-for-a-hung-disk.md)
+- [B804: A stored floor outlasts the only copy of an uncommitted entry](bugs/B804-stored-floor-outlasts-its-entry.md)
+- [B805: A pin starves a snapshot, and the shard stalls](bugs/B805-pin-starves-a-snapshot.md)
+- [B806: A delayed undo leaves the plan of a deleted job](bugs/B806-delayed-undo-leaves-a-plan.md)
+- [B807: A backup asks for ever for programs that a recovery has dropped](bugs/B807-backup-repeats-a-cut-from-before-a-recovery.md)
+- [B808: The simulator's own slow consumer exceeds its stall timeout](bugs/B808-slow-consumer-exceeds-the-stall-timeout.md)
 - [B850: an import of a URL succeeds without the rows that a recovery has lost](bugs/B850-url-import-misses-a-recovery.md)
 - [B851: an import of a URL reads other files or paths than the client](bugs/B851-url-import-lists-other-files.md)
 - [B852: an import reads a damaged export without an error](bugs/B852-import-trusts-a-damaged-export.md)
@@ -649,3 +656,5 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B900: a backup never ends after its coordinator is replaced during the write of the manifest](bugs/B900-backup-hangs-after-a-late-manifest.md)
 - [B901: a damaged restore point hides the intact ones, or lets a prune delete them](bugs/B901-damaged-latest-restore-point.md)
 - [B902: leaders move every few seconds if the load makes any leader slow](bugs/B902-leaders-oscillate-under-a-cpu-limit.md)
+- [B903: the cut of a coordinator that fails while it opens it stays until its timeout](bugs/B903-cut-of-a-failed-coordinator.md)
+- [B940: a lost state waited for the expiry of its request, and then for a late probe](bugs/B940-probe-ignored-during-request.md)
