@@ -102,7 +102,6 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Names that may be unbound](decisions/unbound-names.md)
 - [Unconfirmed shards](decisions/unconfirmed-shards.md)
 - [Undoing jobs in reverse order](decisions/undo-in-reverse-order.md)
-- [Combined jobs and the disk reserve are built, but not released](decisions/unreleased-combine-and-disk-reserve.md)
 - [Backups at a URL](decisions/url-backups.md)
 - [VM: the interpreter](decisions/vm-interpreter.md)
 - [VM: packed images](decisions/vm-packed-images.md)
