@@ -13,7 +13,7 @@ below, are calculated.
 |---|---|---|
 | Partition names | A four-round Feistel permutation of the nine-digit numbers, in the radices 31,250 and 32,000. Its inverse maps an exported name to its index. | Consecutive numbers or an affine map, whose regular gaps would compress better than the random names of `main`. |
 | Zipf sampling | The rejection sampler of `rand_distr`, with constant memory. | A second generator for this case alone, which could drift from `main`. |
-| State of the check | Per touched partition, the last ticket and the corrected parcels. The records are generated again for each job and for the export. | Whole touched partitions: 2.8 KB for each of up to 22.5 million. The changes take about 2 GB, and the partitions of one job at most 3.2 GB. |
+| State of the check | Per touched partition, the last ticket and the corrected parcels. The records are generated again when they are needed. | Whole touched partitions: 2.8 KB for each of up to 22.5 million. The changes take about 2 GB. |
 | Untouched partitions | The count, and the sum of the lines' XXH3 hashes. Parts add up in any order. | XOR, which misses an even number of extra copies. |
 | When to check | After the last job. | Between the jobs, which gives the nodes seconds for their checkpoints. During the jobs, which takes the client's CPU. |
 | When to generate inputs | Before each job, into the page cache, without a sync. The pause is reported, and the nodes' counters include it. | All in advance: 34 GB exceed the client's memory, so its disk would limit the jobs. A sync: 14 s per job at 125 MiB/s. |
@@ -28,11 +28,25 @@ A seed now yields other records. With 20,000 partitions and seed 4, before and a
 | `main` | 3.13%, 3.18% | 25.59%, 25.52% | 19,888, 19,887 | 11,535,520, 11,536,853 |
 | `hot` | 20.41%, 20.35% | 73.59%, 73.66% | 13,529, 13,532 | 10,867,322, 10,876,462 |
 
+## A quicker check
+
+On 400 machines the check of 1,000,000 results took the 8-core client 4.5 minutes, before the digest began. For each job it wrote and parsed 1.7 GB of inputs, formatted and parsed the JSON of 750,000 partitions, and ran
+and freed those on one thread.
+
+No stop changes a field that decides a route. So each result is now traced on its own, in parallel, against parcels that are generated as structs. That leaves the tickets and revisions, which one sort by partition and ticket checks.
+The old replay also refuted tickets that form a cycle with the programs' orders, so a topological sort keeps that. A test exchanges each pair of consecutive tickets, and requires the same verdict from both checks.
+The digest needs only the corrected parcels of a touched partition, and the whole check runs while the nodes compute theirs.
+
+## Bulk operations, and work beside the jobs
+
+| Question | Choice | Rejected |
+|---|---|---|
+| The empty cluster of a restore or an import | A local run starts one. A remote run prints the URLs and digests, and a second run on an empty cluster reads that report. | `restore --overwrite` or an import onto the same records: the digest would be right even if nothing were written. A second cluster on the same machines, whose files and memory would change the first. |
+| The rows beside the jobs | New partitions, whose names lie between the others. The nodes generate them for the digest. | Changes of existing parcels, which would make the routes depend on the timing. |
+| Making merges run | Four small deltas, and a fifth with 30% of the records and their generated values. That makes a merge into the base due, and with five deltas a busy node does not postpone it. | The imported rows alone: 50 per second and node fill no memtable. Smaller checkpoints, which change the job and cause only merges of small deltas. `cluster compact`, whose merges are not paced. |
+| Showing merges | The counter `record_merge_microseconds`. | The merged bytes alone, which count when a whole shard is finished. |
+
 ## Limits
 
-- The largest run so far had 1.5 million records, on 3 nodes of a debug build. It shows that the case works, and its
-  times mean nothing.
-- All records pass through the client, in `load_records` and `read_records`. An import and a sweep on the nodes replace
-  those two functions.
 - The sampler calls the platform's `pow`. If several machines generate parts of one dataset, they need the same
   implementation of it, since a difference in the last bit can change a successor.

@@ -87,7 +87,7 @@ pub use meshvm_protocol::{AccessRole, OperationKind, Status, StorageUrl};
 pub use meshvm_transport::{Credentials, Session};
 pub use operations::OperationArguments;
 pub use operations::export::{ExportPlan, ExportSummary};
-pub use operations::import::{DatasetDigests, ImportPlan, UrlImportSummary};
+pub use operations::import::{ImportPlan, UrlImportSummary};
 pub use operations::locations::{Location, LocationList};
 pub use operations::status::{OperationList, OperationPhase, OperationStatus, StepProgress};
 pub use records::import::{ImportProgress, ImportQuota, ImportSummary, RECORD_SHAPE, SourceCheck};

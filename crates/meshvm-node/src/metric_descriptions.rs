@@ -69,6 +69,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("record_file_bytes", "The size of the record files."),
     ("record_files", "Record files, each of which takes a file descriptor."),
     ("record_memory_bytes", "The indexes, filters and cached blocks of the record files, at the last commit."),
+    ("record_merge_microseconds", "The time that the steps of merges have taken, without their pauses."),
     ("record_merges", "Finished merges of record files. A large one counts once for each of its parts."),
     ("request_duration", "The time from a client's request to a shard until its response, except for long polls."),
     ("resident_input_bytes", "Launch inputs that are kept in memory."),

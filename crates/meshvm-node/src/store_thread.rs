@@ -257,8 +257,9 @@ impl Worker {
             return Ok(());
         }
         self.flags.is_writing.store(true, Ordering::Relaxed);
-        let old_files = self.files.records.get_current_files();
+        let (start, old_files) = (Instant::now(), self.files.records.get_current_files());
         let progress = self.maintenance.run_merge_step(&mut self.files.records)?;
+        self.metrics.record_merge_microseconds.add(start.elapsed().as_micros() as usize);
         match &progress {
             MergeProgress::Running => {}
             MergeProgress::Merged => {

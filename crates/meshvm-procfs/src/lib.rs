@@ -38,6 +38,15 @@ pub fn read_host_disk_counters() -> Option<[u64; 4]> {
     Some(totals)
 }
 
+/// Returns the bytes that the host's network interfaces, other than loopback, have received and sent.
+pub fn read_host_network_bytes() -> Option<u64> {
+    const SENT_BYTES_INDEX: usize = 8;
+    let text = read_to_string("/proc/net/dev").ok()?;
+    let interfaces = text.lines().filter_map(|line| line.split_once(':')).filter(|(name, _)| name.trim() != "lo");
+    let fields = interfaces.flat_map(|(_, counters)| counters.split_whitespace().step_by(SENT_BYTES_INDEX));
+    fields.map(|field| field.parse::<u64>().ok()).sum()
+}
+
 /// Returns the time that the host's cores have spent on any process or interrupt.
 pub fn read_host_cpu_time() -> Option<Duration> {
     read_busy_and_stolen_time().map(|[busy_time, _]| busy_time)

@@ -6,6 +6,18 @@ use std::ops::{Add, Sub};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use crate::ParcelTotals;
+
+/// What the nodes compute for a `DatasetPart`.
+#[derive(Default, Serialize, Deserialize)]
+pub struct DatasetDigests {
+    /// Of all records of the cluster whose partition has the dataset's prefix.
+    pub stored: RecordDigest,
+    /// Of the records that an import of the part stores, as are `totals`.
+    pub generated: RecordDigest,
+    pub totals: ParcelTotals,
+}
+
 /// The digests of disjoint parts add up to the digest of their union, so many machines can each compute a part.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordDigest {
@@ -16,8 +28,8 @@ pub struct RecordDigest {
 
 impl RecordDigest {
     /// `line` is a record as `meshvm export` writes it, without the newline.
-    pub fn from_line(line: &str) -> Self {
-        Self { record_count: 1, hash_sum: XxHash3_64::oneshot(line.as_bytes()) }
+    pub fn from_line(line: impl AsRef<[u8]>) -> Self {
+        Self { record_count: 1, hash_sum: XxHash3_64::oneshot(line.as_ref()) }
     }
 }
 

@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::invoice::{InvoiceFormat, LINE_WIDTH};
+use crate::model::{InputLine, Request};
 use crate::permutation::{NUMBER_LIMIT, Permutation};
 use crate::shared_partitions::{SharedInput, SharedPartitions};
 
@@ -78,6 +79,13 @@ impl DatasetOptions {
     }
 }
 
+/// Some manifests of a dataset. No parcel leads to those from `manifest_count` on.
+#[derive(Serialize, Deserialize)]
+pub struct DatasetPart {
+    pub options: DatasetOptions,
+    pub manifests: Range<usize>,
+}
+
 /// The files of a generated dataset.
 #[derive(Clone, Debug)]
 pub struct Dataset {
@@ -106,6 +114,30 @@ pub struct Generator {
     /// Maps the index of a manifest to the number in its name. Lower indices are more popular.
     manifest_numbers: Permutation,
     successor_ranks: Zipf<f64>,
+}
+
+/// The fields of a parcel that no program changes.
+pub(super) struct GeneratedParcel {
+    tracking_number: u64,
+    pub(super) status: &'static str,
+    pub(super) service: &'static str,
+    pub(super) zone: i32,
+    pub(super) scanned_grams: i32,
+    postcode: i32,
+    pub(super) successor_index: usize,
+}
+
+impl GeneratedParcel {
+    pub(super) fn format_tracking(&self) -> CompactString {
+        format_compact!("FM{:012}", self.tracking_number)
+    }
+}
+
+/// The other fields of a parcel.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Adjustment {
+    pub(super) cents: i64,
+    pub(super) revision: i64,
 }
 
 #[derive(Clone, Copy)]
@@ -205,31 +237,69 @@ impl Generator {
         record_count: usize,
         output: &mut Vec<u8>,
     ) -> std::io::Result<()> {
+        let mut parcels = self.generate_parcels(index).take(record_count).enumerate();
+        parcels.try_for_each(|(parcel_index, parcel)| {
+            self.append_parcel(name, parcel_index, &parcel, Adjustment::default(), output)?;
+            output.write_all(b"\n")
+        })
+    }
+
+    pub(super) fn generate_manifest(&self, index: usize) -> Vec<GeneratedParcel> {
+        self.generate_parcels(index).take(self.options.parcels_per_manifest).collect()
+    }
+
+    /// Yields the parcels of the partition at `index`, without an end.
+    fn generate_parcels(&self, index: usize) -> impl Iterator<Item = GeneratedParcel> {
         let mut rng = seed_rng(self.options.seed, RandomStream::Records, index);
-        for parcel_index in 0..record_count {
-            writeln!(
-                output,
-                concat!(
-                    r#"{{"partition":"{}","key":"parcel/{:02}","value":{{"tracking":"FM{:012}","status":"{}","#,
-                    r#""service":"{}","zone":{},"scanned_grams":{},"postcode":"{:05}","adjustment_cents":0,"#,
-                    r#""revision":0,"next_manifest":"{}"}}}}"#
-                ),
-                name,
-                parcel_index,
-                rng.random_range(0..10_u64.pow(12)),
-                match rng.random_range(0..10) {
-                    0..7 => "delivered",
-                    7..9 => "in_transit",
-                    _ => "returned",
-                },
-                if rng.random_ratio(1, 3) { "express" } else { "ground" },
-                rng.random_range(1..=8),
-                rng.random_range(50..=20_000),
-                rng.random_range(0..100_000),
-                self.get_manifest_name(self.sample_successor_index(&mut rng)),
-            )?;
-        }
-        Ok(())
+        std::iter::repeat_with(move || GeneratedParcel {
+            tracking_number: rng.random_range(0..10_u64.pow(12)),
+            status: match rng.random_range(0..10) {
+                0..7 => "delivered",
+                7..9 => "in_transit",
+                _ => "returned",
+            },
+            service: if rng.random_ratio(1, 3) { "express" } else { "ground" },
+            zone: rng.random_range(1..=8),
+            scanned_grams: rng.random_range(50..=20_000),
+            postcode: rng.random_range(0..100_000),
+            successor_index: self.sample_successor_index(&mut rng),
+        })
+    }
+
+    /// Appends the record of `parcel` as `meshvm export` writes it, without the newline.
+    pub(super) fn append_parcel(
+        &self,
+        partition: &str,
+        parcel_index: usize,
+        parcel: &GeneratedParcel,
+        adjustment: Adjustment,
+        output: &mut Vec<u8>,
+    ) -> std::io::Result<()> {
+        write!(
+            output,
+            concat!(
+                r#"{{"partition":"{}","key":"parcel/{:02}","value":{{"tracking":"{}","status":"{}","#,
+                r#""service":"{}","zone":{},"scanned_grams":{},"postcode":"{:05}","adjustment_cents":{},"#,
+                r#""revision":{},"next_manifest":"{}"}}}}"#
+            ),
+            partition,
+            parcel_index,
+            parcel.format_tracking(),
+            parcel.status,
+            parcel.service,
+            parcel.zone,
+            parcel.scanned_grams,
+            parcel.postcode,
+            adjustment.cents,
+            adjustment.revision,
+            self.get_manifest_name(parcel.successor_index),
+        )
+    }
+
+    pub(super) fn generate_request(&self, program_index: usize) -> Result<Request> {
+        let mut line = Vec::new();
+        self.append_input(program_index, &mut line)?;
+        serde_json::from_slice::<InputLine>(&line)?.input.into_request()
     }
 
     fn append_input(&self, program_index: usize, output: &mut Vec<u8>) -> std::io::Result<()> {
@@ -237,7 +307,8 @@ impl Generator {
         let mut rng = seed_rng(*seed, RandomStream::Inputs, program_index);
         write!(
             output,
-            r#"{{"id":"invoice-{program_index}","input":{{"first_manifest":"{}","stop_count":{},"invoice":"#,
+            r#"{{"id":"{}","input":{{"first_manifest":"{}","stop_count":{},"invoice":"#,
+            format_program_id(program_index),
             self.get_manifest_name(rng.random_range(0..self.options.manifest_count)),
             rng.random_range(stop_counts.clone()),
         )?;
@@ -255,6 +326,10 @@ impl Generator {
         }
         output.write_all(b"}}\n")
     }
+}
+
+pub(super) fn format_program_id(program_index: usize) -> String {
+    format!("invoice-{program_index}")
 }
 
 fn seed_rng(seed: u64, stream: RandomStream, index: usize) -> StdRng {

@@ -59,8 +59,8 @@ impl Input {
 #[derive(Debug, Default, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Audit {
-    adjustment_cents: i64,
-    corrections: Vec<(CompactString, i64)>,
+    pub(super) adjustment_cents: i64,
+    pub(super) corrections: Vec<(CompactString, i64)>,
     pub(super) trail: Vec<(CompactString, u64)>,
 }
 
@@ -91,13 +91,13 @@ impl Execution {
         set_last_ticket(manifest, ticket);
         self.audit.trail.push((self.manifest.clone(), ticket));
 
-        let loaded_parcels = manifest.parcels.iter().filter(|(_, parcel)| parcel.status != "returned");
-        let loaded_grams: i64 = loaded_parcels.map(|(_, parcel)| parcel.scanned_grams).sum();
-        let line = self.request.get_line(loaded_grams as usize + stop_index);
-        let parcel_count = manifest.parcels.len();
-        let (_, parcel) = &mut manifest.parcels[usize::from(line.parcel_index) % parcel_count];
-        let difference_cents = i64::from(line.billed_cents) - compute_rate_cents(parcel);
-        if difference_cents.abs() > 200 {
+        let (parcel_index, correction_cents) =
+            audit_parcels(&self.request, stop_index, &manifest.parcels, |(_, parcel)| {
+                let Parcel { status, service, zone, scanned_grams, .. } = parcel;
+                RatedParcel { status, service, zone: *zone, scanned_grams: *scanned_grams }
+            });
+        let (_, parcel) = &mut manifest.parcels[parcel_index];
+        if let Some(difference_cents) = correction_cents {
             parcel.adjustment_cents += difference_cents;
             parcel.revision += 1;
             self.audit.adjustment_cents += difference_cents;
@@ -120,7 +120,30 @@ pub(super) fn set_last_ticket(manifest: &mut Manifest, ticket: u64) {
     manifest.counter = Some((TICKET_KEY, ticket.into()));
 }
 
-fn compute_rate_cents(parcel: &Parcel) -> i64 {
+/// The fields of a parcel that decide a stop. No stop changes them.
+pub(super) struct RatedParcel<'a> {
+    pub(super) status: &'a str,
+    pub(super) service: &'a str,
+    pub(super) zone: i64,
+    pub(super) scanned_grams: i64,
+}
+
+/// Returns the index of the parcel that a stop selects, and the cents by which it corrects that parcel.
+pub(super) fn audit_parcels<T>(
+    request: &Request,
+    stop_index: usize,
+    parcels: &[T],
+    get_fields: impl Fn(&T) -> RatedParcel<'_>,
+) -> (usize, Option<i64>) {
+    let loaded_parcels = parcels.iter().map(&get_fields).filter(|parcel| parcel.status != "returned");
+    let loaded_grams: i64 = loaded_parcels.map(|parcel| parcel.scanned_grams).sum();
+    let line = request.get_line(loaded_grams as usize + stop_index);
+    let parcel_index = usize::from(line.parcel_index) % parcels.len();
+    let difference_cents = i64::from(line.billed_cents) - compute_rate_cents(&get_fields(&parcels[parcel_index]));
+    (parcel_index, (difference_cents.abs() > 200).then_some(difference_cents))
+}
+
+fn compute_rate_cents(parcel: &RatedParcel) -> i64 {
     let kilograms = (parcel.scanned_grams + 999) / 1000;
     let cents = 450 + kilograms * 35 * parcel.zone;
     if parcel.service == "express" { cents * 3 / 2 } else { cents }

@@ -4,7 +4,7 @@ use twox_hash::XxHash3_64;
 
 const RADICES: [u64; 2] = [31_250, 32_000];
 const ROUND_COUNT: usize = 4;
-pub(super) const NUMBER_LIMIT: usize = (RADICES[0] * RADICES[1]) as usize;
+pub const NUMBER_LIMIT: usize = (RADICES[0] * RADICES[1]) as usize;
 
 /// A Feistel network on the two digits of a number in the mixed radix `RADICES`.
 pub(super) struct Permutation {

@@ -33,22 +33,16 @@ impl Requests {
 
 /// Checks any number of overlapping jobs. It retains only the programs that depend on a job not yet added.
 pub struct Replay {
-    pub(super) store: Store,
+    store: Store,
     /// Programs by the partition and ticket of their next stop.
     waiting_programs: FxHashMap<(CompactString, u64), Box<Program>>,
-    pub(super) verdict: Verdict,
+    verdict: Verdict,
 }
 
-pub(super) struct Program {
+struct Program {
     id: String,
     execution: Execution,
     reported: Completion<Audit>,
-}
-
-impl Program {
-    pub(super) fn list_reported_partitions(&self) -> impl Iterator<Item = &CompactString> {
-        self.reported.value.trail.iter().map(|(partition, _)| partition)
-    }
 }
 
 impl Replay {
@@ -71,13 +65,13 @@ impl Replay {
     }
 
     /// Returns the programs that have completed, each before its first stop.
-    pub(super) fn read_programs(&mut self, requests: &Requests, results_path: &Path) -> Result<Vec<Program>> {
+    fn read_programs(&mut self, requests: &Requests, results_path: &Path) -> Result<Vec<Program>> {
         let create_program =
             |(id, reported): (String, _)| Program { execution: Execution::new(requests.0[&id].clone()), id, reported };
         Ok(self.verdict.read_completions(results_path, &requests.0)?.into_iter().map(create_program).collect())
     }
 
-    pub(super) fn run_programs(&mut self, programs: Vec<Program>) {
+    fn run_programs(&mut self, programs: Vec<Program>) {
         let mut runnable_programs: Vec<_> = programs.into_iter().map(Box::new).collect();
         while let Some(program) = runnable_programs.pop() {
             self.advance_program(program, &mut runnable_programs);
@@ -85,7 +79,7 @@ impl Replay {
     }
 
     /// Discards the programs that wait for a ticket, which is a violation.
-    pub(super) fn reject_waiting_programs(&mut self) {
+    fn reject_waiting_programs(&mut self) {
         let waiting_programs = std::mem::take(&mut self.waiting_programs);
         if let Some((partition, ticket)) = waiting_programs.keys().min() {
             self.verdict.add_violation(format_args!(

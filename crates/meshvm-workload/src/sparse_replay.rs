@@ -1,7 +1,7 @@
 //! The check of consecutive jobs on a dataset that does not fit into memory.
 //!
-//! It holds the records of the partitions that one job has touched, and between jobs only their changes. Everything
-//! else is generated again when it is needed.
+//! It holds the stops of one job, and between jobs only the changes of the touched partitions. Everything else is
+//! generated again when it is needed.
 
 use std::io::Read;
 use std::ops::Range;
@@ -14,50 +14,60 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde_json::value::RawValue;
 
+use crate::generator::{Adjustment, format_program_id};
 use crate::json_lines::split_into_chunks;
-use crate::model::{TICKET_KEY, get_last_ticket, set_last_ticket};
+use crate::model::{TICKET_KEY, set_last_ticket};
+use crate::routes::{Stop, count_unordered_stops, trace_route};
 use crate::store::{Manifest, RecordLine};
-use crate::{Generator, RecordDigest, Replay, Requests, Verdict};
+use crate::{Generator, RecordDigest, Verdict};
 
 /// Checks jobs of `reconcile.py` that ran one after the other on the records of a generator.
 pub struct SparseReplay<'a> {
     generator: &'a Generator,
-    /// Its store is empty between jobs.
-    replay: Replay,
+    verdict: Verdict,
     /// By the index of the manifest.
     touched_partitions: FxHashMap<usize, TouchedPartition>,
 }
 
 /// The difference between a manifest and its generated records.
+#[derive(Default)]
 struct TouchedPartition {
     last_ticket: u64,
-    corrections: Box<[Correction]>,
+    /// Each with the index of its parcel.
+    adjustments: Vec<(usize, Adjustment)>,
     /// Bit N is set once the export has had the key at index N of `Manifest::keys`.
     exported_key_mask: AtomicU64,
 }
 
-struct Correction {
-    parcel_index: usize,
-    adjustment_cents: i64,
-    revision: i64,
-}
-
 impl TouchedPartition {
-    fn new(manifest: &Manifest) -> Self {
-        let parcels = manifest.parcels.iter().map(|(_, parcel)| parcel).enumerate();
-        let corrections = parcels.filter(|(_, parcel)| parcel.revision > 0).map(|(parcel_index, parcel)| Correction {
-            parcel_index,
-            adjustment_cents: parcel.adjustment_cents,
-            revision: parcel.revision,
+    /// Returns the violation if `stop` is not the next one of this partition.
+    fn apply_stop(&mut self, stop: &Stop) -> Result<(), String> {
+        let (ticket, last_ticket) = (stop.ticket, std::mem::replace(&mut self.last_ticket, stop.ticket));
+        if ticket <= last_ticket {
+            return Err(format!("ticket {ticket} was issued twice"));
+        } else if ticket > last_ticket + 1 {
+            return Err(format!("ticket {ticket} would wait for a ticket that no result reports"));
+        }
+        let Some((parcel_index, reported)) = stop.correction else { return Ok(()) };
+        let index = self.adjustments.iter().position(|(index, _)| *index == parcel_index).unwrap_or_else(|| {
+            self.adjustments.reserve_exact(1);
+            self.adjustments.push((parcel_index, Adjustment::default()));
+            self.adjustments.len() - 1
         });
-        Self { last_ticket: get_last_ticket(manifest), corrections: corrections.collect(), exported_key_mask: 0.into() }
+        let (_, adjustment) = &mut self.adjustments[index];
+        *adjustment = Adjustment { cents: adjustment.cents + reported.cents, revision: adjustment.revision + 1 };
+        if reported.revision != adjustment.revision {
+            let (expected, actual) = (adjustment.revision, reported.revision);
+            return Err(format!("ticket {ticket} has the revision {actual}, expected {expected}"));
+        }
+        Ok(())
     }
 
     fn apply_changes(&self, manifest: &mut Manifest) {
         set_last_ticket(manifest, self.last_ticket);
-        for correction in &self.corrections {
-            let (_, parcel) = &mut manifest.parcels[correction.parcel_index];
-            (parcel.adjustment_cents, parcel.revision) = (correction.adjustment_cents, correction.revision);
+        for &(parcel_index, adjustment) in &self.adjustments {
+            let (_, parcel) = &mut manifest.parcels[parcel_index];
+            (parcel.adjustment_cents, parcel.revision) = (adjustment.cents, adjustment.revision);
         }
     }
 }
@@ -69,36 +79,48 @@ impl<'a> SparseReplay<'a> {
             options.parcels_per_manifest < u64::BITS as usize && options.shared_partitions.is_none(),
             "a sparse replay needs parcels_per_manifest below 64 and no shared_partitions, but has {options:?}"
         );
-        Ok(Self { generator, replay: Replay::new(&[])?, touched_partitions: FxHashMap::default() })
+        Ok(Self { generator, verdict: Verdict::default(), touched_partitions: FxHashMap::default() })
     }
 
     pub fn count_touched_partitions(&self) -> usize {
         self.touched_partitions.len()
     }
 
-    /// Checks the results of the next job. All its tickets must follow those of the earlier jobs.
-    pub fn add_job(&mut self, requests: &Requests, results_path: &Path) -> Result<()> {
-        let programs = self.replay.read_programs(requests, results_path)?;
-        let partitions = programs.iter().flat_map(|program| program.list_reported_partitions());
-        let indices: FxHashMap<_, _> =
-            partitions.filter_map(|name| Some((name.clone(), self.generator.find_manifest_index(name)?))).collect();
-        self.replay.store.manifests =
-            indices.par_iter().map(|(name, &index)| (name.clone(), self.build_manifest(index))).collect();
-        self.replay.run_programs(programs);
-        self.replay.reject_waiting_programs();
-        let manifests = self.replay.store.manifests.drain().filter(|(_, manifest)| manifest.counter.is_some());
-        self.touched_partitions
-            .extend(manifests.map(|(name, manifest)| (indices[&name], TouchedPartition::new(&manifest))));
+    /// Checks the results of the next job, which has the generator's inputs at `program_indices`. All its tickets must
+    /// follow those of the earlier jobs.
+    pub fn add_job(&mut self, program_indices: Range<usize>, results_path: &Path) -> Result<()> {
+        let indices: FxHashMap<_, _> = program_indices.map(|index| (format_program_id(index), index)).collect();
+        let routes = self.verdict.read_completions(results_path, &indices)?.into_par_iter().map(|(id, reported)| {
+            let route = trace_route(self.generator, &self.generator.generate_request(indices[&id])?, &reported);
+            Ok(route.map_err(|problem| format!("{id}: {problem}")))
+        });
+        let mut stops = Vec::new();
+        for route in routes.collect::<Result<Vec<_>>>()? {
+            route.map(|route| stops.extend(route)).unwrap_or_else(|violation| self.verdict.add_violation(violation));
+        }
+        let mut serial_order = Vec::from_iter(0..stops.len());
+        serial_order.par_sort_unstable_by_key(|&index| (stops[index].manifest_index, stops[index].ticket));
+        for stop in serial_order.iter().map(|&index| &stops[index]) {
+            if let Err(problem) = self.touched_partitions.entry(stop.manifest_index).or_default().apply_stop(stop) {
+                let name = self.generator.get_manifest_name(stop.manifest_index);
+                self.verdict.add_violation(format_args!("partition {name:?}: {problem}"));
+            }
+        }
+        match count_unordered_stops(&stops, &serial_order) {
+            0 => {}
+            count => self.verdict.add_violation(format_args!("the tickets of {count} stops fit no serial order")),
+        }
+        self.verdict.stop_count += stops.len() as u64;
         Ok(())
     }
 
     /// Compares each record of the touched partitions in `export`, which has JSON lines in any order. Returns the
     /// digest of its other records. Call it once for each part of an export.
     pub fn check_export(&mut self, export: impl Read + Send) -> Result<RecordDigest> {
-        let verdict = Mutex::new(std::mem::take(&mut self.replay.verdict));
+        let verdict = Mutex::new(std::mem::take(&mut self.verdict));
         let add_violation = |text: String| verdict.lock().expect("no thread panics with the lock").add_violation(text);
         let digest = split_into_chunks(export).map(|chunk| self.check_lines(&chunk?, &add_violation)).sum();
-        self.replay.verdict = verdict.into_inner()?;
+        self.verdict = verdict.into_inner()?;
         digest
     }
 
@@ -108,46 +130,36 @@ impl<'a> SparseReplay<'a> {
         indices.map(|index| self.generator.format_manifest(index).lines().map(RecordDigest::from_line).sum()).sum()
     }
 
-    /// Returns the digests of the touched partitions as they were generated, and as an export must have them now.
-    fn compute_touched_digests(&self) -> [RecordDigest; 2] {
-        let digest_partition = |(&index, partition): (&usize, &TouchedPartition)| {
-            let generated = self.generator.format_manifest(index);
-            let (name, ticket) = (serde_json::json!(self.generator.get_manifest_name(index)), partition.last_ticket);
-            let ticket_line = format!(r#"{{"partition":{name},"key":"{TICKET_KEY}","value":{ticket}}}"#);
-            let digest_line = |(parcel_index, line): (usize, &str)| match partition
-                .corrections
-                .iter()
-                .find(|correction| correction.parcel_index == parcel_index)
-            {
-                Some(Correction { adjustment_cents, revision, .. }) => RecordDigest::from_line(&line.replacen(
-                    r#""adjustment_cents":0,"revision":0,"#,
-                    &format!(r#""adjustment_cents":{adjustment_cents},"revision":{revision},"#),
-                    1,
-                )),
-                None => RecordDigest::from_line(line),
+    /// Returns what the jobs must have added to the digest of the generated records.
+    pub fn compute_digest_change(&self) -> RecordDigest {
+        let digest_change = |line: &mut Vec<u8>, (&index, partition): (&usize, &TouchedPartition)| {
+            let (name, parcels) = (self.generator.get_manifest_name(index), self.generator.generate_manifest(index));
+            let mut digest_parcel = |parcel_index: usize, adjustment| {
+                line.clear();
+                let outcome =
+                    self.generator.append_parcel(&name, parcel_index, &parcels[parcel_index], adjustment, line);
+                outcome.expect("a write to memory succeeds");
+                RecordDigest::from_line(&line)
             };
-            let current = generated.lines().enumerate().map(digest_line).sum::<RecordDigest>();
-            [generated.lines().map(RecordDigest::from_line).sum(), current + RecordDigest::from_line(&ticket_line)]
+            let changes = partition.adjustments.iter().map(|&(parcel_index, adjustment)| {
+                digest_parcel(parcel_index, adjustment) - digest_parcel(parcel_index, Adjustment::default())
+            });
+            let (quoted_name, ticket) = (serde_json::json!(name), partition.last_ticket);
+            let ticket_line = format!(r#"{{"partition":{quoted_name},"key":"{TICKET_KEY}","value":{ticket}}}"#);
+            changes.sum::<RecordDigest>() + RecordDigest::from_line(ticket_line)
         };
-        let digests = self.touched_partitions.par_iter().map(digest_partition);
-        digests.reduce(Default::default, |left, right| [left[0] + right[0], left[1] + right[1]])
+        self.touched_partitions.par_iter().map_init(Vec::new, digest_change).sum()
     }
 
-    /// Checks all records without an export. `stored` is the digest of the cluster's records, and `generated` that of the
-    /// generator's. If they agree with the jobs, returns the verdict and the digest of the untouched partitions.
-    pub fn check_digests(&mut self, stored: RecordDigest, generated: RecordDigest) -> Option<(Verdict, RecordDigest)> {
-        let [generated_touched, current_touched] = self.compute_touched_digests();
-        let untouched = generated - generated_touched;
-        let is_correct = generated.record_count == self.generator.options().record_count() as u64
-            && stored == untouched + current_touched;
-        let mut verdict = is_correct.then(|| std::mem::take(&mut self.replay.verdict))?;
-        verdict.record_count = stored.record_count;
-        Some((verdict, untouched))
+    /// For a cluster whose `digest` is that of the generated records plus `compute_digest_change`.
+    pub fn finish_with_digest(self, digest: RecordDigest) -> Verdict {
+        Verdict { record_count: digest.record_count, ..self.verdict }
     }
 
-    /// `untouched_digest` is the digest of the cluster's records outside the touched partitions.
-    pub fn finish(mut self, untouched_digest: RecordDigest) -> Verdict {
-        let (mut verdict, options) = (std::mem::take(&mut self.replay.verdict), self.generator.options());
+    /// `untouched_digest` is the digest of the cluster's records outside the touched partitions. The cluster must have
+    /// the manifests with an index below `manifest_count`.
+    pub fn finish(mut self, untouched_digest: RecordDigest, manifest_count: usize) -> Verdict {
+        let (mut verdict, options) = (std::mem::take(&mut self.verdict), self.generator.options());
         let key_count = options.parcels_per_manifest + 1;
         for (&index, partition) in &self.touched_partitions {
             let key_mask = partition.exported_key_mask.load(Relaxed);
@@ -158,7 +170,7 @@ impl<'a> SparseReplay<'a> {
                 }
             }
         }
-        let expected = self.compute_untouched_digest(0..options.manifest_count);
+        let expected = self.compute_untouched_digest(0..manifest_count);
         if untouched_digest != expected {
             verdict.add_violation(format_args!("untouched partitions: expected {expected}, actual {untouched_digest}"));
         }

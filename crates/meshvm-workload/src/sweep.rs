@@ -11,7 +11,7 @@ use crate::Verdict;
 use crate::json_lines::filter_map_lines;
 
 pub const SWEEP_SOURCE: &str = include_str!("sweep.py");
-const TOP_COUNT: usize = 100;
+pub(super) const TOP_COUNT: usize = 100;
 
 #[derive(Deserialize)]
 struct ParcelRecord {

@@ -65,6 +65,11 @@ impl Verdict {
         }
     }
 
+    pub fn add_violations(&mut self, other: Self) {
+        self.violation_count += other.violation_count;
+        self.violations.extend(other.violations);
+    }
+
     /// Returns the completed programs. Any input without exactly one completed result is a violation.
     pub(super) fn read_completions<Value: DeserializeOwned + Send, Request>(
         &mut self,

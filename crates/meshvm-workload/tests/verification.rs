@@ -239,23 +239,81 @@ fn verify_sparsely(jobs: [&ReferenceRun; 2], corrupt: impl FnOnce(&mut Vec<Value
     let generator = Generator::new(&jobs[0].options).unwrap();
     let mut replay = SparseReplay::new(&generator).unwrap();
     for (job, results) in jobs.into_iter().zip([&jobs[0].results, &results]) {
-        let requests = Requests::load(&job.dataset.inputs_path).unwrap();
-        replay.add_job(&requests, &job.write_lines("results", results)).unwrap();
+        let first_id = read_lines(&job.dataset.inputs_path)[0]["id"].take();
+        let start: usize = first_id.as_str().unwrap().strip_prefix("invoice-").unwrap().parse().unwrap();
+        replay.add_job(start..start + job.options.program_count, &job.write_lines("results", results)).unwrap();
     }
     // The parts are out of order, and they split partitions.
     let check_part = |part| replay.check_export(std::fs::File::open(jobs[1].write_lines("export", part)).unwrap());
     let digest = records.rchunks(1001).map(check_part).sum::<anyhow::Result<RecordDigest>>().unwrap();
-    let digest_lines =
-        |lines: Vec<String>| lines.iter().map(|line| RecordDigest::from_line(line)).sum::<RecordDigest>();
-    let generated = generator.format_manifests(0..jobs[0].options.manifest_count);
-    let stored = digest_lines(records.iter().map(Value::to_string).collect());
-    match replay.check_digests(stored, digest_lines(generated.lines().map(str::to_owned).collect())) {
-        Some((verdict, untouched_digest)) => {
-            assert_eq!(untouched_digest, digest);
-            verdict
-        }
-        None => Some(replay.finish(digest)).filter(|verdict| !verdict.is_correct()).expect("the export differs too"),
+    let manifest_count = jobs[0].options.manifest_count;
+    let generated: RecordDigest =
+        generator.format_manifests(0..manifest_count).lines().map(RecordDigest::from_line).sum();
+    let stored: RecordDigest = records.iter().map(|record| RecordDigest::from_line(record.to_string())).sum();
+    if stored == generated + replay.compute_digest_change() {
+        assert_eq!(replay.compute_untouched_digest(0..manifest_count), digest);
+        return replay.finish_with_digest(stored);
     }
+    Some(replay.finish(digest, manifest_count)).filter(|verdict| !verdict.is_correct()).expect("the export differs too")
+}
+
+/// Returns the results of a job on so few partitions that each has many stops, and both checks of such results.
+fn run_dense_job() -> (Vec<Value>, impl Fn(&[Value]) -> [Verdict; 2]) {
+    let options = DatasetOptions { manifest_count: 3, invoice_bytes: 1024..=2048, ..DatasetOptions::new(7, 4) };
+    let run = ReferenceRun::with_options(RECONCILE_SOURCE, options);
+    (run.results.clone(), move |results: &[Value]| {
+        let (results, export) = (run.write_lines("results", results), run.write_lines("export", &run.records));
+        let generator = Generator::new(&run.options).unwrap();
+        let mut replay = SparseReplay::new(&generator).unwrap();
+        replay.add_job(0..run.options.program_count, &results).unwrap();
+        let digest = replay.check_export(std::fs::File::open(&export).unwrap()).unwrap();
+        [replay.finish(digest, run.options.manifest_count), verify_run(&run.dataset, &results, &export).unwrap()]
+    })
+}
+
+#[test]
+fn sparse_check_reports_a_change_of_any_part_of_a_result() {
+    let (results, verify) = run_dense_job();
+    assert!(verify(&results).iter().all(Verdict::is_correct));
+    let mut pointers = vec!["/value/adjustment_cents".to_owned()];
+    for list in ["trail", "corrections"] {
+        let length = results[0]["value"][list].as_array().unwrap().len();
+        pointers.extend((0..length).flat_map(|index| [0, 1].map(|field| format!("/value/{list}/{index}/{field}"))));
+        pointers.push(format!("/value/{list}"));
+    }
+    for (pointer, amount) in pointers.iter().flat_map(|pointer| [(pointer, -1), (pointer, 1)]) {
+        let mut results = results.clone();
+        match results[0].pointer_mut(pointer).unwrap() {
+            Value::String(text) => text.push('0'),
+            Value::Array(items) if amount < 0 => drop(items.pop()),
+            Value::Array(items) => items.push(items[0].clone()),
+            number => increment(number, amount),
+        }
+        assert!(!verify(&results)[0].is_correct(), "the change of {pointer} by {amount} was not reported");
+    }
+}
+
+#[test]
+fn sparse_check_agrees_with_the_replay_on_exchanged_tickets() {
+    let (results, verify) = run_dense_job();
+    let stops = results.iter().enumerate().flat_map(|(program, result)| {
+        let trail = result["value"]["trail"].as_array().unwrap().iter().enumerate();
+        trail.map(move |(index, stop)| {
+            (&stop[0], stop[1].as_u64().unwrap(), format!("/{program}/value/trail/{index}/1"))
+        })
+    });
+    let (stops, mut cycle_count): (Vec<_>, _) = (stops.collect(), 0);
+    for (partition, ticket, pointer) in &stops {
+        for (.., next_pointer) in stops.iter().filter(|other| other.0 == *partition && other.1 == ticket + 1) {
+            let mut results = json!(results);
+            increment(results.pointer_mut(pointer).unwrap(), 1);
+            increment(results.pointer_mut(next_pointer).unwrap(), -1);
+            let [sparse, complete] = verify(results.as_array().unwrap());
+            assert_eq!(sparse.is_correct(), complete.is_correct(), "{pointer}: {sparse} against {complete}");
+            cycle_count += usize::from(sparse.violation_count == 1 && sparse.to_string().contains("no serial order"));
+        }
+    }
+    assert!(cycle_count > 0);
 }
 
 #[test]

@@ -137,11 +137,73 @@ fn full_size_case_checks_twenty_jobs_and_every_record() {
     assert_eq!(verdict["record_count"], 48_000 + touched_count);
 }
 
+fn create_location(sandbox: &Sandbox) -> String {
+    let directory = sandbox.get_path("location");
+    std::fs::create_dir(&directory).unwrap();
+    format!("file://{}", directory.display())
+}
+
+#[test]
+fn full_size_case_checks_bulk_operations_after_jobs_beside_an_import_and_merges() {
+    let sandbox = Sandbox::new();
+    let options = "--nodes 3 --records-per-node 32000 --jobs 3 --with-import --import-rate 2000 --with-merges";
+    let report = run_case(&sandbox, "full-size", 5, &format!("{options} --location {}", create_location(&sandbox)));
+    let (details, record_count) = (&report["details"], &report["verdict"]["record_count"]);
+    for name in ["backup", "next_backup", "export", "sweep", "parquet_import", "restore"] {
+        let is_positive = |figure: &str| details[name][figure].as_f64() > Some(0.0);
+        assert!(["wall_seconds", "node_cpu_seconds", "client_cpu_seconds"].into_iter().all(is_positive), "{report}");
+    }
+    for name in ["next_backup", "export", "parquet_import", "restore"] {
+        assert_eq!(&details[name]["summary"]["record_count"], record_count, "{name}");
+    }
+    let [row_count, touched_count] = [&details["concurrent_import"]["row_count"], &details["touched_partition_count"]];
+    assert!(row_count.as_u64() > Some(0) && report["verdict"]["program_count"] == 20, "{report}");
+    assert_eq!(*record_count, 96_000 + row_count.as_u64().unwrap() + touched_count.as_u64().unwrap());
+    let phases = details["jobs"].as_array().unwrap().iter().chain([&details["rewrite"]]);
+    assert!(phases.map(|phase| phase["merge_seconds"].as_f64().unwrap()).sum::<f64>() > 0.0, "{report}");
+}
+
+#[test]
+fn files_of_a_remote_run_are_loaded_into_empty_clusters_and_checked() {
+    let source = TestCluster::start(ClusterOptions::new(3));
+    let options = format!("--manifests 400 --jobs 1 --export-digits 3 --location {}", create_location(&source.sandbox));
+    let address = source.cluster.format_address_option();
+    let mut report = run_case(&source.sandbox, "full-size", 5, &format!("--remote --address {address} {options}"));
+    let [exported_count, record_count] =
+        ["export", "next_backup"].map(|name| &report["details"][name]["summary"]["record_count"]);
+    assert!((1..record_count.as_u64().unwrap() / 4).contains(&exported_count.as_u64().unwrap()), "{report}");
+    // The import is checked against a wrong digest.
+    report["details"]["export_files"]["digest"]["hash_sum"] = 1.into();
+    let path = source.sandbox.get_path("report.json");
+    std::fs::write(&path, report.to_string()).unwrap();
+    let load_files = |cluster: &TestCluster, operation| {
+        let path = path.to_str().unwrap();
+        cluster.run_client(&[
+            "bench",
+            "full-size",
+            "--remote",
+            "--json",
+            "--source-report",
+            path,
+            "--operations",
+            operation,
+        ])
+    };
+    load_files(&source, "restore").assert_error("the cluster must be empty");
+    let restored = load_files(&TestCluster::start(ClusterOptions::new(3)), "restore").assert_success().parse_json();
+    assert_eq!(restored["verdict"]["record_count"], report["verdict"]["record_count"]);
+    let imported = load_files(&TestCluster::start(ClusterOptions::new(3)), "import").parse_json();
+    assert_eq!(imported["verdict"]["violation_count"], 1, "{imported}");
+}
+
 #[test]
 fn options_of_other_cases_are_refused() {
     let sandbox = Sandbox::new();
     sandbox.run_meshvm("bench main --records-per-node 10").assert_error("apply only to full-size");
     sandbox.run_meshvm("bench full-size --data-directory data --generate-only").assert_error("has no data files");
+    sandbox.run_meshvm("bench full-size --operations export").assert_error("need --location");
+    sandbox.run_meshvm("bench full-size --operations restore").assert_error("restore needs backup");
+    sandbox.run_meshvm("bench full-size --operations restore --remote").assert_error("--source-report");
 }
 
 #[test]

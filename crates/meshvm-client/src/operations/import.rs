@@ -11,7 +11,7 @@ use crate::{Client, ClientError, Result};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ImportPlan {
     pub options: FileOptions,
-    /// Replaces the URL: the `DatasetOptions` of `meshvm-workload`, whose records the nodes generate.
+    /// Replaces the URL: the `DatasetPart` of `meshvm-workload`, whose records the nodes generate.
     pub dataset: Option<Value>,
 }
 
@@ -23,15 +23,6 @@ pub struct UrlImportSummary {
     pub replaced_row_count: u64,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
-}
-
-/// The summary of `OperationKind::Digest`, whose plan is a dataset.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct DatasetDigests<Digest> {
-    /// Of the cluster's records in the partitions of the dataset.
-    pub stored: Digest,
-    /// Of the records that an import of the dataset stores.
-    pub generated: Digest,
 }
 
 impl Client {

@@ -2,10 +2,13 @@
 //! compute the digests that check them.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use meshvm_client::{DatasetDigests, write_record_line};
+use meshvm_client::write_record_line;
 use meshvm_protocol::{PARTITION_BYTES_MAX, RecordCursor, RecordQuery, ShardId};
-use meshvm_workload::{DatasetOptions, Generator, RecordDigest};
+use meshvm_workload::{
+    DatasetDigests, DatasetOptions, DatasetPart, Generator, MANIFEST_COUNT_MAX, ParcelTotals, RecordDigest,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -17,8 +20,8 @@ use crate::task::{Task, TaskContext};
 /// The number of records in a block of generated lines, and the limit for a partition.
 const BLOCK_RECORD_COUNT: usize = 2048;
 
-pub(super) fn parse_dataset(dataset: Option<&Value>) -> Result<DatasetOptions> {
-    DatasetOptions::deserialize(dataset.unwrap_or(&Value::Null))
+pub(super) fn parse_dataset(dataset: Option<&Value>) -> Result<DatasetPart> {
+    DatasetPart::deserialize(dataset.unwrap_or(&Value::Null))
         .map_err(|error| Error::permanent(format!("the dataset is invalid: {error}")))
 }
 
@@ -36,13 +39,17 @@ fn create_generator(dataset: &DatasetOptions) -> Result<Generator> {
     Generator::new(dataset).map_err(Error::permanent)
 }
 
-pub(super) fn count_partitions(dataset: &DatasetOptions) -> Result<usize> {
-    create_generator(dataset).map(|_| dataset.manifest_count)
-}
-
-/// Yields `part_count` consecutive ranges that cover `0..length`.
-pub(super) fn divide_range(length: usize, part_count: usize) -> impl Iterator<Item = Range<usize>> {
-    (0..part_count).map(move |index| index * length / part_count..(index + 1) * length / part_count)
+/// Yields `part_count` consecutive ranges that cover the manifests of `dataset`.
+pub(super) fn divide_manifests(
+    dataset: &DatasetPart,
+    part_count: usize,
+) -> Result<impl Iterator<Item = Range<usize>> + use<>> {
+    create_generator(&dataset.options)?;
+    let (start, length) = (dataset.manifests.start, dataset.manifests.len());
+    if dataset.manifests.end > MANIFEST_COUNT_MAX {
+        return Err(Error::permanent(format!("the indexes of the manifests must be below {MANIFEST_COUNT_MAX}")));
+    }
+    Ok((0..part_count).map(move |index| start + index * length / part_count..start + (index + 1) * length / part_count))
 }
 
 /// Yields the records of the partitions in `range`, as blocks of JSON lines.
@@ -50,24 +57,29 @@ pub(super) fn generate_blocks(
     dataset: &DatasetOptions,
     range: Range<usize>,
 ) -> Result<impl Iterator<Item = Vec<u8>> + Send + use<>> {
-    let (generator, block_length) = (create_generator(dataset)?, BLOCK_RECORD_COUNT / dataset.parcels_per_manifest);
-    let starts = range.clone().step_by(block_length);
-    Ok(starts.map(move |start| generator.format_manifests(start..range.end.min(start + block_length)).into_bytes()))
+    let generator = create_generator(dataset)?;
+    Ok(list_blocks(dataset, range).map(move |block| generator.format_manifests(block).into_bytes()))
+}
+
+fn list_blocks(dataset: &DatasetOptions, range: Range<usize>) -> impl Iterator<Item = Range<usize>> + Send + use<> {
+    let block_length = BLOCK_RECORD_COUNT / dataset.parcels_per_manifest;
+    range.clone().step_by(block_length).map(move |start| start..range.end.min(start + block_length))
 }
 
 fn digest_lines(lines: &[u8]) -> RecordDigest {
     String::from_utf8_lossy(lines).lines().map(RecordDigest::from_line).sum()
 }
 
-pub(super) async fn coordinate(coordinator: &Coordinator) -> Result<DatasetDigests<RecordDigest>> {
+pub(super) async fn coordinate(coordinator: &Coordinator) -> Result<DatasetDigests> {
     let (dataset, map) = (coordinator.parse_plan()?, coordinator.client.map());
-    let ranges = divide_range(count_partitions(&dataset)?, map.data_shard_count() as usize);
+    let ranges = divide_manifests(&dataset, map.data_shard_count() as usize)?;
     let tasks = map.data_shards().zip(ranges).map(|(shard, partitions)| DigestShard { shard, partitions });
-    let digests = coordinator.run_tasks("digest", tasks.collect()).await?;
-    Ok(DatasetDigests {
-        stored: digests.iter().map(|digests| digests.stored).sum(),
-        generated: digests.iter().map(|digests| digests.generated).sum(),
-    })
+    let mut sum = DatasetDigests::default();
+    for DatasetDigests { stored, generated, totals } in coordinator.run_tasks("digest", tasks.collect()).await? {
+        (sum.stored, sum.generated) = (sum.stored + stored, sum.generated + generated);
+        sum.totals.merge(totals);
+    }
+    Ok(sum)
 }
 
 /// Computes the digest of the dataset's current records on `shard`, and that of some generated partitions.
@@ -80,14 +92,14 @@ pub(crate) struct DigestShard {
 impl Task for DigestShard {
     const NAME: &str = "digest-shard";
     const MEMORY_BYTES: usize = 8 << 20;
-    type Output = DatasetDigests<RecordDigest>;
+    type Output = DatasetDigests;
 
     fn get_shard(&self) -> Option<ShardId> {
         Some(self.shard)
     }
 
     async fn run(self, context: &TaskContext) -> Result<Self::Output> {
-        let (dataset, mut digests): (DatasetOptions, Self::Output) = (context.parse_plan()?, Default::default());
+        let (dataset, mut digests) = (context.parse_plan::<DatasetPart>()?.options, DatasetDigests::default());
         let mut query =
             Some(RecordQuery { partition_filter: dataset.partition_prefix.clone(), ..RecordQuery::default() });
         while let Some(current) = query.take() {
@@ -103,13 +115,17 @@ impl Task for DigestShard {
             };
             digests.stored = digests.stored + run_blocking(digest_records).await?;
         }
-        let mut blocks = generate_blocks(&dataset, self.partitions)?;
-        loop {
-            let digest;
-            (digest, blocks) =
-                run_blocking(move || Ok((blocks.next().map(|lines| digest_lines(&lines)), blocks))).await?;
-            let Some(digest) = digest else { return Ok(digests) };
+        let generator = Arc::new(create_generator(&dataset)?);
+        for block in list_blocks(&dataset, self.partitions) {
+            let generator = generator.clone();
+            let digest_block = move || {
+                let digest = digest_lines(generator.format_manifests(block.clone()).as_bytes());
+                Ok((digest, ParcelTotals::compute(&generator, block)))
+            };
+            let (digest, totals) = run_blocking(digest_block).await?;
             digests.generated = digests.generated + digest;
+            digests.totals.merge(totals);
         }
+        Ok(digests)
     }
 }

@@ -19,7 +19,7 @@ use clap::Args;
 use meshvm_client::parse_variant;
 use meshvm_protocol::Placement;
 
-pub(crate) use self::cases::Case;
+pub(crate) use self::cases::{Case, FullSizeSettings, load_reported_files};
 pub(crate) use self::report::Report;
 
 /// What may differ from a case's definition.
@@ -37,12 +37,6 @@ pub(crate) struct Settings {
     /// The number of programs in the job, or in flight [default: by case, mostly 50000; full-size: 125 per node]
     #[arg(long = "programs", value_name = "N")]
     pub(crate) program_count: Option<NonZeroUsize>,
-    /// The size of the dataset of full-size, without replicas [default: 7500000]
-    #[arg(long, value_name = "N", conflicts_with = "manifest_count")]
-    pub(crate) records_per_node: Option<NonZeroUsize>,
-    /// The number of consecutive jobs of full-size [default: 20]
-    #[arg(long = "jobs", value_name = "N")]
-    pub(crate) job_count: Option<NonZeroUsize>,
     /// The length of the load (sustained: 1800, pauses: 120, failover: 60, atomic-conflict: 3 per level), pause
     /// (memory: 5) or idle time (dense: 10)
     #[arg(long = "duration", value_name = "SECONDS")]
@@ -86,6 +80,8 @@ pub(crate) struct Settings {
     /// Settings of `meshvm node start`, such as --memory-budget 256MiB
     #[arg(last = true, value_name = "NODE_SETTINGS")]
     pub(crate) node_arguments: Vec<String>,
+    #[command(flatten)]
+    pub(crate) full_size: FullSizeSettings,
 }
 
 impl Settings {

@@ -186,14 +186,18 @@ impl fmt::Display for Report {
             let text = format!("{node_count} nodes, {wall_seconds:.2} s, {stops_per_second:.0} stops/s, {verdict}");
             writeln!(formatter, "{:<11} {text}", "reference")?;
         }
-        self.details.iter().try_for_each(|(name, value)| match value.as_array() {
-            Some(rows) => {
-                writeln!(formatter, "{name}:")?;
-                rows.iter().try_for_each(|row| writeln!(formatter, "  {}", format_value(name, row)))
-            }
-            None => writeln!(formatter, "{name}: {}", format_value(name, value)),
-        })
+        write_details(formatter, &self.details)
     }
+}
+
+pub(super) fn write_details(formatter: &mut fmt::Formatter<'_>, details: &Map<String, Value>) -> fmt::Result {
+    details.iter().try_for_each(|(name, value)| match value.as_array() {
+        Some(rows) => {
+            writeln!(formatter, "{name}:")?;
+            rows.iter().try_for_each(|row| writeln!(formatter, "  {}", format_value(name, row)))
+        }
+        None => writeln!(formatter, "{name}: {}", format_value(name, value)),
+    })
 }
 
 fn format_bytes(byte_count: u64) -> String {

@@ -78,10 +78,6 @@ impl Session {
         Ok(session)
     }
 
-    pub(super) async fn connect(&self) -> Result<Client> {
-        self.cluster.get_client_options().connect().await
-    }
-
     /// Runs the words of `command_line` as a client in the session's directory, and returns its output.
     pub(super) fn run_line(&self, command_line: &str, expected_code: i32) -> Result<String> {
         let mut command = self.cluster.build_client_command();
@@ -147,6 +143,10 @@ impl<Cluster: Target> Session<Cluster> {
             machine,
             import_duration,
         })
+    }
+
+    pub(super) async fn connect(&self) -> Result<Client> {
+        self.cluster.get_client_options().connect().await
     }
 
     pub(super) fn import_records(&mut self) -> Result<()> {
@@ -250,7 +250,7 @@ impl<Cluster: Target> Session<Cluster> {
         }
     }
 
-    fn run_command(&self, command: &mut Command) -> Result<ClientUsage> {
+    pub(super) fn run_command(&self, command: &mut Command) -> Result<ClientUsage> {
         let usage = run_client(&self.scope, command);
         // A node's crash explains a client's error, and must not go unnoticed without one.
         self.cluster.check_processes()?;

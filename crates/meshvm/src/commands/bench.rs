@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Args;
 
-use crate::benchmark::{Case, Settings};
+use crate::benchmark::{Case, Settings, load_reported_files};
 use crate::exit_code;
 use crate::options::GlobalOptions;
 
@@ -13,7 +13,7 @@ const EXAMPLES: &str = "\
 Examples:
   meshvm bench main
   meshvm bench hot --programs 5000 --nodes 4 --seed 7 --json
-  meshvm bench full-size --nodes 3 --records-per-node 500000
+  meshvm bench full-size --nodes 3 --records-per-node 500000 --location file:///srv/scratch
   meshvm bench sustained --duration 120
   meshvm bench memory -- --memory-budget 256MiB
   meshvm bench main --remote --address a:7400 --credentials ./credentials
@@ -35,6 +35,11 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
     case.validate_settings(&settings)?;
     if let Some(directory) = settings.data_directory.as_ref().filter(|_| settings.is_generation_only) {
         return case.generate_dataset(&settings, directory).map(|()| ExitCode::SUCCESS);
+    }
+    if let Some(path) = &settings.full_size.source_report {
+        let report = load_reported_files(&settings, path, options)?;
+        options.print_report(&report)?;
+        return Ok(exit_code::from_success(report.is_correct()));
     }
     let report = if settings.is_remote { case.run_remotely(&settings, options) } else { case.run(&settings) }?;
     options.print_report(&report)?;

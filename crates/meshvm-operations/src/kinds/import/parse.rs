@@ -46,7 +46,7 @@ impl Task for ParseSplit {
         let (mut stager, mut boundary) = (Stager::new(self.split_index, &plan.options, context).await?, self.start);
         match self.split {
             Split::Generated(range) => {
-                let blocks = generate_blocks(&parse_dataset(plan.dataset.as_ref())?, range)?.map(Ok);
+                let blocks = generate_blocks(&parse_dataset(plan.dataset.as_ref())?.options, range)?.map(Ok);
                 stager.stage_source(Source::from_json_blocks("the generated records", blocks)).await??;
             }
             Split::Objects(ranges) => {

@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use meshvm_formats::PieceContext;
 use meshvm_protocol::STEP_OUTPUT_BYTES_MAX;
-use meshvm_workload::DatasetOptions;
+use meshvm_workload::DatasetPart;
 use serde::{Deserialize, Serialize};
 
 use crate::coordinator::Coordinator;
 use crate::error::{Error, Result};
-use crate::kinds::datasets::{count_partitions, divide_range};
+use crate::kinds::datasets::divide_manifests;
 use crate::store::InputFile;
 use crate::task::encode_output;
 
@@ -43,8 +43,8 @@ async fn count_splits(coordinator: &Coordinator) -> Result<usize> {
     Ok(SPLITS_PER_NODE * coordinator.client.fetch_map().await?.members.len())
 }
 
-pub(super) async fn divide_dataset(coordinator: &Coordinator, dataset: &DatasetOptions) -> Result<Vec<Split>> {
-    let ranges = divide_range(count_partitions(dataset)?, count_splits(coordinator).await?);
+pub(super) async fn divide_dataset(coordinator: &Coordinator, dataset: &DatasetPart) -> Result<Vec<Split>> {
+    let ranges = divide_manifests(dataset, count_splits(coordinator).await?)?;
     Ok(ranges.filter(|range| !range.is_empty()).map(Split::Generated).collect())
 }
 

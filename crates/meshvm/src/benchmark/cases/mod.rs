@@ -21,6 +21,7 @@ use clap::ValueEnum;
 use meshvm_workload::{DatasetOptions, InvoiceFormat, Shape, SharedPartitions};
 use serde::Serialize;
 
+pub(crate) use self::full_size::{FullSizeSettings, load_reported_files};
 use super::balance::describe_balance;
 use super::remote::RemoteCluster;
 use super::session::{DataFiles, Session, prepare_dataset};
@@ -105,10 +106,13 @@ impl Case {
         if self == Self::FullSize {
             ensure!(settings.data_directory.is_none(), "full-size has no data files, so it takes no --data-directory");
         } else {
-            let is_unset = settings.records_per_node.is_none() && settings.job_count.is_none();
-            ensure!(is_unset, "--records-per-node and --jobs apply only to full-size");
+            let is_unset = settings.full_size == FullSizeSettings::default();
+            ensure!(
+                is_unset,
+                "--records-per-node, --jobs and the other options in their group apply only to full-size"
+            );
         }
-        Ok(())
+        settings.full_size.validate_operations(settings.is_remote)
     }
 
     pub(crate) fn generate_dataset(self, settings: &Settings, directory: &Path) -> Result<()> {
@@ -142,10 +146,7 @@ impl Case {
     pub(crate) fn run(self, settings: &Settings) -> Result<Report> {
         let options = self.choose_dataset(settings);
         let report = match self {
-            Self::FullSize => {
-                let session = Session::start_with_files(settings, DataFiles::Omitted { seed: options.seed }, None)?;
-                full_size::run(session, &options)
-            }
+            Self::FullSize => full_size::run_locally(settings, &options),
             Self::Lone => lone::run(settings, &options),
             Self::Sustained => sustained::run(settings, &options),
             Self::Pauses => sustained::run_with_pauses(settings, &options),
