@@ -43,7 +43,7 @@ The digest needs only the corrected parcels of a touched partition, and the whol
 |---|---|---|
 | The empty cluster of a restore or an import | A local run starts one. A remote run prints the URLs and digests, and a second run on an empty cluster reads that report. | `restore --overwrite` or an import onto the same records: the digest would be right even if nothing were written. A second cluster on the same machines, whose files and memory would change the first. |
 | The rows beside the jobs | New partitions, whose names lie between the others. The nodes generate them for the digest. | Changes of existing parcels, which would make the routes depend on the timing. |
-| Making merges run | Four small deltas, and a fifth with 30% of the records and their generated values. That makes a merge into the base due, and with five deltas a busy node does not postpone it. | The imported rows alone: 50 per second and node fill no memtable. Smaller checkpoints, which change the job and cause only merges of small deltas. `cluster compact`, whose merges are not paced. |
+| Making merges run | Four small deltas, and a fifth with 12% of the records and their generated values. That makes a merge into the base due, and with five deltas a busy node does not postpone it. | The imported rows alone: 50 per second and node fill no memtable. Smaller checkpoints, which change the job and cause only merges of small deltas. `cluster compact`, whose merges are not paced. |
 | Showing merges | The counter `record_merge_microseconds`. | The merged bytes alone, which count when a whole shard is finished. |
 
 ## Limits

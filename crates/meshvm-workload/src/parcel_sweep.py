@@ -3,9 +3,8 @@
 import heapq
 from typing import Any
 
-from sweep import TOP_COUNT, combine  # noqa: F401
-
 from meshvm import hop, scan
+from sweep import TOP_COUNT, combine  # noqa: F401
 
 
 def main(request: dict[str, Any]) -> dict[str, Any]:

@@ -159,8 +159,10 @@ fn full_size_case_checks_bulk_operations_after_jobs_beside_an_import_and_merges(
     let [row_count, touched_count] = [&details["concurrent_import"]["row_count"], &details["touched_partition_count"]];
     assert!(row_count.as_u64() > Some(0) && report["verdict"]["program_count"] == 20, "{report}");
     assert_eq!(*record_count, 96_000 + row_count.as_u64().unwrap() + touched_count.as_u64().unwrap());
-    let phases = details["jobs"].as_array().unwrap().iter().chain([&details["rewrite"]]);
-    assert!(phases.map(|phase| phase["merge_seconds"].as_f64().unwrap()).sum::<f64>() > 0.0, "{report}");
+    // So few records may be merged before or after the jobs.
+    let phases = ["rewrite", "backup", "job_between_backups", "next_backup", "digest"].map(|name| &details[name]);
+    let mut phases = details["jobs"].as_array().unwrap().iter().chain(phases);
+    assert!(phases.any(|phase| phase["merging_node_count"].as_u64() > Some(0)), "{report}");
 }
 
 #[test]

@@ -15,6 +15,7 @@ use crate::task::encode_output;
 
 /// A slow node then takes fewer splits than the others. Each split costs one request for each shard.
 const SPLITS_PER_NODE: usize = 4;
+const SPLIT_MANIFEST_COUNT_MIN: usize = 4096;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Split {
@@ -44,8 +45,8 @@ async fn count_splits(coordinator: &Coordinator) -> Result<usize> {
 }
 
 pub(super) async fn divide_dataset(coordinator: &Coordinator, dataset: &DatasetPart) -> Result<Vec<Split>> {
-    let ranges = divide_manifests(dataset, count_splits(coordinator).await?)?;
-    Ok(ranges.filter(|range| !range.is_empty()).map(Split::Generated).collect())
+    let split_count = count_splits(coordinator).await?.min(dataset.manifests.len().div_ceil(SPLIT_MANIFEST_COUNT_MIN));
+    Ok(divide_manifests(dataset, split_count)?.map(Split::Generated).collect())
 }
 
 /// Also returns warnings. The splits have the versions of their objects, so every attempt reads the same bytes or fails.

@@ -13,15 +13,14 @@ use super::phases::{PhaseFigures, import_part};
 use crate::benchmark::client_process::run_streaming_client;
 use crate::benchmark::session::Session;
 use crate::benchmark::target::Target;
-use crate::commands::block_on;
 
 const WRITE_INTERVAL: Duration = Duration::from_millis(50);
 /// With one more delta than this, a busy node does not postpone its merges.
 const SMALL_DELTA_COUNT: usize = 4;
-/// Enough that nearly every shard gets one.
-const SMALL_DELTA_MANIFESTS_PER_SHARD: usize = 8;
-/// Deltas with a quarter of the base's bytes are merged into it.
-const REWRITTEN_PERCENT: usize = 30;
+/// Enough that each shard gets them as a file.
+const SMALL_DELTA_MANIFESTS_PER_SHARD: usize = 256;
+/// Deltas with a quarter of the base's bytes are merged into it, and a record is three times as large in a delta.
+const REWRITTEN_PERCENT: usize = 12;
 
 #[derive(Serialize)]
 pub(super) struct ImportFigures {
@@ -37,25 +36,14 @@ pub(super) struct ImportFigures {
 /// have run. Returns the figures of the largest write.
 pub(super) fn provoke_merges(session: &Session<impl Target>, generator: &Generator) -> Result<PhaseFigures> {
     let (options, shard_count) = (generator.options(), session.cluster.map().data_shard_count() as usize);
-    let (path, manifest_count) = (session.scope.directory().join("delta.jsonl"), options.manifest_count);
-    fs_err::write(
-        &path,
-        generator.format_manifests(0..manifest_count.min(SMALL_DELTA_MANIFESTS_PER_SHARD * shard_count)),
-    )?;
+    let import_delta = |manifest_count: usize| {
+        let manifests = 0..manifest_count.min(options.manifest_count);
+        import_part(session, &DatasetPart { options: options.clone(), manifests })
+    };
     for _ in 0..SMALL_DELTA_COUNT {
-        session.import_file(&path)?;
-        request_checkpoints(session)?;
+        import_delta(SMALL_DELTA_MANIFESTS_PER_SHARD * shard_count)?;
     }
-    let manifests = 0..(manifest_count * REWRITTEN_PERCENT).div_ceil(100);
-    let figures = import_part(session, &DatasetPart { options: options.clone(), manifests })?;
-    request_checkpoints(session).map(|()| figures)
-}
-
-fn request_checkpoints(session: &Session<impl Target>) -> Result<()> {
-    block_on(async {
-        session.connect().await?.request_checkpoints().await;
-        Ok(())
-    })
+    import_delta((options.manifest_count * REWRITTEN_PERCENT).div_ceil(100))
 }
 
 /// Runs `work` while one `meshvm import` stores the manifests that follow the dataset's, at `rows_per_second`.

@@ -103,6 +103,9 @@ pub(super) fn run(mut session: Session<impl Target>, main_options: &DatasetOptio
     } else {
         run_timed_jobs()?
     };
+    if settings.has_merges && jobs.iter().all(|job| job.phase.merging_node_count == 0) {
+        eprintln!("warning: no node has merged during the jobs, which needs more --records-per-node");
+    }
     // Each with the number of jobs before it.
     let mut backup_record_counts = Vec::new();
     if let Some(directory) = select_directory(BulkOperation::Backup) {
