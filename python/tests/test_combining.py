@@ -88,6 +88,8 @@ def test_retry_adds_the_missing_values_and_cannot_change_combine(client: Client,
         assert sorted((result.id, result.status) for result in results) == [(id, "failed") for id in "345"]
     job = client.get_job(tmp_path.name)
     assert [result.id for result in job.retry(parameters={"partition": tmp_path.name, "failing": [4]})] == ["4"]
+    with pytest.raises(MeshvmError, match="use `meshvm job retry"):
+        client.run(program, retry_failed=tmp_path.name, **options)
     with pytest.raises(MeshvmError, match="a retry cannot change `combine`"):
         job.retry(write_program(tmp_path, "left = []"))
     repaired = write_program(tmp_path, main=MAIN.replace("raise KeyError(number)", "pass\n\n"))

@@ -9,6 +9,11 @@ def plant_in_client(path: str, old: str, new: str) -> Bug:
     return Bug((Edit(path, old, new, crate="meshvm-client"),))
 
 
+def plant_for_export_test(test_name: str, path: str, old: str, new: str) -> Bug:
+    edits = plant_in_client(path, old, new).edits
+    return Bug(edits, test_name=f"combining::{test_name}", test_targets=("--package", "meshvm", "--test", "export"))
+
+
 BUGS = {
     "fold-ignores-the-tail": plant(
         FOLDS, "get_program(), self.tail.read(shard))", "get_program(), shard.table.read())"
@@ -31,6 +36,30 @@ BUGS = {
     ),
     "restored-values-share-a-key": plant(
         "leader/export/restore.rs", "combined_value(job, program_id)", 'combined_value(job, "")'
+    ),
+    "restore-omits-lost-values": plant_for_export_test(
+        "restore_loads_the_values_that_a_recovery_has_lost",
+        "admin/restore/lost_results.rs",
+        "covered_count < folded_count &&",
+        "covered_count > folded_count &&",
+    ),
+    "restore-loads-outdated-values": plant_for_export_test(
+        "lost_value_is_an_error_until_a_backup_has_all_folded_programs",
+        "admin/restore/lost_results.rs",
+        "saved_count == folded_count",
+        "saved_count > 0",
+    ),
+    "final-fold-ignores-lost-values": plant_for_export_test(
+        "lost_value_is_an_error_until_a_backup_has_all_folded_programs",
+        "jobs/combined_results.rs",
+        "(program_count != expected_count)",
+        "(program_count > expected_count)",
+    ),
+    "comparison-includes-folded-values": plant_for_export_test(
+        "cluster_has_a_result_that_it_has_folded_after_the_cut_of_the_backup",
+        "admin/restore/comparison.rs",
+        "if !combines {",
+        "if true {",
     ),
     "retry-changes-the-combiner": plant_in_client(
         "jobs/retry.rs",

@@ -61,7 +61,7 @@ BUGS = {
         test_name=RELOAD_TEST,
     ),
     "restore-adds-programs-to-a-live-job": Bug(
-        (Edit("leader/export/restore.rs", "shard.ledger.is_abandoned(program.job) &&", "(shard.id.0 > 0) &&"),),
+        (Edit("leader/export/restore.rs", "shard.ledger.is_abandoned(job) &&", "(shard.id.0 > 0) &&"),),
         test_name=RELOAD_TEST,
     ),
     "import-outlives-a-recovery": Bug(

@@ -41,7 +41,7 @@ fn count_folded<'a>(values: impl IntoIterator<Item = &'a CombinedValue>) -> u64 
 fn create_loss_error(covered_count: u64, expected_count: u64) -> CombineError {
     let message = format!(
         "the homes have the values of {covered_count} programs instead of {expected_count}, because a shard has lost \
-         data of the job"
+         data of the job; restore a backup that was made after the job's end, or run a new job"
     );
     let error =
         ProgramError { type_name: "LostValues".into(), message, traceback: Vec::new(), limit: None, partition: None };
@@ -202,6 +202,18 @@ impl Client {
                 return Ok(all_values);
             }
         }
+    }
+
+    /// Returns the number of folded results of `job`, which is abandoned, and the number of programs that its values cover.
+    pub(crate) async fn count_folded_programs(&self, job: JobNumber) -> Result<(u64, u64)> {
+        let mut shards = self.get_progress_by_shard(job).await?;
+        let covered_count = count_folded(&self.wait_for_values(job, &mut shards, &AtomicU64::default()).await?);
+        let completed_count: u64 = shards.iter().map(|(_, progress)| count_completed(progress)).sum();
+        let (mut batches, mut kept_count) = (self.stream_unfolded_results(job, shards), 0);
+        while let Some(batch) = batches.next().await? {
+            kept_count += batch.programs.iter().filter(|program| program.outcome.value.is_some()).count() as u64;
+        }
+        Ok((completed_count - kept_count, covered_count))
     }
 
     /// Reads the stored results that `shards` count, except those whose values are folded.

@@ -102,6 +102,13 @@ impl Client {
         let cancellation_counts = self.count_cancellations(&self.get_job(&retry.job_id).await?).await?;
         let job = self.wait_until_launched(&retry.job_id).await?;
         refuse_retry(&job)?;
+        if job.combines {
+            return refuse(format!(
+                "job {0} has run with --combine, and a separate job could not add its values to those that are already \
+                 folded; use `meshvm job retry {0}`",
+                job.name
+            ));
+        }
         let retry_job_id = retry.derive_job_id(retry_job_id)?;
         self.refuse_version_1_retry(&job, Some(&retry_job_id)).await?;
         let retries = self.get_retries(&job).await?;

@@ -1,9 +1,11 @@
 //! Jobs with `--combine` in a backup, and after a recovery.
 
 use meshvm_admin::wait_until;
-use serde_json::json;
+use meshvm_protocol::{BackupId, Incarnation, JobEntry, ProgramResult, ProgramState, RestoreRun, RestoreScope};
+use serde_json::{Value, json};
 
 use crate::Bank;
+use crate::restore_repeats::MemoryBackup;
 use crate::support::TIMEOUT;
 
 /// Every fourth program waits at a gate. The order of a fold shows in its value.
@@ -29,6 +31,20 @@ impl Bank {
         let count_finished = || bank.run_command("job status sweep --json").parse_json()["finished_count"].take();
         wait_until("only gated programs run", TIMEOUT, || Ok(count_finished() == PROGRAM_COUNT * 3 / 4)).unwrap();
         bank
+    }
+
+    /// Adds the programs with `numbers` to the job `sum`, and returns its line.
+    fn run_sum(&self, numbers: std::ops::Range<u64>) -> Value {
+        self.write_program("sum.py", "def main(number): return number\ndef combine(left, right): return left + right");
+        self.write_lines("sum.jsonl", numbers.map(|index| json!({"id": index, "input": index})));
+        self.run_command("run sum.py --inputs sum.jsonl --job-id sum --combine").assert_success().parse_json()
+    }
+
+    #[track_caller]
+    fn assert_lost_values(&self) {
+        let output = self.run_command("job results sum");
+        let last_line = output.parse_json_lines().pop().unwrap();
+        assert_eq!((output.code, &last_line["combine_error"]["type"]), (Some(1), &json!("LostValues")));
     }
 
     fn restore_into_shards(&self, shard_count: u32) -> Self {
@@ -86,4 +102,65 @@ fn backup_beside_a_running_job_has_each_value_once() {
     });
     prepare_files(&target);
     assert_eq!(target.run_command(run).assert_success().parse_json(), expected);
+}
+
+#[test]
+fn restore_loads_the_values_that_a_recovery_has_lost() {
+    let bank = Bank::start_six_nodes();
+    let expected = bank.run_sum(0..PROGRAM_COUNT);
+    bank.create_backup("backup");
+    bank.run_command("cluster wait --timeout=180").assert_success();
+    bank.lose_nodes(3);
+    let output = bank.run_command("job results sum");
+    assert!(output.code == Some(1) && !output.stdout.contains(r#""combined""#), "{output:?}");
+    for _ in 0..2 {
+        bank.run_command("restore backup --overwrite").assert_success();
+        assert_eq!(bank.run_command("job results sum").assert_success().parse_json(), expected);
+    }
+}
+
+#[test]
+fn lost_value_is_an_error_until_a_backup_has_all_folded_programs() {
+    let (source, bank) = (Bank::start_with_shards(2), Bank::start_with_shards(2));
+    source.run_sum(0..PROGRAM_COUNT);
+    let earlier_backup = MemoryBackup::read(&source, BackupId(1));
+    let expected = source.run_sum(0..2 * PROGRAM_COUNT);
+    let mut damaged = MemoryBackup::read(&source, BackupId(2));
+    damaged.incarnation = Incarnation(1);
+    damaged
+        .entries
+        .remove(damaged.entries.iter().position(|entry| matches!(entry, JobEntry::CombinedValue(..))).unwrap());
+    damaged.restore_into(&bank).unwrap();
+    bank.assert_lost_values();
+
+    let restore_lost_results = |backup: &MemoryBackup, number| {
+        let run = RestoreRun { number, scope: RestoreScope::Records };
+        bank.runtime.block_on(bank.client.restore_onto_jobs(backup, run)).unwrap();
+        bank.run_command("job results sum").stdout
+    };
+    let output = bank.run_command("job results sum").stdout;
+    assert_eq!(restore_lost_results(&earlier_backup, 2), output);
+    restore_lost_results(&MemoryBackup::read(&source, BackupId(3)), 3);
+    assert_eq!(bank.run_command("job results sum").assert_success().parse_json(), expected);
+}
+
+#[test]
+fn cluster_has_a_result_that_it_has_folded_after_the_cut_of_the_backup() {
+    let bank = Bank::start_with_shards(1);
+    bank.run_sum(0..1);
+    let mut backup = MemoryBackup::read(&bank, BackupId(1));
+    let mut find_later_job = |extra_gas: u64| {
+        for entry in &mut backup.entries {
+            if let JobEntry::Program(_, ProgramState::Finished { packed_outcome, .. }) = entry {
+                let result = ProgramResult { program_id: String::new(), packed_outcome: packed_outcome.clone() };
+                let mut outcome = result.unpack_outcome().unwrap();
+                // As in a result that is in transit.
+                outcome.value = Some(vec![0].into());
+                outcome.usage.gas_used += extra_gas;
+                *packed_outcome = ProgramResult::pack_outcome(&outcome);
+            }
+        }
+        bank.runtime.block_on(bank.client.find_later_job(&backup)).unwrap()
+    };
+    assert_eq!((find_later_job(0), find_later_job(1)), (None, Some("sum".to_owned())));
 }

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
     CatalogResponse, HistoryBlock, HistoryRequest, HistoryResponse, JobEntry, JobNumber, JobPhase, JobRequest,
-    JobResponse, LaunchSelection, OperationRequest, ProgramState, RequestError, Response, RestoreRequest, ShardId,
-    ShardRequest,
+    JobResponse, LaunchSelection, OperationRequest, ProgramResult, ProgramState, RequestError, Response,
+    RestoreRequest, ShardId, ShardRequest,
 };
 use twox_hash::XxHash3_64;
 
@@ -30,11 +30,21 @@ fn hash_program(program_id: &str, content: &[u8]) -> u64 {
     XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(program_id.as_bytes()), content)
 }
 
+/// If the job `combines`, ignores what a fold removes: a result that was in transit at the cut has been folded since.
+fn hash_result(result: &ProgramResult, combines: bool) -> Result<u64> {
+    if !combines {
+        return Ok(hash_program(&result.program_id, &result.packed_outcome));
+    }
+    let mut outcome = result.unpack_outcome()?;
+    (outcome.value, outcome.output) = Default::default();
+    Ok(hash_program(&result.program_id, &ProgramResult::pack_outcome(&outcome)))
+}
+
 impl Client {
     /// Returns the id of a job of which `backup` has a state, a launch or a result that the cluster has not reached.
     pub async fn find_later_job(&self, backup: &impl StoredBackup) -> Result<Option<String>> {
         let jobs = self.list_job_records().await?.into_iter().filter(|job| job.phase < JobPhase::Deleting);
-        let job_ids: HashMap<_, _> = jobs.map(|job| (job.number, job.name)).collect();
+        let jobs: HashMap<_, _> = jobs.map(|job| (job.number, job)).collect();
         let mut expected_hashes = BTreeMap::<_, ProgramHashes>::new();
         let mut blocks = pin!(backup.read_job_blocks());
         while let Some(block) = blocks.try_next().await? {
@@ -42,16 +52,15 @@ impl Client {
             for entry in block {
                 match entry {
                     JobEntry::Catalog(entry) => catalog.push(entry),
-                    JobEntry::Program(program, state) if job_ids.contains_key(&program.job) => {
+                    JobEntry::Program(program, state) if let Some(job) = jobs.get(&program.job) => {
                         let home = self.map().locate_program(program.job, &program.program_id);
                         let ProgramHashes { launch_hashes, outcome_hashes } =
                             expected_hashes.entry((program.job, home)).or_default();
                         launch_hashes.insert(hash_program(&program.program_id, &program.input_hash));
                         if let ProgramState::Finished { packed_outcome, .. } = state {
-                            outcome_hashes.insert(
-                                hash_program(&program.program_id, &[]),
-                                hash_program(&program.program_id, &packed_outcome),
-                            );
+                            let result = ProgramResult { program_id: program.program_id, packed_outcome };
+                            outcome_hashes
+                                .insert(hash_program(&result.program_id, &[]), hash_result(&result, job.combines)?);
                         }
                     }
                     _ => {}
@@ -73,12 +82,12 @@ impl Client {
             }
         }
         let mut comparisons = stream::iter(expected_hashes)
-            .map(async |((job, home), hashes)| (job, self.has_programs(job, home, hashes).await))
+            .map(async |((job, home), hashes)| (job, self.has_programs(job, jobs[&job].combines, home, hashes).await))
             .buffer_unordered(EXPORT_CONCURRENCY);
         while let Some((job, has_programs)) = comparisons.next().await {
             // The job may have been deleted since it was listed.
             if !matches!(has_programs, Ok(true)) && !self.is_job_deleted(job).await? && !has_programs? {
-                return Ok(job_ids.get(&job).cloned());
+                return Ok(Some(jobs[&job].name.clone()));
             }
         }
         Ok(None)
@@ -158,7 +167,7 @@ impl Client {
         Ok(!self.list_job_records().await?.iter().any(|job| job.number == number && job.phase < JobPhase::Deleting))
     }
 
-    async fn has_programs(&self, job: JobNumber, home: ShardId, hashes: ProgramHashes) -> Result<bool> {
+    async fn has_programs(&self, job: JobNumber, combines: bool, home: ShardId, hashes: ProgramHashes) -> Result<bool> {
         let ProgramHashes { mut launch_hashes, mut outcome_hashes } = hashes;
         let (_, progress) =
             self.collect_progress(vec![home], ShardRequest::Jobs(JobRequest::GetJobProgress { job })).await?.remove(0);
@@ -167,7 +176,9 @@ impl Client {
             for result in self.read_results(home, job, next_index).await? {
                 let expected_hash = outcome_hashes.remove(&hash_program(&result.program_id, &[]));
                 // No restore replaces a result, such as the `unknown` of an earlier backup.
-                if expected_hash.is_some_and(|hash| hash != hash_program(&result.program_id, &result.packed_outcome)) {
+                if let Some(hash) = expected_hash
+                    && hash != hash_result(&result, combines)?
+                {
                     return Ok(false);
                 }
                 next_index += 1;

@@ -1,5 +1,6 @@
-//! The first phase of a restore into a cluster that has the jobs of the backup: each shard gets the launches and results
-//! that a recovery has lost. The records follow. Both phases are repeated until the shard leaves `RestorePhase::Loading`.
+//! The first phase of a restore into a cluster that has the jobs of the backup: each shard gets the launches, results and
+//! combined values that a recovery has lost. The records follow. Both phases are repeated until the shard leaves
+//! `RestorePhase::Loading`.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -36,12 +37,16 @@ impl Client {
         });
         // Read before the first load of each job, so that it has no launch that this command has added.
         let (mut unfinished_ids, mut retry_origins) = (BTreeMap::new(), Vec::new());
+        let mut folded_counts = BTreeMap::<JobNumber, u64>::new();
         let mut blocks = pin!(backup.read_job_blocks());
         while let Some(block) = blocks.try_next().await? {
             let (mut programs, mut results) = (Vec::new(), Vec::new());
             for entry in block {
                 match entry {
                     JobEntry::RetryOrigin(origin) => retry_origins.push(origin),
+                    JobEntry::CombinedValue(job, value) if job_ids.contains_key(&job) => {
+                        *folded_counts.entry(job).or_default() += value.totals.program_count;
+                    }
                     JobEntry::Program(_, ProgramState::Queued { .. }) => {}
                     JobEntry::Program(program, state) if job_ids.contains_key(&program.job) => {
                         if let Entry::Vacant(entry) = unfinished_ids.entry(program.job) {
@@ -65,12 +70,50 @@ impl Client {
         }
         program_queues.finish().await?;
         result_queues.finish().await?;
+        self.load_lost_values(backup, folded_counts, loaded_shards).await?;
         self.record_retry_origins(retry_origins).await?;
         // This voids the counts that the catalog has cached.
         for job in unfinished_ids.keys() {
             self.update_job(&job_ids[job], JobEvent::Heartbeat).await?;
         }
         Ok(())
+    }
+
+    /// `folded_counts` has the number of programs in the values of `backup`, by job. The values of a job are loaded only if
+    /// they cover all of its folded results. Otherwise they could overlap values that another cluster has folded.
+    async fn load_lost_values(
+        &self,
+        backup: &impl StoredBackup,
+        folded_counts: BTreeMap<JobNumber, u64>,
+        loaded_shards: &BTreeSet<ShardId>,
+    ) -> Result<()> {
+        let mut jobs = BTreeSet::new();
+        for (job, saved_count) in folded_counts {
+            match self.count_folded_programs(job).await {
+                Ok((folded_count, covered_count)) => {
+                    jobs.extend((covered_count < folded_count && saved_count == folded_count).then_some(job))
+                }
+                Err(ClientError::Refused(RequestError::JobDeleted)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        if jobs.is_empty() {
+            return Ok(());
+        }
+        let mut queues = ShardQueues::new(&self.create_load_window(), |shard, queue| {
+            load_shard(self.clone(), backup.get_id(), shard, queue, RestoreRequest::LoadHistory)
+        });
+        let mut blocks = pin!(backup.read_job_blocks());
+        while let Some(block) = blocks.try_next().await? {
+            let values = block.into_iter().filter_map(|entry| match entry {
+                JobEntry::CombinedValue(job, value) if jobs.contains(&job) => Some(self.route_value(job, value)),
+                _ => None,
+            });
+            for group in group_by_shard(Vec::from_iter(values.filter(|(home, ..)| !loaded_shards.contains(home)))) {
+                queues.push_group(group).await?;
+            }
+        }
+        queues.finish().await.map(drop)
     }
 
     /// Returns the ids of the launches of `job` that have no result.

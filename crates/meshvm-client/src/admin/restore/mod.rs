@@ -17,10 +17,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{TryStreamExt, stream};
 use meshvm_protocol::{
-    BackupId, ChildState, ClusterMap, ClusterRequest, HistoryBlock, Incarnation, JobEntry, JobNumber, JobPhase,
-    JobRecord, JobRequest, Launch, LaunchedProgram, OperationRequest, OperationResponse, ProgramResult, ProgramState,
-    RecoveryStep, RequestError, Response, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, RestoreStatus,
-    RestoredResult, RetryOrigin, ShardId, ShardRequest, SuspendedState, mark_unknown_shards,
+    BackupId, ChildState, ClusterMap, ClusterRequest, CombinedValue, HistoryBlock, Incarnation, JobEntry, JobNumber,
+    JobPhase, JobRecord, JobRequest, Launch, LaunchedProgram, OperationRequest, OperationResponse, ProgramResult,
+    ProgramState, RecoveryStep, RequestError, Response, RestorePhase, RestoreRequest, RestoreRun, RestoreScope,
+    RestoreStatus, RestoredResult, RetryOrigin, ShardId, ShardRequest, SuspendedState, mark_unknown_shards,
 };
 use tokio::time::sleep;
 
@@ -431,10 +431,7 @@ impl Client {
                         let home = self.map().locate_program(job, &path.root_id);
                         history.push((home, byte_count, JobEntry::Child(job, path, state)));
                     }
-                    JobEntry::CombinedValue(job, ref value) => {
-                        let home = self.map().locate_program(job, &value.first_program_id);
-                        history.push((home, value.estimate_bytes(), entry));
-                    }
+                    JobEntry::CombinedValue(job, value) => history.push(self.route_value(job, value)),
                     JobEntry::History(block) => history.extend(split_history_block(block, self.map())),
                     JobEntry::IncompleteHistory(ref numbers) => {
                         if incomplete_jobs.insert(numbers.clone()) {
@@ -495,6 +492,12 @@ impl Client {
             byte_count += packed_outcome.len() + trace.len() + retained_input.as_ref().map_or(0, Bytes::len);
         }
         Ok((self.map().locate_program(program.job, &program.program_id), byte_count, (program, result)))
+    }
+
+    /// Like `route_program`. A value belongs to the home of its first program.
+    fn route_value(&self, job: JobNumber, value: CombinedValue) -> (ShardId, usize, JobEntry) {
+        let home = self.map().locate_program(job, &value.first_program_id);
+        (home, value.estimate_bytes(), JobEntry::CombinedValue(job, value))
     }
 
     fn convert_trace(&self, backup: &impl StoredBackup, trace: Bytes) -> Bytes {

@@ -4,9 +4,9 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    BackupId, CatalogEntry, CatalogResponse, JobEntry, JobPhase, JobRecord, LaunchedProgram, NAME_BYTES_MAX,
-    OperationResponse, RequestError, Response, RestorePhase, RestoreRequest, RestoreScope, RestoreStatus,
-    RestoredResult, RunPhase, ShardId, SuspendedState, read_trace, unpack,
+    BackupId, CatalogEntry, CatalogResponse, CombinedValue, JobEntry, JobNumber, JobPhase, JobRecord, LaunchedProgram,
+    NAME_BYTES_MAX, OperationResponse, RequestError, Response, RestorePhase, RestoreRequest, RestoreScope,
+    RestoreStatus, RestoredResult, RunPhase, ShardId, SuspendedState, read_trace, unpack,
 };
 use meshvm_vm::read_summary;
 
@@ -193,6 +193,17 @@ pub(crate) fn handle_restore_request(
             retain_abandoned_programs(&mut programs, tail, shard)?;
             return load_programs(request_id, &programs, false, tail, shard, context);
         }
+        RestoreRequest::LoadHistory(entries) if !is_metadata && status.run.scope == RestoreScope::Records => {
+            refuse_during_backup(tail)?;
+            for entry in entries {
+                let JobEntry::CombinedValue(job, value) = entry else {
+                    return Err(create_refusal("the current restore loads only records"));
+                };
+                if may_reload_job(job, tail, shard) {
+                    load_combined_value(job, &value, &mut writes, tail, shard, context)?;
+                }
+            }
+        }
         _ if status.run.scope == RestoreScope::Records => {
             return Err(create_refusal("the current restore loads only records"));
         }
@@ -230,15 +241,11 @@ pub(crate) fn handle_restore_request(
             let home_entries = Vec::from_iter(entries.extract_if(.., belongs_to_home));
             writes = load_history(entries, shard.id, &tail.read(shard), context)?;
             for entry in home_entries {
-                // Excludes the last entry, because a single one may be larger.
-                check_length("the batch of children and combined values", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
                 if let JobEntry::CombinedValue(job, value) = entry {
-                    let program_id = &value.first_program_id;
-                    check_length("a program id", program_id.len(), NAME_BYTES_MAX)?;
-                    check_length("a combined value", value.document.len(), meshvm_vm::limits::RESULT_BYTES_MAX)?;
-                    check_shard(program_id, context.map.locate_program(job, program_id), shard.id)?;
-                    writes.put(keys::encode_restored_combined_value(job, program_id), encode(&value)[..].into());
+                    load_combined_value(job, &value, &mut writes, tail, shard, context)?;
                 } else if let JobEntry::Child(job, path, state) = entry {
+                    // Excludes the last child, because a single one may be larger.
+                    check_length("the batch of children", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
                     check_length("a trace", state.get_trace().len(), TRACE_BYTES_MAX)?;
                     load_child((job, path, state), &mut writes, tail, shard, context)?;
                 }
@@ -281,18 +288,48 @@ fn load_states(
     Ok(writes)
 }
 
+/// Stores `value` beside the home's own value, or in its place if that is an earlier state of the same fold.
+fn load_combined_value(
+    job: JobNumber,
+    value: &CombinedValue,
+    writes: &mut Memtable,
+    tail: &Tail,
+    shard: &Shard,
+    context: &Context,
+) -> Result<(), Failure> {
+    let (program_id, own_key) = (&value.first_program_id, keys::encode_combined_value(job));
+    // Excludes the last value, because a single one may be larger.
+    check_length("the batch of combined values", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
+    check_length("a program id", program_id.len(), NAME_BYTES_MAX)?;
+    check_length("a combined value", value.document.len(), meshvm_vm::limits::RESULT_BYTES_MAX)?;
+    check_shard(program_id, context.map.locate_program(job, program_id), shard.id)?;
+    let own_value: Option<CombinedValue> = tail.read(shard).get_inline(&own_key)?.map(decode).transpose()?;
+    let is_own = own_value.is_some_and(|own_value| own_value.first_program_id == *program_id);
+    let key = if is_own { own_key } else { keys::encode_restored_combined_value(job, program_id) };
+    writes.put(key, encode(value)[..].into());
+    Ok(())
+}
+
+/// The records of that backup would lack the writes of the programs that a restore loads now.
+fn refuse_during_backup(tail: &Tail) -> Result<(), Failure> {
+    if tail.get_cuts().includes_jobs() {
+        return Err(Failure::Immediate(create_busy_error("a backup is reading the jobs")));
+    }
+    Ok(())
+}
+
 /// Only an abandoned job gets no further launch or result from its programs.
+fn may_reload_job(job: JobNumber, tail: &Tail, shard: &Shard) -> bool {
+    shard.ledger.is_abandoned(job) && !tail.get_job_flags().has_purge(job)
+}
+
 fn retain_abandoned_programs(
     programs: &mut Vec<(LaunchedProgram, Option<RestoredResult>)>,
     tail: &Tail,
     shard: &Shard,
 ) -> Result<(), Failure> {
-    // Its records would lack the writes of these programs.
-    if tail.get_cuts().includes_jobs() {
-        return Err(Failure::Immediate(create_busy_error("a backup is reading the jobs")));
-    }
-    programs
-        .retain(|(program, _)| shard.ledger.is_abandoned(program.job) && !tail.get_job_flags().has_purge(program.job));
+    refuse_during_backup(tail)?;
+    programs.retain(|(program, _)| may_reload_job(program.job, tail, shard));
     Ok(())
 }
 
