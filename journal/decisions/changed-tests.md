@@ -243,3 +243,14 @@ By reading only. All were accepted.
 
 `promises_hold_under_every_kind_of_fault` has a 17th round, for `full-disk`, which also changes the order of its faults. The chaos workload repeats an import of a URL that a full disk has refused, and then applies the same checks.
 In the simulator, a command that may be interrupted may also end with a full disk, and an operation may fail with one. Ten of 31 consecutive seeds have that fault.
+
+## A second reading of the tests of full disks and of `--combine`
+
+By reading only. All were accepted.
+
+| Change | What it no longer catches |
+|---|---|
+| The 17th round of the chaos test | Nothing that it asserted. Its seed gives another order of faults. |
+| The repeated import of a URL in `meshvm chaos` | The records between a refused import and its repeat. The repeat has the same checks. |
+| A full disk as the end of a simulated command or operation | It is slightly weaker. The refusal is accepted at any time, also while no disk is full, and a command that may not fail repeats it like `Busy`. A node that stays full would still stall the seed, and the lockstep tests assert when refusals begin and end. |
+| The simulator's tree workload, which shares helpers with that of `--combine` | Nothing. It reads the records and the changes of a finished job in two commands, and checks both as before. |
