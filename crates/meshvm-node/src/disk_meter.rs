@@ -2,8 +2,10 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use meshvm_protocol::DiskSpace;
+use meshvm_protocol::{DiskSpace, SpaceUse};
 use meshvm_storage::measure_disk_space;
 
 use crate::NodeOptions;
@@ -13,11 +15,29 @@ pub(crate) struct DiskMeter {
     directory: PathBuf,
     /// See `NodeOptions::free_bytes_file`.
     free_bytes_file: Option<PathBuf>,
+    /// See `Node::estimate_pending_disk_bytes`. All clones share it.
+    pending_bytes: Arc<AtomicU64>,
 }
 
 impl DiskMeter {
     pub(crate) fn new(options: &NodeOptions) -> Self {
-        Self { directory: options.data_directory.clone(), free_bytes_file: options.free_bytes_file.clone() }
+        Self {
+            directory: options.data_directory.clone(),
+            free_bytes_file: options.free_bytes_file.clone(),
+            pending_bytes: Arc::default(),
+        }
+    }
+
+    pub(crate) fn record_pending_bytes(&self, byte_count: u64) {
+        self.pending_bytes.store(byte_count, Relaxed);
+    }
+
+    /// Whether merges and compactions must wait, because the next checkpoint needs the free space. During a compaction it
+    /// writes to both files.
+    pub(crate) fn is_space_claimed(&self) -> bool {
+        let pending_bytes = self.pending_bytes.load(Relaxed);
+        pending_bytes > 0
+            && self.measure_space().is_ok_and(|space| !space.has_room(SpaceUse::Reclamation, 2 * pending_bytes))
     }
 
     pub(crate) fn measure_space(&self) -> io::Result<DiskSpace> {
@@ -25,5 +45,14 @@ impl DiskMeter {
         let read_limit = |path| std::fs::read_to_string(path).ok()?.trim().parse().ok();
         let free_bytes_max = self.free_bytes_file.as_ref().and_then(read_limit).unwrap_or(u64::MAX);
         Ok(DiskSpace { free_bytes: space.free_bytes.min(free_bytes_max), ..space })
+    }
+}
+
+#[test]
+fn pending_checkpoint_claims_the_free_space() {
+    let meter = DiskMeter { directory: ".".into(), free_bytes_file: None, pending_bytes: Arc::default() };
+    for (pending_bytes, expected) in [(0, false), (1 << 60, true), (0, false)] {
+        meter.clone().record_pending_bytes(pending_bytes);
+        assert_eq!(meter.is_space_claimed(), expected);
     }
 }

@@ -149,18 +149,8 @@ impl Worker {
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
-            self.reclaim_space_if_due()?;
-            self.advance_merge()?;
-            while self.maintenance.is_merge_urgent(&self.files.records, Instant::now()) {
-                self.advance_merge()?;
-            }
             self.maintenance.remove_files_if_due(&self.files.records)?;
-            if Instant::now() >= self.next_step || self.is_compaction_awaited() && !self.files.keys.is_compacting() {
-                let step_pause = self.run_step()?;
-                self.next_step = Instant::now() + step_pause;
-            }
-            let deadline = self.maintenance.get_deadline(&self.files.records).unwrap_or(self.next_step);
-            pause = deadline.min(self.next_step).min(self.next_reclamation).saturating_duration_since(Instant::now());
+            pause = if self.disk_meter.is_space_claimed() { RELEASE_POLL_INTERVAL } else { self.run_maintenance()? };
             if self.files.keys.close_replaced_files() {
                 pause = pause.min(CLOSE_INTERVAL);
             }
@@ -170,6 +160,24 @@ impl Worker {
             }
             self.flags.is_writing.store(false, Ordering::Relaxed);
         }
+    }
+
+    /// Advances the merges, the compaction and the verification. Returns the pause until their next step.
+    fn run_maintenance(&mut self) -> Result<Duration, FatalError> {
+        self.reclaim_space_if_due()?;
+        self.advance_merge()?;
+        while self.maintenance.is_merge_urgent(&self.files.records, Instant::now())
+            && !self.disk_meter.is_space_claimed()
+        {
+            self.advance_merge()?;
+        }
+        self.maintenance.remove_files_if_due(&self.files.records)?;
+        if Instant::now() >= self.next_step || self.is_compaction_awaited() && !self.files.keys.is_compacting() {
+            let step_pause = self.run_step()?;
+            self.next_step = Instant::now() + step_pause;
+        }
+        let deadline = self.maintenance.get_deadline(&self.files.records).unwrap_or(self.next_step);
+        Ok(deadline.min(self.next_step).min(self.next_reclamation).saturating_duration_since(Instant::now()))
     }
 
     /// On a full disk, frees the space of deleted records and jobs without waiting until that pays for the work.

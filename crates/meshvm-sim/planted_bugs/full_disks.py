@@ -7,6 +7,7 @@ LAUNCH_TEST = "full_disk_admits_only_repeated_launches_and_programs_that_only_de
 PAUSE_TEST = "running_program_pauses_at_half_the_reserve_and_then_continues_or_is_cancelled"
 CATCH_UP_TEST = "replica_that_has_missed_more_than_fits_catches_up_once_space_returns"
 CANCELLATION_TEST = "copy_is_cancelled_if_its_node_loses_the_space"
+HALF_RESERVE_TEST = "new_jobs_and_undos_are_refused_below_half_the_reserve"
 SPACE = "context/disk_space.rs"
 
 
@@ -14,7 +15,23 @@ def plant_for_test(test_name: str, path: str, old: str, new: str = "") -> Bug:
     return Bug((Edit(path, old, new),), test_name=test_name)
 
 
+def plant_for_process_test(test_name: str, path: str, old: str, new: str = "") -> Bug:
+    targets = ("--package", "meshvm", "--test", "operations")
+    return Bug((Edit(path, old, new),), test_name=f"full_disks::{test_name}", test_targets=targets)
+
+
 BUGS = {
+    "new-job-ignores-a-full-disk": plant_for_process_test(
+        HALF_RESERVE_TEST, "leader/requests/catalog.rs", "if may_add_job &&", "if false && may_add_job &&"
+    ),
+    "undo-ignores-a-full-disk": plant_for_process_test(
+        HALF_RESERVE_TEST, "leader/requests/jobs.rs", "check_disk_space(shard.id, SpaceUse::Programs, context)?;"
+    ),
+    "restore-ignores-a-full-disk": plant_for_process_test(
+        "restore_of_jobs_without_records_is_refused",
+        "leader/requests/operations.rs",
+        "check_disk_space(shard.id, SpaceUse::NewData, context)?;",
+    ),
     "import-ignores-a-full-disk": plant_for_test(
         IMPORT_TEST, "leader/records/imports.rs", "check_disk_space(shard.id, SpaceUse::NewData, context)?;"
     ),
@@ -36,6 +53,9 @@ BUGS = {
     ),
     "disk-estimate-omits-the-entries-of-a-step": plant_for_test(
         "follower_counts_the_entries_that_arrive_in_one_step", SPACE, "+ 2 * self.memory.unlogged_bytes"
+    ),
+    "disk-estimate-omits-the-values-in-the-log": plant_for_test(
+        "results_leave_room_for_their_copy_while_a_checkpoint_is_slow", SPACE, "as u64 + log_bytes", "as u64"
     ),
     "snapshot-fills-the-disk": plant_for_test(
         CATCH_UP_TEST, "raft/snapshot.rs", "|| !context.has_disk_room(SpaceUse::Snapshot, 0)"

@@ -20,8 +20,10 @@ pub(crate) struct SpaceTracker {
     measurement: Option<(DiskSpace, LogPosition)>,
     /// The size of the keys that are not records, in all replicas.
     pub other_key_bytes: u64,
-    /// The memtables of the checkpoint in progress.
-    pub frozen_bytes: u64,
+    /// The log from here on has values that no checkpoint has taken. `None` before the first step.
+    pub unstored_position: Option<LogPosition>,
+    /// At most what the checkpoint in progress writes.
+    frozen_bytes: u64,
     /// Those of the checkpoints that have ended since the measurement.
     written_bytes: u64,
     /// This node and the peers that are short of space, each with the time of its estimate.
@@ -41,7 +43,7 @@ impl SpaceTracker {
     }
 }
 
-/// Memtables below this size are left to the reserve, so that a checkpoint is due whenever writes wait for one.
+/// Unstored bytes below this size are left to the reserve, so that a checkpoint is due whenever writes wait for one.
 fn get_checkpoint_bytes_min(space: DiskSpace) -> u64 {
     space.reserve_bytes / 8
 }
@@ -53,13 +55,25 @@ impl Context {
         self.update_own_shortage();
     }
 
+    /// At most what the next checkpoint writes. The memtables only refer to the values that are in the log, such as results.
+    pub(crate) fn measure_unstored_bytes(&self) -> u64 {
+        let log_bytes = self.space.unstored_position.map_or(0, |position| self.disk.log.end() - position);
+        self.memory.memtable_bytes as u64 + log_bytes
+    }
+
+    /// A checkpoint has taken the memtables of `memory.memtable_bytes`, and the values of the log before `position`.
+    pub(crate) fn freeze_unstored_bytes(&mut self, position: LogPosition) {
+        self.space.frozen_bytes = self.measure_unstored_bytes().saturating_sub(self.disk.log.end() - position);
+        self.space.unstored_position = Some(position);
+    }
+
     pub(crate) fn estimate_disk_space(&self) -> Option<SpaceEstimate> {
         let (space, log_position) = self.space.measurement?;
-        let memtable_bytes = self.memory.memtable_bytes as u64 + self.space.frozen_bytes + self.space.written_bytes;
+        let unstored_bytes = self.measure_unstored_bytes() + self.space.frozen_bytes + self.space.written_bytes;
         Some(SpaceEstimate {
             current: space.subtract_bytes(self.disk.log.end().saturating_sub(log_position)),
             // An entry takes space in the log, and again in the store.
-            pending_bytes: memtable_bytes.saturating_sub(get_checkpoint_bytes_min(space))
+            pending_bytes: unstored_bytes.saturating_sub(get_checkpoint_bytes_min(space))
                 + 2 * self.memory.unlogged_bytes,
         })
     }
@@ -69,7 +83,7 @@ impl Context {
         self.estimate_disk_space().is_none_or(|estimate| estimate.get_remaining_space().has_room(usage, byte_count))
     }
 
-    /// The growth of the log or the size of the memtables at which the free space calls for a checkpoint.
+    /// The growth of the log or the number of unstored bytes at which the free space calls for a checkpoint.
     pub(crate) fn get_checkpoint_space_limit(&self) -> u64 {
         self.estimate_disk_space().map(SpaceEstimate::get_remaining_space).map_or(u64::MAX, |space| {
             (space.free_bytes.saturating_sub(space.reserve_bytes) / 2).max(get_checkpoint_bytes_min(space))
@@ -85,7 +99,7 @@ impl Context {
         self.estimate_disk_space()?.current.check_room(self.node, SpaceUse::NewData).err()
     }
 
-    /// Yields the nodes of `shard` that have no room for `usage` once their memtables are written.
+    /// Yields the nodes of `shard` that have no room for `usage` once their checkpoints are written.
     pub(crate) fn iter_shortages(
         &self,
         shard: ShardId,

@@ -237,6 +237,10 @@ impl Checkpointer {
     ) -> Option<Checkpoint> {
         context.disk.tables.expire_spare_files(raft_services.is_downloading(), context.now);
         context.memory.memtable_bytes = measure_memtables(replicas);
+        context.space.unstored_position.get_or_insert_with(|| {
+            let positions = replicas.values().filter_map(|replica| replica.shard.table.first_log_position());
+            positions.fold(self.log_position, u64::min)
+        });
         if !self.is_forced && context.memory.memtable_bytes < context.memory.memtable_limit / REQUEST_THRESHOLD_DIVISOR
         {
             self.current_requests.append(&mut self.next_requests);
@@ -293,7 +297,7 @@ impl Checkpointer {
             end - self.referenced_position >= IDLE_LOG_BYTES_MIN || !context.disk.tables.dropped.is_empty();
         let is_idle = has_timed_out && (has_garbage || has_many_tombstones(replicas));
         let log_bytes_max = context.get_checkpoint_log_bytes();
-        let lacks_space = context.memory.memtable_bytes as u64 > context.get_checkpoint_space_limit();
+        let lacks_space = context.measure_unstored_bytes() > context.get_checkpoint_space_limit();
         let is_due = mem::take(&mut self.is_entry_requested)
             || lacks_space
             || is_idle
@@ -313,14 +317,14 @@ impl Checkpointer {
         } else {
             end.saturating_sub(log_bytes_max)
         };
-        context.space.frozen_bytes = context.memory.memtable_bytes as u64;
         let checkpoint = freeze(replicas, keep_position, raft_services, context);
         let saved_replicas = checkpoint.manifest.replicas.values();
         self.frozen_indexes = saved_replicas.map(|saved| (saved.table, saved.applied.index)).collect();
-        context.memory.memtable_bytes = measure_memtables(replicas);
         let kept_values = checkpoint.manifest.replicas.values().flat_map(|saved| &saved.logged_values);
         let kept_positions = kept_values.map(|(_, value)| value.slice.position);
         (self.log_position, self.referenced_position) = (end, kept_positions.fold(end, u64::min));
+        context.freeze_unstored_bytes(self.referenced_position);
+        context.memory.memtable_bytes = measure_memtables(replicas);
         self.current_requests.append(&mut self.next_requests);
         self.log_end_max = context.disk.log.end().saturating_add(context.config.checkpoint_log_bytes.saturating_mul(2));
         context.memory.checkpoint_start = Some(context.now);

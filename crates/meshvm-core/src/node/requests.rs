@@ -244,6 +244,11 @@ impl Node {
         }
     }
 
+    /// The disk space that checkpoints are about to take, and that merges and compactions must therefore leave.
+    pub fn estimate_pending_disk_bytes(&self) -> u64 {
+        self.context.estimate_disk_space().map_or(0, |estimate| estimate.pending_bytes)
+    }
+
     fn get_initialization(&self) -> Initialization {
         let context = &self.context;
         let has_data =

@@ -175,6 +175,7 @@ impl Driver {
     }
 
     fn measure_disk(&mut self, now: Timestamp) -> Result<(), FatalError> {
+        self.disk_meter.record_pending_bytes(self.node.estimate_pending_disk_bytes());
         if now < self.next_disk_measurement {
             return Ok(());
         }

@@ -25,6 +25,16 @@ for index in range(900):
     put(str(index), numbers)
 ";
 
+/// The result has 2.5 KB, which stay in the log until a checkpoint copies them.
+const RETURNING_BODY: &str = "
+state = 1
+numbers = []
+for _ in range(500):
+    state = state * 48271 % 2147483647
+    numbers.append(state)
+return numbers
+";
+
 impl Cluster {
     fn initialize_with_large_disks(data_shard_count: u32) -> Self {
         let mut cluster = Self::initialize(data_shard_count, Config::default());
@@ -264,4 +274,25 @@ fn copy_is_cancelled_if_its_node_loses_the_space() {
     cluster.set_free_bytes(JOINER, DISK_RESERVE_BYTES);
     cluster.run_with_checkpoints(Duration::from_secs(10));
     assert!(!cluster.get_map().get_replica_set(SHARD).has_node(JOINER), "{:?}", cluster.get_map());
+}
+
+#[test]
+fn results_leave_room_for_their_copy_while_a_checkpoint_is_slow() {
+    const FREE_BYTES: u64 = 4 * DISK_RESERVE_BYTES;
+    let mut cluster = Cluster::initialize_with_large_disks(2);
+    let leader = cluster.find_leader(HOME).unwrap();
+    let measure_disk = |cluster: &mut Cluster| cluster.get_member(leader).disk.0.borrow().image.measure_bytes();
+    let initial_bytes = measure_disk(&mut cluster);
+    cluster.set_free_bytes(leader, FREE_BYTES);
+    cluster.launch_job(1, 1000, "", RETURNING_BODY);
+    let end_time = cluster.now + Duration::from_secs(5);
+    while cluster.now < end_time {
+        cluster.step_nodes(|_, _, _| true);
+    }
+    assert!(cluster.get_node_status(leader).gauges["paused_shards"] > 0);
+    let log_bytes = measure_disk(&mut cluster) - initial_bytes;
+    assert!((FREE_BYTES / 8..=FREE_BYTES / 2).contains(&log_bytes), "the log has grown by {log_bytes} bytes");
+    cluster.set_free_bytes(leader, LARGE_DISK_BYTES);
+    cluster.run_with_checkpoints(Duration::from_millis(200));
+    cluster.run_until_result_count(1000);
 }

@@ -11,8 +11,13 @@ const RECORD: &str = r#"{"partition": "p", "key": "k", "value": 1}"#;
 
 /// Lets `node` measure three quarters of its reserve, and returns the start of the message about that.
 fn fill_disk(test: &TestCluster, filler: &DiskFiller, node: NodeId) -> String {
+    fill_disk_to(test, filler, node, 3)
+}
+
+/// Like `fill_disk`, with `quarter_count` quarters of the reserve.
+fn fill_disk_to(test: &TestCluster, filler: &DiskFiller, node: NodeId, quarter_count: u64) -> String {
     let index = node.0 as usize - 1;
-    let free_bytes = test.cluster.get_health().nodes[index].gauges["disk_reserve_bytes"] / 4 * 3;
+    let free_bytes = test.cluster.get_health().nodes[index].gauges["disk_reserve_bytes"] / 4 * quarter_count;
     filler.limit_free_bytes(node, Some(free_bytes)).unwrap();
     test.wait_for_health("the disk is full", |health| health.nodes[index].full_disk.is_some());
     format!("the disk of node {node} is full: ")
@@ -82,6 +87,41 @@ fn restore_is_refused_until_there_is_room() {
     })
     .unwrap();
     test.run_client(&["get", "p", "k"]).assert_success();
+}
+
+/// Returns the cluster, its filler, and the directory of that. Its job `deletion` has deleted a record.
+fn start_with_deletion() -> (TestCluster, DiskFiller, Sandbox) {
+    let files = Sandbox::new();
+    let filler = DiskFiller::new(&files.get_path(""));
+    let node_arguments = vec![filler.format_node_argument()];
+    let test = TestCluster::start(ClusterOptions { node_arguments, shard_count: Some(1), ..ClusterOptions::new(3) });
+    test.sandbox.write_file("record.jsonl", RECORD);
+    test.sandbox.write_file("deleter.py", DELETER);
+    test.run_client(&["import", "record.jsonl"]).assert_success();
+    test.run_client(&["run", "deleter.py", "--input=0", "--job-id=deletion"]).assert_success();
+    (test, filler, files)
+}
+
+#[test]
+fn new_jobs_and_undos_are_refused_below_half_the_reserve() {
+    let (test, filler, _files) = &start_with_deletion();
+    test.cluster.nodes().iter().for_each(|node| _ = fill_disk_to(test, filler, node.id, 1));
+    test.run_client(&["run", "deleter.py", "--input=0", "--job-id=refused"]).assert_error("is full: ");
+    test.run_client(&["job", "status", "refused"]).assert_error("there is no job");
+    test.run_client(&["job", "undo", "deletion"]).assert_error("is full: ");
+    assert_eq!(test.run_client(&["export"]).assert_success().stdout, "");
+    test.run_client(&["job", "delete", "deletion", "--yes"]).assert_success();
+}
+
+#[test]
+fn restore_of_jobs_without_records_is_refused() {
+    let (source, _, files) = &start_with_deletion();
+    let (filler, backup) = (DiskFiller::new(&files.get_path("")), files.get_path("backup").display().to_string());
+    source.run_client(&["backup", &backup]).assert_success();
+    let node_arguments = vec![filler.format_node_argument()];
+    let test = &TestCluster::start(ClusterOptions { node_arguments, shard_count: Some(1), ..ClusterOptions::new(3) });
+    test.cluster.nodes().iter().for_each(|node| _ = fill_disk(test, &filler, node.id));
+    test.run_client(&["restore", &backup]).assert_error("is full: ");
 }
 
 #[test]
