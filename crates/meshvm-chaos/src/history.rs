@@ -25,6 +25,8 @@ pub(crate) struct History {
     pub tree_rounds: Vec<TreeRound>,
     /// The violation of each job with `--combine`, if any.
     pub combined_rounds: Vec<Option<String>>,
+    /// For each round, the number of expired calls, or the violation.
+    pub call_rounds: Vec<Result<usize, String>>,
     pub commands: Vec<CommandRun>,
     pub reads: Vec<HeadRead>,
     pub faults: Vec<FaultRun>,

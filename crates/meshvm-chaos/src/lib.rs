@@ -20,6 +20,7 @@
 
 mod backups;
 mod bad_programs;
+mod calls;
 mod checks;
 mod clients;
 mod combining;
@@ -134,6 +135,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     report.verdicts.push(backups::check_backup_rounds(&history.backup_rounds));
     report.verdicts.push(trees::check_tree_rounds(&history.tree_rounds));
     report.verdicts.push(combining::check_combined_rounds(&history.combined_rounds));
+    report.verdicts.push(calls::check_call_rounds(&history.call_rounds));
     report.passed = report.problems.is_empty() && report.verdicts.iter().all(|verdict| verdict.violation_count == 0);
     report.log_directory = options.log_directory.clone();
     if !report.passed && report.log_directory.is_none() {

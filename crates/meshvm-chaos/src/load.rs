@@ -12,6 +12,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::backups::{BACKUP_PERIOD, run_backup_round};
 use crate::bad_programs::run_bad_job;
+use crate::calls::run_call_round;
 use crate::clients::Clients;
 use crate::combining::run_combined_round;
 use crate::faults::{FaultKind, Injector};
@@ -181,6 +182,9 @@ impl<'a> Rounds<'a, '_> {
         let combined_name = format!("{}{round_index}-combined", clients.repeat_prefix);
         let combined_rng = SmallRng::seed_from_u64(self.options.seed.rotate_left(48) ^ round_index as u64);
         threads.push(scope.spawn(move || run_combined_round(&combined_name, clients, combined_rng)));
+        let call_name = format!("{}{round_index}-calls", clients.repeat_prefix);
+        let call_rng = SmallRng::seed_from_u64(self.options.seed.rotate_left(24) ^ round_index as u64);
+        threads.push(scope.spawn(move || run_call_round(&call_name, clients, call_rng)));
 
         let writer = format!("{}{round_index}-feed-", clients.repeat_prefix);
         threads.push(scope.spawn(move || run_fenced_feed(writer, clients)));

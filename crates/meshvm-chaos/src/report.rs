@@ -89,6 +89,7 @@ fn describe_promise(promise: Promise) -> &'static str {
         Promise::RestoredProgramsContinueOnce => "Restored programs continue once",
         Promise::TreesRunOnce => "Each child runs exactly once",
         Promise::ValuesAreCombinedOnce => "Each value is combined exactly once",
+        Promise::CallsRunOnceOrExpire => "A call runs once, or expires unstarted",
         Promise::RepeatsRunOnce => "A repeated command runs programs once",
     }
 }

@@ -38,6 +38,7 @@ impl ProgramEnd {
             Status::Failed | Status::Unknown => &mut counters.programs_failed,
             Status::Cancelled => &mut counters.programs_cancelled,
             Status::Conflict => &mut counters.programs_conflicted,
+            Status::Expired => &mut counters.programs_expired,
         } += 1;
         if let Some(duration) = self.duration {
             distributions.program_duration.record_duration(duration);
@@ -88,6 +89,10 @@ define_counters! {
     programs_cancelled,
     /// Final results with the status `conflict`.
     programs_conflicted,
+    /// Final results with the status `expired`.
+    programs_expired,
+    /// New calls that this node has refused, because the calls of their job were waiting too long.
+    calls_refused,
     /// The work of stops on the core's thread.
     inline_gas,
     /// Runs of long stops on a worker.

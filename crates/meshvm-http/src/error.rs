@@ -4,10 +4,10 @@ use std::fmt::Display;
 
 use axum::Json;
 use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
-use axum::http::header::WWW_AUTHENTICATE;
+use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use meshvm_client::ClientError;
+use meshvm_client::{ClientError, OVERLOAD_RETRY_DELAY};
 use meshvm_compiler::CompileErrors;
 use meshvm_protocol::RequestError;
 use serde_json::{Value, json};
@@ -41,6 +41,8 @@ impl IntoResponse for ApiError {
         let mut response = (self.status, Json(json!({"error": self.fields}))).into_response();
         if self.status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        } else if self.status == StatusCode::TOO_MANY_REQUESTS {
+            response.headers_mut().insert(RETRY_AFTER, OVERLOAD_RETRY_DELAY.as_secs().into());
         }
         response
     }
@@ -74,6 +76,9 @@ impl From<ClientError> for ApiError {
             | ClientError::SourceNotFound(_) => Self::new(StatusCode::NOT_FOUND, "not_found", message),
             ClientError::Refused(RequestError::DiskFull(_)) => {
                 Self::new(StatusCode::INSUFFICIENT_STORAGE, "disk_full", message)
+            }
+            ClientError::Refused(RequestError::JobOverloaded) => {
+                Self::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", message)
             }
             ClientError::Refused(RequestError::JobDeleted) => Self::new(StatusCode::GONE, "job_deleted", message),
             ClientError::Refused(RequestError::JobUndone | RequestError::InputJobUndone(_)) => {

@@ -10,6 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use meshvm_client::{
     CallOptions, DefinitionArguments, Inputs, JobRetry, JobRun, MissingResults, RetryOptions, RunOptions,
+    parse_start_timeout,
 };
 use meshvm_compiler::{Modules, collect_modules};
 use meshvm_protocol::{JobSource, Placement};
@@ -100,6 +101,7 @@ define_job_request! {
         id: String,
         #[serde(borrow)]
         input: &'a RawValue,
+        start_timeout: Option<f64>,
     }
 }
 
@@ -258,7 +260,9 @@ pub(crate) async fn call_program(State(api): ApiState, request: Request) -> Resu
         let request: CallRequest<'_> = serde_json::from_slice(body).map_err(ApiError::invalid)?;
         let definition = request.get_definition();
         let source = request.source.map(|source| JobSource { source, modules: request.modules, ..Default::default() });
-        let options = CallOptions { job_id: request.job_id, source, definition, submitter: None };
+        let start_timeout =
+            request.start_timeout.map(|seconds| parse_start_timeout(&seconds.to_string())).transpose()?;
+        let options = CallOptions { job_id: request.job_id, source, definition, start_timeout, ..Default::default() };
         Ok((options, request.id, request.input.to_owned()))
     };
     let (body, upload_permit) = api.json_bodies.read_body(request.into_body()).await?;
@@ -267,7 +271,7 @@ pub(crate) async fn call_program(State(api): ApiState, request: Request) -> Resu
     } else {
         run_parser(&api, body, parse_call).await?
     };
-    let options = CallOptions { submitter, ..options };
+    let options = CallOptions { submitter, reports_overload: true, ..options };
     let client = api.get_client().await?;
     let call = client.begin_call(&options, id, input.get().as_bytes()).await?;
     drop((options, input, upload_permit));

@@ -1,5 +1,6 @@
 //! The jobs in a backup, and the requests that restore them.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -44,6 +45,8 @@ pub enum JobEntry {
     Child(JobNumber, ProgramPath, ChildState),
     /// It belongs to the home of its first program.
     CombinedValue(JobNumber, CombinedValue),
+    /// The id of a call, and the Unix time in microseconds at which it expires unless it has started.
+    StartDeadline(JobNumber, String, NonZeroU64),
 }
 
 /// A key of the metadata shard, and its value.

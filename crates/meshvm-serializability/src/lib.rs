@@ -7,6 +7,7 @@
 //!
 //! [`undo`], [`trees`] and [`combining`] are further workloads, each with its own checker.
 
+pub mod calls;
 pub mod combining;
 mod history;
 mod order;

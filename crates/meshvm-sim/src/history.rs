@@ -51,6 +51,7 @@ pub(crate) struct History {
     pub(crate) job_rounds: Vec<JobRound>,
     pub(crate) tree_rounds: Vec<TreeRound>,
     pub(crate) combined_rounds: Vec<CombinedRound>,
+    pub(crate) call_jobs: Vec<meshvm_serializability::calls::CallJob>,
     /// By partition and key: what the import rounds have confirmed last.
     pub(crate) imported_records: BTreeMap<(String, String), Bytes>,
     /// See `Report::client_requests`.

@@ -59,6 +59,8 @@ pub enum Status {
     Conflict,
     /// A plain program was running at the cut of a restored backup, which has the writes of any number of its stops.
     Unknown,
+    /// A call has not started within its start timeout.
+    Expired,
 }
 
 /// The end of a program.

@@ -16,7 +16,7 @@ from typing import Any, Literal, TypedDict, Unpack, cast
 
 from meshvm._error import MeshvmError
 from meshvm._options import (
-    DefinitionOptions,
+    CallOptions,
     DryRunOptions,
     Duration,
     ExportOptions,
@@ -154,11 +154,12 @@ class Client:
         return Job(self, job_id)
 
     def call(
-        self, job_id: str, program: FilePath | None = None, *, id: str, input: Any, **options: Unpack[DefinitionOptions]
+        self, job_id: str, program: FilePath | None = None, *, id: str, input: Any, **options: Unpack[CallOptions]
     ) -> Result:
         """Launch one program in the job `job_id` and return its result. A call with the same `id` returns it again.
 
-        `program` and `options` are needed only to create the job.
+        `program` and its budgets and parameters are needed only to create the job. The call is repeated while the job
+        is overloaded. Unless it starts within `start_timeout` seconds, its status is `expired`.
         """
         operands = [job_id] if program is None else [job_id, program]
         reader = self._start_call("call", *operands, options={"id": id, "input": input, **options})

@@ -101,6 +101,10 @@ class DefinitionOptions(TypedDict, total=False):
     placement: Literal["auto", "move", "fetch"] | None
 
 
+class CallOptions(DefinitionOptions, total=False):
+    start_timeout: float | Duration | None
+
+
 class RetryOptions(DefinitionOptions, OutputOptions, total=False):
     repeat_writes: bool
     retry_number: int | None

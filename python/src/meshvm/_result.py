@@ -3,7 +3,9 @@
 from dataclasses import dataclass, fields
 from typing import Any, Literal
 
-Status = Literal["completed", "gas_exhausted", "hops_exhausted", "failed", "cancelled", "conflict", "unknown"]
+Status = Literal[
+    "completed", "gas_exhausted", "hops_exhausted", "failed", "cancelled", "conflict", "expired", "unknown"
+]
 
 
 @dataclass(frozen=True)

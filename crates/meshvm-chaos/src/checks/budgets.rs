@@ -22,7 +22,7 @@ pub(super) fn check_budgets(evidence: &Evidence<'_>, journal: &Journal, records:
             Status::HopsExhausted => reported_limit == Some(budget.hops.into()) && line.usage.hop_count == budget.hops,
             Status::Completed | Status::Failed => program.ending != Ending::Spin && program.stop_count <= budget.hops,
             Status::Cancelled => true,
-            Status::Conflict | Status::Unknown => false,
+            Status::Conflict | Status::Unknown | Status::Expired => false,
         };
         if !(is_within_budget && is_explicit) {
             verdict.report(format!("{program:?} with {budget:?} committed {committed_stop_count} stops: {line:?}"));

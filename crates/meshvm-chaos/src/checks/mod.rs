@@ -40,6 +40,7 @@ pub enum Promise {
     RestoredProgramsContinueOnce,
     TreesRunOnce,
     ValuesAreCombinedOnce,
+    CallsRunOnceOrExpire,
 }
 
 #[derive(Clone, Debug, Serialize)]

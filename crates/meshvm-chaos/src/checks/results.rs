@@ -37,7 +37,7 @@ pub(super) fn check_results(evidence: &Evidence<'_>, data: &DataEvidence) -> Ver
                     Status::Failed => {
                         job.is_atomic() && program.ending == Ending::Raise && line.usage.hop_count == program.stop_count
                     }
-                    Status::Completed | Status::Conflict | Status::Unknown => false,
+                    Status::Completed | Status::Conflict | Status::Unknown | Status::Expired => false,
                 };
                 if is_expected && line.aborted == job.is_atomic() && line.value.is_null() {
                     continue;

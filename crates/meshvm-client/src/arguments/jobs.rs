@@ -2,7 +2,9 @@
 
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
+use std::time::Duration;
 
+use crate::jobs::duration::parse_start_timeout;
 use crate::jobs::program_file::read_program;
 use crate::{CallOptions, Client, DefinitionArguments, JobRetry, Result, ResultBatch, RunOptions, RunPlan};
 
@@ -59,6 +61,9 @@ pub struct CallArguments {
     /// The program's input
     #[arg(long, value_name = "JSON", allow_negative_numbers = true)]
     input: String,
+    /// End the call as `expired` unless it starts within this time
+    #[arg(long, value_name = "SECONDS", value_parser = parse_start_timeout, allow_negative_numbers = true)]
+    start_timeout: Option<Duration>,
     #[command(flatten)]
     definition: DefinitionArguments,
 }
@@ -66,7 +71,8 @@ pub struct CallArguments {
 impl CallArguments {
     pub async fn call_program(self, client: &Client) -> Result<ResultBatch> {
         let source = self.program.as_deref().map(read_program).transpose()?;
-        let options = CallOptions { job_id: self.job_id, source, definition: self.definition, submitter: None };
+        let Self { job_id, definition, start_timeout, .. } = self;
+        let options = CallOptions { job_id, source, definition, start_timeout, ..Default::default() };
         client.call_program(&options, self.id, self.input.as_bytes()).await
     }
 }

@@ -123,7 +123,7 @@ pub struct ResultsArguments {
     #[arg(long, short, value_name = "FILE")]
     pub output: Option<PathBuf>,
     /// Write only results with these statuses: completed, failed, gas_exhausted, hops_exhausted, cancelled,
-    /// conflict, unknown
+    /// conflict, expired, unknown
     #[arg(long, value_delimiter = ',', value_parser = parse_variant::<Status>)]
     pub status: Vec<Status>,
 }

@@ -8,10 +8,12 @@ use meshvm_protocol::{
     Call, JobDefinition, JobEvent, JobNumber, JobRecord, JobRequest, JobResponse, JobSource, Launch, RequestError,
     Response, ShardId, ShardRequest, Status,
 };
+use rand::Rng;
 use tokio::sync::OnceCell;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::call_targets::{CONFIRMATION_INTERVAL, Target};
+use crate::environment::Random;
 use crate::jobs::catalog::{refuse_deleted, refuse_retry, refuse_undone};
 use crate::jobs::inputs::encode_launch;
 use crate::jobs::lost_retries::is_failure;
@@ -20,7 +22,10 @@ use crate::{Client, ClientError, DefinitionArguments, Inputs, Result, ResultBatc
 /// Calls go on without the metadata shard. Their homes launch nothing for an outdated job number.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The job of a call.
+/// How long a caller should wait after `JobOverloaded`.
+pub const OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The job of a call and its settings. Only the serialized fields select the job.
 #[derive(Clone, Debug, Default, serde::Serialize)]
 pub struct CallOptions {
     pub job_id: String,
@@ -28,6 +33,12 @@ pub struct CallOptions {
     pub source: Option<JobSource>,
     pub definition: DefinitionArguments,
     pub submitter: Option<String>,
+    /// The program expires unless it starts within this time.
+    #[serde(skip)]
+    pub start_timeout: Option<Duration>,
+    /// Returns `JobOverloaded` to the caller, instead of repeating the request.
+    #[serde(skip)]
+    pub reports_overload: bool,
 }
 
 struct OpenCall {
@@ -37,6 +48,15 @@ struct OpenCall {
     home: ShardId,
     request: Box<Call>,
     definition: JobDefinition,
+    /// With the time from which it counts.
+    start_timeout: Option<(Duration, Instant)>,
+    reports_overload: bool,
+}
+
+impl OpenCall {
+    fn get_remaining_start_timeout(&self) -> Option<Duration> {
+        self.start_timeout.map(|(timeout, start_time)| timeout.saturating_sub(start_time.elapsed()))
+    }
 }
 
 impl Client {
@@ -56,9 +76,11 @@ impl Client {
         let (client, cell) = self.find_target(options).await;
         let Target { job, definition, .. } = cell.get_or_try_init(|| Box::pin(client.open_target(options))).await?;
         let home = self.map().locate_program(*job, &launch.program_id);
-        let request = Box::new(Call { job: *job, launch, definition: None, searched_indexes: None, history: None });
+        let request = Box::new(Call::new(*job, launch));
         let (job_id, definition) = (options.job_id.clone(), definition.clone());
-        let mut call = OpenCall { job_id, job: *job, home, request, definition };
+        let (start_timeout, reports_overload) =
+            (options.start_timeout.map(|timeout| (timeout, Instant::now())), options.reports_overload);
+        let mut call = OpenCall { job_id, job: *job, home, request, definition, start_timeout, reports_overload };
         if call.request.has_large_input() {
             let Response::Jobs(JobResponse::Launched { .. }) = Box::pin(client.send_call(&mut call)).await? else {
                 return Err(ClientError::unexpected_response("a launch acknowledgement"));
@@ -106,8 +128,7 @@ impl Client {
                     // That home has the launch, so it needs no input. After a restore, it lacks the definition.
                     let definition = self.find_definition(retry.number).await?.ok_or(RequestError::JobDeleted)?;
                     let launch = Launch { packed_input: Bytes::new(), ..call.request.launch };
-                    let request =
-                        Call { job: retry.number, launch, definition: None, searched_indexes: None, history: None };
+                    let request = Call::new(retry.number, launch);
                     let batch =
                         self.poll_call(&mut OpenCall { home, request: request.into(), definition, ..call }).await?;
                     return self.replace_outdated_failure(&job, retry.number, batch).await;
@@ -159,11 +180,21 @@ impl Client {
         }
     }
 
-    /// Sends the request of `call`, and again with the definition if its home lacks the job.
+    /// Sends the request of `call`, and again with the definition if its home lacks the job, or later if the job is overloaded.
     async fn send_call(&self, call: &mut OpenCall) -> Result<Response> {
-        let OpenCall { job_id, job, home, request, definition } = call;
+        let mut has_warned = false;
         loop {
+            call.request.start_timeout = call.get_remaining_start_timeout();
+            let OpenCall { job_id, job, home, request, definition, reports_overload, .. } = call;
             let response = self.send_request(*home, ShardRequest::Jobs(JobRequest::Call(request.clone()))).await;
+            if !*reports_overload && matches!(response, Err(ClientError::Refused(RequestError::JobOverloaded))) {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!("job {job_id} takes no new call while its calls wait more than 1 s; trying again");
+                }
+                let delay = OVERLOAD_RETRY_DELAY.mul_f64(Random.random_range(0.5..1.5));
+                sleep(call.get_remaining_start_timeout().map_or(delay, |timeout| timeout.min(delay))).await;
+                continue;
+            }
             match self.explain_closed_job(job_id, response).await? {
                 Response::Jobs(JobResponse::UnknownJob { history })
                     if request.definition.is_none() || request.history != history =>
@@ -180,7 +211,7 @@ impl Client {
     }
 
     async fn open_target(&self, options: &CallOptions) -> Result<Target> {
-        let CallOptions { job_id, source, definition, submitter } = options.clone();
+        let CallOptions { job_id, source, definition, submitter, .. } = options.clone();
         if let Some(source) = source {
             let (definition, source) = definition.compile_job(source, None).await?;
             let options =

@@ -116,6 +116,10 @@ impl Context {
         self.has_seen_mark.then_some(self.boot_id)
     }
 
+    pub(crate) fn get_unix_time(&self) -> Duration {
+        self.config.clock_origin + self.now.0
+    }
+
     pub(crate) fn has_shard(&self, shard: ShardId) -> bool {
         !self.map.get_replicas(shard).is_empty()
     }

@@ -1,5 +1,6 @@
 //! Flow control: memory pools, quotas and rate limits.
 
+mod call_admission;
 mod checkpoint_lag;
 mod congestion;
 mod memory;
@@ -7,6 +8,7 @@ mod quotas;
 mod throttle;
 mod workers;
 
+pub(crate) use self::call_admission::{CALL_WAIT_MAX, CallAdmission};
 pub(crate) use self::checkpoint_lag::CheckpointLag;
 pub(crate) use self::congestion::Congestion;
 pub use self::memory::{CHECKPOINT_STALL_TIMEOUT, MEMORY_PRESSURE_PERCENT};

@@ -7,6 +7,7 @@ use meshvm_vm::State;
 
 use super::Leader;
 use super::custody::check_epoch;
+use super::jobs::announce_delay;
 use super::services::LeaderServices;
 use super::tail::Inbound;
 use crate::context::Context;
@@ -77,6 +78,7 @@ impl Leader {
                 self.coordinator.handle_commit_query(query, reply_to, &mut self.tail, shard, context)?
             }
             CustodyMessage::NotCommitted(query) => self.reads.unblock_reads(query, self.tail.epoch),
+            CustodyMessage::DelayedStop(job) => announce_delay(job, services, context),
         }
         Ok(())
     }

@@ -54,7 +54,7 @@ use self::execution::{Executor, RemoteInputs, StartableStop, StopRunner};
 use self::export::{CutRequests, TransferRequests};
 use self::history::Undos;
 pub(crate) use self::jobs::read_last_job;
-use self::jobs::{Calls, Launcher, Purger, ResultReaders};
+use self::jobs::{Calls, DelayMonitor, Launcher, Purger, ResultReaders};
 use self::payloads::PayloadRequests;
 use self::records::{Imports, Reads};
 pub(crate) use self::services::LeaderServices;
@@ -81,6 +81,7 @@ pub(crate) struct Leader {
     executor: Executor,
     delegation: Delegation,
     launcher: Launcher,
+    delay_monitor: DelayMonitor,
     joins: Joins,
     result_readers: ResultReaders,
     calls: Calls,
@@ -113,7 +114,8 @@ impl Leader {
             coordinator: Coordinator::load(shard)?,
             executor: Executor::new(shard, context),
             delegation: Delegation::default(),
-            launcher: Launcher::new(shard),
+            launcher: Launcher::new(shard, context.now)?,
+            delay_monitor: DelayMonitor::default(),
             joins: Joins::new(shard),
             result_readers: ResultReaders::default(),
             calls: Calls::default(),
@@ -357,7 +359,7 @@ impl Leader {
                         context
                             .respond(request, Response::Jobs(JobResponse::Launched { new_count, sync_time, receipt }));
                     }
-                    self.launcher.enqueue(job, first_serial, packed_inputs, context);
+                    self.launcher.enqueue(job, first_serial, packed_inputs, shard, context)?;
                 }
                 (Completion::Stop(stop), Applied::Stop { sequence }) => {
                     self.custody.complete_stop(stop, sequence, shard.applied.index, services, context)
@@ -369,7 +371,7 @@ impl Leader {
                     self.custody.acknowledge_inbound(inbound, context);
                 }
                 (Completion::Fork(inbound, parent), Applied::Other) => {
-                    self.launcher.enqueue_children(parent, shard);
+                    self.launcher.enqueue_children(parent, shard, context.now);
                     self.joins.enqueue_if_joinable(parent, shard);
                     self.custody.acknowledge_inbound(inbound, context);
                 }
@@ -383,7 +385,7 @@ impl Leader {
                 (Completion::Wound(attempt), Applied::Other) => self.coordinator.complete_wound(attempt, context),
                 (Completion::Decision(decision), Applied::Decision { sequences }) => {
                     self.coordinator.complete_decision(&decision, sequences, &mut self.custody, context);
-                    self.launcher.finish_attempt(&decision, shard);
+                    self.launcher.finish_attempt(&decision, shard, context.now);
                 }
                 (Completion::Release(inbound), Applied::Other) => self.custody.acknowledge_inbound(inbound, context),
                 // Later stops may have read this command's writes, so the leader cannot continue.
@@ -406,6 +408,7 @@ impl Leader {
             self.executor.get_deadline(),
             self.delegation.get_deadline(&self.tail),
             self.launcher.get_deadline(),
+            self.delay_monitor.get_deadline(&self.custody.inbox),
             self.joins.get_deadline(),
             self.result_readers.get_deadline(),
             self.calls.get_deadline(),
@@ -435,6 +438,9 @@ impl Leader {
         }
         self.executor.handle_timeouts(&mut self.custody.inbox, services, &self.tail, shard, context);
         self.participant.handle_timeouts(&mut self.custody.inbox, &self.tail, context);
+        let stop_waits = self.custody.inbox.iter_waits().chain(self.participant.iter_waits());
+        let stop_waits = stop_waits.chain(self.executor.long_stops.iter_waits());
+        self.delay_monitor.report_delays(stop_waits, &self.launcher, services, context);
         self.reads.handle_timeouts(&self.participant.locks, &self.tail, context);
         self.custody.handle_timeouts(services, context);
         self.borrow_delegation_server(shard).handle_timeouts(&services.node_load, context);

@@ -1,7 +1,7 @@
 //! What the leaders of one node share.
 
 use super::finished_programs::FinishedPrograms;
-use crate::flow::{JobQuotas, WorkerScheduler};
+use crate::flow::{CallAdmission, JobQuotas, WorkerScheduler};
 use crate::locks::Contention;
 use crate::placement::{Delegate, NodeLoad, RunAhead};
 use crate::stop::Runtime;
@@ -10,6 +10,7 @@ use crate::stop::Runtime;
 pub(crate) struct LeaderServices {
     pub runtime: Runtime,
     pub quotas: JobQuotas,
+    pub call_admission: CallAdmission,
     pub workers: WorkerScheduler,
     pub delegate: Delegate,
     pub run_ahead: RunAhead,

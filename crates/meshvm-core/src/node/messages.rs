@@ -41,6 +41,7 @@ impl Node {
                         | Body::RelayWithdrawal
                         | Body::PathLoss(_)
                         | Body::Gateway(_)
+                        | Body::DelayedJob { .. }
                         | Body::Membership(_)
                         | Body::FindLeader(_)
                         | Body::Snapshot(..)
@@ -104,6 +105,14 @@ impl Node {
             Body::PathLoss(node) => context.router.record_relay_loss(node),
             Body::Membership(message) => {
                 self.membership.handle_message(sender, message, replicas, &mut self.raft_services, context)?
+            }
+            Body::DelayedJob { job, dimension_count } => {
+                context.router.broadcast(
+                    dimension_count,
+                    |dimension_count| Body::DelayedJob { job, dimension_count },
+                    context.now,
+                );
+                self.services.call_admission.record_delay(job, context.now);
             }
             Body::FoundingRefusal(_) => {}
             Body::KnownProcess(process) => self.handle_known_process(process),

@@ -92,6 +92,7 @@ impl Node {
         context.router.detect_lost_channels(context.get_detour_timeout(), now);
         context.memory.link_count = self.replicas.values().map(|replica| replica.shard.ledger.count_links()).sum();
         self.services.quotas.remove_unused();
+        self.services.call_admission.remove_idle_jobs(now);
         self.services.runtime.modules.remove_unused(context.config.memory_budget_bytes);
         self.services.run_ahead.remove_expired(now);
         self.services.runtime.predicted_parts.remove_expired(context.routes.get_hop_latency(), now);

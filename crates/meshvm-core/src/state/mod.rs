@@ -14,6 +14,7 @@ pub(crate) mod link;
 mod outbox;
 mod receipts;
 mod sequence_set;
+mod start_deadlines;
 mod trailer;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -34,6 +35,7 @@ pub(crate) use self::forks::{ForkRecord, JobForks};
 pub(crate) use self::outbox::OutboxKey;
 use self::outbox::ReplicatedOutbox;
 use self::sequence_set::SequenceSet;
+pub(crate) use self::start_deadlines::StartDeadline;
 pub(crate) use self::trailer::{close_trace, split_trace, strip_trace};
 use crate::store::Table;
 use crate::token::{Transfer, TransferId};

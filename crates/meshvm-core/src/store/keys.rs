@@ -119,6 +119,10 @@ enum Space {
     CombinedValue = 128,
     /// Job: empty. Present at a home if the job has a combiner.
     Combines = 129,
+    /// Job, program id: the Unix time, in microseconds, at which a call expires. Stop 0 deletes it unless the call has expired.
+    StartDeadline = 150,
+    /// Job: empty. Present at a home if a call of the job has had a `StartDeadline`.
+    HasStartDeadlines = 151,
 }
 
 #[inline(always)]
@@ -538,6 +542,18 @@ pub(crate) fn encode_restored_combined_value(job: JobNumber, first_program_id: &
 
 pub(crate) fn encode_combines(job: JobNumber) -> Key {
     join(Space::Combines, &[&job.0.to_be_bytes()])
+}
+
+pub(crate) fn get_start_deadline_prefix() -> Key {
+    join(Space::StartDeadline, &[])
+}
+
+pub(crate) fn encode_start_deadline(job: JobNumber, program_id: &str) -> Key {
+    join(Space::StartDeadline, &[&job.0.to_be_bytes(), program_id.as_bytes()])
+}
+
+pub(crate) fn encode_has_start_deadlines(job: JobNumber) -> Key {
+    join(Space::HasStartDeadlines, &[&job.0.to_be_bytes()])
 }
 
 pub(crate) fn get_restored_state_prefix() -> Key {

@@ -172,6 +172,11 @@ pub(crate) enum Body {
     },
     /// To the peers, while the sender is short of disk space, and once afterwards.
     DiskSpace(SpaceEstimate),
+    /// A broadcast like `Elected`: the calls of `job` wait too long (see `flow::CallAdmission`).
+    DelayedJob {
+        job: JobNumber,
+        dimension_count: u8,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -235,6 +240,8 @@ pub(crate) enum CustodyMessage {
     },
     /// The attempt had not committed when the query arrived, as a quorum has confirmed.
     NotCommitted(CommitQuery),
+    /// To a home: a stop of the job has waited too long for its turn or for a lock.
+    DelayedStop(JobNumber),
 }
 
 /// The start and end offsets of a part of an input; `None` is the whole input.
@@ -456,6 +463,7 @@ impl PeerMessage {
             Body::Custody(_, CustodyMessage::AttemptAborted(_)) => "attempt_doomed",
             Body::Custody(_, CustodyMessage::CommitQuery { .. }) => "commit_query",
             Body::Custody(_, CustodyMessage::NotCommitted(_)) => "not_committed",
+            Body::Custody(_, CustodyMessage::DelayedStop(_)) | Body::DelayedJob { .. } => "delay",
             Body::Receipts { .. } => "receipts",
             Body::FindFinished(_) => "find_finished",
             Body::Finished(..) => "finished",

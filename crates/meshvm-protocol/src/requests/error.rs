@@ -95,4 +95,9 @@ pub enum RequestError {
     /// A replica of the shard is below its reserve. The request had no effect.
     #[error(transparent)]
     DiskFull(#[from] FullDisk),
+    /// Only for a call that its home does not have, as a quorum has confirmed.
+    #[error(
+        "the job's calls wait more than 1 s for their turn or for locks, so this new call was not stored; repeat it later"
+    )]
+    JobOverloaded,
 }

@@ -133,9 +133,16 @@ pub struct Call {
     /// From the last `CallPending` or `UnknownJob`. In another history, other results may have taken `searched_indexes`,
     /// and the job may be lost.
     pub history: HistoryId,
+    /// Counts from the arrival of the request that launches the program. Zero stores the call as expired, and so is not
+    /// refused with `JobOverloaded`.
+    pub start_timeout: Option<Duration>,
 }
 
 impl Call {
+    pub fn new(job: JobNumber, launch: Launch) -> Self {
+        Self { job, launch, definition: None, searched_indexes: None, history: None, start_timeout: None }
+    }
+
     /// Such an input is sent once, and not with each poll for the result.
     pub fn has_large_input(&self) -> bool {
         const REPEATED_INPUT_BYTES_MAX: usize = 64 << 10;

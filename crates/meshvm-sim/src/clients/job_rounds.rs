@@ -137,7 +137,7 @@ impl JobRound {
 
     pub(super) async fn call_program(&self, client: &Client, id: &str) -> Result<Status, ClientError> {
         let (job_id, definition) = (self.name.clone(), self.build_arguments(self.has_failures));
-        let options = CallOptions { job_id, source: Some(self.build_source()), definition, submitter: None };
+        let options = CallOptions { job_id, source: Some(self.build_source()), definition, ..Default::default() };
         let input = json!({"partition": id}).to_string();
         Ok(client.call_program(&options, id.to_owned(), input.as_bytes()).await?.programs[0].outcome.status)
     }

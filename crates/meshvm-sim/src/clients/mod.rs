@@ -3,6 +3,7 @@
 //! They run commands of the production client (`command`). `call_shard` bypasses it, for the requests that it would not
 //! send, or not at that time or to that node.
 
+mod calls;
 mod combined_jobs;
 mod command;
 mod exports;
@@ -123,6 +124,7 @@ impl Context {
             Box::pin(self.run_undo_rounds(scenario)),
             Box::pin(self.run_tree_rounds(scenario)),
             Box::pin(self.run_combined_rounds(scenario)),
+            Box::pin(self.run_call_rounds(scenario)),
             Box::pin(self.send_late_requests(scenario)),
             Box::pin(self.change_settings(scenario)),
             Box::pin(self.send_late_claims(scenario)),

@@ -160,6 +160,7 @@ impl Context {
         self.count_event(if is_repeat.get() { "restores, refused repeat" } else { "restores" });
         self.repeat_tree_rounds(&source.tree_rounds).await?;
         self.repeat_combined_rounds(&source.combined_rounds).await?;
+        self.repeat_call_rounds(&source.call_jobs).await?;
         let repeats = scenario.jobs.iter().map(async |plan| match self.repeat_job(plan).await {
             Err(CommandError { cause: ClientError::Refused(RequestError::JobDeleted), .. })
                 if source.deleted_jobs.contains(&plan.name) =>

@@ -16,7 +16,7 @@ impl Cluster {
     fn build_call(&self, job: JobNumber) -> Call {
         let launch = self.build_launch(HOME, "def main(value):\n    return value\n", &1.into());
         let ShardRequest::Jobs(JobRequest::Launch { definition, mut launches, .. }) = launch else { unreachable!() };
-        Call { job, launch: launches.remove(0), definition, searched_indexes: None, history: None }
+        Call { definition, ..Call::new(job, launches.remove(0)) }
     }
 
     fn send_call(&mut self, call: &Call) -> Response {

@@ -2,6 +2,7 @@
 
 mod audits;
 mod cached_cuts;
+mod calls;
 mod cancellations;
 mod catch_up;
 mod checkpoints;

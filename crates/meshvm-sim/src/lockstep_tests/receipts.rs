@@ -69,7 +69,7 @@ fn call_searches_again_after_a_rollback() {
     cluster.run_for(Duration::from_secs(5), |_, _, _| true);
     cluster.call_shard(shard, launch);
     cluster.run_for(Duration::from_secs(1), |_, _, _| true);
-    let call = Call { job, launch: launches.remove(0), definition, searched_indexes: Some(0..1), history: None };
+    let call = Call { definition, searched_indexes: Some(0..1), ..Call::new(job, launches.remove(0)) };
     let response = cluster.call_shard(shard, ShardRequest::Jobs(JobRequest::Call(Box::new(call))));
     assert!(matches!(response, Response::Jobs(JobResponse::Results(..))), "{response:?}");
 }

@@ -172,3 +172,46 @@ async fn poll_future<F: Future + Unpin>(future: &mut F, mut poll_count: usize) -
     })
     .await
 }
+
+#[test]
+fn overloaded_job_refuses_http_calls_and_expires_those_of_the_command_line() {
+    let cluster = &start_cluster(&[]);
+    let holder = "from meshvm import atomic, hop, put\n@atomic\ndef main(request):\n    hop('tickets')\n    put('last', 0)\n    \
+                  while True: hop('elsewhere')";
+    cluster.sandbox.write_file("holder.py", holder);
+    let limits = format!("--max-hops {} --gas {}", u32::MAX, 1_u64 << 60);
+    run_command(cluster, &format!("run holder.py --input 0 --job-id holder --detach {limits}")).assert_success();
+    let create_body = |id: &str| json!({"job_id": "tickets", "source": TICKET_SOURCE, "id": id, "input": 0});
+    wait_until("the holder has its lock", TIMEOUT, || {
+        let profile: Value = send_request(cluster, 1, "GET /v1/jobs/holder/profile", "").1.parse()?;
+        Ok(profile.to_string().contains("elsewhere"))
+    })
+    .unwrap();
+    std::thread::scope(|scope| {
+        let (sender, refusals) = std::sync::mpsc::channel();
+        // Each call waits for the lock, until one is refused.
+        let mut callers = Vec::new();
+        let refusal = (0..300).find_map(|index| {
+            let (sender, body) = (sender.clone(), create_body(&index.to_string()));
+            callers.push(scope.spawn(move || sender.send(send_call(cluster, index % 3, body))));
+            refusals.recv_timeout(std::time::Duration::from_millis(300)).ok()
+        });
+        let expired = run_command(cluster, "call tickets --id late --input 0 --start-timeout 0.5");
+        run_command(cluster, "job cancel holder").assert_success();
+        callers.into_iter().for_each(|caller| caller.join().unwrap().unwrap());
+        let (status, body) = refusal.unwrap();
+        assert_eq!((status, &body["error"]["code"]), (429, &json!("overloaded")));
+        assert_eq!(expired.parse_json()["status"], "expired");
+        let completed_count = refusals.try_iter().filter(|(status, _)| *status == 200).count();
+        assert_eq!(
+            get_status(cluster, "tickets")["status_counts"],
+            json!({"completed": completed_count, "expired": 1})
+        );
+        run_command(cluster, "job retry tickets").assert_success();
+        assert_eq!(run_command(cluster, "call tickets --id late --input 0").parse_json()["value"], completed_count + 1);
+    });
+    for start_timeout in [json!(0), json!(-1), json!(1e300), json!("soon")] {
+        let body = json!({"job_id": "tickets", "id": "invalid", "input": 0, "start_timeout": start_timeout});
+        assert_eq!(send_call(cluster, 0, body).0, 400);
+    }
+}

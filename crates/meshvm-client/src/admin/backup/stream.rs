@@ -135,6 +135,7 @@ impl EntryFilter {
             JobEntry::Program(LaunchedProgram { job, .. }, _)
             | JobEntry::ProgramIds(job, _)
             | JobEntry::CombinedValue(job, _)
+            | JobEntry::StartDeadline(job, ..)
             | JobEntry::Child(job, ..) => {
                 return !self.deleted_jobs.contains(job);
             }

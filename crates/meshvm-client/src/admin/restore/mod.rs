@@ -432,6 +432,10 @@ impl Client {
                         history.push((home, byte_count, JobEntry::Child(job, path, state)));
                     }
                     JobEntry::CombinedValue(job, value) => history.push(self.route_value(job, value)),
+                    JobEntry::StartDeadline(job, ref program_id, _) => {
+                        let home = self.map().locate_program(job, program_id);
+                        history.push((home, size_of::<JobEntry>() + program_id.len(), entry));
+                    }
                     JobEntry::History(block) => history.extend(split_history_block(block, self.map())),
                     JobEntry::IncompleteHistory(ref numbers) => {
                         if incomplete_jobs.insert(numbers.clone()) {

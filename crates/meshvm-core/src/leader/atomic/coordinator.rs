@@ -212,7 +212,7 @@ impl Coordinator {
             inbound,
             decision: decision.clone(),
             is_final,
-            end: ProgramEnd::new(status, split_trace(image).1, context.config.clock_origin + context.now.0),
+            end: ProgramEnd::new(status, split_trace(image).1, context.get_unix_time()),
             has_waited: attempt.has_waited,
         });
         tail.propose(

@@ -22,7 +22,7 @@ use crate::leader::tail::Tail;
 use crate::locks::{Access, Owner, merge_scans};
 use crate::state::JobFlags;
 use crate::stop::AccessTracker;
-use crate::token::{AttemptId, FencingToken, TransferId, measure_state};
+use crate::token::{AttemptId, FencingToken, ProgramKey, TransferId, measure_state};
 use crate::wire::CustodyMessage;
 
 /// Queries are repeated after this, in case they or their answers were lost.
@@ -60,6 +60,7 @@ struct Waiter {
     /// Whether the attempt has locks, on any shard, and so can be wounded.
     has_locks: bool,
     must_abort: bool,
+    start_time: Timestamp,
     reservation: Reservation,
 }
 
@@ -137,6 +138,7 @@ impl Participant {
             queried_holders: BTreeMap::new(),
             has_locks,
             must_abort: false,
+            start_time: context.now,
             reservation: memory.locks.reserve(2 * size_of::<Waiter>()),
         });
         let claim_count_max = waiter.claims.len() + waiter.claims.len().max(FIRST_CLAIM_COUNT_MAX);
@@ -288,6 +290,12 @@ impl Participant {
                 }
             }
         }
+    }
+
+    /// Yields the stops that a lock blocks, with the times at which they first met one.
+    pub(crate) fn iter_waits(&self) -> impl Iterator<Item = (ProgramKey, Timestamp)> {
+        let blocked = self.waiters.waiters.values().filter(|waiter| matches!(waiter.phase, Phase::Blocked { .. }));
+        blocked.map(|waiter| (waiter.token.transfer.program, waiter.start_time))
     }
 
     /// Returns the locks with the most waiting stops of `job`.

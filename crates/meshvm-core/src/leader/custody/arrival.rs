@@ -6,6 +6,8 @@ use meshvm_vm::{InputPart, State};
 
 use crate::context::Context;
 use crate::flow::{Pool, Reservation};
+use crate::io::Timestamp;
+use crate::state::StartDeadline;
 use crate::token::{
     AttemptId, FencingToken, InputReference, ProgramKey, QueueKey, TransferId, TransferKind, measure_state,
 };
@@ -36,6 +38,9 @@ pub(crate) struct Arrival {
     pub conflict_count: u8,
     /// How often the stop has waited for the disk.
     pub load_count: u8,
+    pub arrival_time: Timestamp,
+    /// Only for stop 0 of a call.
+    pub start_deadline: Option<StartDeadline>,
     pub(super) was_parked: bool,
     reservation: Reservation,
 }
@@ -54,6 +59,8 @@ impl Arrival {
             is_predicted: false,
             conflict_count: 0,
             load_count: 0,
+            arrival_time: context.now,
+            start_deadline: None,
             was_parked: false,
         }
     }
@@ -63,6 +70,10 @@ impl Arrival {
         self.conflict_count == 0
             && self.input_request_count == 0
             && (self.input.is_carried() || self.state.input.is_empty())
+    }
+
+    pub(crate) fn has_missed_start_deadline(&self, context: &Context) -> bool {
+        self.start_deadline.is_some_and(|deadline| deadline.has_passed(context.get_unix_time()))
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {

@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::flow::Reservation;
 use crate::io::{NEXT_TICK, Timestamp};
 use crate::state::Shard;
-use crate::token::{AttemptId, FencingToken, QueueKey, TransferId};
+use crate::token::{AttemptId, FencingToken, ProgramKey, QueueKey, TransferId};
 use crate::wire::Body;
 
 /// After this many routing timeouts, the room for a requested state is released. The custodian will probe again.
@@ -161,6 +161,13 @@ impl Inbox {
 
     pub(crate) fn iter_transfers(&self) -> impl Iterator<Item = TransferId> {
         self.admissions.keys().copied()
+    }
+
+    /// Yields the first stop of each queue and the parked stops, with the times since which they wait.
+    pub(crate) fn iter_waits(&self) -> impl Iterator<Item = (ProgramKey, Timestamp)> {
+        let queued = self.queues.values().filter_map(|queue| queue.ready.front());
+        let arrivals = queued.chain(self.parked.values().flat_map(|parked| &parked.arrivals));
+        arrivals.filter(|arrival| !arrival.is_result()).map(|arrival| (arrival.get_program(), arrival.arrival_time))
     }
 
     pub(crate) fn list_holders(&self) -> BTreeSet<NodeId> {

@@ -65,7 +65,7 @@ pub(crate) fn propose_result(
 ) -> Result<()> {
     let held_bytes = size_of::<Completion>() + packed_outcome.len() + 2 * writes.memory_bytes();
     let (reservation, has_writes) = (Some(context.memory.uncommitted_stops.reserve(held_bytes)), !writes.is_empty());
-    let end = ProgramEnd::new(status, split_trace(packed_outcome).1, context.config.clock_origin + context.now.0);
+    let end = ProgramEnd::new(status, split_trace(packed_outcome).1, context.get_unix_time());
     let proposal =
         Proposal { writes, completion: Completion::Result(inbound, program, end), reservation, decision_clock: None };
     tail.propose(proposal, shard, context, |entry, writes| {

@@ -23,7 +23,7 @@ use crate::locks::{Access, Holder, merge_scans};
 use crate::state::{Shard, split_trace};
 use crate::stop::{AccessTracker, Attempt, LoadedJob, ModuleCache, RunEnd, StopTask, TaskResult};
 use crate::store::{Key, RecordPage};
-use crate::token::{QueueKey, TransferId};
+use crate::token::{ProgramKey, QueueKey, TransferId};
 
 /// How far into a job's queue a worker looks for a stop that can start.
 const SEARCH_DEPTH_MAX: usize = 32;
@@ -50,6 +50,7 @@ struct LongStop {
     queue_time: Timestamp,
     /// The runs that have given their worker to another stop of the job.
     expiry_count: u32,
+    has_run: bool,
     quota: Reservation,
 }
 
@@ -186,6 +187,7 @@ impl LongStops {
                 waiting_since: context.now,
                 queue_time: if has_claims { Timestamp::default() } else { context.now },
                 expiry_count: 0,
+                has_run: false,
                 quota,
             },
         );
@@ -259,12 +261,20 @@ impl LongStops {
         self.queues.values().any(has_transfer).then_some(StopWait::Memory)
     }
 
+    /// Yields the stops that wait for their first run on a worker. The others may be endless, and have had their turn.
+    pub(crate) fn iter_waits(&self) -> impl Iterator<Item = (ProgramKey, Timestamp)> {
+        let stops = self.queues.values().flat_map(|queue| &queue.stops);
+        stops
+            .filter(|stop| !stop.has_run && !stop.arrival.is_result())
+            .map(|stop| (stop.arrival.get_program(), stop.arrival.arrival_time))
+    }
+
     pub(super) fn get_deadline(&self) -> Option<Timestamp> {
         (!self.queues.is_empty() || !self.running.is_empty()).then_some(NEXT_TICK)
     }
 
-    /// Interrupts cancelled and outdated runs, returns the stops of cancelled and resumed jobs to `inbox`, and requests
-    /// evicted states for which there is memory.
+    /// Interrupts cancelled and outdated runs, returns the stops of cancelled and resumed jobs and of expired calls to
+    /// `inbox`, and requests evicted states for which there is memory.
     pub(super) fn handle_timeouts(
         &mut self,
         tail: &Tail,
@@ -294,6 +304,11 @@ impl LongStops {
                 let (resumed, long): (VecDeque<_>, _) = queue.stops.drain(..).partition(|stop| stop.is_deferred);
                 resumed.into_iter().for_each(|stop| inbox.enqueue(stop.into_arrival(context)));
                 queue.stops = long;
+            }
+            let has_expired = |stop: &LongStop| !stop.has_run && stop.arrival.has_missed_start_deadline(context);
+            while let Some(stop) = queue.stops.iter().position(has_expired).and_then(|index| queue.stops.remove(index))
+            {
+                inbox.enqueue(stop.into_arrival(context));
             }
             let recall_count = if job_flags.is_cancelled(job) {
                 queue.stops.drain(..).for_each(|stop| inbox.enqueue(stop.into_arrival(context)));
@@ -472,6 +487,7 @@ impl StopRunner<'_> {
             };
             stop.quota.grow(stop.protected_accesses.iter().map(Access::memory_bytes).sum());
         }
+        stop.has_run = true;
         let queue = self.executor.long_stops.queues.entry(job).or_default();
         if is_expired {
             queue.requeue_partition(partition, context.now);

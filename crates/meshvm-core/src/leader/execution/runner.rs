@@ -108,6 +108,11 @@ impl StopRunner<'_> {
             let status = if is_cancelled { Status::Cancelled } else { Status::Conflict };
             return self.end_program(arrival, attempt, status, None, shard, context).map(|()| 0);
         }
+        if arrival.has_missed_start_deadline(context) {
+            // The deadline stays stored, for a backup in whose cut the call is still queued.
+            arrival.start_deadline = None;
+            return self.end_program(arrival, attempt, Status::Expired, None, shard, context).map(|()| 0);
+        }
         if !self.services.runtime.modules.request_turn(program.job) {
             self.queue_for_worker(arrival, true, context);
             return Ok(0);
@@ -340,13 +345,18 @@ impl StopRunner<'_> {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<usize> {
-        let (writes, footprint) = match &mut attempt {
+        let (mut writes, footprint) = match &mut attempt {
             Some(attempt) => (
                 Memtable::default(),
                 self.participant.grant_locks(&arrival, attempt, footprint, &mut ending, self.tail, context),
             ),
             None => (std::mem::take(&mut footprint.writes), None),
         };
+        if arrival.start_deadline.is_some()
+            && let Some(key) = shard.find_start_deadline_key(arrival.get_program())?
+        {
+            writes.delete(key);
+        }
         let has_waited = self.participant.remove_waiter(arrival.get_attempt_id(), self.inbox, self.tail, context);
         if let Some(attempt) = &mut attempt {
             attempt.has_waited |= has_waited;

@@ -44,6 +44,7 @@ const HOME_SECTIONS: &[Section] = &[
     add_child_results,
     add_restored_children,
     add_combined_values,
+    add_start_deadlines,
 ];
 
 struct PageBuilder<'a> {
@@ -272,6 +273,18 @@ fn add_combined_values(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(
         Ok(page.finish_key(key, value.map_or(0, <[u8]>::len)))
     })?;
     Ok(())
+}
+
+/// A deadline needs no before-image. It is deleted only if its call has started in time, and that call may run after a restore.
+fn add_start_deadlines(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
+    page.scan_keys(&keys::get_start_deadline_prefix(), first_key, |page, key, value| {
+        let job = JobNumber(keys::decode_first_number(key)?);
+        let program_id = String::from_utf8_lossy(&key[keys::encode_start_deadline(job, "").len()..]);
+        if page.shard.has_job(job)? && !page.is_launched_after_cut(job, &program_id)? {
+            page.entries.push(JobEntry::StartDeadline(job, program_id.into_owned(), decode(value.expect_inline())?));
+        }
+        Ok(Visit::Read { value_bytes: value.expect_inline().len() })
+    })
 }
 
 fn add_abandoned_programs(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {

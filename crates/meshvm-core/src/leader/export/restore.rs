@@ -24,7 +24,7 @@ use crate::leader::tail::{
     Completion, Proposal, REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES, StoredRestore, Tail, refuse_during_restore,
 };
 use crate::state::link::IMAGE_BYTES_MAX;
-use crate::state::{Command, RestoredProgram, RetainedInput, Shard, close_trace};
+use crate::state::{Command, RestoredProgram, RetainedInput, Shard, StartDeadline, close_trace};
 use crate::store::{Key, Memtable, TableReader, keys};
 
 /// Twice that of a program, which leaves room for the entries of a restore within the 16 bits of its length.
@@ -236,13 +236,18 @@ pub(crate) fn handle_restore_request(
             return Ok(());
         }
         RestoreRequest::LoadHistory(mut entries) if !is_metadata => {
-            let belongs_to_home =
-                |entry: &mut JobEntry| matches!(entry, JobEntry::Child(..) | JobEntry::CombinedValue(..));
+            let belongs_to_home = |entry: &mut JobEntry| {
+                matches!(entry, JobEntry::Child(..) | JobEntry::CombinedValue(..) | JobEntry::StartDeadline(..))
+            };
             let home_entries = Vec::from_iter(entries.extract_if(.., belongs_to_home));
             writes = load_history(entries, shard.id, &tail.read(shard), context)?;
             for entry in home_entries {
                 if let JobEntry::CombinedValue(job, value) = entry {
                     load_combined_value(job, &value, &mut writes, tail, shard, context)?;
+                } else if let JobEntry::StartDeadline(job, program_id, deadline) = entry {
+                    check_length("a program id", program_id.len(), NAME_BYTES_MAX)?;
+                    check_shard(&program_id, context.map.locate_program(job, &program_id), shard.id)?;
+                    StartDeadline(deadline).add_to_writes(job, &program_id, &mut writes);
                 } else if let JobEntry::Child(job, path, state) = entry {
                     // Excludes the last child, because a single one may be larger.
                     check_length("the batch of children", writes.memory_bytes(), REQUEST_BYTES_MAX)?;

@@ -3,16 +3,16 @@
 //! The children of `map_parallel` go first, the deepest first, and their parked parents do not count as running. So trees
 //! finish before new ones begin, and no parent keeps its own children from starting.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, Range};
+use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{ClusterMap, JobNumber};
 use meshvm_vm::State;
-use meshvm_vm::limits::CHILD_DEPTH_MAX;
-use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 
+use super::backlog::Backlog;
 use crate::context::Context;
 use crate::error::{FatalError, Result};
 use crate::flow::Reservation;
@@ -22,7 +22,7 @@ use crate::leader::children::read_child_start;
 use crate::leader::custody::{Arrival, ArrivalCause, Inbox};
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::DecisionCompletion;
-use crate::state::{HomeJob, Shard};
+use crate::state::{HomeJob, Shard, StartDeadline};
 use crate::store::{LOAD_COUNT_MAX, UnpackedCommands, keys};
 use crate::token::ProgramKey;
 
@@ -40,6 +40,7 @@ const LARGE_JOB_RUNNING_PROGRAMS_PER_NODE_MAX: u64 = 1024;
 /// If the next input is not resident, this many are loaded.
 const PREFETCHED_INPUT_COUNT: usize = 64;
 const ATTEMPTS_PER_STEP: usize = 16;
+const DEADLINE_READS_PER_STEP: usize = 256;
 /// The number of programs of an atomic job that a home runs at first.
 const INITIAL_WINDOW: u64 = 4;
 /// A window grows by one for each attempt that met no lock, and shrinks by this for each other one. So it settles
@@ -54,27 +55,16 @@ struct Window {
 }
 
 #[derive(Default)]
-struct Backlog {
-    /// By the number of their ancestors.
-    serials: [RangeSet<u64>; CHILD_DEPTH_MAX + 1],
-    count: u64,
-}
-
-impl Backlog {
-    /// Yields the depth and the serial of each program, in the order in which they start.
-    fn iter_serials(&self) -> impl Iterator<Item = (usize, u64)> {
-        let levels = self.serials.iter().enumerate().rev();
-        levels.flat_map(|(depth, serials)| serials.iter().cloned().flatten().map(move |serial| (depth, serial)))
-    }
-}
-
-#[derive(Default)]
 pub(crate) struct Launcher {
     backlogs: BTreeMap<JobNumber, Backlog>,
     /// Without children, which do not count against the limit on queued launches.
     queued_count: u64,
     /// By atomic job, the limit on its running programs, if it differs from `INITIAL_WINDOW`.
     windows: FxHashMap<JobNumber, Window>,
+    /// The deadlines of queued calls, each with the job and the serial.
+    deadlines: BTreeSet<(StartDeadline, JobNumber, u64)>,
+    /// The launches that may be missing from `deadlines`.
+    unread_deadlines: VecDeque<(JobNumber, Range<u64>)>,
     cached_inputs: FxHashMap<u64, (Bytes, Reservation)>,
     last_read: UnpackedCommands,
     /// The last load of inputs, and the number of loads since a program last started.
@@ -94,15 +84,16 @@ fn compute_running_limit(launched_count: u64, map: &ClusterMap) -> u64 {
 }
 
 impl Launcher {
-    pub(crate) fn new(shard: &Shard) -> Self {
+    pub(crate) fn new(shard: &Shard, now: Timestamp) -> Result<Self> {
         let mut launcher = Self::default();
         for (&job, home_job) in &shard.ledger.jobs {
             let children = shard.ledger.forks.get(&job).into_iter().flat_map(|forks| &forks.queued_serials);
             for (depth, serials) in [&home_job.queued_serials].into_iter().chain(children).enumerate() {
-                serials.iter().for_each(|serials| launcher.enqueue_serials(job, depth, serials.clone()));
+                serials.iter().for_each(|serials| launcher.enqueue_serials(job, depth, serials.clone(), now));
             }
+            launcher.watch_deadlines(job, home_job.queued_serials.iter().cloned(), shard)?;
         }
-        launcher
+        Ok(launcher)
     }
 
     pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
@@ -114,17 +105,55 @@ impl Launcher {
     }
 
     /// Adds committed launches, whose serials are consecutive.
-    pub(crate) fn enqueue(&mut self, job: JobNumber, first_serial: u64, packed_inputs: Vec<Bytes>, context: &Context) {
-        for (serial, input) in (first_serial..).zip(packed_inputs) {
-            self.enqueue_serials(job, 0, serial..serial + 1);
+    pub(crate) fn enqueue(
+        &mut self,
+        job: JobNumber,
+        first_serial: u64,
+        packed_inputs: Vec<Bytes>,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<()> {
+        if packed_inputs.is_empty() {
+            return Ok(());
+        }
+        let serials = first_serial..first_serial + packed_inputs.len() as u64;
+        self.enqueue_serials(job, 0, serials.clone(), context.now);
+        for (serial, input) in serials.clone().zip(packed_inputs) {
             if let Some(reservation) = context.memory.launch_inputs.try_reserve(size_of::<Arrival>() + input.len()) {
                 self.cached_inputs.insert(serial, (input, reservation));
             }
         }
+        self.watch_deadlines(job, [serials], shard)
+    }
+
+    /// `launches` are queued.
+    fn watch_deadlines(
+        &mut self,
+        job: JobNumber,
+        launches: impl IntoIterator<Item = Range<u64>>,
+        shard: &Shard,
+    ) -> Result<()> {
+        if let Some(backlog) = self.backlogs.get_mut(&job)
+            && shard.has_start_deadlines(job)?
+        {
+            backlog.has_deadlines = true;
+            self.unread_deadlines.extend(launches.into_iter().map(|serials| (job, serials)));
+        }
+        Ok(())
+    }
+
+    /// Yields each job with queued launches, and the time since which the oldest one waits.
+    pub(super) fn iter_waits(&self) -> impl Iterator<Item = (JobNumber, Timestamp)> {
+        self.backlogs.iter().filter_map(|(&job, backlog)| Some((job, backlog.get_first_launch_time()?)))
+    }
+
+    /// Returns how long a new launch of `job` would wait for its start.
+    pub(super) fn estimate_wait(&self, job: JobNumber, now: Timestamp) -> Duration {
+        self.backlogs.get(&job).map_or(Duration::ZERO, |backlog| backlog.estimate_wait(now))
     }
 
     /// Adds the children of `parent`, whose fork has just been committed.
-    pub(crate) fn enqueue_children(&mut self, parent: ProgramKey, shard: &Shard) {
+    pub(crate) fn enqueue_children(&mut self, parent: ProgramKey, shard: &Shard, now: Timestamp) {
         let Some(children) = shard.ledger.find_children(parent) else { return };
         for (depth, queued) in (1..).zip(&shard.ledger.forks[&parent.job].queued_serials) {
             for serials in queued.overlapping(&children) {
@@ -132,23 +161,22 @@ impl Launcher {
                     parent.job,
                     depth,
                     serials.start.max(children.start)..serials.end.min(children.end),
+                    now,
                 );
             }
         }
     }
 
     /// The lowest serial of a depth starts first, so a repeated attempt goes ahead of new programs.
-    fn enqueue_serials(&mut self, job: JobNumber, depth: usize, serials: Range<u64>) {
-        let (backlog, count) = (self.backlogs.entry(job).or_default(), serials.end - serials.start);
-        backlog.serials[depth].insert(serials);
-        backlog.count += count;
-        self.queued_count += if depth == 0 { count } else { 0 };
+    fn enqueue_serials(&mut self, job: JobNumber, depth: usize, serials: Range<u64>, now: Timestamp) {
+        self.queued_count += if depth == 0 { serials.end - serials.start } else { 0 };
+        self.backlogs.entry(job).or_default().insert_serials(depth, serials, now);
     }
 
-    pub(crate) fn finish_attempt(&mut self, completion: &DecisionCompletion, shard: &Shard) {
+    pub(crate) fn finish_attempt(&mut self, completion: &DecisionCompletion, shard: &Shard, now: Timestamp) {
         let program = completion.decision.program;
         if !completion.is_final {
-            self.enqueue_serials(program.job, 0, program.serial..program.serial + 1);
+            self.enqueue_serials(program.job, 0, program.serial..program.serial + 1, now);
         }
         self.adjust_window(program.job, completion.has_waited || !completion.is_final, shard);
     }
@@ -175,7 +203,7 @@ impl Launcher {
         inbox: &mut Inbox,
         context: &Context,
     ) -> Result<bool> {
-        let mut has_started = false;
+        let mut has_started = self.start_expired_calls(shard, inbox, context)?;
         for _ in 0..ATTEMPTS_PER_STEP {
             let mut later_jobs = self.backlogs.range((Bound::Excluded(self.last_job), Bound::Unbounded));
             let Some((&job, backlog)) = later_jobs.next().or(self.backlogs.first_key_value()) else { break };
@@ -199,11 +227,12 @@ impl Launcher {
                 && (has_capacity || (running_count < GUARANTEED_PROGRAM_COUNT && context.memory.inbox.is_below_limit()))
                 && self.prefetch_inputs(job, shard, context)
             {
-                let program = ProgramKey { job, home: shard.id, serial: self.dequeue(job) };
+                let (depth, serial) = self.backlogs[&job].iter_serials().next().expect("a backlog is not empty");
+                let program = ProgramKey { job, home: shard.id, serial };
                 let image = read_child_start(program, shard)?;
                 let state = State { image, input: self.take_input(program, shard, context)?, ..State::default() };
                 has_started = true;
-                inbox.enqueue(Arrival::new(ArrivalCause::Launch(program), state, context));
+                inbox.enqueue(self.dequeue(program, depth, state, shard, context)?);
             } else if self.backlogs.len() == 1 {
                 break;
             }
@@ -229,16 +258,58 @@ impl Launcher {
         load.is_none()
     }
 
-    fn dequeue(&mut self, job: JobNumber) -> u64 {
-        let backlog = self.backlogs.get_mut(&job).expect("the job has a backlog");
-        let (depth, serial) = backlog.iter_serials().next().expect("a backlog is not empty");
-        backlog.serials[depth].remove(serial..serial + 1);
-        backlog.count -= 1;
+    /// Moves the calls whose deadline has passed to `inbox`, whatever the limits of their jobs, and returns whether any
+    /// moved. Their stop 0 only ends them, and so needs no input.
+    fn start_expired_calls(&mut self, shard: &Shard, inbox: &mut Inbox, context: &Context) -> Result<bool> {
+        for _ in 0..DEADLINE_READS_PER_STEP {
+            let Some((job, mut serials)) = self.unread_deadlines.pop_front() else { break };
+            let Some(serial) = serials.next() else { continue };
+            if self.backlogs.get(&job).is_some_and(|backlog| backlog.has_launch(serial)) {
+                let deadline = shard.read_start_deadline(ProgramKey { job, home: shard.id, serial })?;
+                self.deadlines.extend(deadline.map(|deadline| (deadline, job, serial)));
+            }
+            self.unread_deadlines.push_front((job, serials));
+        }
+        let mut has_started = false;
+        while let Some(&(deadline, job, serial)) = self.deadlines.first()
+            && deadline.has_passed(context.get_unix_time())
+            && context.memory.inbox.is_below_limit()
+        {
+            self.deadlines.pop_first();
+            self.cached_inputs.remove(&serial);
+            let program = ProgramKey { job, home: shard.id, serial };
+            let mut arrival = self.dequeue(program, 0, State::default(), shard, context)?;
+            // It must not run without its input if the clock is set back meanwhile.
+            arrival.start_deadline = Some(StartDeadline::new(Duration::ZERO));
+            inbox.enqueue(arrival);
+            has_started = true;
+        }
+        Ok(has_started)
+    }
+
+    /// Returns stop 0 of the queued `program`.
+    fn dequeue(
+        &mut self,
+        program: ProgramKey,
+        depth: usize,
+        state: State,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<Arrival> {
+        let mut arrival = Arrival::new(ArrivalCause::Launch(program), state, context);
+        let backlog = self.backlogs.get_mut(&program.job).expect("the job has a backlog");
+        backlog.remove_serial(depth, program.serial);
+        if backlog.has_deadlines
+            && let Some(deadline) = shard.read_start_deadline(program)?
+        {
+            arrival.start_deadline = Some(deadline);
+            self.deadlines.remove(&(deadline, program.job, program.serial));
+        }
         self.queued_count -= u64::from(depth == 0);
         if backlog.count == 0 {
-            self.backlogs.remove(&job);
+            self.backlogs.remove(&program.job);
         }
-        serial
+        Ok(arrival)
     }
 
     fn take_input(&mut self, program: ProgramKey, shard: &Shard, context: &Context) -> Result<Bytes> {

@@ -15,7 +15,7 @@ use crate::leader::services::LeaderServices;
 use crate::leader::tail::{
     Completion, Proposal, REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES, StoredRestore, Tail, refuse_during_restore,
 };
-use crate::state::{Command, LaunchRecord, Shard};
+use crate::state::{Command, LaunchRecord, Shard, StartDeadline};
 use crate::store::{Memtable, keys};
 
 /// What a launch adds to its log entry besides its id and its input.
@@ -26,7 +26,13 @@ pub(crate) struct LaunchBatch {
     pub job: JobNumber,
     pub definition: Option<JobDefinition>,
     pub launches: Vec<Launch>,
-    pub run_id: Option<u64>,
+    pub origin: LaunchOrigin,
+}
+
+/// See `JobRequest::Launch` and `Call` for the fields.
+pub(crate) enum LaunchOrigin {
+    Run { run_id: Option<u64> },
+    Call { start_timeout: Option<Duration> },
 }
 
 impl Launcher {
@@ -34,7 +40,7 @@ impl Launcher {
     pub(crate) fn handle_launches(
         &self,
         request: Option<RequestId>,
-        LaunchBatch { job, definition, launches, run_id }: LaunchBatch,
+        LaunchBatch { job, definition, launches, origin }: LaunchBatch,
         services: &mut LeaderServices,
         tail: &mut Tail,
         shard: &Shard,
@@ -105,7 +111,8 @@ impl Launcher {
             }
         }
         let mut new_count = new_launches.len() as u64;
-        if let Some(key) = run_id.map(|run_id| keys::encode_launch_count(job, run_id)) {
+        if let LaunchOrigin::Run { run_id: Some(run_id) } = origin {
+            let key = keys::encode_launch_count(job, run_id);
             new_count += reader.get_inline(&key)?.map_or(Ok(0), decode::<u64>)?;
             if !new_launches.is_empty() {
                 writes.put(key, encode(&new_count)[..].into());
@@ -120,6 +127,19 @@ impl Launcher {
             let loaded_job = services.runtime.modules.find_job(job, shard)?;
             let only_deletes = loaded_job.is_some_and(|loaded_job| loaded_job.module.only_deletes());
             check_disk_space(shard.id, if only_deletes { SpaceUse::Programs } else { SpaceUse::NewData }, context)?;
+        }
+        if let (LaunchOrigin::Call { start_timeout }, Some(launch)) = (origin, new_launches.first()) {
+            if start_timeout != Some(Duration::ZERO)
+                && !services.call_admission.admit_call(job, self.estimate_wait(job, context.now), context.now)
+            {
+                context.counters.calls_refused += 1;
+                // A later leader may have stored the call.
+                return Err(Failure::Confirmed(RequestError::JobOverloaded));
+            }
+            if let Some(timeout) = start_timeout {
+                let deadline = StartDeadline::new(context.get_unix_time().saturating_add(timeout));
+                deadline.add_to_writes(job, &launch.program_id, &mut writes);
+            }
         }
         if !new_launches.is_empty() && self.queued_count() >= context.config.backlog_max {
             let reason = format!("shard {} has {} launches that wait to start", shard.id, self.queued_count());

@@ -1,9 +1,11 @@
 //! Jobs at their home shards, from `launches` and `launcher` to `results` and `purge`, and the metadata shard's
 //! `catalog`.
 
+mod backlog;
 mod calls;
 mod catalog;
 mod combined_values;
+mod delays;
 mod launch_queries;
 mod launcher;
 mod launches;
@@ -18,9 +20,10 @@ pub(crate) use self::catalog::{
     LeaderProcess, decide_catalog_request, decide_definition_request, decode_job, read_last_job,
 };
 pub(crate) use self::combined_values::{read_combined_values, read_unfolded_results};
+pub(crate) use self::delays::{DelayMonitor, announce_delay};
 pub(crate) use self::launch_queries::{read_definition, read_launches};
 pub(crate) use self::launcher::Launcher;
-pub(crate) use self::launches::LaunchBatch;
+pub(crate) use self::launches::{LaunchBatch, LaunchOrigin};
 pub(crate) use self::purge::Purger;
 pub(crate) use self::results::{ResultReaders, find_result_end};
 pub(crate) use self::retained_inputs::{read_retained_input, read_retained_launches};

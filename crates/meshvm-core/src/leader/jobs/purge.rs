@@ -97,6 +97,8 @@ impl Purger {
             keys::encode_job_child_result_prefix(job),
             keys::encode_combined_value(job),
             keys::encode_combines(job),
+            keys::encode_start_deadline(job, ""),
+            keys::encode_has_start_deadlines(job),
         ] {
             tail.read(shard).scan(&prefix, &purge.next_key, |key, value| {
                 if deletions.len() >= KEY_COUNT_MIN && deletions.memory_bytes() > bytes_max {

@@ -12,8 +12,9 @@ use crate::leader::Leader;
 use crate::leader::failure::{Failure, check_disk_space, create_invalid_failure};
 use crate::leader::history::{list_other_jobs, read_program_ids, read_writes};
 use crate::leader::jobs::{
-    LaunchBatch, WaitingCall, answer_trace_request, find_result_end, list_retry_origins, read_combined_values,
-    read_definition, read_launches, read_retained_launches, read_unfolded_results, store_retry_origins,
+    LaunchBatch, LaunchOrigin, WaitingCall, answer_trace_request, find_result_end, list_retry_origins,
+    read_combined_values, read_definition, read_launches, read_retained_launches, read_unfolded_results,
+    store_retry_origins,
 };
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::Completion;
@@ -48,7 +49,7 @@ impl Leader {
                     return Ok(());
                 }
                 self.get_remote_inputs().expect_programs(planned_count, context);
-                let batch = LaunchBatch { job, definition, launches, run_id };
+                let batch = LaunchBatch { job, definition, launches, origin: LaunchOrigin::Run { run_id } };
                 self.launcher.handle_launches(Some(id), batch, services, &mut self.tail, shard, context)?;
             }
             JobRequest::Call(call) => self.handle_call(id, *call, services, shard, context)?,
@@ -180,13 +181,15 @@ impl Leader {
         context: &mut Context,
     ) -> Result<(), Failure> {
         let has_large_input = call.has_large_input();
-        let Call { job, launch, definition, searched_indexes, history } = call;
+        let Call { job, launch, definition, searched_indexes, history, start_timeout } = call;
         if let Some(response) = self.check_job_confirmation(job, definition.is_none(), history, shard, context)? {
             context.respond(request, response);
             return Ok(());
         }
         let program_id = launch.program_id.clone();
-        let batch = LaunchBatch { job, definition, launches: vec![launch], run_id: None };
+        services.call_admission.record_call(job, context.now);
+        let batch =
+            LaunchBatch { job, definition, launches: vec![launch], origin: LaunchOrigin::Call { start_timeout } };
         if has_large_input {
             return self
                 .launcher
