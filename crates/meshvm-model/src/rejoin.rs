@@ -18,6 +18,8 @@ pub enum RejoinDefect {
     OneAnswer,
     /// A replica votes for a log that is behind what its peers have reported.
     NoFloor,
+    /// A replica forgets its floor when it restarts.
+    NoStoredFloor,
     /// A replica keeps the epoch on its disk.
     NoEpochAdoption,
     /// A replica goes on although two disks are blank.
@@ -68,6 +70,8 @@ pub struct RejoinModel {
     /// Whether two disks may lose the first commit while `cluster init` runs. Commits then count only once every disk has
     /// had an entry, as in the core. Otherwise all count, which reaches the other cases within smaller bounds.
     pub has_founding_losses: bool,
+    /// Whether a log can lose its end while a checkpoint keeps the later vote, floor and mark.
+    pub has_checkpoints: bool,
     pub defect: Option<RejoinDefect>,
 }
 
@@ -88,6 +92,8 @@ struct Disk {
     has_voted: bool,
     log: Vec<Entry>,
     floor: Position,
+    /// What remains of `floor` after a restart. It omits the replica's own last entry.
+    stored_floor: Position,
     mark: Mark,
 }
 
@@ -271,11 +277,17 @@ pub enum RejoinAction {
         replica: usize,
         entry_count: usize,
     },
+    /// Restarts with `entry_count` entries, and keeps the rest of the disk.
+    LoseLogEnd {
+        replica: usize,
+        entry_count: usize,
+    },
 }
 
 impl RejoinAction {
     pub fn is_protocol_step(&self) -> bool {
-        !matches!(self, Self::EndInitialization | Self::Restart(_) | Self::Wipe(_) | Self::RollBack { .. })
+        use RejoinAction::*;
+        !matches!(self, EndInitialization | Restart(_) | Wipe(_) | RollBack { .. } | LoseLogEnd { .. })
     }
 }
 
@@ -334,6 +346,11 @@ impl RejoinModel {
         }
         if !self.has_defect(RejoinDefect::NoFloor) {
             disk.floor = position;
+            if !self.has_defect(RejoinDefect::NoStoredFloor) {
+                // Without checkpoints, the own last entry is lost only together with the floor, so storing it just merges states.
+                disk.stored_floor =
+                    if self.has_checkpoints { answers.position.max(disk.stored_floor) } else { position };
+            }
         }
         if !self.has_defect(RejoinDefect::NoEpochAdoption) {
             (disk.epoch, disk.has_voted) = (disk.epoch.max(answers.epoch), true);
@@ -359,7 +376,7 @@ impl RejoinModel {
         };
         let replica = &mut cluster.replicas[index];
         (replica.role, replica.loss) = (Role::Rejoining(Answers::default()), loss.or(replica.loss));
-        replica.may_initialize = false;
+        (replica.may_initialize, replica.disk.floor) = (false, replica.disk.stored_floor);
         replica.delayed_vote.take_if(|_| !self.has_defect(RejoinDefect::NoVoteNonce));
         cluster.fault_count += 1;
         // Until `cluster init` has ended, a shard that has lost even its first commit looks new to it.
@@ -403,7 +420,7 @@ fn replicate_log(model: &RejoinModel, cluster: &mut RejoinCluster, leader: usize
         cluster.committed = log.clone();
     }
     for disk in [&mut leader.disk, &mut peer.disk].into_iter().filter(|disk| last_entry >= disk.floor) {
-        disk.floor = (0, 0);
+        (disk.floor, disk.stored_floor) = Default::default();
     }
     Some(())
 }
@@ -472,6 +489,8 @@ impl Model for RejoinModel {
                 actions.extend([Restart(index), Wipe(index)]);
                 let entry_counts = (0..=replica.disk.log.len()).filter(|_| replica.disk.is_founded);
                 actions.extend(entry_counts.map(|entry_count| RollBack { replica: index, entry_count }));
+                let entry_counts = (0..replica.disk.log.len()).filter(|_| self.has_checkpoints);
+                actions.extend(entry_counts.map(|entry_count| LoseLogEnd { replica: index, entry_count }));
             }
         }
     }
@@ -536,7 +555,11 @@ impl Model for RejoinModel {
                 let disk = &mut replicas[replica].disk;
                 disk.log.truncate(entry_count);
                 disk.mark = Mark::default();
-                (disk.epoch, disk.has_voted, disk.floor) = (disk.get_last_entry().0, false, (0, 0));
+                (disk.epoch, disk.has_voted, disk.stored_floor) = (disk.get_last_entry().0, false, (0, 0));
+                self.restart_replica(&mut cluster, replica, Some(Loss::Rollback))?;
+            }
+            RejoinAction::LoseLogEnd { replica, entry_count } => {
+                replicas[replica].disk.log.truncate(entry_count);
                 self.restart_replica(&mut cluster, replica, Some(Loss::Rollback))?;
             }
         }

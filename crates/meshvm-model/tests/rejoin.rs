@@ -16,6 +16,7 @@ const MODEL: RejoinModel = RejoinModel {
     has_marks: false,
     has_delayed_votes: false,
     has_founding_losses: false,
+    has_checkpoints: false,
     defect: None,
 };
 const DELAYING_MODEL: RejoinModel = RejoinModel { epoch_max: 1, has_delayed_votes: true, ..MODEL };
@@ -199,4 +200,12 @@ fn delayed_message_confirms_no_later_mark_only_if_both_of_its_processes_are_chec
     for defect in [NoSenderCheck, NoRecipientCheck] {
         search(Some(defect)).assert_any_discovery(CONFIRMATION_FOLLOWS_MARK);
     }
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes; run it with --release after a change to the protocol"]
+fn stored_floor_needs_the_answers_but_not_the_own_last_entry() {
+    assert_safe(RejoinModel { has_checkpoints: true, fault_count_max: 3, ..MODEL });
+    assert_safe(RejoinModel { has_checkpoints: true, ..MARKING_MODEL });
+    assert_counterexample(RejoinModel { fault_count_max: 3, defect: Some(RejoinDefect::NoStoredFloor), ..MODEL });
 }
