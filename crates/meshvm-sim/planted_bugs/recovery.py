@@ -3,6 +3,18 @@
 from . import Bug, Edit, plant_in_audit, plant_in_recovery
 
 BUGS = {
+    "superseded-file-is-not-durable": Bug(
+        (
+            Edit(
+                "lifecycle.rs",
+                'replace_file(&options.data_directory, SUPERSEDED_FILE, "")?;',
+                "let _ = replace_file; std::fs::File::create(&marker_path)?.sync_all()?;",
+                crate="meshvm-node",
+            ),
+        ),
+        test_name="replaced_process_that_returns_stops_and_says_why",
+        test_targets=("--package", "meshvm", "--test", "recovery"),
+    ),
     "forged-receipt-stalls-a-shard": Bug(
         (Edit("state/receipts.rs", "== u128::from_le_bytes(receipt.code)", "> 0"),),
         test_name="only_the_authentic_receipt_of_a_lost_launch_stalls_its_shard",

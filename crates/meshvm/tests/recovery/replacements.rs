@@ -3,6 +3,7 @@
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
+use crate::support::build_command;
 
 /// The unit must list the status, or systemd would restart the node for ever.
 #[track_caller]
@@ -16,6 +17,7 @@ fn assert_superseded(finished: Finished) {
 #[test]
 fn replaced_process_that_returns_stops_and_says_why() {
     let test = &start_cluster(3);
+    test.sandbox.compile_library("synced_entry", include_str!("../support/synced_entry.c"));
     for id in [NodeId(1), NodeId(3)] {
         let (node, peer) = (test.cluster.get_node(id), test.cluster.get_node(NodeId(2)));
         let wait_for_reachability = |expected: bool| {
@@ -30,8 +32,11 @@ fn replaced_process_that_returns_stops_and_says_why() {
         // Like an old machine, this process is not at the node's address.
         let directory = format!("old-{id}");
         std::fs::rename(&node.data_directory, test.sandbox.get_path(&directory)).unwrap();
+        let sync_marker = test.sandbox.get_path(&format!("synced-{id}"));
+        let mut command = build_command(["--log=error", "node", "start", "--listen=127.0.0.1:0", "--data-dir"]);
+        command.arg(&directory).env("LD_PRELOAD", test.sandbox.get_path("synced_entry.so"));
         let mut old_process =
-            test.spawn_client(&["--log=error", "node", "start", "--data-dir", &directory, "--listen=127.0.0.1:0"]);
+            test.sandbox.spawn_command(command.env("SYNCED_ENTRY", "superseded").env("SYNC_MARKER", &sync_marker));
         wait_for_reachability(true);
         kill_process(Pid::from_child(&old_process), Signal::STOP).unwrap();
         test.cluster.start(TIMEOUT).unwrap();
@@ -39,6 +44,7 @@ fn replaced_process_that_returns_stops_and_says_why() {
         kill_process(Pid::from_child(&old_process), Signal::CONT).unwrap();
         wait_until("the old process has exited", TIMEOUT, || Ok(old_process.try_wait()?.is_some())).unwrap();
         assert_superseded(wait_for_exit(old_process));
+        assert!(sync_marker.exists(), "a power cut could drop the file `superseded` of node {id}");
         node.kill().unwrap();
         let mut old_process = test.spawn_client(&["--log=error", "node", "start", "--data-dir", &directory]);
         wait_until("the restarted old process has exited", TIMEOUT, || Ok(old_process.try_wait()?.is_some())).unwrap();
