@@ -40,7 +40,7 @@ A link counts only on a shard that has history of the retry, or has purged or lo
 That rule was wrong for a separate retry, which passes its programs on to its own retries (B655), so its link always counts. Following the
 chain of links on each shard would be more exact, but fails where an earlier recovery, or a backup, has removed one of them.
 The client reports the job's failures as `unknown` instead of omitting them, which keeps their ids and their errors visible. Backups have the
-links of retries from before a recovery. A shard that is added later, or takes over records, must get the links too.
+links of all retries (B991). A shard that is added later, or takes over records, must get the links too.
 
 ## A lost restore (B471)
 

@@ -39,7 +39,7 @@ pub enum JobEntry {
     History(HistoryBlock),
     /// The numbers of jobs whose history may not match the records. Every data shard stores it.
     IncompleteHistory(Range<u64>),
-    /// Of a retry that is older than a recovery, which the catalog may therefore lack. Every data shard stores it.
+    /// Of any retry, also one that a recovery has removed from the catalog. Every data shard stores it before any record.
     RetryOrigin(RetryOrigin),
     /// A child of `map_parallel` that has started. It belongs to the home of its root.
     Child(JobNumber, ProgramPath, ChildState),

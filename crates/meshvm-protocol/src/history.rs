@@ -1,5 +1,7 @@
 //! The history of the changes that jobs have made to records, and the requests that read and undo them.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -128,7 +130,8 @@ pub enum HistoryRequest {
     ReadWrites { jobs: Vec<JobNumber>, cursor: Bytes, is_finished: bool },
     /// Returns `Undo`.
     Undo(UndoRequest),
-    /// Returns `Jobs`: those other than `job` whose writes are in the history.
+    /// Returns `Jobs`: those other than `job` whose writes are in the history, and those from before a recovery whose writes
+    /// may be in the records without it.
     ListOtherJobs { job: JobNumber },
 }
 
@@ -166,5 +169,5 @@ pub enum HistoryResponse {
     ProgramIds(Vec<ProgramIdBlock>),
     Writes { blocks: Vec<HistoryBlock>, next_cursor: Option<Bytes> },
     Undo(UndoPage),
-    Jobs(Vec<JobNumber>),
+    Jobs { jobs: Vec<JobNumber>, incomplete_jobs: Vec<Range<u64>> },
 }

@@ -50,6 +50,17 @@ BUGS = {
         "if true {",
         "restore_into_the_original_cluster_loads_the_results_that_a_recovery_has_lost",
     ),
+    "restore-omits-the-marks-of-lost-retries": plant_in_client(
+        "admin/restore/comparison.rs",
+        "marked_jobs.into_iter().flat_map",
+        "marked_jobs.into_iter().filter(|numbers| job_numbers.contains(&numbers.start)).flat_map",
+        "lost_retry_is_recognized_by_the_writes_that_a_restore_brings_back",
+    ),
+    "backup-omits-the-origins-of-its-retries": Bug(
+        (Edit("leader/export/job_pages.rs", "origin.is_separate || phase !=", "origin.is_separate && phase !="),),
+        test_name="retry_whose_origin_was_lost_with_its_writes_does_not_run_again_after_their_restore",
+        test_targets=("--package", "meshvm", "--test", "export"),
+    ),
     "restore-loads-a-result-twice": Bug(
         (
             Edit(

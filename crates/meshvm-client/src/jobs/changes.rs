@@ -1,7 +1,7 @@
 //! Reads what a job and its retries have changed.
 
-use std::collections::BTreeSet;
-use std::ops::ControlFlow;
+use std::collections::{BTreeSet, HashSet};
+use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -128,15 +128,21 @@ impl Client {
 
     /// Returns the jobs other than `job` whose writes are in the history of any shard.
     pub(crate) async fn list_other_writing_jobs(&self, job: JobNumber) -> Result<BTreeSet<JobNumber>> {
-        let (request, mut jobs) =
-            (ShardRequest::Jobs(JobRequest::History(HistoryRequest::ListOtherJobs { job })), BTreeSet::new());
+        Ok(self.list_other_jobs(job).await?.0)
+    }
+
+    /// Also returns the numbers of the jobs whose history some shard may lack.
+    pub(crate) async fn list_other_jobs(&self, job: JobNumber) -> Result<(BTreeSet<JobNumber>, HashSet<Range<u64>>)> {
+        let request = ShardRequest::Jobs(JobRequest::History(HistoryRequest::ListOtherJobs { job }));
+        let (mut all_jobs, mut all_incomplete_jobs) = (BTreeSet::new(), HashSet::new());
         for (_, response) in self.broadcast_request(self.map().data_shards().collect(), request).await? {
-            let Response::Jobs(JobResponse::History(HistoryResponse::Jobs(numbers))) = response else {
+            let Response::Jobs(JobResponse::History(HistoryResponse::Jobs { jobs, incomplete_jobs })) = response else {
                 return Err(ClientError::unexpected_response("a list of job numbers"));
             };
-            jobs.extend(numbers);
+            all_jobs.extend(jobs);
+            all_incomplete_jobs.extend(incomplete_jobs);
         }
-        Ok(jobs)
+        Ok((all_jobs, all_incomplete_jobs))
     }
 
     async fn read_program_ids(&self, home: ShardId, jobs: &[JobNumber]) -> Result<Vec<ProgramIdBlock>> {

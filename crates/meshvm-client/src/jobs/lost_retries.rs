@@ -27,7 +27,7 @@ pub(crate) struct RetryEvidence {
     /// The only job that it serves, if there is one.
     job: Option<JobNumber>,
     origins: OnceCell<BTreeSet<RetryOrigin>>,
-    forgotten_jobs: OnceCell<BTreeSet<JobNumber>>,
+    last_forgotten_job: OnceCell<Option<JobNumber>>,
 }
 
 pub(crate) fn is_failure(status: &Status) -> bool {
@@ -108,8 +108,8 @@ impl Client {
         let mut lost = LostRetries::default();
         // An earlier release recorded no origins, so any later job that the catalog lacks may be a retry.
         if job.created_format_version < 4 {
-            let list_jobs = || self.list_forgotten_jobs(evidence.job.unwrap_or_default());
-            let last_job = evidence.forgotten_jobs.get_or_try_init(list_jobs).await?.last().copied();
+            let find_job = || self.find_last_forgotten_job(evidence.job.unwrap_or_default());
+            let last_job = *evidence.last_forgotten_job.get_or_try_init(find_job).await?;
             let last_replacing = last_job.filter(|&last_job| last_job > job.number);
             return Ok(LostRetries { last_replacing, may_hide_writes: true, ..lost });
         }
@@ -160,16 +160,24 @@ impl Client {
         Ok(origins)
     }
 
-    /// Returns the jobs after `job` that have writes on the data shards, and no record in the catalog.
-    async fn list_forgotten_jobs(&self, job: JobNumber) -> Result<BTreeSet<JobNumber>> {
-        let mut forgotten_jobs = self.list_other_writing_jobs(job).await?.split_off(&job);
-        // A recovery can make a shard forget the purge of a deleted job.
-        let mut records = self.stream_all_job_records();
-        while !forgotten_jobs.is_empty()
-            && let Some(record) = records.try_next().await?
-        {
-            forgotten_jobs.remove(&record.number);
+    /// Returns the last job after `job` that may have writes on the data shards, and has no record in the catalog.
+    async fn find_last_forgotten_job(&self, job: JobNumber) -> Result<Option<JobNumber>> {
+        // A restore brings writes back without their history.
+        let (writing_jobs, mut numbers) = self.list_other_jobs(job).await?;
+        numbers.extend(writing_jobs.iter().map(|job| job.0..job.0 + 1));
+        numbers.retain(|numbers| numbers.end > job.0 + 1);
+        if numbers.is_empty() {
+            return Ok(None);
         }
-        Ok(forgotten_jobs)
+        // A recovery can make a shard forget the purge of a deleted job.
+        let known_jobs = self.list_job_numbers().await?;
+        let forgotten_jobs =
+            numbers.into_iter().filter_map(|mut numbers| numbers.rfind(|number| !known_jobs.contains(number)));
+        Ok(forgotten_jobs.map(JobNumber).max().filter(|&last_job| last_job > job))
+    }
+
+    /// Includes retries and deleted jobs.
+    pub(crate) async fn list_job_numbers(&self) -> Result<BTreeSet<u64>> {
+        self.stream_all_job_records().map_ok(|job| job.number.0).try_collect().await
     }
 }

@@ -1,5 +1,7 @@
 //! Chains of retries that a recovery has removed from the catalog, and lost retries of jobs of earlier releases.
 
+use std::process::Command;
+
 use meshvm_protocol::{BackupId, JobEntry, JobRecord, ShardId};
 use serde_json::json;
 
@@ -43,10 +45,9 @@ fn job_and_its_unlinked_separate_retry_do_not_both_run_a_program() {
     }
 }
 
-#[test]
-fn failures_of_a_job_of_an_earlier_format_are_unknown_after_the_loss_of_any_later_job() {
-    let source = Bank::start_with_payments(false);
-    let (mut backup, markers) = (MemoryBackup::read(&source, BackupId(1)), [0; JobRecord::FORMAT_VERSION as usize - 1]);
+/// Returns the jobs of `source`, as if a release of format version 3 had created the job `pay`.
+fn read_version_3_payments(source: &Bank) -> MemoryBackup {
+    let (mut backup, markers) = (MemoryBackup::read(source, BackupId(1)), [0; JobRecord::FORMAT_VERSION as usize - 1]);
     for entry in &mut backup.entries {
         if let JobEntry::Catalog(entry) = entry
             && entry.key.ends_with(b"pay")
@@ -56,6 +57,13 @@ fn failures_of_a_job_of_an_earlier_format_are_unknown_after_the_loss_of_any_late
             entry.value = postcard::to_stdvec(&(markers, job)).unwrap().into();
         }
     }
+    backup
+}
+
+#[test]
+fn failures_of_a_job_of_an_earlier_format_are_unknown_after_the_loss_of_any_later_job() {
+    let source = Bank::start_with_payments(false);
+    let backup = read_version_3_payments(&source);
     // Without an origin, the second command looks like a retry by an earlier release.
     let run_other = format!("run pay.py --input {} --parameters true", source.find_partition(ShardId(3)));
     for command in ["job retry pay --parameters true", &run_other] {
@@ -96,4 +104,63 @@ fn failures_that_a_restore_brings_back_after_a_later_retry_are_unknown() {
     let retried_count = bank.run_command("job retry pay --parameters false --repeat-writes").parse_json_lines().len();
     bank.run_command("restore backup --overwrite").assert_success();
     assert_payment_statuses(&bank, json!({"failed": retried_count, "unknown": 60 - retried_count}), "failed");
+}
+
+impl Bank {
+    /// Returns a retry of `pay` that writes only on shard 3, which `lose_nodes(3)` restarts empty.
+    fn prepare_retry_on_one_shard(&self) -> &'static str {
+        let partition = self.find_partition(ShardId(3));
+        self.write_program("one.py", &format!("def main(n):\n hop({partition:?})\n add('k', 'n', 1)"));
+        "job retry pay one.py"
+    }
+
+    /// Shard 3 then has the writes of its backup `name`, but not their history.
+    fn lose_and_restore_writes(&self, name: &str) {
+        self.run_command("cluster wait --timeout=180").assert_success();
+        self.create_backup(name);
+        self.lose_nodes(3);
+        self.run_command(&format!("restore {name} --overwrite")).assert_success();
+        assert_eq!(self.run_command("export").assert_success().parse_json()["value"]["n"], 60);
+    }
+
+    /// The second backup has neither the retry nor its history.
+    fn check_lost_retry_after_restores(&self) {
+        self.run_and_forget_command(self.prepare_retry_on_one_shard());
+        for name in ["first", "second"] {
+            self.lose_and_restore_writes(name);
+            assert_eq!(self.run_command("job status pay --json").parse_json()["unknown_count"], 60, "after {name}");
+            self.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
+        }
+    }
+}
+
+#[test]
+fn lost_retry_is_recognized_by_the_writes_that_a_restore_brings_back() {
+    Bank::start_with_payments(false).check_lost_retry_after_restores();
+}
+
+#[test]
+fn lost_retry_of_a_job_of_an_earlier_format_is_recognized_by_the_writes_that_a_restore_brings_back() {
+    let bank = Bank::start_six_nodes();
+    read_version_3_payments(&Bank::start_with_payments(false)).restore_into(&bank).unwrap();
+    bank.check_lost_retry_after_restores();
+}
+
+/// The catalog has the retry during the backup, and then goes back to before the recovery of its only written shard.
+#[test]
+fn retry_whose_origin_was_lost_with_its_writes_does_not_run_again_after_their_restore() {
+    let bank = Bank::start_with_payments(false);
+    let (node, copy) = (&bank.test.cluster.nodes()[0], bank.test.sandbox.get_path("copy"));
+    bank.lose_catalog_entries(|| {
+        assert!(Command::new("cp").arg("-a").args([&node.data_directory, &copy]).status().unwrap().success());
+        assert!(bank.test.cluster.start_node(node.id).unwrap());
+        bank.run_command(bank.prepare_retry_on_one_shard()).assert_success();
+        bank.lose_and_restore_writes("backup");
+        node.kill().unwrap();
+        std::fs::remove_dir_all(&node.data_directory).unwrap();
+        std::fs::rename(&copy, &node.data_directory).unwrap();
+    });
+    bank.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
+    bank.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
+    assert_eq!(bank.run_command("job status pay --json").parse_json()["status_counts"], json!({}));
 }

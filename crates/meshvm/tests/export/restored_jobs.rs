@@ -213,7 +213,7 @@ impl Bank {
     fn count_jobs_with_history(&self) -> usize {
         let request = ShardRequest::Jobs(JobRequest::History(HistoryRequest::ListOtherJobs { job: JobNumber(0) }));
         let list_jobs = |shard| match self.send_request(shard, request.clone()) {
-            Ok(Response::Jobs(JobResponse::History(HistoryResponse::Jobs(jobs)))) => jobs,
+            Ok(Response::Jobs(JobResponse::History(HistoryResponse::Jobs { jobs, .. }))) => jobs,
             response => panic!("{response:?}"),
         };
         self.client.map().data_shards().flat_map(list_jobs).collect::<HashSet<_>>().len()

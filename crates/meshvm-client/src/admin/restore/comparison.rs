@@ -1,7 +1,8 @@
 //! Checks that a cluster has all that a backup has of jobs. Otherwise the records of the backup would have writes of
 //! programs that the cluster can still run.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Range;
 use std::pin::pin;
 
 use bytes::Bytes;
@@ -98,13 +99,13 @@ impl Client {
     pub async fn mark_lost_histories(&self, backup: &impl StoredBackup) -> Result<()> {
         let incarnation = self.get_restore_status(backup.get_id()).await?.incarnation;
         let (mut expected_counts, mut marked_jobs) = (BTreeMap::<_, usize>::new(), HashSet::new());
-        let mut job_numbers = std::collections::BTreeSet::new();
+        let mut job_numbers = BTreeSet::new();
         let mut blocks = pin!(backup.read_job_blocks());
         while let Some(block) = blocks.try_next().await? {
             for entry in block {
                 match entry {
                     JobEntry::Summary(job) => _ = job_numbers.insert(job.number.0),
-                    JobEntry::IncompleteHistory(numbers) => _ = marked_jobs.insert(numbers),
+                    JobEntry::IncompleteHistory(numbers) if !numbers.is_empty() => _ = marked_jobs.insert(numbers),
                     JobEntry::History(HistoryBlock { job: Some(job), writes, .. })
                         if incarnation > backup.get_incarnation() =>
                     {
@@ -117,12 +118,15 @@ impl Client {
                 }
             }
         }
-        // A mark can include numbers that the backup's cluster has never assigned, and this one has.
-        let limit_to_backup = |numbers: std::ops::Range<u64>| {
-            let jobs = || job_numbers.iter().filter(|number| numbers.contains(number));
-            Some(*jobs().next()?..jobs().next_back()?.saturating_add(1))
+        // A mark can include numbers that the backup's cluster has never assigned, and this one has. Those that neither
+        // catalog has may be lost retries.
+        let own_jobs = &self.list_job_numbers().await? - &job_numbers;
+        let exclude_own_jobs = |numbers: Range<u64>| {
+            let excluded = own_jobs.range(numbers.clone()).copied();
+            let starts = [numbers.start].into_iter().chain(excluded.clone().map(|number| number + 1));
+            starts.zip(excluded.chain([numbers.end])).map(|(start, end)| start..end).filter(|part| !part.is_empty())
         };
-        for numbers in Vec::from_iter(marked_jobs.into_iter().filter_map(limit_to_backup)) {
+        for numbers in Vec::from_iter(marked_jobs.into_iter().flat_map(exclude_own_jobs)) {
             let request = ShardRequest::Operations(OperationRequest::Restore(
                 backup.get_id(),
                 RestoreRequest::MarkIncompleteHistory(numbers),

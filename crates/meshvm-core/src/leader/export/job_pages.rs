@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use meshvm_protocol::{
     BATCH_BYTES, CatalogEntry, ChildState, HistoryBlock, HistoryPosition, JobCursor, JobEntry, JobNumber, JobPage,
-    JobRecord, JobSummary, ProgramReference, ProgramState, RetryOrigin, ShardId,
+    JobPhase, JobRecord, JobSummary, ProgramReference, ProgramState, RetryOrigin, ShardId,
 };
 use rustc_hash::FxHashSet;
 
@@ -151,8 +151,13 @@ fn add_catalog(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failu
         let flow = scan_cut(&reader, page.clock, &prefix, first_key, |key, value| {
             let Some(value) = decode_cut_value(value)? else { return Ok(page.finish_key(key, 0)) };
             if key.starts_with(&keys::encode_catalog("")) {
-                let JobRecord { name, number, phase, created_at_ms, .. } = decode_job(value)?;
+                let job = decode_job(value)?;
+                let origins = job.list_retry_origins();
+                let JobRecord { name, number, phase, created_at_ms, .. } = job;
                 page.entries.push(JobEntry::Summary(JobSummary { name, number, phase, created_at_ms }));
+                // The retries of a job are deleted with it.
+                let is_needed = |origin: &RetryOrigin| origin.is_separate || phase != JobPhase::Deleted;
+                page.entries.extend(origins.into_iter().filter(is_needed).map(JobEntry::RetryOrigin));
             }
             let entry = CatalogEntry { key: Bytes::copy_from_slice(key), value: Bytes::copy_from_slice(value) };
             page.entries.push(JobEntry::Catalog(entry));
@@ -316,7 +321,7 @@ fn add_program_ids(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), F
     })
 }
 
-/// The catalog has every retry since the last recovery. The number of one that follows the cut is assigned again.
+/// `add_catalog` has those of every retry since the last recovery. The number of one that follows the cut is assigned again.
 fn add_retry_origins(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
     page.scan_keys(&keys::get_retry_origin_prefix(), first_key, |page, _, value| {
         let origin: RetryOrigin = decode(value.expect_inline())?;

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::io::RequestId;
 use crate::leader::Leader;
 use crate::leader::failure::{Failure, check_disk_space, create_invalid_failure};
-use crate::leader::history::{list_other_jobs, read_program_ids, read_writes};
+use crate::leader::history::{list_incomplete_jobs, list_other_jobs, read_program_ids, read_writes};
 use crate::leader::jobs::{
     LaunchBatch, LaunchOrigin, WaitingCall, answer_trace_request, find_result_end, list_retry_origins,
     read_combined_values, read_definition, read_launches, read_retained_launches, read_unfolded_results,
@@ -139,7 +139,8 @@ impl Leader {
             }
             HistoryRequest::ListOtherJobs { job } => {
                 tail.seal_history();
-                HistoryResponse::Jobs(list_other_jobs(job, &tail.read(shard))?.into_keys().collect())
+                let jobs = list_other_jobs(job, &tail.read(shard))?.into_keys().collect();
+                HistoryResponse::Jobs { jobs, incomplete_jobs: list_incomplete_jobs(shard)?.into_iter().collect() }
             }
             HistoryRequest::ReadProgramIds { job, start_after } => {
                 HistoryResponse::ProgramIds(read_program_ids(job, start_after, &tail.read(shard))?)
