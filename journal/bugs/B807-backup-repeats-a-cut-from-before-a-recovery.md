@@ -5,4 +5,4 @@
 - **Cause:** The cut outlasted the recovery, and listed the transfers of abandoned programs. A backup noticed a recovery only by pages of different incarnations, and this one had read none before it.
 - **Fix:** A program whose serial precedes its home's incarnation counts as a closed cut, so the operation starts again with a new one.
 - **Test:** `backup_takes_a_new_cut_after_a_recovery`.
-- **Open:** A cut without running programs can still outlast a recovery. Whether its backup is then consistent was not examined.
+- **Replaced:** A cut without running programs could still outlast a recovery. Since [B990](B990-cut-outlasts-a-recovery.md), a recovery closes all cuts.

@@ -254,3 +254,7 @@ By reading only. All were accepted.
 | The repeated import of a URL in `meshvm chaos` | The records between a refused import and its repeat. The repeat has the same checks. |
 | A full disk as the end of a simulated command or operation | It is slightly weaker. The refusal is accepted at any time, also while no disk is full, and a command that may not fail repeats it like `Busy`. A node that stays full would still stall the seed, and the lockstep tests assert when refusals begin and end. |
 | The simulator's tree workload, which shares helpers with that of `--combine` | Nothing. It reads the records and the changes of a finished job in two commands, and checks both as before. |
+
+## Cuts and retries after a recovery
+
+`replaced_process_that_returns_stops_and_says_why` also asserts the sync of the directory. The test of a lost retry of an earlier format shares its setup with a new one. Tests that send `Open` name an incarnation.

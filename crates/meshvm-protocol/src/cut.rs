@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, HistoryPosition, JobCursor, RecordCursor, ShardId};
+use crate::{ClusterMap, HistoryPosition, Incarnation, JobCursor, RecordCursor, ShardId};
 
 /// The limit on `CutSettings::timeout`.
 pub const CUT_TIMEOUT_MAX: Duration = Duration::from_secs(60);
@@ -52,8 +52,9 @@ impl CutScope {
 pub enum CutRequest {
     /// Only restarts the timeout. The answer is not confirmed by a quorum.
     Renew,
-    /// Opens the cut, unless the shard's clock has reached it or the shard is full.
-    Open(CutSettings, CutScope),
+    /// Opens the cut, unless the shard's clock has reached it or the shard is full. A recovery may lose writes of a cut, so it
+    /// closes all, and a shard that has passed this incarnation does not open the cut either.
+    Open(CutSettings, CutScope, Incarnation),
     /// Advances the shard's clock to the cut, if that is open.
     Start,
     /// Valid once every shard has answered `Start` with `has_delivered_decisions`.
@@ -77,6 +78,7 @@ pub enum CutRequest {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CutStatus {
     pub clock: u32,
+    pub incarnation: Incarnation,
     pub is_open: bool,
     /// Answers `Start`: every decision that this shard logged before the cut is committed at its participants.
     pub has_delivered_decisions: bool,
@@ -127,17 +129,18 @@ impl CutOpener {
                 CutRequest::Open(
                     CutSettings { clock, start_timeout: self.start_timeout, timeout: self.timeout },
                     self.scope,
+                    statuses.iter().map(|status| status.incarnation).max().unwrap_or_default(),
                 )
             }
             _ if statuses.iter().any(|status| !status.is_open) => CutRequest::Close,
             // A shard may have passed the cut while another had not opened it, and so was not deferring requests.
-            CutRequest::Open(settings, _) if statuses.iter().any(|status| status.clock >= settings.clock) => {
+            CutRequest::Open(settings, ..) if statuses.iter().any(|status| status.clock >= settings.clock) => {
                 CutRequest::Close
             }
             // The repetition shows that none had when the last one opened it.
-            CutRequest::Open(settings, _) if !had_opened => {
+            CutRequest::Open(..) if !had_opened => {
                 self.has_opened = true;
-                CutRequest::Open(settings, self.scope)
+                self.request.clone()
             }
             CutRequest::Start if statuses.iter().all(|status| status.has_delivered_decisions) => return true,
             _ => CutRequest::Start,

@@ -17,6 +17,18 @@ BUGS = {
     "cut-read-before-decisions-arrive": plant("leader/export/cut_requests.rs", "transfer.clock < clock", "false"),
     "cut-opened-in-the-past": plant("leader/export/cut_requests.rs", "if settings.clock > tail.get_cuts().clock", ""),
     "cut-lost-in-failover": plant("leader/tail/mod.rs", "Cuts::load(shard, now)?", "Cuts::default()"),
+    "cut-outlasts-a-recovery": Bug(
+        (
+            Edit(
+                "leader/tail/cuts.rs", "if stored_incarnation != incarnation {", "if stored_incarnation > incarnation {"
+            ),
+        ),
+        test_name="cut_from_before_a_recovery_cannot_be_read",
+    ),
+    "late-request-opens-a-cut-after-a-recovery": Bug(
+        (Edit("leader/export/cut_requests.rs", "if incarnation < shard.ledger", "if incarnation > shard.ledger"),),
+        test_name="cut_from_before_a_recovery_cannot_be_read",
+    ),
     "backup-has-later-results": plant("leader/tail/mod.rs", "self.log_program_images(program, shard, context)?;", ""),
     "backup-has-later-launches": plant("leader/tail/mod.rs", "self.log_launch_images(&proposal.writes, context);", ""),
     "backup-loses-transfers-consumed-later": plant(

@@ -269,7 +269,10 @@ fn write_that_follows_one_after_the_cut_is_not_in_the_cut() {
     for shard in bank.client.map().data_shards() {
         bank.send_request(
             shard,
-            ShardRequest::Operations(OperationRequest::Cut(opener.id, CutRequest::Open(settings, CutScope::Records))),
+            ShardRequest::Operations(OperationRequest::Cut(
+                opener.id,
+                CutRequest::Open(settings, CutScope::Records, Default::default()),
+            )),
         )
         .unwrap();
     }

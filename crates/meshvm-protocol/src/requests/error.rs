@@ -37,7 +37,7 @@ pub enum RequestError {
     Invalid(String),
     #[error(
         "shard {0} has closed the cut of this export, because the client was silent for too long, its output \
-         stalled at the limit of concurrent exports, or an atomic program \
+         stalled at the limit of concurrent exports, `meshvm cluster recover` has run, or an atomic program \
          added to more than {CUT_COPY_BYTES_MAX} bytes of the records of concurrent exports; the output is incomplete, \
          so repeat the command"
     )]

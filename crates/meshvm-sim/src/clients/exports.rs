@@ -127,7 +127,8 @@ impl Context {
         {
             let settings =
                 CutSettings { clock: status.clock + 1, start_timeout: LAUNCH_OFFSET_MAX, timeout: BURST_DURATION / 2 };
-            let open_cut = |_| send_request(draw_id(), CutRequest::Open(settings, CutScope::Records));
+            let open_cut =
+                |_| send_request(draw_id(), CutRequest::Open(settings, CutScope::Records, status.incarnation));
             join_all((0..BURST_EXPORT_COUNT).map(open_cut)).await;
         }
     }

@@ -36,11 +36,11 @@ def main(request):
 ";
 
 impl Cluster {
-    fn call_cut(&mut self, shard: ShardId, request: CutRequest) -> Response {
+    pub(super) fn call_cut(&mut self, shard: ShardId, request: CutRequest) -> Response {
         self.call_shard(shard, ShardRequest::Operations(OperationRequest::Cut(CutId(1), request)))
     }
 
-    fn read_cut(&mut self, shard: ShardId) -> Vec<Record> {
+    pub(super) fn read_cut(&mut self, shard: ShardId) -> Vec<Record> {
         match self.call_cut(shard, CutRequest::Read { partition_prefix: String::new(), start_after: None, limit: None })
         {
             Response::Operations(OperationResponse::CutPage { records, next: None }) => records,
@@ -64,7 +64,7 @@ fn check_cut_omits_later_writes(first_shard: ShardId, programs: &[(ShardId, &str
 
     let settings = CutSettings { clock: 1, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
     for shard in shards {
-        cluster.call_cut(shard, CutRequest::Open(settings, CutScope::Records));
+        cluster.call_cut(shard, CutRequest::Open(settings, CutScope::Records, Default::default()));
     }
     cluster.call_cut(first_shard, CutRequest::Start);
     cluster.import_record(&cluster.find_partition(first_shard), "value", 2);

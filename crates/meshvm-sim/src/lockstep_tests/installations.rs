@@ -179,7 +179,7 @@ fn file_has_no_effect_beside_a_lock_or_an_open_cut() {
 
     let settings = CutSettings { clock: 1, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
     let wrap_cut = |request| ShardRequest::Operations(OperationRequest::Cut(CutId(1), request));
-    cluster.call_shard(DATA_SHARD, wrap_cut(CutRequest::Open(settings, CutScope::Records)));
+    cluster.call_shard(DATA_SHARD, wrap_cut(CutRequest::Open(settings, CutScope::Records, Default::default())));
     cluster.call_shard(DATA_SHARD, wrap_cut(CutRequest::Start));
     assert_eq!(cluster.install_file(1, "a", 1), 0);
     cluster.call_shard(DATA_SHARD, wrap_cut(CutRequest::Close));

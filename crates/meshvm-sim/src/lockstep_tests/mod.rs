@@ -14,6 +14,7 @@ mod late_batches;
 mod locks;
 mod log_tails;
 mod long_stops;
+mod lost_cuts;
 mod lost_disks;
 mod lost_histories;
 mod lost_jobs;

@@ -327,7 +327,7 @@ fn purge_waits_for_a_cut_that_only_the_catalog_has_passed() {
     let send_request =
         |request| bank.send_request(home, ShardRequest::Operations(OperationRequest::Cut(CutId(1), request))).unwrap();
     let settings = CutSettings { clock: 1, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
-    send_request(CutRequest::Open(settings, CutScope::RecordsAndJobs));
+    send_request(CutRequest::Open(settings, CutScope::RecordsAndJobs, Default::default()));
     // The home cannot know whether the catalog has logged the deletion before or after the cut.
     assert_eq!(bank.test.run_client(&["job", "delete", "plain", "--request-timeout=2"]).code, Some(2));
     (0..2).for_each(|_| drop(send_request(CutRequest::Start)));

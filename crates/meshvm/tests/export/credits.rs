@@ -107,7 +107,7 @@ impl Bank {
             };
         let open_cut = |clock| {
             let settings = CutSettings { clock, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
-            send_request(clock, CutRequest::Open(settings, CutScope::Records))
+            send_request(clock, CutRequest::Open(settings, CutScope::Records, Default::default()))
         };
         let mut clock = 100;
         open_cut(clock);

@@ -161,7 +161,7 @@ fn backup_has_no_result_of_a_cancellation_that_its_catalog_lacks() {
     };
     let settings = CutSettings { clock: 100, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
     for shard in shards {
-        send_cut_request(shard, CutRequest::Open(settings, CutScope::RecordsAndJobs));
+        send_cut_request(shard, CutRequest::Open(settings, CutScope::RecordsAndJobs, Default::default()));
     }
     send_cut_request(ShardId::METADATA, CutRequest::Start);
     // The two requests of `job cancel`.

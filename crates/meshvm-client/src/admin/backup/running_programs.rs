@@ -99,12 +99,7 @@ pub(super) async fn rebuild_states<F: Future<Output = Result<()>>>(
             return Err(ClientError::unexpected_response("the states of programs"));
         };
         root_count += page.entries.iter().filter(|entry| matches!(entry, JobEntry::Program(..))).count();
-        let first_serial = page.incarnation.get_first_number();
         send_page(page).await?;
-        // A recovery since the cut has dropped these programs, also if it precedes all pages of the backup.
-        if transfers.range(..first_serial).next().is_some() {
-            return Err(RequestError::CutClosed(home).into());
-        }
         serials.iter().for_each(|serial| drop(transfers.remove(serial)));
         if !serials.is_empty() {
             progress_time = Instant::now();

@@ -81,6 +81,7 @@ fn handle_cut_request(
     let capacity = tail.get_cuts().check_capacity();
     let mut status = CutStatus {
         clock: tail.get_cuts().clock,
+        incarnation: shard.ledger.incarnation,
         is_open: clock.is_some(),
         has_delivered_decisions: false,
         is_full: capacity.is_err(),
@@ -123,7 +124,8 @@ fn handle_cut_request(
         }
         // Not `Busy`, because the client would wait with the cut open on other shards.
         (CutRequest::Open(..), None) if status.is_full => {}
-        (CutRequest::Open(settings, scope), None) if settings.clock > tail.get_cuts().clock => {
+        (CutRequest::Open(.., incarnation), None) if incarnation < shard.ledger.incarnation => {}
+        (CutRequest::Open(settings, scope, _), None) if settings.clock > tail.get_cuts().clock => {
             let is_refused =
                 if shard.id == ShardId::METADATA { StoredRestore::is_incomplete } else { StoredRestore::is_loading };
             refuse_during_restore(&tail.read(shard), is_refused)?;

@@ -3,12 +3,12 @@
 //! Once the shard's clock has reached an open cut, the first change of each record logs its before-image. The cut is
 //! the records overlaid with those images. An atomic program is in the cut if its home decided it below the cut's
 //! clock, even if the decision arrives here later. The clock, the open cuts and the images are in the replicated
-//! table, so a new leader continues them.
+//! table, so a new leader continues them, unless a recovery has intervened.
 
 use std::ops::ControlFlow;
 
 use meshvm_protocol::{
-    CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutScope, CutSettings, ShardId,
+    CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutScope, CutSettings, Incarnation, ShardId,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -55,6 +55,9 @@ struct OpenCut {
 pub(crate) struct Cuts {
     pub clock: u32,
     open_cuts: Vec<OpenCut>,
+    /// That of the shard. It is stored after the scopes, because format versions before 4 have none.
+    #[serde(skip)]
+    incarnation: Incarnation,
     /// The before-images from this key on may belong to closed cuts.
     #[serde(skip)]
     deletion_cursor: Option<Key>,
@@ -65,13 +68,22 @@ pub(crate) struct Cuts {
 
 impl Cuts {
     pub(crate) fn load(shard: &Shard, now: Timestamp) -> Result<Self> {
-        let Some(mut stored) = shard.table.read().get_inline(&keys::encode_cuts())? else { return Ok(Self::default()) };
-        let mut cuts = Self { deletion_cursor: Some(keys::get_before_image_prefix()), ..decode_next(&mut stored)? };
+        let incarnation = shard.ledger.incarnation;
+        let Some(mut stored) = shard.table.read().get_inline(&keys::encode_cuts())? else {
+            return Ok(Self { incarnation, ..Self::default() });
+        };
+        let deletion_cursor = Some(keys::get_before_image_prefix());
+        let mut cuts = Self { incarnation, deletion_cursor, ..decode_next(&mut stored)? };
         for cut in &mut cuts.open_cuts {
             (cut.opened_at, cut.renewed_at) = (now, now);
             if !stored.is_empty() {
                 cut.scope = decode_next(&mut stored)?;
             }
+        }
+        // A recovery loses writes and drops programs without before-images.
+        let stored_incarnation = if stored.is_empty() { Incarnation::default() } else { decode(stored)? };
+        if stored_incarnation != incarnation {
+            cuts.open_cuts.clear();
         }
         Ok(cuts)
     }
@@ -233,6 +245,7 @@ impl Tail {
         let mut writes = Memtable::default();
         let mut encoded = encode(&self.cuts);
         encoded.extend(self.cuts.open_cuts.iter().flat_map(|cut| encode(&cut.scope)));
+        encoded.extend(encode(&self.cuts.incarnation));
         writes.put(keys::encode_cuts(), encoded[..].into());
         self.append_command(Proposal { writes, ..Proposal::default() }, context, |_, writes| Command::Write(writes));
     }
