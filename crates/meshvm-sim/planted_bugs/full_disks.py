@@ -45,6 +45,12 @@ BUGS = {
     "stops-ignore-a-full-disk": plant_for_test(
         PAUSE_TEST, "leader/custody/inbox.rs", "!context.space.is_paused(shard.id)", "true"
     ),
+    "long-stops-ignore-a-full-disk": plant_for_test(
+        "paused_shard_gives_no_queued_stop_to_a_worker",
+        "node/scheduling.rs",
+        "!context.space.is_paused(shard)",
+        "shard.0 < u32::MAX",
+    ),
     "full-disk-pauses-a-cancelled-job": plant_for_test(
         PAUSE_TEST, "leader/custody/inbox.rs", "|| shard.ledger.job_flags.is_cancelled(job)"
     ),

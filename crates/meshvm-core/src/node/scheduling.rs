@@ -61,8 +61,12 @@ impl Node {
         }
         context.counters.inline_gas += gas;
         while context.memory.can_run_stop() {
-            let jobs: Vec<_> =
-                leaders.iter().flat_map(|(leader, _)| leader.iter_startable_stops()).map(|stop| stop.job).collect();
+            // The queued stops of a paused shard could fill its disks.
+            let may_start = |shard: ShardId| !context.space.is_paused(shard);
+            let active_leaders = leaders.iter().filter(|(_, shard)| may_start(shard.id));
+            let jobs = Vec::from_iter(
+                active_leaders.flat_map(|(leader, _)| leader.iter_startable_stops()).map(|stop| stop.job),
+            );
             let Some(job) = self.services.workers.choose_job(&jobs, context.config.worker_count, context.now) else {
                 for task in
                     jobs.iter().filter_map(|&job| self.services.workers.interrupt_expired_task(job, context.now))
@@ -71,10 +75,11 @@ impl Node {
                 }
                 break;
             };
-            let candidates = leaders.iter_mut().filter_map(|(leader, shard)| {
-                let stop = leader.iter_startable_stops().find(|stop| stop.job == job)?;
-                Some((stop, leader, shard))
-            });
+            let candidates =
+                leaders.iter_mut().filter(|(_, shard)| may_start(shard.id)).filter_map(|(leader, shard)| {
+                    let stop = leader.iter_startable_stops().find(|stop| stop.job == job)?;
+                    Some((stop, leader, shard))
+                });
             let next_leader =
                 candidates.min_by_key(|(stop, _, shard)| (stop.queue_time, shard.id <= self.last_task_shard, shard.id));
             let (_, leader, shard) = next_leader.expect("a leader has named the job");

@@ -296,3 +296,19 @@ fn results_leave_room_for_their_copy_while_a_checkpoint_is_slow() {
     cluster.run_with_checkpoints(Duration::from_millis(200));
     cluster.run_until_result_count(1000);
 }
+
+#[test]
+fn paused_shard_gives_no_queued_stop_to_a_worker() {
+    let mut cluster = Cluster::initialize_with_large_disks(2);
+    cluster.launch_job(1, 10, "", "hop(data)\nput('k', sum(index for index in range(900_000)))");
+    cluster.run_with_checkpoints(Duration::from_millis(500));
+    let task_count = cluster.sum_counter("tasks_started");
+    assert!((1..10).contains(&task_count), "{task_count} tasks have started");
+    cluster.set_free_bytes(VOTER, DISK_RESERVE_BYTES / 3);
+    cluster.run_with_checkpoints(Duration::from_millis(200));
+    cluster.run_tasks();
+    cluster.run_with_checkpoints(Duration::from_secs(3));
+    assert_eq!(cluster.sum_counter("tasks_started"), task_count);
+    cluster.set_free_bytes(VOTER, LARGE_DISK_BYTES);
+    cluster.finish_programs(10);
+}
