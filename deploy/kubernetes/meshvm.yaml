@@ -58,7 +58,10 @@ spec:
             matchLabels: {app: meshvm}
       containers:
         - name: meshvm
+          # Use the tag of one release. To upgrade, change it, delete one pod at a time, and run `meshvm cluster upgrade`.
           image: meshvm:latest
+          # `kubectl describe pod` then shows why a node has exited, as one with an outdated image does.
+          terminationMessagePolicy: FallbackToLogsOnError
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}

@@ -228,3 +228,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: meshvm, instance: a}
             exp_annotations: {summary: "a is several times slower than its peers. See `meshvm cluster status`."}
+  - interval: 1m
+    input_series:
+      - series: 'meshvm_cluster_version{job="meshvm", instance="a"}'
+        values: 4x10200
+      - series: 'meshvm_installed_version{job="meshvm", instance="a"}'
+        values: 4x20 5x10180
+    alert_rule_test:
+      - {eval_time: 7d, alertname: MeshvmUpgradeUnfinished}
+      - eval_time: 7d1h
+        alertname: MeshvmUpgradeUnfinished
+        exp_alerts:
+          - exp_labels: {severity: info, job: meshvm}
+            exp_annotations: {summary: "1 nodes have a version installed that `meshvm cluster upgrade` has not activated."}

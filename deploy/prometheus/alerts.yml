@@ -100,6 +100,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "More than 5% of the programs do not complete. See `meshvm job list`."
+      - alert: MeshvmUpgradeUnfinished
+        expr: count by (job) (meshvm_installed_version > meshvm_cluster_version)
+        for: 7d
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $value }} nodes have a version installed that `meshvm cluster upgrade` has not activated."
       - alert: MeshvmHotPartition
         expr: meshvm_hot_partition_share > 0.5 and meshvm_hot_partition_stops_per_second > 1000
         for: 10m

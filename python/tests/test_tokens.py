@@ -34,6 +34,14 @@ def admin(address: str, credentials: Path) -> Client:
     return Client(address, credentials=credentials)
 
 
+def test_upgrade_needs_the_admin_role(admin: Client, address: str, credentials: Path) -> None:
+    writer = Client(address, credentials=credentials, token=admin.create_token("no-upgrades", role="writer"))
+    with pytest.raises(MeshvmError, match="needs the role admin"):
+        writer.upgrade_cluster()
+    report = admin.upgrade_cluster()
+    assert report["previous_version"] == report["cluster_version"] >= 4
+
+
 def test_python_client_has_its_role_until_revocation(admin: Client, address: str, credentials: Path) -> None:
     reader = Client(address, credentials=credentials, token=admin.create_token("notebook", role="reader"))
     assert ("notebook", "reader") in [(token["name"], token["role"]) for token in admin.list_tokens()]

@@ -23,6 +23,7 @@ pub struct ClusterHealth {
     /// In addition, every node answers, none is slow at present or has a full disk, every replica takes part in its shard, and no restore
     /// is incomplete.
     pub is_healthy: bool,
+    pub cluster_version: u32,
     /// The shards with a replica that is moving to another node.
     pub move_count: usize,
     /// The shards that must replace a replica, for which no node has the disk space.
@@ -46,6 +47,8 @@ pub struct NodeHealth {
     pub state: NodeState,
     /// It was silent for the rebuild timeout.
     pub is_dead: bool,
+    /// The newest cluster version that its release supports, if it answers.
+    pub installed_version: Option<u64>,
     pub slowness: Option<Slowness>,
     pub full_disk: Option<FullDisk>,
     /// Includes the replicas that are moving to or from the node.
@@ -110,6 +113,7 @@ impl ClusterHealth {
                     error,
                     state: map.get_node_state(id),
                     is_dead: map.dead_nodes.contains(&id),
+                    installed_version: gauges.get("installed_version").copied(),
                     slowness,
                     full_disk,
                     replica_count: replica_counts.get(&id).copied().unwrap_or(0),
@@ -122,6 +126,7 @@ impl ClusterHealth {
         let mut health = Self {
             is_available: shards.iter().all(|shard| shard.leader.is_some()),
             is_healthy: false,
+            cluster_version: map.get_cluster_version(),
             move_count: map.count_moves(),
             shards_without_space,
             nodes,
@@ -141,6 +146,17 @@ impl ClusterHealth {
 
     fn has_incomplete_restore(&self) -> bool {
         self.nodes.iter().any(|node| node.gauges.get("restoring_shards") > Some(&0))
+    }
+
+    /// Describes the progress of a rolling upgrade, if a node has a later release than the cluster version.
+    fn describe_upgrade(&self) -> Option<String> {
+        let (active, versions) = (self.cluster_version, self.nodes.iter().filter_map(|node| node.installed_version));
+        let newest = versions.clone().max().filter(|&newest| newest > active.into())?;
+        let (count, node_count) = (versions.filter(|&version| version == newest).count(), self.nodes.len());
+        let advice = if count == node_count { "; `meshvm cluster upgrade` activates it" } else { "" };
+        Some(format!(
+            "cluster version {active} is active, and {count} of {node_count} nodes have version {newest} installed{advice}"
+        ))
     }
 
     /// Whether no replica is moving or waits for disk space, and no changed failure domain is about to move any.
@@ -233,6 +249,9 @@ impl fmt::Display for ClusterHealth {
         )?;
         if self.nodes.iter().all(|node| node.error.is_some()) {
             return Ok(());
+        }
+        if let Some(upgrade) = self.describe_upgrade() {
+            write!(formatter, "\n  {upgrade}")?;
         }
         if self.has_incomplete_restore() {
             write!(formatter, "\n  {}", RequestError::RestoreIncomplete)?;
@@ -340,6 +359,21 @@ mod tests {
             let health = ClusterHealth::assess(&create_map(), statuses);
             assert!(health.to_string().ends_with(&format!("node 3 (host:2) {expected}")), "{health}");
             assert_eq!(health.is_healthy, !is_current);
+        }
+    }
+
+    #[test]
+    fn a_rolling_upgrade_is_reported_until_its_activation() {
+        let (ready, partial) = (
+            "3 of 3 nodes have version 5 installed; `meshvm cluster upgrade` activates it",
+            "1 of 3 nodes have version 5 installed",
+        );
+        for (versions, active, expected) in [([4, 5, 4], 4, partial), ([5; 3], 4, ready), ([5; 3], 5, "have a leader.")]
+        {
+            let mut health = assess_roles([Some((Leader, 2)), Some((Follower, 2)), Some((Follower, 2))]);
+            health.nodes.iter_mut().zip(versions).for_each(|(node, version)| node.installed_version = Some(version));
+            health.cluster_version = active;
+            assert!(health.to_string().ends_with(expected), "{health}");
         }
     }
 

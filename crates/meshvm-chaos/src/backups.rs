@@ -100,7 +100,7 @@ pub(crate) fn restore_backups(clients: &Clients<'_>, options: &ChaosOptions) -> 
         let cluster = LocalCluster::start_temporary(&options.executable, clients.scope, cluster_options)?;
         let target = Clients {
             addresses: cluster.nodes().iter().map(|node| node.address.clone()).collect(),
-            executable: clients.executable.clone(),
+            executables: clients.executables.clone(),
             credentials: None,
             repeat_prefix: String::new(),
             deadline: Default::default(),

@@ -33,7 +33,8 @@ const KILL_DELAY_MAX: Duration = Duration::from_millis(300);
 
 pub(crate) struct Clients<'a> {
     pub workload: &'a Workload,
-    pub executable: PathBuf,
+    /// Each command runs with a random one of these releases.
+    pub executables: Vec<PathBuf>,
     pub addresses: Vec<String>,
     pub credentials: Option<PathBuf>,
     /// Owns the client processes, the program file, the input files and the log.
@@ -204,7 +205,7 @@ impl Clients<'_> {
     }
 
     pub(crate) fn build_command(&self, arguments: &[&str]) -> Result<Command> {
-        let mut command = Command::new(&self.executable);
+        let mut command = Command::new(&self.executables[rand::random_range(0..self.executables.len())]);
         command
             .args(arguments)
             .current_dir(self.scope.directory())

@@ -8,7 +8,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `peer_blocker`, `full_disk`, `faults`, `counters`, `options` | The cluster under test, and its faults |
+//! | `peer_blocker`, `full_disk`, `faults`, `upgrade`, `counters`, `options` | The cluster under test, and its faults |
 //! | `lines`, `reference` | The lines that commands print, and the uninterrupted run that predicts them |
 //! | `workload`, `history`, `checks` | The main workload, what its clients received, and its checkers |
 //! | `clients` | Runs commands, and records them in the history |
@@ -38,6 +38,7 @@ mod report;
 mod transactions;
 mod trees;
 mod undo;
+mod upgrade;
 mod url_exports;
 mod url_imports;
 mod workload;
@@ -104,7 +105,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
         Monitor::new(addresses.clone(), credentials.as_deref().map(Credentials::load_for_client).transpose()?)?;
     let clients = Clients {
         workload: &workload,
-        executable: options.executable.clone(),
+        executables: Vec::from_iter([&options.executable].into_iter().chain(&options.next_executable).cloned()),
         addresses,
         credentials,
         scope: &scope,

@@ -20,6 +20,7 @@ use crate::history::{CommandKind, FaultRun, Operation, RepeatedCommand};
 use crate::transactions::Transactions;
 use crate::trees::run_tree_round;
 use crate::undo::run_undo_round;
+use crate::upgrade::RollingUpgrade;
 use crate::url_imports::run_url_imports;
 use crate::writers::run_fenced_feed;
 use crate::{ChaosOptions, Report};
@@ -215,6 +216,12 @@ impl<'a> Rounds<'a, '_> {
             clients.lock_history().faults.push(run);
         } else {
             (self.options.print_progress)(&title);
+        }
+        if let Some((injector, new_executable)) = self.injector.as_ref().zip(self.options.next_executable.as_ref()) {
+            let &ChaosOptions { executable: ref old_executable, timeout, print_progress, round_count, .. } =
+                self.options;
+            RollingUpgrade { cluster: injector.cluster, old_executable, new_executable, timeout, print_progress }
+                .run_steps(round_index, round_count)?;
         }
         thread::sleep(ROUND_DURATION.saturating_sub(started_at.elapsed()));
         Ok(())

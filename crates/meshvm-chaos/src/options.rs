@@ -15,6 +15,8 @@ pub enum Target {
 pub struct ChaosOptions {
     /// The absolute path of `meshvm`.
     pub executable: PathBuf,
+    /// That of a later release, to which the local cluster is upgraded during the run.
+    pub next_executable: Option<PathBuf>,
     pub target: Target,
     /// Determines the inputs and the sequence of faults, but not the timing of real processes.
     pub seed: u64,

@@ -21,6 +21,14 @@ pub enum ClientError {
          command once they answer or are removed"
     )]
     RevocationPending { name: String, nodes: Vec<u32> },
+    /// `problems` has a line for each of the first `nodes`.
+    #[error(
+        "the upgrade needs an answer and the same release from every node, which is missing from {} of them:{problems}\n\
+         {} Start, upgrade or remove those nodes, and repeat the command.",
+        nodes.len(),
+        if *has_begun { "The other nodes can no longer go back." } else { "Nothing was changed." }
+    )]
+    UpgradeBlocked { nodes: Vec<u32>, problems: String, has_begun: bool },
     /// The cluster refused the request, and would refuse it again.
     #[error(transparent)]
     Refused(#[from] RequestError),

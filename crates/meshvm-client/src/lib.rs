@@ -26,7 +26,7 @@
 //! | `records` | Reading, exporting and importing records |
 //! | `jobs` | Running jobs and calls, and everything that reads or changes an existing job |
 //! | `operations` | Locations, and the operations that the nodes carry out themselves |
-//! | `admin` | Membership, tokens, recovery, backup and restore |
+//! | `admin` | Membership, upgrades, tokens, recovery, backup and restore |
 //! | `arguments` | The arguments that the command line and Python share |
 
 mod admin;
@@ -49,6 +49,7 @@ pub use admin::recovery::RecoveryClient;
 pub use admin::restore::plan::RestoreOptions;
 pub use admin::restore::{LoadedJobs, RestoreSource};
 pub use admin::tokens::{TokenChange, TokenList, TokenListing};
+pub use admin::upgrade::UpgradeReport;
 pub use admin::url_backups::{
     BackupSummary, PrunePlan, PruneSummary, RestorePlan, RestorePointList, RestorePointSummary, RestoreSummary,
 };

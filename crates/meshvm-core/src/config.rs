@@ -70,6 +70,8 @@ pub struct Config {
     pub spans_hosts: bool,
     /// Compresses states and other large messages that cross hosts.
     pub compresses_transfers: bool,
+    /// The newest cluster version that the node supports. The simulator raises it to mix two releases.
+    pub installed_version: u32,
 }
 
 impl Default for Config {
@@ -101,6 +103,7 @@ impl Default for Config {
             relay_threshold: 128,
             spans_hosts: false,
             compresses_transfers: true,
+            installed_version: meshvm_protocol::INSTALLED_CLUSTER_VERSION,
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
-use meshvm_protocol::{FoundingConflict, NodeId, RequestError};
+use meshvm_protocol::{FoundingConflict, NodeId, RequestError, VersionError};
 use rustc_hash::FxBuildHasher;
 
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -26,6 +26,8 @@ pub enum FatalError {
     /// The disk belongs to another cluster than that of a peer. The node leaves its files alone.
     #[error(transparent)]
     ForeignFounding(#[from] FoundingConflict),
+    #[error(transparent)]
+    Version(#[from] VersionError),
 }
 
 #[derive(Debug)]

@@ -80,6 +80,9 @@ pub trait Log: LogReader {
 
     /// Permits the deletion of the records before `position`.
     fn discard_before(&mut self, position: LogPosition);
+
+    /// Makes the releases that lack cluster version `version` refuse the data directory. It blocks until that is durable.
+    fn raise_format_version(&mut self, version: u32) -> io::Result<()>;
 }
 
 /// Keys and values in ascending key order.

@@ -21,7 +21,7 @@
 //! | `placement` | The planner, and the delegate that runs stops on copies of partitions |
 //! | `leader` | Everything volatile that only a leader does: admit, execute, propose, offer, rebuild |
 //! | `replica` | Joins the group, the state and the leader of one shard |
-//! | `membership` | Spreads the cluster map, creates and deletes replicas, and plans their moves |
+//! | `membership` | Spreads the cluster map, creates and deletes replicas, plans their moves, and activates versions |
 //! | `recovery` | Detects lost entries, and restarts a shard |
 //! | `node` | Startup, dispatch, the timer queue and checkpoints |
 
@@ -56,10 +56,7 @@ pub use self::io::{
 };
 pub use self::metrics::COUNTER_DESCRIPTIONS;
 pub use self::node::{Checkpoint, Effects, Input, Node, NodeCall, PinStatus, Startup, WorkerEvent};
-pub use self::wire::{HostLocks, Lane, PeerMessage, STALL_TIMEOUT};
-
-pub use self::node::DISK_FORMAT_VERSION;
-
 pub use self::stop::{PageRequest, StopTask, TaskResult, install_panic_hook};
 pub use self::store::keys::list_record_prefixes;
 pub use self::store::{LegacyRecords, RecordFiles, RecordPage, RecordWriter, StoreState};
+pub use self::wire::{HostLocks, Lane, PeerMessage, STALL_TIMEOUT};

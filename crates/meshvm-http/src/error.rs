@@ -95,6 +95,9 @@ impl From<ClientError> for ApiError {
             )
             | ClientError::JobOverlap { .. }
             | ClientError::JobTakenOver(_) => Self::new(StatusCode::CONFLICT, "conflict", message),
+            ClientError::UpgradeBlocked { nodes, .. } => {
+                Self::new(StatusCode::CONFLICT, "conflict", message).with_field("nodes", nodes)
+            }
             ClientError::OperationFailed { operation_id, .. } => {
                 Self::new(StatusCode::UNPROCESSABLE_ENTITY, "operation_failed", message)
                     .with_field("operation_id", operation_id)

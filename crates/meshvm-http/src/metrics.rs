@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use meshvm_protocol::{
-    EXECUTION_FINGERPRINT, Histogram, HotPartition, NodeStatus, ReplicaRole, ReplicaStatus, WIRE_VERSION,
+    Histogram, HotPartition, INSTALLED_CLUSTER_VERSION, NodeStatus, ReplicaRole, ReplicaStatus, VM_VERSION,
 };
 use walkdir::WalkDir;
 
@@ -92,8 +92,8 @@ impl Exposition {
         self.write_metric("node_info", "The id of this node.", [(format_labels(&[("node", &status.node)]), 1)])?;
         let build_labels = format_labels(&[
             ("version", &env!("CARGO_PKG_VERSION")),
-            ("wire_version", &WIRE_VERSION),
-            ("execution_fingerprint", &format!("{EXECUTION_FINGERPRINT:016x}")),
+            ("wire_version", &INSTALLED_CLUSTER_VERSION),
+            ("vm_version", &VM_VERSION),
         ]);
         self.write_metric("build_info", "The release of this node.", [(build_labels, 1)])?;
         for (values, suffix) in [(&status.counters, "_total"), (&status.gauges, "")] {

@@ -5,6 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use axum::Json;
 use axum::extract::State;
 use futures_util::future::join_all;
+use meshvm_client::UpgradeReport;
 use meshvm_protocol::{ClusterMap, HotPartition, NodeStatus};
 use serde_json::{Value, json};
 
@@ -52,7 +53,14 @@ pub(crate) async fn get_cluster(State(api): ApiState) -> Result<Json<Value>, Api
     let nodes: Vec<_> = nodes
         .map(|(id, member)| json!({"id": id, "address": member.address, "failure_domain": member.failure_domain}))
         .collect();
-    Ok(Json(
-        json!({"cluster_id": map.cluster_id.to_string(), "data_shard_count": map.data_shard_count(), "nodes": nodes}),
-    ))
+    Ok(Json(json!({
+        "cluster_id": map.cluster_id.to_string(),
+        "cluster_version": map.get_cluster_version(),
+        "data_shard_count": map.data_shard_count(),
+        "nodes": nodes,
+    })))
+}
+
+pub(crate) async fn upgrade_cluster(State(api): ApiState) -> Result<Json<UpgradeReport>, ApiError> {
+    Ok(Json(api.get_client().await?.upgrade_cluster().await?))
 }

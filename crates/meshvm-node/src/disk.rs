@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::io;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,9 +15,10 @@ use meshvm_storage::{LogAppender, PageLoader, StoreSnapshot};
 
 use crate::store_files::CommittedStore;
 
-/// The core appends through one clone, and the driver submits through another after each step.
+/// The core appends through one clone, and the driver submits through another after each step. The path
+/// is that of the data directory.
 #[derive(Clone)]
-pub(crate) struct SharedLog(pub(crate) Rc<RefCell<LogAppender>>, pub(crate) PageLoader);
+pub(crate) struct SharedLog(pub(crate) Rc<RefCell<LogAppender>>, pub(crate) PageLoader, pub(crate) PathBuf);
 
 impl LogReader for SharedLog {
     fn read(&self, position: LogPosition, length: usize) -> io::Result<Bytes> {
@@ -55,6 +57,10 @@ impl Log for SharedLog {
 
     fn discard_before(&mut self, position: LogPosition) {
         self.0.borrow_mut().discard_before(position);
+    }
+
+    fn raise_format_version(&mut self, version: u32) -> io::Result<()> {
+        meshvm_storage::raise_format_version(&self.2, version)
     }
 }
 

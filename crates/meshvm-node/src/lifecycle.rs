@@ -7,10 +7,13 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use meshvm_core::{DISK_FORMAT_VERSION, FatalError, Supersession};
-use meshvm_protocol::{FoundingConflict, NodeId, extract_host};
+use meshvm_core::{FatalError, Supersession};
+use meshvm_protocol::{
+    FoundingConflict, NodeId, OLDEST_CLUSTER_VERSION, VersionError, choose_format_version, extract_host,
+};
 use meshvm_storage::{
-    DataDirectory, DataDirectoryError, FaultAction, NodeMetadata, handle_store_faults, is_corruption, replace_file,
+    DataDirectory, DataDirectoryError, FaultAction, NodeMetadata, handle_store_faults, is_corruption,
+    read_format_version, replace_file,
 };
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
@@ -64,6 +67,8 @@ pub enum NodeError {
     SupersededEarlier(PathBuf),
     #[error("the node stopped and kept its data, because {0}")]
     ForeignFounding(FoundingConflict),
+    #[error("the node stopped and kept its data, because {0}")]
+    Version(VersionError),
 }
 
 impl NodeError {
@@ -100,6 +105,7 @@ impl From<FatalError> for NodeError {
             FatalError::Damaged(cause) => Self::Damaged(cause),
             FatalError::Superseded(supersession) => Self::Superseded(supersession),
             FatalError::ForeignFounding(conflict) => Self::ForeignFounding(conflict),
+            FatalError::Version(error) => Self::Version(error),
         }
     }
 }
@@ -150,7 +156,11 @@ impl Drop for NodeHandle {
 fn run_until_stopped(options: &NodeOptions, stop_source: &StopSource) -> Result<(), NodeError> {
     let own_address = &options.map.members.get(&options.node).ok_or(NodeError::UnknownNode(options.node))?.address;
     let address = options.resolve_listen_address(own_address)?;
-    let metadata = NodeMetadata { format_version: DISK_FORMAT_VERSION, node: options.node, map: options.map.clone() };
+    // `DataDirectory::open` reports or repairs a file that cannot be read.
+    let stored_version = read_format_version(&options.data_directory).ok().flatten();
+    let supported_versions = OLDEST_CLUSTER_VERSION..=options.config.installed_version;
+    let format_version = choose_format_version(stored_version, supported_versions).map_err(NodeError::Version)?;
+    let metadata = NodeMetadata { format_version, node: options.node, map: options.map.clone() };
     let directory = DataDirectory::open(&options.data_directory, metadata)?;
 
     let marker_path = options.data_directory.join(SUPERSEDED_FILE);

@@ -54,6 +54,8 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
         "How long an input waits on average because the machine does not run the core's thread.",
     ),
     ("map_version", "The version of this node's cluster map."),
+    ("cluster_version", "The cluster version that is active on this node."),
+    ("installed_version", "The newest cluster version that this node's release supports."),
     ("memory_budget_bytes", "The value of --memory-budget."),
     ("memtable_bytes", "Writes that wait for a checkpoint."),
     ("messages_dropped", "Messages that met a full queue or an unreachable peer."),

@@ -61,6 +61,9 @@ pub struct ClusterMap {
     /// The founding that has committed this version. It binds a node that has nothing but the map of its join.
     #[serde(default, deserialize_with = "crate::format::deserialize_since::<3, _, _>")]
     pub founding: Option<crate::FoundingId>,
+    /// The cluster version that `cluster upgrade` has activated, or 0.
+    #[serde(default, deserialize_with = "crate::format::deserialize_since::<4, _, _>")]
+    pub activated_version: u32,
 }
 
 impl ClusterMap {
@@ -96,8 +99,14 @@ impl ClusterMap {
             replicas: replicas.collect(),
             tokens: TokenTable::default(),
             founding: None,
+            activated_version: 0,
             members,
         })
+    }
+
+    /// A client sends only the requests of this version.
+    pub fn get_cluster_version(&self) -> u32 {
+        self.activated_version.max(crate::FIRST_CLUSTER_VERSION)
     }
 
     pub fn data_shard_count(&self) -> u32 {

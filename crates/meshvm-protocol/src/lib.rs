@@ -31,6 +31,7 @@ mod status;
 mod storage_url;
 mod tokens;
 mod trace;
+mod versions;
 
 pub use access::AccessRole;
 pub use backup::{
@@ -72,8 +73,8 @@ pub use job::{
     ProgramResult,
 };
 pub use meshvm_vm::{
-    AttemptSummary, Budget, EXECUTION_FINGERPRINT, KEY_BYTES_MAX, Outcome, PARTITION_BYTES_MAX, ProgramError,
-    RECORD_BYTES_MAX, Status, TracebackFrame, Usage,
+    AttemptSummary, Budget, KEY_BYTES_MAX, Outcome, PARTITION_BYTES_MAX, ProgramError, RECORD_BYTES_MAX, Status,
+    TracebackFrame, Usage, VM_VERSION,
 };
 pub use operation::{
     ControlRequest, CoordinatorId, CoordinatorRequest, ErrorKind, GenerationId, OPERATION_PAGE_LENGTH_MAX,
@@ -93,7 +94,7 @@ pub use requests::{
     BATCH_BYTES, Call, CatalogRequest, CatalogResponse, ClusterRequest, ClusterResponse, FORWARDED_PAGE_BYTES,
     HistoryId, ImagePage, JobRequest, JobResponse, MembershipChange, OPEN_IMPORT_COUNT_MAX, OperationRequest,
     OperationResponse, PageOrigin, Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse, Request,
-    RequestError, Response, ShardRequest, WIRE_VERSION, WRITER_COUNT_MAX, WRITER_NAME_BYTES_MAX, WriterEpoch,
+    RequestError, Response, ShardRequest, WRITER_COUNT_MAX, WRITER_NAME_BYTES_MAX, WriterEpoch,
 };
 pub use status::{
     HOT_PARTITION_COUNT_MAX, HotPartition, Initialization, NodeStatus, ReplicaRole, ReplicaStatus, Slowness,
@@ -103,4 +104,8 @@ pub use tokens::{CLUSTER_TOKEN_NAME, NamedToken, TokenHash, TokenRequest, TokenT
 pub use trace::{
     StopExit, StopWait, TraceEntry, TraceRequest, TraceResponse, TransferLocation, TreeRequest, append_trace_entry,
     has_unknown_shards, mark_unknown_shards, read_trace,
+};
+pub use versions::{
+    FIRST_CLUSTER_VERSION, INSTALLED_CLUSTER_VERSION, OLDEST_CLUSTER_VERSION, SUPPORTED_VERSIONS, VersionError,
+    check_installed_version, choose_format_version,
 };

@@ -43,6 +43,7 @@ pub(crate) enum Command {
         name: String,
         role: AccessRole,
     },
+    UpgradeCluster,
     ListTokens,
     RevokeToken {
         name: String,
@@ -202,6 +203,7 @@ impl Command {
             Self::CreateToken { name, role } => {
                 output.send_summary(client.await?.create_token(name, role).await?).await
             }
+            Self::UpgradeCluster => output.send_summary(client.await?.upgrade_cluster().await?).await,
             Self::ListTokens => output.send_summary(client.await?.list_tokens().await?).await,
             Self::RevokeToken { name } => output.send_summary(client.await?.revoke_token(name).await?).await,
             Self::AddLocation { name, url } => output.send_summary(client.await?.add_location(name, url).await?).await,

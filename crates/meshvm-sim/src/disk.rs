@@ -32,6 +32,10 @@ pub(crate) struct DiskImage {
     pub(crate) has_uncertain_tail: bool,
     /// The sync of a record after this position clears `has_uncertain_tail`.
     uncertainty_end: Option<LogPosition>,
+    /// What the core has raised the format version to, or 0.
+    pub(crate) format_version: u32,
+    /// The records from this position on may be of the next cluster version (see `upgrades`).
+    pub(crate) next_version_start: Option<LogPosition>,
 }
 
 /// What the next start finds in the synced part of the log.
@@ -44,6 +48,10 @@ pub(crate) enum LogDamage {
 }
 
 impl DiskImage {
+    pub(crate) fn get_log_end(&self) -> LogPosition {
+        self.log_end
+    }
+
     pub(crate) fn measure_bytes(&self) -> u64 {
         let log_bytes = self.log_end.saturating_sub(self.discarded_before);
         log_bytes + self.store.directory.get_byte_count() + self.store.measure_entries()
@@ -82,6 +90,7 @@ impl DiskImage {
             self.log_end = first_lost - FRAME_HEADER_BYTES;
         }
         (self.durable_end, self.uncertainty_end) = (self.log_end, None);
+        self.next_version_start.take_if(|start| *start >= self.log_end);
     }
 }
 
@@ -233,6 +242,12 @@ impl Log for Disk {
 
     fn get_last_sync_time(&self) -> Duration {
         self.0.borrow().last_sync_duration
+    }
+
+    fn raise_format_version(&mut self, version: u32) -> io::Result<()> {
+        let image = &mut self.0.borrow_mut().image;
+        image.format_version = image.format_version.max(version);
+        Ok(())
     }
 
     fn discard_before(&mut self, position: LogPosition) {

@@ -27,6 +27,7 @@ mod scheduler;
 mod shared_files;
 mod simulation;
 mod store;
+mod upgrades;
 mod violation;
 mod workload;
 

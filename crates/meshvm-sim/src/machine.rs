@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshvm_core::{
-    Checkpoint, Effects, FatalError, HostLocks, Identity, Input, Log, Node, RecordWriter, RequestId, Startup, Timestamp,
+    Checkpoint, Config, Effects, FatalError, HostLocks, Identity, Input, Log, Node, RecordWriter, RequestId, Startup,
+    Timestamp,
 };
 use meshvm_protocol::{ClusterMap, Configuration, FoundingId, NodeId, NodeStatus, ReplicaRole, Request, ShardId};
 use rand::rngs::SmallRng;
@@ -15,6 +16,7 @@ use crate::Scenario;
 use crate::clients::NewWorker;
 use crate::disk::{Disk, DiskImage, LogDamage};
 use crate::scheduler::{Event, ProcessEvent, Scheduler};
+use crate::upgrades::{Installation, NEXT_VERSION};
 
 /// Every step takes virtual time, so that a busy node cannot stop the clock.
 const STEP_DURATION_MIN: Duration = Duration::from_micros(20);
@@ -73,6 +75,7 @@ pub(crate) struct Machine {
     /// The size of the disk during a `FaultKind::FullDisk`, and the end of that fault.
     pub(crate) disk_capacity: (u64, Duration),
     pub(crate) clock_offset: Duration,
+    pub(crate) installation: Installation,
     process: Option<Process>,
 }
 
@@ -154,6 +157,7 @@ impl Machine {
             throttle_period: Default::default(),
             disk_capacity: Default::default(),
             clock_offset: Duration::ZERO,
+            installation: Installation::default(),
             process: None,
         }
     }
@@ -168,7 +172,13 @@ impl Machine {
         self.disk.0.borrow_mut().image = disk.0.borrow().image.clone();
         let (process, clock_offset) = (self.process.take(), self.clock_offset);
         self.host_locks = None;
-        Self { disk, process, clock_offset, ..Self::new(self.id, self.first_map.clone()) }
+        Self {
+            disk,
+            process,
+            clock_offset,
+            installation: self.installation,
+            ..Self::new(self.id, self.first_map.clone())
+        }
     }
 
     pub(crate) fn has_process(&self, boot_id: u64) -> bool {
@@ -223,6 +233,9 @@ impl Machine {
         let identity = Identity { node: self.id, boot_id, map: self.first_map.clone() };
         let mut config = scenario.config.clone();
         config.failure_domain = scenario.choose_failure_domain(boot_id);
+        let format_version = self.disk.0.borrow().image.format_version;
+        config.installed_version =
+            self.installation.choose_release(scenario, scheduler.now, boot_id, self.has_lost_data, format_version);
         let mut startup = Startup::new(identity, config, self.disk.open_store()?)?;
         if let Some(damage) = self.log_damage.take() {
             self.disk.corrupt_log(damage, startup.replay_position(), &mut scheduler.random);
@@ -290,7 +303,8 @@ impl Machine {
         disk.0.borrow_mut().image = self.disk.0.borrow().image.clone();
         let identity = Identity { node: self.id, boot_id: 0, map: self.first_map.clone() };
         let node = disk.open_store().and_then(|store| {
-            let mut startup = Startup::new(identity, scenario.config.clone(), store)?;
+            let mut startup =
+                Startup::new(identity, Config { installed_version: NEXT_VERSION, ..scenario.config.clone() }, store)?;
             replay_log(&disk, &mut startup)?;
             startup.finish(Box::new(disk), Timestamp::default())
         });
@@ -454,7 +468,9 @@ impl Machine {
             process.node.handle(now, self.disk.measure_space(capacity_bytes, reserve_bytes))?;
         }
         for input in process.inputs.drain(..) {
+            let version = if let Input::Message { message, .. } = &input { message.cluster_version } else { 0 };
             process.node.handle(now, input)?;
+            self.disk.0.borrow_mut().record_version_use(version, &self.installation);
         }
         if scenario.seed % MEMORY_PRESSURE_SEED_PERIOD == MEMORY_PRESSURE_SEED_PERIOD - 1 {
             // The measurement rises from 0 to the budget, and falls back, once per second.
@@ -465,6 +481,7 @@ impl Machine {
         }
         let earlier_gas = process.node.get_inline_gas();
         let deadline = process.node.step(now, effects)?;
+        self.disk.0.borrow_mut().record_version_use(process.node.map().activated_version, &self.installation);
         // The node handles nothing while its own thread runs programs.
         self.paused_until = scheduler.now + draw_gas_duration(process.node.get_inline_gas() - earlier_gas, scheduler);
         for task in effects.tasks.drain(..) {

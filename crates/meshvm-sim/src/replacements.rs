@@ -78,6 +78,7 @@ impl Simulation<'_> {
         let result =
             old_machine.handle_event(&mut self.context.get_scheduler(), self.scenario, boot_id, event, &mut effects);
         if let Some(map) = old_machine.get_map().filter(|map| map.version > self.context.latest_map.borrow().version) {
+            self.is_upgraded |= map.activated_version > 0;
             self.context.latest_map.replace(map.clone());
         }
         match result {
@@ -85,6 +86,10 @@ impl Simulation<'_> {
             Err(FatalError::Superseded(_)) => {
                 self.replacement = None;
                 self.count_event("old machines superseded");
+                Ok(())
+            }
+            Err(FatalError::Version(_)) if self.is_upgraded => {
+                self.replacement = None;
                 Ok(())
             }
             Err(error) => Err(violation!(NodesStayHealthy, "the old machine of node {node} stopped: {error:?}")),

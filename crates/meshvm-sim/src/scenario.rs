@@ -67,6 +67,8 @@ pub struct Scenario {
     pub operations: Vec<(Duration, Operation)>,
     /// If set, a sequence of faults follows the first replica move for this long (see `move_faults.rs`).
     pub move_fault_duration: Option<Duration>,
+    /// If set, starts choose between two releases, and the operator runs `cluster upgrade` from this time on.
+    pub upgrade_time: Option<Duration>,
     /// No fault begins after this time, and the network becomes reliable.
     pub heal_time: Duration,
     /// A fault that begins once all nodes have recovered from the others, and lasts until the clients have finished.
@@ -127,6 +129,7 @@ impl Scenario {
             outage,
             operations: Vec::new(),
             move_fault_duration: None,
+            upgrade_time: None,
         };
         if seed % 4 >= 2 {
             generator.add_operations(&mut scenario, launch_period);
@@ -155,6 +158,9 @@ impl Scenario {
         }
         if seed % 31 < 10 {
             generator.add_full_disks(&mut scenario);
+        }
+        if (13..25).contains(&(seed % 37)) {
+            generator.add_upgrade(&mut scenario);
         }
         scenario
     }
@@ -364,6 +370,22 @@ impl Generator {
                 target,
                 kind: FaultKind::FullDisk(self.0.random_range(1..=28)),
                 duration: self.draw_duration(500_000..=10_000_000),
+            });
+        }
+    }
+
+    /// Aims at a join half of the time. The later losses of disks let the old release start again.
+    fn add_upgrade(&mut self, scenario: &mut Scenario) {
+        let join = scenario.operations.iter().find(|(_, operation)| *operation == Operation::Join);
+        let join_time = join.map(|&(time, _)| time).filter(|_| self.0.random());
+        let upgrade_time = join_time.unwrap_or_else(|| self.draw_time(scenario.heal_time / 2));
+        scenario.upgrade_time = Some(upgrade_time);
+        for _ in 0..self.draw_number(1..=4) {
+            scenario.faults.push(Fault {
+                time: upgrade_time + self.draw_duration(500_000..=8_000_000),
+                target: Target::Node(self.draw_node(scenario)),
+                kind: [FaultKind::WipeDisk, FaultKind::RollBackDisk, FaultKind::Crash][self.0.random_range(0..3)],
+                duration: self.draw_duration(1_000..=500_000),
             });
         }
     }

@@ -174,6 +174,8 @@ pub(crate) struct Simulation<'a> {
     /// A node has crashed or was down while another had not recovered from the loss of its disk.
     pub(crate) has_restart_during_loss: bool,
     pub(crate) has_had_outage: bool,
+    /// The next cluster version has been activated.
+    pub(crate) is_upgraded: bool,
     pub(crate) phase: Phase,
     pub(crate) rollbacks: Rollbacks,
     pub(crate) move_fault_stage: MoveFaultStage,
@@ -206,6 +208,7 @@ impl<'a> Simulation<'a> {
             has_exceeded_promise: false,
             has_restart_during_loss: false,
             has_had_outage: false,
+            is_upgraded: false,
             phase: Phase::Faulty,
             rollbacks: Rollbacks::default(),
             move_fault_stage: MoveFaultStage::AwaitingPromotion,
@@ -423,6 +426,7 @@ impl<'a> Simulation<'a> {
                 if self.check_node(node, result)? {
                     self.check_serving_replicas(node)?;
                     self.observe_map(node)?;
+                    self.check_upgrade(node)?;
                     self.perform_effects(node, false, effects)?;
                     self.advance_move_faults(node);
                 }
@@ -471,12 +475,14 @@ impl<'a> Simulation<'a> {
         let (is_expected, event_name) = match error {
             FatalError::Io(_) => (disk.reads.lock().has_injected_error, "stops after a disk error"),
             FatalError::Damaged(_) => (disk.reads.lock().has_injected_damage, "stops after a damaged read"),
+            FatalError::Version(_) => (self.is_upgraded && disk.image.format_version == 0, "stops of an old release"),
             _ => (is_superseded, "new machines superseded"),
         };
         require!(is_expected, NodesStayHealthy, "node {node} stopped: {error:?}");
         drop(disk);
         self.context.get_scheduler().trace_event(format_args!("STOP node {node}: {error:?}"));
         self.count_event(event_name);
+        self.get_machine(node).installation.is_outdated = matches!(error, FatalError::Version(_));
         self.crash_node(node, RESTART_DELAY);
         Ok(false)
     }
@@ -536,6 +542,9 @@ impl<'a> Simulation<'a> {
             let is_peer =
                 recipient != sender && (NodeId(1)..=self.context.latest_map.borrow().last_node).contains(&recipient);
             require!(is_peer, NodesStayHealthy, "node {sender} sent {message:?} to node {recipient}");
+            if !is_from_old_machine {
+                self.check_message_version(sender, message.cluster_version)?;
+            }
             if matches!(message.lane(), Lane::Transfer) {
                 self.trigger_faults(sender, recipient, &message);
             }

@@ -47,6 +47,9 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
         "tasks_outdated",
         "transfers_revived",
         "trial_runs",
+        "upgrades",
+        "blocked upgrades",
+        "stops of an old release",
         "writers_deferred",
     ];
     let statuses = ["Completed", "GasExhausted", "HopsExhausted", "Failed", "Cancelled", "Conflict"];

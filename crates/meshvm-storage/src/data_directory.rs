@@ -166,7 +166,7 @@ impl DataDirectory {
 
     fn check_metadata(&self) -> Result<(), DataDirectoryError> {
         let (path, expected) = (self.path.clone(), &self.metadata);
-        if let Some(FormatHeader { format_version: actual }) = parse_metadata(&path)?
+        if let Some(actual) = read_format_version(&path)?
             && actual > expected.format_version
         {
             return Err(DataDirectoryError::UnknownVersion { path, actual, expected: expected.format_version });
@@ -224,7 +224,7 @@ impl DataDirectory {
     }
 
     fn write_metadata(&self) -> io::Result<()> {
-        replace_file(&self.path, METADATA_FILE, &encode_metadata(serde_json::to_value(&self.metadata)?))
+        write_metadata(&self.path, &self.metadata)
     }
 
     /// `host` is `None` if the volume is never in use on two hosts.
@@ -236,6 +236,21 @@ impl DataDirectory {
     pub fn detect_copy(&self, host: HostId) -> io::Result<Option<CopiedDirectory>> {
         CopiedDirectory::detect(&self.path, &self.log_path(), host)
     }
+}
+
+/// Makes releases before format version `version` refuse `directory`. The caller must hold its lock.
+pub fn raise_format_version(directory: &Path, version: u32) -> io::Result<()> {
+    let metadata = read_metadata(directory)?;
+    let metadata =
+        metadata.ok_or_else(|| io::Error::other(format!("{} has no {METADATA_FILE}", directory.display())))?;
+    if metadata.format_version >= version {
+        return Ok(());
+    }
+    write_metadata(directory, &NodeMetadata { format_version: version, ..metadata })
+}
+
+fn write_metadata(directory: &Path, metadata: &NodeMetadata) -> io::Result<()> {
+    replace_file(directory, METADATA_FILE, &encode_metadata(serde_json::to_value(metadata)?))
 }
 
 /// Returns the content of `node.json` for the JSON object `fields`.
@@ -252,6 +267,11 @@ fn compute_checksum(fields: &Value) -> Option<Value> {
     fields.shift_remove(CHECKSUM_FIELD);
     (fields.get("format_version")?.as_u64()? >= FIRST_CHECKSUM_VERSION)
         .then(|| crc32fast::hash(Value::from(fields).to_string().as_bytes()).into())
+}
+
+/// Returns `None` if no node has used `directory`. Unlike [`read_metadata`], it reads the file of any later release.
+pub fn read_format_version(directory: &Path) -> io::Result<Option<u32>> {
+    Ok(parse_metadata(directory)?.map(|header: FormatHeader| header.format_version))
 }
 
 /// Returns the identity stored in `directory`, or `None` if no node has used it.

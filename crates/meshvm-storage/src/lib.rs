@@ -13,7 +13,8 @@ mod provenance;
 mod store;
 
 pub use data_directory::{
-    DataDirectory, DataDirectoryError, NodeMetadata, encode_metadata, has_quarantined_data, is_locked, read_metadata,
+    DataDirectory, DataDirectoryError, NodeMetadata, encode_metadata, has_quarantined_data, is_locked,
+    raise_format_version, read_format_version, read_metadata,
 };
 pub use files::{create_directory, is_corruption, replace_file};
 pub use free_space::{check_space, measure_disk_space};

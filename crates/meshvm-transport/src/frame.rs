@@ -138,8 +138,6 @@ impl FrameReader {
 }
 
 pub struct FrameWriter {
-    /// Negotiated by the handshake. A message that a later version has added must not be sent.
-    pub wire_version: u16,
     stream: WriteHalf,
     buffer: Vec<u8>,
     pub(crate) length_max: usize,
@@ -149,13 +147,7 @@ pub struct FrameWriter {
 
 impl FrameWriter {
     pub fn new(stream: WriteHalf) -> Self {
-        Self {
-            wire_version: meshvm_protocol::WIRE_VERSION,
-            stream,
-            buffer: Vec::new(),
-            length_max: FRAME_BYTES_MAX,
-            transfer_clock: TransferClock::default(),
-        }
+        Self { stream, buffer: Vec::new(), length_max: FRAME_BYTES_MAX, transfer_clock: TransferClock::default() }
     }
 
     /// Buffers one frame and returns its length in bytes. After an error, the writer is unchanged and still usable.

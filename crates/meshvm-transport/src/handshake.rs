@@ -6,7 +6,7 @@
 use std::io::{self, Cursor};
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterId, EXECUTION_FINGERPRINT, NodeId};
+use meshvm_protocol::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, Socket, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Join};
@@ -173,7 +173,7 @@ async fn send_hello(
     writer.send(&hello).await?;
     match reader.read::<Result<u16, String>>().await {
         Ok(answer) => {
-            writer.wire_version = answer.map_err(TransportError::Refused)?;
+            answer.map_err(TransportError::Refused)?;
             if !matches!(hello, Hello::Client { .. }) {
                 (reader.length_max, writer.length_max) = (PEER_FRAME_BYTES_MAX, PEER_FRAME_BYTES_MAX);
             }
@@ -264,7 +264,6 @@ async fn receive_hello(
     reader.length_max = FRAME_BYTES_MAX;
     let verdict = check_hello(hello, identity, has_node_certificate);
     let mut writer = FrameWriter::new(write_half);
-    writer.wire_version = wire_version;
     writer.send(&verdict.as_ref().map(|_| wire_version)).await?;
     let (role, session) = verdict.map_err(TransportError::Refused)?;
     if let Role::Peer(_) = role {
@@ -300,12 +299,13 @@ fn check_hello(
         Hello::Peer { peer, .. } if peer.destination != *node => {
             Err(format!("this address belongs to node {node}, not to node {}", peer.destination))
         }
-        Hello::Peer { peer, execution } if !execution.is_equivalent(&ExecutionVersion::get_own()) => Err(format!(
-            "node {node} has execution fingerprint {EXECUTION_FINGERPRINT:016x}, but node {} has \
-             {:016x}, so their results or gas could differ; install the same release on all nodes",
-            peer.source, execution.fingerprint
-        )),
-        Hello::Peer { peer, .. } => Ok((Role::Peer(peer), None)),
+        Hello::Peer { peer, execution } => match ExecutionVersion::get_own().find_difference(&execution) {
+            Some(difference) => Err(format!(
+                "nodes {node} and {} {difference}, so their results or gas could differ; install the same build on both",
+                peer.source
+            )),
+            None => Ok((Role::Peer(peer), None)),
+        },
     }
 }
 
@@ -361,45 +361,41 @@ fn split_stream(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> (ReadHa
 
 #[cfg(test)]
 mod tests {
-    use meshvm_protocol::WIRE_VERSION;
-
     use super::*;
 
-    #[tokio::test]
-    async fn later_release_is_accepted_if_it_has_this_wire_version_and_an_equivalent_vm() {
+    /// Returns the answer of node 1 to node 2.
+    async fn exchange_hello(versions: WireVersions, execution: ExecutionVersion) -> Result<u16, String> {
         let identity = ServerIdentity { cluster_id: ClusterId(9), node: NodeId(1), credentials: None };
         let peer = PeerHello { cluster_id: ClusterId(9), source: NodeId(2), destination: NodeId(1), lane: 0 };
-        for (earlier_count, expected) in [(1, None), (2, Some(WIRE_VERSION)), (3, Some(WIRE_VERSION))] {
-            let (initiator, acceptor) = tokio::io::duplex(HELLO_BYTES_MAX);
-            let (read_half, write_half) = split_stream(initiator);
-            let mut writer = FrameWriter::new(write_half);
-            writer
-                .push_unframed(&[MAGIC, WireVersions { newest: WIRE_VERSION + 2, earlier_count }.to_bytes()].concat());
-            let execution =
-                ExecutionVersion { fingerprint: 0xabc, equivalent_fingerprints: vec![EXECUTION_FINGERPRINT] };
-            writer.send(&Hello::Peer { peer, execution }).await.unwrap();
-            assert_eq!(receive_hello(split_stream(acceptor), &identity, false).await.is_ok(), expected.is_some());
-            assert_eq!(FrameReader::new(read_half).read::<Result<u16, String>>().await.unwrap().ok(), expected);
+        let (initiator, acceptor) = tokio::io::duplex(HELLO_BYTES_MAX);
+        let (read_half, write_half) = split_stream(initiator);
+        let mut writer = FrameWriter::new(write_half);
+        writer.push_unframed(&[MAGIC, versions.to_bytes()].concat());
+        writer.send(&Hello::Peer { peer, execution }).await.unwrap();
+        let is_accepted = receive_hello(split_stream(acceptor), &identity, false).await.is_ok();
+        let answer: Result<u16, String> = FrameReader::new(read_half).read().await.unwrap();
+        assert_eq!(is_accepted, answer.is_ok());
+        answer
+    }
+
+    #[tokio::test]
+    async fn later_release_is_accepted_if_it_supports_this_version_with_the_same_vm() {
+        let newest = WireVersions::OWN.newest;
+        for (earlier_count, expected) in [(1, None), (2, Some(newest)), (3, Some(newest))] {
+            let mut execution = ExecutionVersion::get_own();
+            execution.vm_versions.push((u32::from(newest) + 1, 99));
+            let versions = WireVersions { newest: newest + 2, earlier_count };
+            assert_eq!(exchange_hello(versions, execution).await.ok(), expected);
         }
     }
 
     #[tokio::test]
-    async fn peer_with_another_execution_fingerprint_is_refused() {
-        let identity = ServerIdentity { cluster_id: ClusterId(9), node: NodeId(1), credentials: None };
-        let peer = PeerHello { cluster_id: ClusterId(9), source: NodeId(2), destination: NodeId(1), lane: 0 };
-        let (initiator, acceptor) = tokio::io::duplex(HELLO_BYTES_MAX);
-        let (connected, accepted) = tokio::join!(
-            send_hello(
-                split_stream(initiator),
-                Hello::Peer {
-                    peer,
-                    execution: ExecutionVersion { fingerprint: 0xabc, equivalent_fingerprints: vec![0xdef] }
-                }
-            ),
-            receive_hello(split_stream(acceptor), &identity, false),
-        );
-        for error in [connected.err().unwrap(), accepted.err().unwrap()] {
-            assert!(error.to_string().contains("node 2 has 0000000000000abc"), "{error}");
+    async fn peer_with_another_vm_or_unicode_version_is_refused() {
+        let (mut other_vm, mut other_unicode) = (ExecutionVersion::get_own(), ExecutionVersion::get_own());
+        (other_vm.vm_versions[0].1, other_unicode.unicode_version) = (99, (1, 2, 3));
+        for (execution, expected) in [(other_vm, "and 99 in cluster version"), (other_unicode, "and (1, 2, 3)")] {
+            let refusal = exchange_hello(WireVersions::OWN, execution).await.unwrap_err();
+            assert!(refusal.starts_with("nodes 1 and 2") && refusal.contains(expected), "{refusal}");
         }
     }
 }

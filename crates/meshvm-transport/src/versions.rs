@@ -1,12 +1,7 @@
-//! Decides whether two releases can work together, and in which wire version.
+//! Decides whether two releases can work together, and in which cluster version.
 
-use meshvm_protocol::{EXECUTION_FINGERPRINT, WIRE_VERSION};
+use meshvm_protocol::{INSTALLED_CLUSTER_VERSION, SUPPORTED_VERSIONS};
 use serde::{Deserialize, Serialize};
-
-/// The number of wire versions before `WIRE_VERSION` that this release also reads and writes.
-const EARLIER_WIRE_VERSION_COUNT: u16 = 0;
-/// The execution fingerprints of earlier releases whose results, gas and states are the same as those of this one.
-const EQUIVALENT_FINGERPRINTS: &[u64] = &[];
 
 #[derive(Clone, Copy)]
 pub(crate) struct WireVersions {
@@ -15,7 +10,8 @@ pub(crate) struct WireVersions {
 }
 
 impl WireVersions {
-    pub(crate) const OWN: Self = Self { newest: WIRE_VERSION, earlier_count: EARLIER_WIRE_VERSION_COUNT };
+    pub(crate) const OWN: Self =
+        Self { newest: INSTALLED_CLUSTER_VERSION as u16, earlier_count: SUPPORTED_VERSIONS.len() as u16 - 1 };
 
     /// A single version has the encoding of wire version 1, which could not negotiate.
     pub(crate) fn to_bytes(self) -> [u8; 4] {
@@ -46,21 +42,29 @@ impl std::fmt::Display for WireVersions {
     }
 }
 
-/// A node runs one VM, so there is nothing to choose: the later release must declare the earlier one equivalent.
-#[derive(Serialize, Deserialize)]
+/// What decides the results and the gas of a program.
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct ExecutionVersion {
-    pub fingerprint: u64,
-    pub equivalent_fingerprints: Vec<u64>,
+    /// Cluster versions, each with its VM version.
+    pub vm_versions: Vec<(u32, u32)>,
+    /// The tables are those of the Rust toolchain, so two builds of one release can differ.
+    pub unicode_version: (u8, u8, u8),
 }
 
 impl ExecutionVersion {
     pub(crate) fn get_own() -> Self {
-        Self { fingerprint: EXECUTION_FINGERPRINT, equivalent_fingerprints: EQUIVALENT_FINGERPRINTS.to_vec() }
+        Self { vm_versions: SUPPORTED_VERSIONS.to_vec(), unicode_version: char::UNICODE_VERSION }
     }
 
-    pub(crate) fn is_equivalent(&self, other: &Self) -> bool {
-        self.fingerprint == other.fingerprint
-            || self.equivalent_fingerprints.contains(&other.fingerprint)
-            || other.equivalent_fingerprints.contains(&self.fingerprint)
+    /// Describes why `other` could compute other results in a cluster version that both support.
+    pub(crate) fn find_difference(&self, other: &Self) -> Option<String> {
+        let (own_unicode, other_unicode) = (self.unicode_version, other.unicode_version);
+        if own_unicode != other_unicode {
+            return Some(format!("were built with the Unicode versions {own_unicode:?} and {other_unicode:?}"));
+        }
+        self.vm_versions.iter().find_map(|&(cluster, own_vm)| {
+            let (_, other_vm) = other.vm_versions.iter().find(|&&(version, vm)| version == cluster && vm != own_vm)?;
+            Some(format!("have the VM versions {own_vm} and {other_vm} in cluster version {cluster}"))
+        })
     }
 }

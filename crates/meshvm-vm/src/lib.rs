@@ -6,7 +6,6 @@ mod classes;
 mod collector;
 mod document;
 mod fault;
-mod fingerprint;
 mod gas_reserve;
 mod heap;
 mod host;
@@ -29,7 +28,6 @@ mod subscript;
 mod tree;
 mod value;
 
-pub use fingerprint::EXECUTION_FINGERPRINT;
 pub use gas_reserve::Interruption;
 pub use host::{Host, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, RecordVisitor};
 pub use input::{InputPart, InputSource, MissingInput};
@@ -40,3 +38,7 @@ pub use outcome::{AttemptSummary, Budget, Outcome, ProgramError, State, Status, 
 pub use registry::{
     CHILD_ERROR_ATTRIBUTES, attribute_names, builtin_names, is_attribute, is_builtin, is_exception_class,
 };
+
+/// Builds with the same version give a program the same results and charge it the same gas. The golden test of
+/// `meshvm-compiler` fails when either changes.
+pub const VM_VERSION: u32 = 1;

@@ -9,6 +9,8 @@ mod full_disks;
 #[path = "operations/outages.rs"]
 mod outages;
 mod support;
+#[path = "operations/upgrades.rs"]
+mod upgrades;
 
 use std::process::Child;
 

@@ -198,6 +198,10 @@ class Client:
         """Revoke a token, also for its open connections. Return the ids of the nodes that have not confirmed that."""
         return list(self._start_call("revoke-token", name).read_summary()["pending_nodes"])
 
+    def upgrade_cluster(self) -> dict[str, Any]:
+        """Activate the version that all nodes have installed. Return `previous_version` and `cluster_version`."""
+        return self._start_call("upgrade-cluster").read_summary()
+
     def create_backup(self, url: str, **options: Unpack[OperationOptions]) -> dict[str, Any]:
         """Make the nodes add a restore point to `url`. Return the operation's status, with `restore_point`."""
         return self._start_call("create-backup", url, options=options).read_summary()

@@ -5,21 +5,23 @@
 mod manifest;
 mod node;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Mutex;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use meshvm_protocol::{ClusterMap, NodeId};
+use meshvm_protocol::{ClusterMap, FIRST_CLUSTER_VERSION, INSTALLED_CLUSTER_VERSION, NodeId};
 use meshvm_transport::Credentials;
 use rustix::process::Signal;
 
 use self::manifest::{ClusterManifest, MEMBERS_FILE, choose_private_host};
 pub use self::manifest::{ClusterOptions, bind_probe, choose_node_count, find_private_addresses};
 pub use self::node::LocalNode;
+use crate::scope::lock;
 use crate::{ClusterHealth, Initializer, InitializerProgress, Monitor, TemporaryScope, wait_until};
 
 /// How long a start may take, replay of the logs included.
@@ -29,6 +31,8 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct LocalCluster {
     executable: PathBuf,
+    /// For the nodes that run another release.
+    node_executables: Mutex<BTreeMap<NodeId, PathBuf>>,
     directory: PathBuf,
     manifest: ClusterManifest,
     map: ClusterMap,
@@ -70,6 +74,7 @@ impl LocalCluster {
         let monitor = Monitor::new(manifest.addresses.clone(), credentials)?;
         Ok(Self {
             executable: executable.to_owned(),
+            node_executables: Mutex::default(),
             directory,
             map: manifest.build_map()?,
             manifest,
@@ -91,6 +96,11 @@ impl LocalCluster {
     pub fn set_node_arguments(&mut self, node_arguments: Vec<String>) -> Result<()> {
         self.manifest.options.node_arguments = node_arguments;
         self.manifest.store(&self.directory)
+    }
+
+    /// Makes this process start node `id` with `executable` from now on.
+    pub fn set_node_executable(&self, id: NodeId, executable: &Path) {
+        lock(&self.node_executables).insert(id, executable.to_owned());
     }
 
     pub fn nodes(&self) -> &[LocalNode] {
@@ -123,7 +133,7 @@ impl LocalCluster {
 
     /// Returns a `meshvm` command whose environment names this cluster.
     pub fn build_client_command(&self) -> Command {
-        let mut command = self.build_command();
+        let mut command = self.build_command(&self.executable);
         command.env("MESHVM_ADDRESS", self.format_address_option());
         command
     }
@@ -131,7 +141,7 @@ impl LocalCluster {
     /// Starts the node without waiting for it to serve. Returns `false` if it is running already.
     pub fn start_node(&self, id: NodeId) -> Result<bool> {
         let (node, options) = (self.get_node(id), self.options());
-        let mut command = self.build_command();
+        let mut command = self.build_command(lock(&self.node_executables).get(&id).unwrap_or(&self.executable));
         command.args(["node", "start", "--data-dir"]).arg(&node.data_directory);
         command.args(["--node-id", &id.to_string(), "--cluster-name", &self.manifest.cluster_name]);
         command.arg("--members-file").arg(self.directory.join(MEMBERS_FILE));
@@ -207,6 +217,12 @@ impl LocalCluster {
             if let InitializerProgress::Waiting(reason) = initializer.advance(&self.monitor, &self.map)? {
                 return Ok(Some(reason));
             }
+            if INSTALLED_CLUSTER_VERSION != FIRST_CLUSTER_VERSION {
+                let output = self.build_client_command().args(["cluster", "upgrade"]).output()?;
+                if !output.status.success() {
+                    return Ok(Some(String::from_utf8_lossy(&output.stderr).into_owned()));
+                }
+            }
             self.manifest.needs_initialization.store(false, Ordering::Relaxed);
             self.manifest.store(&self.directory)?;
         }
@@ -223,8 +239,8 @@ impl LocalCluster {
     }
 
     /// Returns a command that ignores any other cluster that the environment names.
-    fn build_command(&self) -> Command {
-        let mut command = Command::new(&self.executable);
+    fn build_command(&self, executable: &Path) -> Command {
+        let mut command = Command::new(executable);
         command.env_remove("MESHVM_ADDRESS").env_remove("MESHVM_CREDENTIALS").env_remove("MESHVM_TOKEN");
         command.envs(self.options().credentials.iter().map(|directory| ("MESHVM_CREDENTIALS", directory)));
         command

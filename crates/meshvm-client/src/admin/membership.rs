@@ -40,17 +40,22 @@ impl Client {
     pub async fn change_membership(&self, change: MembershipChange) -> Result<ClusterMap> {
         let mut map_version = self.map().version;
         loop {
-            let request = ShardRequest::Cluster(ClusterRequest::ChangeMembership(change.clone(), map_version));
-            let Response::Cluster(ClusterResponse::ClusterMap(map)) =
-                self.send_request(ShardId::METADATA, request).await?
-            else {
-                return Err(ClientError::unexpected_response("a cluster map"));
-            };
+            let map = self.request_map(ClusterRequest::ChangeMembership(change.clone(), map_version)).await?;
             if change.is_applied_to(&map) {
-                self.adopt_map(map.clone());
                 return Ok(map);
             }
             map_version = map.version;
+        }
+    }
+
+    /// Sends a request that the metadata shard answers with its map, which the client adopts.
+    pub(super) async fn request_map(&self, request: ClusterRequest) -> Result<ClusterMap> {
+        match self.send_request(ShardId::METADATA, ShardRequest::Cluster(request)).await? {
+            Response::Cluster(ClusterResponse::ClusterMap(map)) => {
+                self.adopt_map(map.clone());
+                Ok(map)
+            }
+            _ => Err(ClientError::unexpected_response("a cluster map")),
         }
     }
 }

@@ -5,4 +5,5 @@ pub(crate) mod membership;
 pub(crate) mod recovery;
 pub(crate) mod restore;
 pub(crate) mod tokens;
+pub(crate) mod upgrade;
 pub(crate) mod url_backups;

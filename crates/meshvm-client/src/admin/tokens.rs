@@ -94,6 +94,11 @@ impl Client {
             Err(ClientError::Refused(RequestError::Forbidden(_))) if revokes_own_token => u64::MAX,
             table => table?.map_version,
         };
+        Ok(self.list_unconfirmed_nodes(nodes, map_version).await)
+    }
+
+    /// Waits until `nodes` have `map_version`, and returns those that have not confirmed it.
+    pub(super) async fn list_unconfirmed_nodes(&self, nodes: Vec<NodeId>, map_version: u64) -> Vec<NodeId> {
         let confirmations = stream::iter(nodes).map(|node| async move {
             let confirmation = tokio::time::timeout(CONFIRMATION_TIMEOUT, self.wait_for_map(node, map_version));
             (confirmation.await != Ok(true)).then_some(node)
@@ -101,7 +106,7 @@ impl Client {
         let mut pending_nodes: Vec<_> =
             confirmations.buffer_unordered(CONFIRMATION_CONCURRENCY).filter_map(std::future::ready).collect().await;
         pending_nodes.sort_unstable();
-        Ok(pending_nodes)
+        pending_nodes
     }
 
     /// Returns false if `node` does not answer.

@@ -195,6 +195,7 @@ impl State {
             | Request::GetRecoveryState
             | Request::OverrideShard(_)
             | Request::Task(_)
+            | Request::PrepareVersion(_)
             | Request::AcceptDisks(_) => unreachable!("the client sent {request:?}"),
             Request::GetNodeStatus => {
                 self.node_status_request_count += 1;

@@ -15,6 +15,7 @@
 //! - `SEEDS=first..end` selects the random programs and operations.
 
 mod cases;
+mod golden;
 mod reference;
 mod runner;
 

@@ -94,10 +94,18 @@ fn run_module_with_input_parts(module: &Arc<Module>, request: &str) -> (Outcome,
     }
 }
 
-pub(crate) fn run_case(case: &Case) -> Result<Observation, String> {
+fn load_module(case: &Case) -> Result<Arc<Module>, String> {
     let bytes = meshvm_compiler::compile_with_modules(&case.source, &case.modules)
         .map_err(|errors| errors.render("case.py", &case.source, &case.modules))?;
-    let module = Arc::new(Module::load(&bytes).map_err(|error| error.to_string())?);
+    Ok(Arc::new(Module::load(&bytes).map_err(|error| error.to_string())?))
+}
+
+pub(crate) fn run_case_once(case: &Case) -> (Outcome, Records) {
+    run_module(&load_module(case).unwrap(), &case.request, u64::MAX, false)
+}
+
+pub(crate) fn run_case(case: &Case) -> Result<Observation, String> {
+    let module = load_module(case)?;
     let run = run_module(&module, &case.request, u64::MAX, false);
     let sliced_run = run_module(&module, &case.request, SHORT_SLICE_GAS, true);
     if run != sliced_run {

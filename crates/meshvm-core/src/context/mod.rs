@@ -44,6 +44,8 @@ pub(crate) struct Context {
     pub has_seen_recovery: bool,
     pub start_time: Timestamp,
     pub map: ClusterMap,
+    /// The node produces nothing that a later version has added. It may be ahead of the map's (see `membership::versions`).
+    pub cluster_version: u32,
     pub config: Config,
     pub now: Timestamp,
     pub disk: Disk,
@@ -82,6 +84,7 @@ impl Context {
             has_seen_mark: false,
             receipt_key: [0; 32],
             map: identity.map,
+            cluster_version: meshvm_protocol::FIRST_CLUSTER_VERSION,
             now,
             disk,
             space: SpaceTracker::default(),

@@ -11,7 +11,7 @@ use meshvm_protocol::{
 
 use super::capacity::{Capacity, SpaceSurvey};
 use super::outages::OutageDetector;
-use super::{encode_map, placement};
+use super::{encode_map, placement, versions};
 use crate::context::Context;
 use crate::error::create_progress_error;
 use crate::io::Timestamp;
@@ -201,6 +201,28 @@ impl Authority {
                     }
                 }
             }
+        }
+        create_busy_response(context)
+    }
+
+    /// The second phase of `cluster upgrade`. `replica` must lead the metadata shard.
+    pub(crate) fn activate_version(
+        &mut self,
+        version: u32,
+        last_node: NodeId,
+        replica: &mut Replica,
+        context: &mut Context,
+    ) -> Response {
+        if self.can_propose(replica, context) {
+            let mut map = context.map.clone();
+            if version <= map.get_cluster_version() || last_node != map.last_node {
+                return Response::Cluster(ClusterResponse::ClusterMap(map));
+            }
+            if let Err(error) = versions::check_support(version, context) {
+                return Response::Error(error);
+            }
+            map.activated_version = version;
+            self.propose_successor(map, replica, context);
         }
         create_busy_response(context)
     }

@@ -8,6 +8,7 @@ mod authority;
 mod capacity;
 mod outages;
 mod placement;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -17,6 +18,7 @@ use meshvm_protocol::format::decode_as_version;
 use meshvm_protocol::{ClusterMap, NodeId, ShardId};
 
 use self::authority::Authority;
+pub(crate) use self::versions::{adopt_version, prepare_version};
 use crate::codec::{decode, decode_next, encode};
 use crate::context::Context;
 use crate::error::Result;
@@ -64,6 +66,8 @@ pub(crate) struct Membership {
     announcement: (u64, Timestamp),
     /// The highest id that any message has named.
     pub last_observed_node: NodeId,
+    /// The peers that were told the cluster version in this heartbeat interval.
+    version_recipients: BTreeSet<NodeId>,
 }
 
 impl Membership {
@@ -120,6 +124,15 @@ impl Membership {
         self.peer_map_version = self.peer_map_version.max(version);
     }
 
+    /// Takes the cluster version in a message from the connection to `peer`.
+    pub(crate) fn compare_cluster_versions(&mut self, peer: NodeId, version: u32, context: &mut Context) -> Result<()> {
+        // An earlier release may be unable to decode any other message.
+        if (1..context.cluster_version).contains(&version) && self.version_recipients.insert(peer) {
+            context.send(peer, Body::VersionNotice);
+        }
+        adopt_version(version, context)
+    }
+
     pub(crate) fn has_seen_later_map(&self, context: &Context) -> bool {
         self.peer_map_version > context.map.version
     }
@@ -155,14 +168,16 @@ impl Membership {
         if encoded.version <= context.map.version {
             return Ok(());
         }
-        let old = mem::replace(&mut context.map, decode_map(&encoded.data)?);
+        let map = decode_map(&encoded.data)?;
+        adopt_version(map.activated_version, context)?;
+        let old = mem::replace(&mut context.map, map);
         LogRecord::Map.append_to(&context.disk.log, encoded.data.clone());
         self.encoded_map = Some(encoded);
         self.map_recipients.clear();
         reconcile_replicas(replicas, raft_services, context);
         // Heartbeats spread the map to all nodes. Those that must act on it get it directly from its author.
         if replicas.get(&ShardId::METADATA).is_some_and(|replica| replica.leader.is_some()) {
-            if old.tokens != context.map.tokens {
+            if old.tokens != context.map.tokens || old.activated_version != context.map.activated_version {
                 for node in Vec::from_iter(context.map.members.keys().copied()) {
                     context.send(node, Body::Membership(MembershipMessage::MapAnnouncement(context.map.version)));
                 }
@@ -184,6 +199,7 @@ impl Membership {
     ) -> Result<()> {
         let now = context.now;
         self.map_recipients.retain(|_, sent| now - *sent < MAP_RESEND_INTERVAL);
+        self.version_recipients.clear();
         let applied_map = replicas.get(&ShardId::METADATA).and_then(|replica| replica.shard.ledger.map.clone());
         if let Some(map) = applied_map {
             self.adopt_map(map, replicas, raft_services, context)?;
@@ -285,14 +301,14 @@ pub(crate) fn encode_map(map: &ClusterMap) -> EncodedMap {
     EncodedMap { version: map.version, data: encode(map).into() }
 }
 
-/// An encoded map does not name its format version. One of version 1 ends before the tokens, and one of version 2 before
-/// the founding.
+/// An encoded map does not name its format version. One of version 1 ends before the tokens, one of version 2 before
+/// the founding, and one of version 3 before the activated version.
 pub(crate) fn decode_map(data: &[u8]) -> Result<ClusterMap> {
     let decode_version = |version| {
         let mut rest = data;
         decode_as_version(version, || decode_next(&mut rest)).ok().filter(|_| rest.is_empty())
     };
-    decode(data).or_else(|error| [2, 1].into_iter().find_map(decode_version).ok_or(error))
+    decode(data).or_else(|error| [3, 2, 1].into_iter().find_map(decode_version).ok_or(error))
 }
 
 fn list_affected_nodes(old: &ClusterMap, new: &ClusterMap) -> BTreeSet<NodeId> {
@@ -340,8 +356,9 @@ fn map_of_format_version_1_is_decoded() {
         ["a", "b", "c"].map(|name| meshvm_protocol::Member { address: name.into(), failure_domain: name.into() });
     let map = ClusterMap::new(Default::default(), members.into(), None).unwrap();
     let data = encode(&map);
-    for later_fields in [encode(&(&map.tokens, map.founding)), encode(&map.founding)] {
+    let fields = [encode(&map.tokens), encode(&map.founding), encode(&map.activated_version)];
+    for later_fields in (0..fields.len()).map(|index| fields[index..].concat()) {
         assert_eq!(decode_map(data.strip_suffix(&later_fields[..]).unwrap()).unwrap(), map);
     }
-    assert!(decode_map(&data[..data.len() - 2]).is_err());
+    assert!(decode_map(&data[..data.len() - 3]).is_err());
 }

@@ -24,8 +24,6 @@ use crate::store::{
 };
 use crate::wire::{Mark, ProcessId, Timeline, WatermarkTable};
 
-/// The version of the log records, commands, keys and checkpoints that the core writes. It reads all earlier ones.
-pub const DISK_FORMAT_VERSION: u32 = 4;
 /// Followed by the index of a part.
 pub(crate) const MANIFEST_PREFIX: &[u8] = b"manifest";
 /// Followed by a table id. Only format versions up to 3 wrote these. The value is the `EntryId` as of which an incomplete
@@ -57,6 +55,7 @@ const REPLAYED_CHUNK_COUNT_MAX: usize = 8;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
+    /// The active cluster version.
     pub format_version: u32,
     /// Replay starts here.
     pub log_position: LogPosition,
@@ -406,7 +405,7 @@ fn freeze(
     context: &mut Context,
 ) -> Checkpoint {
     let mut manifest = Manifest {
-        format_version: DISK_FORMAT_VERSION,
+        format_version: context.cluster_version,
         log_position: context.disk.log.end(),
         next_table: context.disk.tables.next_id,
         map: (context.map.version > 0).then(|| context.map.clone()),

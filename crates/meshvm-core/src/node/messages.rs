@@ -20,6 +20,7 @@ impl Node {
         if !self.admit_founding(peer, &message)? {
             return Ok(());
         }
+        self.membership.compare_cluster_versions(peer, message.cluster_version, &mut self.context)?;
         let (PeerMessage { mut body, mut relay, .. }, context) = (message, &mut self.context);
         if let Some(header) = relay.as_mut().filter(|header| header.destination != context.node) {
             body = divert_offer(header, body, context);
@@ -114,7 +115,7 @@ impl Node {
                 );
                 self.services.call_admission.record_delay(job, context.now);
             }
-            Body::FoundingRefusal(_) => {}
+            Body::FoundingRefusal(_) | Body::VersionNotice => {}
             Body::KnownProcess(process) => self.handle_known_process(process),
             Body::MtuProbe { is_answer, .. } => self.handle_mtu_probe(sender, is_answer),
             Body::DiskSpace(estimate) => context.record_space_estimate(sender, estimate),

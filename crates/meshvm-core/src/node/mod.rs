@@ -28,7 +28,7 @@ use std::time::Duration;
 use meshvm_protocol::{ClusterMap, Configuration, FoundingId, NodeId, ShardId};
 
 use self::admission::Admission;
-pub use self::checkpoint::{Checkpoint, DISK_FORMAT_VERSION};
+pub use self::checkpoint::Checkpoint;
 use self::checkpoint::{Checkpointer, replace_store};
 pub use self::driver_interface::{Effects, Input};
 use self::idle::IdleDetector;
@@ -190,6 +190,7 @@ impl Node {
         self.context.drain_messages(&mut effects.messages);
         for (recipient, message) in &mut effects.messages[first_index..] {
             message.founding = self.context.founding;
+            message.cluster_version = self.context.cluster_version;
             self.attach_disk_evidence(*recipient, &mut message.body);
         }
 

@@ -12,6 +12,7 @@ use super::prefetch::Delivery;
 use crate::error::FatalError;
 use crate::io::RequestId;
 use crate::leader::Leader;
+use crate::membership::prepare_version;
 use crate::metrics::Distributions;
 use crate::recovery::accept_disks;
 use crate::replica::Replica;
@@ -24,6 +25,7 @@ impl Node {
     pub(super) fn dispatch_request(&mut self, id: RequestId, request: Request) -> Result<(), FatalError> {
         let response = match request {
             Request::Ping => Response::Done,
+            Request::PrepareVersion(version) => prepare_version(version, &self.context)?,
             Request::Forward(node, shard, request) => return self.forward_request(id, node, shard, request),
             Request::GetClusterMap => Response::Cluster(ClusterResponse::ClusterMap(self.context.map.clone())),
             Request::GetNodeStatus => Response::Cluster(ClusterResponse::NodeStatus(self.get_status())),
@@ -76,7 +78,7 @@ impl Node {
             Request::Shard(
                 ShardId::METADATA,
                 request @ (ShardRequest::Cluster(ClusterRequest::ChangeMembership(..))
-                | ShardRequest::Cluster(ClusterRequest::Tokens(_))),
+                | ShardRequest::Cluster(ClusterRequest::Tokens(_) | ClusterRequest::ActivateVersion { .. })),
             ) if self.replicas.get(&ShardId::METADATA).is_some_and(|replica| replica.leader.is_some()) => {
                 let replica = self.replicas.get_mut(&ShardId::METADATA).expect("the node leads the shard");
                 let (authority, context) = (&mut self.membership.authority, &mut self.context);
@@ -86,6 +88,9 @@ impl Node {
                     }
                     ShardRequest::Cluster(ClusterRequest::Tokens(request)) => {
                         authority.handle_token_request(request, replica, context)
+                    }
+                    ShardRequest::Cluster(ClusterRequest::ActivateVersion { version, last_node }) => {
+                        authority.activate_version(version, last_node, replica, context)
                     }
                     _ => unreachable!("the pattern has only these requests"),
                 };
@@ -207,6 +212,8 @@ impl Node {
                 }),
             ),
             ("map_version", context.map.version),
+            ("cluster_version", context.cluster_version.into()),
+            ("installed_version", context.config.installed_version.into()),
             ("is_removed", (!context.map.members.contains_key(&context.node)).into()),
             ("cluster_nodes", context.map.members.len() as u64),
             ("cluster_dead_nodes", context.map.dead_nodes.len() as u64),

@@ -6,19 +6,17 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use meshvm_protocol::format::decode_as_version;
-use meshvm_protocol::{ClusterMap, FoundingId, Incarnation, NodeId, RecoveryHistory, ShardId};
+use meshvm_protocol::{ClusterMap, FoundingId, Incarnation, NodeId, RecoveryHistory, ShardId, check_installed_version};
 
 use super::Node;
-use super::checkpoint::{
-    Checkpointer, DISK_FORMAT_VERSION, MANIFEST_PREFIX, Manifest, SavedReplica, encode_partial_key,
-};
+use super::checkpoint::{Checkpointer, MANIFEST_PREFIX, Manifest, SavedReplica, encode_partial_key};
 use crate::codec::{decode, decode_next};
 use crate::config::{Config, Identity};
 use crate::context::Context;
 use crate::error::FatalError;
 use crate::flow::Memory;
 use crate::io::{Log, LogPosition, StoreView, Timestamp};
-use crate::membership::reconcile_replicas;
+use crate::membership::{adopt_version, reconcile_replicas};
 use crate::raft::{Group, LogRecord, PinRecord, RaftLog, RaftServices, Vote, WatermarkTracker};
 use crate::replica::Replica;
 use crate::state::{EntryId, Shard};
@@ -64,6 +62,7 @@ pub struct Startup {
     processes: BTreeMap<NodeId, ProcessId>,
     recovery_history: RecoveryHistory,
     founding: Option<FoundingId>,
+    cluster_version: u32,
     timeline: Timeline,
     watermarks: WatermarkTable,
     /// See [`Memory::get_apply_limit`].
@@ -77,7 +76,7 @@ pub struct Startup {
 impl Startup {
     /// An empty `store` means a new or wiped node.
     pub fn new(mut identity: Identity, config: Config, store: StoreState) -> Result<Self, FatalError> {
-        let manifest = read_manifest(&*store.view)?;
+        let manifest = read_manifest(&*store.view, config.installed_version)?;
         let tables = Tables::open(store, manifest.next_table, manifest.orphan_tables);
         let mut replicas = BTreeMap::new();
         if let Some(map) = manifest.map.filter(|map| map.version > identity.map.version) {
@@ -104,6 +103,7 @@ impl Startup {
             recovery_history: manifest.recovery_history,
             timeline: manifest.timeline,
             watermarks: manifest.watermarks,
+            cluster_version: manifest.format_version,
             founding: manifest.founding.or(matches!(manifest.format_version, 1 | 2).then_some(FoundingId::UPGRADED)),
         })
     }
@@ -170,6 +170,7 @@ impl Startup {
                 self.founding = Some(id);
                 (self.recovery_history, self.watermarks) = Default::default();
             }
+            LogRecord::ClusterVersion(version) => self.cluster_version = version,
             LogRecord::Timeline => self.timeline = decode(data)?,
             LogRecord::Watermarks => self.watermarks.append(&mut decode(data)?),
             LogRecord::RecoveryHistory => self.recovery_history = decode(data)?,
@@ -234,6 +235,8 @@ impl Startup {
         let disk = Disk::new(SharedLog(Rc::new(RefCell::new(log))), self.tables, now);
         let watermarks = WatermarkTracker::open(self.timeline, self.watermarks, &disk);
         let mut context = Context::new(self.identity, self.config, disk, now).with_saved_processes(self.processes);
+        context.cluster_version = context.cluster_version.max(self.cluster_version);
+        adopt_version(context.map.activated_version, &mut context)?;
         // Format version 2 has no history.
         for replica in self.replicas.values() {
             self.recovery_history.pad_to(Incarnation::from_number(replica.shard.applied.index));
@@ -258,7 +261,7 @@ impl Startup {
     }
 }
 
-fn read_manifest(store: &dyn StoreView) -> Result<Manifest, FatalError> {
+fn read_manifest(store: &dyn StoreView, installed_version: u32) -> Result<Manifest, FatalError> {
     let mut bytes = Vec::new();
     for entry in store.scan(MANIFEST_PREFIX)? {
         match entry? {
@@ -269,13 +272,9 @@ fn read_manifest(store: &dyn StoreView) -> Result<Manifest, FatalError> {
     if bytes.is_empty() {
         return Ok(Manifest::default());
     }
-    match decode(&bytes)? {
-        version @ 1..=DISK_FORMAT_VERSION => decode_as_version(version, || decode(&bytes)),
-        version => Err(std::io::Error::other(format!(
-            "the checkpoint has format version {version}, but this release reads versions up to {DISK_FORMAT_VERSION}"
-        ))
-        .into()),
-    }
+    let version = decode(&bytes)?;
+    check_installed_version(version, installed_version)?;
+    decode_as_version(version, || decode(&bytes))
 }
 
 #[cfg(test)]

@@ -84,6 +84,8 @@ pub(crate) enum LogRecord {
         shard: ShardId,
         record: Option<PinRecord>,
     },
+    /// Precedes everything that the node has produced or received in this version.
+    ClusterVersion(u32),
 }
 
 impl LogRecord {

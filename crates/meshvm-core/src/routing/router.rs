@@ -173,7 +173,7 @@ impl Router {
         let next_node = self.choose_next_node(&mut header, detour_timeout, now).unwrap_or(header.destination);
         let is_relayed = (header.source, header.destination) != (self.node, next_node);
         let relay = is_relayed.then(|| RelayHeader { relay_count: header.relay_count.saturating_add(1), ..header });
-        self.enqueue(next_node, PeerMessage { body, relay, founding: None }, now);
+        self.enqueue(next_node, PeerMessage { relay, ..body.into() }, now);
     }
 
     fn choose_next_node(

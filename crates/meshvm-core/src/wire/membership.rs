@@ -12,7 +12,7 @@ pub(crate) enum MembershipMessage {
     /// Asks for a map that is later than this version.
     MapRequest(u64),
     Report(Report),
-    /// The tokens have changed in this version, so every node should get it soon.
+    /// The tokens or the cluster version have changed in this version, so every node should get it soon.
     MapAnnouncement(u64),
     /// A peer has reported the recipient as silent, but perhaps only their path is cut.
     ReportRequest,

@@ -49,6 +49,8 @@ pub struct PeerMessage {
     pub(crate) relay: Option<RelayHeader>,
     /// Of the sending end of the connection. `None` in a keepalive, and if that node is empty and has heard no other.
     pub(crate) founding: Option<FoundingId>,
+    /// The one that is active as far as the sending end knows, or 0 in a keepalive (see `membership::versions`).
+    pub cluster_version: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -61,7 +63,7 @@ pub(crate) struct RelayHeader {
 
 impl From<Body> for PeerMessage {
     fn from(body: Body) -> Self {
-        Self { body, relay: None, founding: None }
+        Self { body, relay: None, founding: None, cluster_version: 0 }
     }
 }
 
@@ -177,6 +179,8 @@ pub(crate) enum Body {
         job: JobNumber,
         dimension_count: u8,
     },
+    /// Answers a message with an earlier cluster version.
+    VersionNotice,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -306,6 +310,7 @@ impl Body {
             Body::Consensus { bypasses_entries: true, .. }
             | Body::MtuProbe { .. }
             | Body::Health { .. }
+            | Body::VersionNotice
             | Body::DiskSpace(_) => Lane::Bypass,
             Body::Consensus { .. }
             | Body::Admission(_)
@@ -447,6 +452,7 @@ impl PeerMessage {
             Body::MtuProbe { .. } => "mtu_probe",
             Body::Health { .. } => "health",
             Body::DiskSpace(_) => "disk_space",
+            Body::VersionNotice => "version_notice",
             Body::Ping(_) | Body::Pong => "ping",
             Body::RelayWithdrawal => "relay_withdrawal",
             Body::PathLoss(_) => "path_loss",

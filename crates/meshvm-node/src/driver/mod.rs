@@ -105,7 +105,7 @@ impl Driver {
         })?;
         let metrics = Arc::<Metrics>::default();
         let log_reader = BackgroundLogReader(appender.reader().clone());
-        let log = SharedLog(Rc::new(RefCell::new(appender)), page_loader.clone());
+        let log = SharedLog(Rc::new(RefCell::new(appender)), page_loader.clone(), options.data_directory.clone());
         let mut node = startup.finish(Box::new(log.clone()), Timestamp(clock_origin.elapsed()))?;
         // It removes files, so it starts only when the store has been found to match the log.
         let store_thread =

@@ -21,6 +21,9 @@ pub enum ClusterRequest {
     ReportLostResults { job: JobNumber, boot_id: u64 },
     /// Returns `Done`, or stalls the shard and returns `EntryLost` if it has lost the entry of one of the receipts.
     VerifyReceipts(Vec<Receipt>),
+    /// Metadata shard. Returns the current `ClusterMap`, in which `version` is active unless a node has joined after
+    /// `last_node`. Send it only if all members up to that one have answered `PrepareVersion`.
+    ActivateVersion { version: u32, last_node: NodeId },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,9 +64,11 @@ impl ClusterRequest {
     pub(super) fn get_required_role(&self) -> AccessRole {
         match self {
             Self::VerifyReceipts(_) => AccessRole::Reader,
-            Self::ChangeMembership(..) | Self::Tokens(_) | Self::ReportLostResults { .. } | Self::Recover { .. } => {
-                AccessRole::Admin
-            }
+            Self::ChangeMembership(..)
+            | Self::Tokens(_)
+            | Self::ReportLostResults { .. }
+            | Self::Recover { .. }
+            | Self::ActivateVersion { .. } => AccessRole::Admin,
         }
     }
 }

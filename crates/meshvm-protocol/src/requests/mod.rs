@@ -25,8 +25,6 @@ use crate::{
     AccessRole, CatalogId, DiskAcceptance, FencedRequest, FoundingId, NodeId, ShardId, ShardOverride, TaskRequest,
 };
 
-/// The version of the requests in this crate and of the messages between nodes.
-pub const WIRE_VERSION: u16 = 4;
 /// The size at which a batch of launches, records or results is closed. One item may exceed it.
 pub const BATCH_BYTES: usize = 1 << 20;
 /// The same for a page of results that passes a gateway, where the pages of many shards meet.
@@ -66,6 +64,8 @@ pub enum Request {
     Task(TaskRequest),
     /// Any node answers with `Leaders`.
     GetLeaders,
+    /// Any node that supports this cluster version answers `Done`, once earlier releases refuse its data directory.
+    PrepareVersion(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,6 +113,7 @@ impl Request {
             | Self::OverrideShard(_)
             | Self::AcceptDisks(_)
             | Self::CompactStore
+            | Self::PrepareVersion(_)
             | Self::Task(_) => AccessRole::Admin,
         }
     }

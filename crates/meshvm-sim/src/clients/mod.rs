@@ -28,6 +28,7 @@ mod transactions;
 mod trees;
 mod undo;
 mod undo_pipelines;
+mod upgrades;
 mod url_backups;
 mod url_exports;
 mod url_imports;
@@ -131,6 +132,7 @@ impl Context {
             Box::pin(self.write_backup(scenario)),
             Box::pin(self.record_long_id_list(scenario)),
             Box::pin(self.change_membership(scenario)),
+            Box::pin(self.upgrade_cluster(scenario)),
             Box::pin(self.read_partitions(scenario)),
             Box::pin(self.import_versions(scenario)),
             Box::pin(self.restart_writer(scenario)),

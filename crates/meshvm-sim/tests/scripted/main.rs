@@ -73,6 +73,7 @@ fn build_scenario(program_count: u32, faults: impl IntoIterator<Item = Fault>) -
         outage: None,
         operations: Vec::new(),
         move_fault_duration: None,
+        upgrade_time: None,
         transactions: Default::default(),
         jobs: vec![JobPlan {
             kind: ProgramKind::Walk,

@@ -46,6 +46,9 @@ pub(crate) struct Arguments {
     /// How long the cluster may take to recover, and to finish after the last round
     #[arg(long, default_value_t = 300, value_name = "SECONDS")]
     timeout: u32,
+    /// The executable of the next release: roll all nodes to it, back and forward again, and then activate its version
+    #[arg(long, value_name = "PATH")]
+    upgrade_to: Option<PathBuf>,
     /// Save the logs and the history here [default: a temporary directory, if a check fails]
     #[arg(long, value_name = "DIR")]
     log_dir: Option<PathBuf>,
@@ -60,8 +63,12 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
     } else {
         let has_node_faults = arguments.faults.iter().flatten().any(|kind| kind.is_node_fault());
         ensure!(
-            arguments.nodes.is_none() && arguments.node_option.is_empty() && !has_node_faults,
-            "--nodes, --node-option and node faults need a temporary cluster, but --address or MESHVM_ADDRESS is set"
+            arguments.nodes.is_none()
+                && arguments.node_option.is_empty()
+                && arguments.upgrade_to.is_none()
+                && !has_node_faults,
+            "--nodes, --node-option, --upgrade-to and node faults need a temporary cluster, but --address \
+             or MESHVM_ADDRESS is set"
         );
         eprintln!("using the existing cluster at {}; no node faults are injected", options.address.join(","));
         Target::Existing { addresses: options.address.clone(), credentials: options.credentials.clone() }
@@ -69,6 +76,7 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
     meshvm_admin::clean_up_on_signal()?;
     let report = meshvm_chaos::run_chaos(&ChaosOptions {
         executable: std::env::current_exe()?,
+        next_executable: arguments.upgrade_to.map(fs_err::canonicalize).transpose()?,
         target,
         seed: arguments.seed,
         program_count: arguments.programs.get(),

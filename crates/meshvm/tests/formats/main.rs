@@ -20,7 +20,7 @@ use std::process::Child;
 use std::time::{Duration, SystemTime};
 
 use meshvm_admin::{ClusterOptions, Monitor, find_private_addresses, wait_until};
-use meshvm_core::DISK_FORMAT_VERSION;
+use meshvm_protocol::{INSTALLED_CLUSTER_VERSION, OLDEST_CLUSTER_VERSION};
 use meshvm_transport::{Credentials, create_credentials};
 use serde_json::{Value, json};
 
@@ -189,7 +189,8 @@ fn check_cluster(cluster: &RestoredCluster) {
     cluster.check_nodes();
     for node in 1..=NODE_COUNT {
         let directory = cluster.sandbox.get_path(&format!("node-{node}"));
-        assert_eq!(meshvm_storage::read_metadata(&directory).unwrap().unwrap().format_version, DISK_FORMAT_VERSION);
+        let format_version = meshvm_storage::read_metadata(&directory).unwrap().unwrap().format_version;
+        assert!((OLDEST_CLUSTER_VERSION..=INSTALLED_CLUSTER_VERSION).contains(&format_version), "{format_version}");
         // The archive has lost the mode of this file, which every release creates for its owner only.
         fs::remove_file(directory.join("settings.json")).unwrap();
         support::assert_private(&directory);
@@ -198,7 +199,7 @@ fn check_cluster(cluster: &RestoredCluster) {
 
 #[test]
 fn every_earlier_format_version_has_a_fixture() {
-    for version in 1..DISK_FORMAT_VERSION {
+    for version in 1..INSTALLED_CLUSTER_VERSION {
         assert!(get_fixture_path(version).exists(), "format version {version} has no fixture");
     }
 }
@@ -223,6 +224,6 @@ fn programs_of_a_new_fixture_finish_with_the_expected_results_and_records() {
 #[test]
 #[ignore = "writes into the source tree"]
 fn write_fixture_of_the_current_version() {
-    generator::write_fixture(&get_fixture_path(DISK_FORMAT_VERSION));
-    check_fixture(&get_fixture_path(DISK_FORMAT_VERSION));
+    generator::write_fixture(&get_fixture_path(INSTALLED_CLUSTER_VERSION));
+    check_fixture(&get_fixture_path(INSTALLED_CLUSTER_VERSION));
 }

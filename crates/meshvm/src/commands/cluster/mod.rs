@@ -14,9 +14,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use meshvm_admin::{CatchUpTracker, Initializer, InitializerProgress, LocalCluster, Monitor};
+use meshvm_protocol::{FIRST_CLUSTER_VERSION, INSTALLED_CLUSTER_VERSION};
 use serde::Serialize;
 
 use self::status_report::StatusReport;
+use crate::commands::block_on;
 use crate::exit_code;
 use crate::options::GlobalOptions;
 use crate::text::format_count;
@@ -29,6 +31,7 @@ Examples:
   meshvm cluster status --data-dir ./cluster --json
   meshvm cluster init --address a:7400
   meshvm cluster status --address a:7400
+  meshvm cluster upgrade --address a:7400
   meshvm cluster down --data-dir ./cluster";
 
 /// Starts and stops a cluster on this machine, and shows the health of any cluster
@@ -67,6 +70,8 @@ enum Command {
     Compact(compact::Arguments),
     /// Restarts the shards that have lost two or three disks, and abandons all unfinished programs
     Recover(recover::Arguments),
+    /// Activates the cluster version that all nodes have installed; after that, no node can go back to an earlier release
+    Upgrade,
     /// Stops the nodes of DIR and keeps their data
     Down {
         #[arg(long = "data-dir", value_name = "DIR")]
@@ -92,6 +97,9 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         Command::Init { timeout } => {
             let (monitor, deadline) = (options.create_monitor()?, Instant::now() + Duration::from_secs(timeout.into()));
             initialize_cluster(&monitor, deadline)?;
+            if INSTALLED_CLUSTER_VERSION != FIRST_CLUSTER_VERSION {
+                upgrade_cluster(options).context("the cluster is initialized, but needs `meshvm cluster upgrade`")?;
+            }
             return wait_until_converged(&monitor, deadline, options);
         }
         Command::Wait { timeout } => {
@@ -101,6 +109,7 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         Command::AcceptDisks(arguments) => accept_disks::execute(arguments, options)?,
         Command::Compact(arguments) => return compact::execute(arguments, options),
         Command::Recover(arguments) => recover::execute(arguments, options)?,
+        Command::Upgrade => options.print_report(&upgrade_cluster(options)?)?,
         Command::Down { directory } => {
             options.print_report(&DownReport { stopped_node_count: open_cluster(&directory)?.stop()? })?;
         }
@@ -145,8 +154,29 @@ fn wait_until_converged(monitor: &Monitor, deadline: Instant, options: &GlobalOp
     }
 }
 
+fn upgrade_cluster(options: &GlobalOptions) -> Result<UpgradeReport> {
+    block_on(async { Ok(UpgradeReport(options.connect().await?.upgrade_cluster().await?)) })
+}
+
 fn open_cluster(directory: &Path) -> Result<LocalCluster> {
     LocalCluster::open(&std::env::current_exe()?, directory)
+}
+
+#[derive(Serialize)]
+struct UpgradeReport(meshvm_client::UpgradeReport);
+
+impl fmt::Display for UpgradeReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let meshvm_client::UpgradeReport { previous_version, cluster_version } = self.0;
+        if previous_version == cluster_version {
+            write!(
+                formatter,
+                "cluster version {cluster_version} is already active, and no node has a later one installed"
+            )
+        } else {
+            write!(formatter, "upgraded from cluster version {previous_version} to {cluster_version}")
+        }
+    }
 }
 
 #[derive(Serialize)]

@@ -71,7 +71,11 @@ fn write_failure_domains(formatter: &mut fmt::Formatter<'_>, domains: &[FailureD
 impl fmt::Display for StatusReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let width = self.nodes.iter().map(|node| node.health.address.len()).max().unwrap_or_default();
-        writeln!(formatter, "NODE  {:<width$}  {:>7}  REPLICAS  LEADS  {:>10}  STATE", "ADDRESS", "PID", "MEMORY")?;
+        writeln!(
+            formatter,
+            "NODE  {:<width$}  {:>7}  REPLICAS  LEADS  {:>10}  VERSION  STATE",
+            "ADDRESS", "PID", "MEMORY"
+        )?;
         for NodeReport { health, pid, data_dir } in &self.nodes {
             let state = match (&health.error, pid, data_dir) {
                 (_, None, Some(_)) => "not running",
@@ -87,10 +91,11 @@ impl fmt::Display for StatusReport {
             };
             let pid = pid.map_or("-".to_owned(), |pid| pid.to_string());
             let memory = health.gauges.get("rss_bytes").map_or("-".to_owned(), |&bytes| ByteSize(bytes).to_string());
+            let version = health.installed_version.map_or("-".to_owned(), |version| version.to_string());
             let NodeHealth { id, address, replica_count, leader_count, .. } = health;
             writeln!(
                 formatter,
-                "{id:>4}  {address:<width$}  {pid:>7}  {replica_count:>8}  {leader_count:>5}  {memory:>10}  {membership}{state}"
+                "{id:>4}  {address:<width$}  {pid:>7}  {replica_count:>8}  {leader_count:>5}  {memory:>10}  {version:>7}  {membership}{state}"
             )?;
         }
         write_failure_domains(formatter, &self.health.failure_domains)?;

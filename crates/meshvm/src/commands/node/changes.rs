@@ -9,7 +9,9 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use meshvm_client::{Client, query_node_status};
 use meshvm_node::NodeOptions;
-use meshvm_protocol::{ClusterMap, MembershipChange, NodeId, NodeState};
+use meshvm_protocol::{
+    ClusterMap, INSTALLED_CLUSTER_VERSION, MembershipChange, NodeId, NodeState, check_installed_version,
+};
 use serde::Serialize;
 
 use super::membership::parse_entry;
@@ -45,6 +47,7 @@ impl JoinArguments {
         member.failure_domain = settings.failure_domain.clone().unwrap_or(member.failure_domain);
         block_on(async {
             let client = Client::connect(&self.seed_addresses, options.load_client_options()?).await?;
+            check_installed_version(client.map().get_cluster_version(), INSTALLED_CLUSTER_VERSION)?;
             let mut node_options = NodeOptions::new(Default::default(), NodeId::default(), client.map().clone());
             settings.apply(&mut node_options)?;
             if let Ok(status) = query_node_status(address, client.options()).await {

@@ -1,0 +1,40 @@
+//! Compares the results and the gas of all cases with `golden/vm.txt`, so that neither changes without `VM_VERSION`.
+
+use std::fmt::Write;
+
+use twox_hash::XxHash3_64;
+
+use crate::{cases, get_test_path, runner};
+
+const VM_MANIFEST: &str = include_str!("../../../meshvm-vm/Cargo.toml");
+/// A specification fixes their output, or no program can observe them. The cases cover `meshvm-document`.
+const VERSION_INDEPENDENT_DEPENDENCIES: &str = "blake3 bytecount bytemuck bytes either itoa md-5 memchr \
+    meshvm-document num-integer postcard serde sha1 sha2 simdutf8 smallvec thiserror twox-hash zstd";
+
+/// The cases cover only a part of what these libraries compute. `cargo install` ignores `Cargo.lock`.
+fn list_pinned_dependencies() -> impl Iterator<Item = (&'static str, &'static str)> {
+    let lines = VM_MANIFEST.lines().skip_while(|&line| line != "[dependencies]").skip(1);
+    lines.take_while(|line| !line.is_empty()).filter_map(|line| {
+        let name = line.split([' ', '.']).next()?;
+        let version = line.split('"').find_map(|text| text.strip_prefix('='));
+        let is_independent = VERSION_INDEPENDENT_DEPENDENCIES.split_whitespace().any(|other| other == name);
+        assert!(version.is_some() || is_independent, "meshvm-vm must pin {name} with \"=VERSION\"");
+        Some((name, version?))
+    })
+}
+
+#[test]
+fn results_and_gas_match_the_golden_file() {
+    let mut text = format!("version: {}\nunicode: {:?}\n", meshvm_vm::VM_VERSION, char::UNICODE_VERSION);
+    list_pinned_dependencies().for_each(|(name, version)| writeln!(text, "{name}: {version}").unwrap());
+    let directories = ["cases", "cases/language", "programs"].map(get_test_path);
+    for case in directories.iter().flat_map(|directory| cases::load_directory(directory)) {
+        let (outcome, records) = runner::run_case_once(&case);
+        let case_hash = XxHash3_64::oneshot(&serde_json::to_vec(&case).unwrap());
+        let result_hash = XxHash3_64::oneshot(&postcard::to_stdvec(&(&outcome, records)).unwrap());
+        let label: String = case.name.replace(": ", " ").chars().take(60).collect();
+        writeln!(text, "{label} {case_hash:016x}: gas {}, result {result_hash:016x}", outcome.usage.gas_used).unwrap();
+    }
+    println!("After a difference, follow \"Changing a format\" in CONTRIBUTING.md.");
+    expect_test::expect_file![get_test_path("../../../golden/vm.txt")].assert_eq(&text);
+}
