@@ -163,11 +163,12 @@ impl Attempt<'_> {
             loop {
                 sleep(KEEPALIVE_INTERVAL.max(delay)).await;
                 channel.wait_for_silence(KEEPALIVE_INTERVAL).await;
-                // The first probe may wait behind a large request.
-                if let (None, None) = tokio::join!(channel.probe_status(pacer), control_channel.probe_status(pacer))
-                    && !self.is_transferring(TRANSFER_IDLE_TIMEOUT)
-                {
-                    if self.detects_disconnection {
+                let (status, control_status) =
+                    tokio::join!(channel.probe_status(pacer), control_channel.probe_status(pacer));
+                // The first probe may wait behind large requests.
+                let is_silent = control_status.is_none() || channel.count_pending_bytes() <= CUT_OFF_REQUEST_BYTES_MAX;
+                if status.is_none() && is_silent && !self.is_transferring(TRANSFER_IDLE_TIMEOUT) {
+                    if control_status.is_none() && self.detects_disconnection {
                         return;
                     }
                     // After a partition, TCP's retransmission backoff keeps a connection silent for many seconds.

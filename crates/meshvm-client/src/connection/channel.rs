@@ -1,5 +1,6 @@
 //! A connection to one node that is opened on demand and replaced when it fails.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -43,7 +44,20 @@ pub(super) struct Channel {
     replacement_lock: tokio::sync::Mutex<()>,
     pub(super) replacements: tokio::sync::Notify,
     last_response_at: Mutex<Instant>,
+    /// The launches and records in the requests that have no response yet.
+    pending_bytes: AtomicUsize,
     last_probe: tokio::sync::Mutex<Option<(Instant, ProbeOutcome)>>,
+}
+
+struct PendingRequest<'a> {
+    channel: &'a Channel,
+    byte_count: usize,
+}
+
+impl Drop for PendingRequest<'_> {
+    fn drop(&mut self) {
+        self.channel.pending_bytes.fetch_sub(self.byte_count, Relaxed);
+    }
 }
 
 impl Channel {
@@ -58,6 +72,7 @@ impl Channel {
             replacement_lock,
             replacements,
             last_response_at: Mutex::new(Instant::now()),
+            pending_bytes: AtomicUsize::new(0),
             last_probe,
         }
     }
@@ -70,6 +85,10 @@ impl Channel {
     /// Starts to connect in the background.
     pub(super) fn open_connection(&self) {
         drop(self.get_connection());
+    }
+
+    pub(super) fn count_pending_bytes(&self) -> usize {
+        self.pending_bytes.load(Relaxed)
     }
 
     /// The time since the last response.
@@ -92,6 +111,12 @@ impl Channel {
         connection: PendingConnection,
         request: &Request,
     ) -> Result<Response, TransportError> {
+        let byte_count = match request {
+            Request::Shard(_, request) | Request::Forward(.., request) => request.estimate_batch_bytes(),
+            _ => 0,
+        };
+        self.pending_bytes.fetch_add(byte_count, Relaxed);
+        let _pending_request = PendingRequest { channel: self, byte_count };
         let response = match connection.await {
             Err(TransportError::Refused(reason)) if reason == REVOKED_TOKEN_REFUSAL => {
                 Response::Error(RequestError::Forbidden(reason))

@@ -96,7 +96,7 @@ impl Client {
                 node,
                 uses_gateway,
                 detour: detour.map(|(gateway, _)| gateway),
-                detects_disconnection: !disconnected_nodes.contains(&node),
+                detects_disconnection: !disconnected_nodes.contains(&detour.map_or(node, |(gateway, _)| gateway)),
                 may_seek_detour: !has_sought_detour && !disconnected_nodes.contains(&node),
                 connection: Default::default(),
             };
@@ -144,7 +144,12 @@ impl Client {
                         .take_if(|(gateway, _)| attempt.detour == Some(*gateway));
                     disconnected_nodes.remove(&node);
                     disconnected_nodes.extend((!uses_gateway && attempt.detour.is_none()).then_some(node));
-                    (None, None)
+                    // The failure of the forwarding replica says nothing about the leader.
+                    let has_lost_detour = !uses_gateway
+                        && matches!(retry, Retry::Disconnected(_))
+                        && attempt.detour.is_some_and(|gateway| disconnected_nodes.insert(gateway));
+                    has_sought_detour &= !has_lost_detour;
+                    (has_lost_detour.then_some(node), None)
                 }
             };
             if let Retry::Busy { progress: Some(progress), .. } = retry

@@ -23,10 +23,16 @@ pub(crate) struct State {
     pub(crate) epoch: u64,
     /// This node reads requests and answers none.
     pub(crate) paused_node: Option<NodeId>,
+    /// New connections to `paused_node` get no handshake, as after SIGSTOP.
+    pub(crate) pauses_handshakes: bool,
     /// The same, but it answers the requests that other nodes forward.
     pub(crate) node_cut_off_from_client: Option<NodeId>,
     /// No node answers. A connection that has lost a request stays silent afterwards, as in TCP's retransmission backoff.
     pub(crate) is_partitioned: bool,
+    /// The connections of this many further launches stay silent from then on.
+    pub(crate) silenced_launch_count: usize,
+    /// The node that has last forwarded a request.
+    pub(crate) forwarding_node: Option<NodeId>,
     /// Delays every response. New connections then time out.
     pub(crate) congestion_delay: Duration,
     /// Connections that begin while it is set send the bytes of the next response one by one, over this time.
@@ -131,7 +137,11 @@ impl MockCluster {
         if self.lock_state().response_transfer_time.is_some() {
             socket = self.clone().insert_relay(socket).await?;
         }
-        let is_blocked = |state: &State| state.is_partitioned || !state.congestion_delay.is_zero();
+        let is_blocked = |state: &State| {
+            state.is_partitioned
+                || !state.congestion_delay.is_zero()
+                || (state.pauses_handshakes && state.paused_node == Some(node))
+        };
         while is_blocked(&self.lock_state()) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
@@ -149,11 +159,12 @@ impl MockCluster {
                 call = reader.read::<(CallId, Request)>() => call?,
             };
             let mut state = self.lock_state();
-            is_silent |= state.is_partitioned;
+            let is_launch = matches!(&request, Request::Shard(_, request) if matches!(request.strip_fence(), ShardRequest::Jobs(JobRequest::Launch { .. })));
+            let is_silenced = is_launch && state.silenced_launch_count > 0;
+            state.silenced_launch_count -= usize::from(is_silenced);
+            is_silent |= state.is_partitioned || is_silenced;
             if is_silent || state.node_cut_off_from_client == Some(node) {
-                state.dropped_launch_count += usize::from(
-                    matches!(request, Request::Shard(_, request) if matches!(request.strip_fence(), ShardRequest::Jobs(JobRequest::Launch { .. }))),
-                );
+                state.dropped_launch_count += usize::from(is_launch);
             } else if let Some((delay, response)) = state.answer_request(&self.map, node, request) {
                 let (sender, delay) = (sender.clone(), delay + state.congestion_delay);
                 tokio::spawn(async move {
@@ -187,6 +198,7 @@ impl State {
             Request::Checkpoint | Request::CompactStore | Request::Ping => Response::Done,
             Request::Forward(destination, shard, request) => {
                 self.forwarded_request_count += 1;
+                self.forwarding_node = Some(node);
                 let failure = (Duration::from_millis(100), Response::Error(RequestError::Unreachable(destination)));
                 return self.answer_request(map, destination, Request::Shard(shard, request)).or(Some(failure));
             }

@@ -112,6 +112,32 @@ async fn detour_ends_when_its_node_accepts_connections_but_answers_no_request() 
 }
 
 #[tokio::test]
+async fn detour_through_a_paused_replica_ends_before_the_attempt_times_out() {
+    let cluster = MockCluster::start().await;
+    // Shorter than the attempt timeout.
+    let client = connect_with_timeout(&cluster, Duration::from_secs(9)).await;
+    launch_program(&client, "a").await.unwrap();
+    cluster.lock_state().node_cut_off_from_client = Some(NodeId(1));
+    launch_program(&client, "a").await.unwrap();
+    let first_replica = cluster.lock_state().forwarding_node;
+    cluster.lock_state().pauses_handshakes = true;
+    cluster.lock_state().paused_node = first_replica;
+    assert_eq!(launch_program(&client, "a").await.unwrap(), 0);
+    assert_ne!(cluster.lock_state().forwarding_node, first_replica);
+}
+
+#[tokio::test]
+async fn silent_data_connection_is_replaced_while_the_control_connection_answers() {
+    let cluster = MockCluster::start().await;
+    // Shorter than the attempt timeout.
+    let client = connect_with_timeout(&cluster, Duration::from_secs(9)).await;
+    launch_program(&client, "a").await.unwrap();
+    cluster.lock_state().silenced_launch_count = 1;
+    assert_eq!(launch_program(&client, "a").await.unwrap(), 0);
+    assert_eq!(cluster.lock_state().dropped_launch_count, 1);
+}
+
+#[tokio::test]
 async fn slow_leader_gets_the_launch_once() {
     let cluster = MockCluster::start().await;
     let client = cluster.connect().await;
