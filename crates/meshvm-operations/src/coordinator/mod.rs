@@ -37,11 +37,14 @@ pub(crate) struct CoordinatorSession {
     unsettled_nodes: RefCell<Vec<NodeId>>,
     /// Whether the tasks and changes of any earlier coordinator have ended.
     has_drained_all_nodes: Cell<bool>,
+    /// The nodes that have not answered their last ping. A step does not wait for their next answer.
+    silent_nodes: RefCell<BTreeSet<NodeId>>,
 }
 
 impl CoordinatorSession {
     pub(crate) fn new(id: CoordinatorId, client: Client) -> Self {
-        Self { id, client, unsettled_nodes: RefCell::default(), has_drained_all_nodes: Cell::new(false) }
+        let (unsettled_nodes, has_drained_all_nodes, silent_nodes) = Default::default();
+        Self { id, client, unsettled_nodes, has_drained_all_nodes, silent_nodes }
     }
 
     /// A refusal means that the coordinator is superseded or out of date, so no error fails the operation.
@@ -57,11 +60,26 @@ impl CoordinatorSession {
         }
     }
 
+    /// Returns whether `node` has answered.
+    async fn ping_node(&self, node: NodeId, timeout: Duration) -> bool {
+        let has_answered = self.client.call_member(node, &Request::Ping, timeout).await.is_ok();
+        let silent_nodes = &mut *self.silent_nodes.borrow_mut();
+        _ = if has_answered { silent_nodes.remove(&node) } else { silent_nodes.insert(node) };
+        has_answered
+    }
+
+    fn is_silent(&self, node: NodeId) -> bool {
+        self.silent_nodes.borrow().contains(&node)
+    }
+
     async fn send_task_request(&self, node: NodeId, request: TaskRequest) -> Result<TaskStatus> {
         match self.client.call_member(node, &Request::Task(request), TASK_REQUEST_TIMEOUT).await {
             Ok(Response::Operations(OperationResponse::TaskStatus(status))) => Ok(status),
             Ok(response) => Err(Error::unavailable(format!("node {node} has answered {response:?}"))),
-            Err(cause) => Err(Error::unavailable(format!("node {node}: {cause}"))),
+            Err(cause) => {
+                self.silent_nodes.borrow_mut().insert(node);
+                Err(Error::unavailable(format!("node {node}: {cause}")))
+            }
         }
     }
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::LocalBoxFuture;
+use futures_util::future::{LocalBoxFuture, join_all};
 use futures_util::stream::FuturesUnordered;
 use meshvm_protocol::{
     BATCH_BYTES, ErrorKind, NodeId, NodeState, OperationProgress, OperationRequest, OperationResponse, Response,
@@ -14,13 +14,15 @@ use meshvm_protocol::{
 };
 use tokio::time::sleep;
 
-use super::Coordinator;
+use super::{Coordinator, TASK_REQUEST_TIMEOUT};
 use crate::context::{RETRY_DELAY, STORAGE_ATTEMPT_COUNT};
 use crate::error::{Error, Result};
 use crate::task::Task;
 
 /// One computes while the other waits for the store.
 const TASKS_PER_NODE: usize = 2;
+/// How long a step waits for a node before it starts without it. The node gets tasks once it answers.
+const FIRST_PING_TIMEOUT: Duration = Duration::from_millis(500);
 const RECORD_INTERVAL: Duration = Duration::from_millis(250);
 /// What a batch counts for each output beyond its value.
 const OUTPUT_OVERHEAD_BYTES: usize = 128;
@@ -31,12 +33,16 @@ struct NodeQueue {
     task_indexes: VecDeque<u32>,
     running_count: usize,
     takes_any_task: bool,
+    /// The node is pinged until it answers, and takes no shared task meanwhile.
+    is_suspended: bool,
 }
 
 enum Event {
     /// The node for the next attempt of a task.
     Assigned(u32, Result<NodeId>),
     AttemptEnded(u32, NodeId, Result<TaskOutput>),
+    /// A suspended node has answered.
+    Resumed(NodeId),
     RecordDue,
     /// With the number of outputs.
     Recorded(Result<usize>),
@@ -95,8 +101,9 @@ impl<T: Task> Step<'_, T> {
         if let Some(shard) = self.tasks[index as usize].get_shard() {
             return self.coordinator.locate_leader(shard).await;
         }
-        let nodes = self.coordinator.list_active_nodes().await?;
-        Ok(*nodes.iter().find(|&&node| node > failed_node).unwrap_or(&nodes[0]))
+        let mut nodes = self.coordinator.list_active_nodes().await?;
+        nodes.sort_by_key(|&node| (self.coordinator.session.is_silent(node), node <= failed_node));
+        Ok(nodes[0])
     }
 
     async fn run_attempt(&self, index: u32, node: NodeId) -> Result<TaskOutput> {
@@ -155,8 +162,15 @@ impl<'a, T: Task> Scheduler<'a, T> {
         let nodes = step.coordinator.list_active_nodes().await?;
         self.queues
             .extend(nodes.iter().map(|&node| (node, NodeQueue { takes_any_task: true, ..NodeQueue::default() })));
+        let session = &step.coordinator.session;
+        // A task at a silent node would cost a timeout, and the wait for its lease when the tasks are stopped.
+        if step.tasks.iter().any(|task| task.get_shard().is_none() || task.get_preferred_node().is_some()) {
+            let unsuspected_nodes = nodes.iter().filter(|&&node| !session.is_silent(node));
+            join_all(unsuspected_nodes.map(|&node| session.ping_node(node, FIRST_PING_TIMEOUT))).await;
+            nodes.iter().for_each(|&node| self.suspend_silent_node(node));
+        }
         for (index, task) in (0..).zip(&step.tasks).filter(|(index, _)| !self.outputs.contains_key(index)) {
-            match (task.get_preferred_node(), task.get_shard()) {
+            match (task.get_preferred_node().filter(|&node| !session.is_silent(node)), task.get_shard()) {
                 (Some(node), _) => self.events.push(Box::pin(async move { Event::Assigned(index, Ok(node)) })),
                 (None, Some(shard)) => self
                     .events
@@ -204,6 +218,10 @@ impl<'a, T: Task> Scheduler<'a, T> {
                 }
                 self.start_attempts(node, TASKS_PER_NODE);
             }
+            Event::Resumed(node) => {
+                self.queues.entry(node).or_default().is_suspended = false;
+                self.start_attempts(node, TASKS_PER_NODE);
+            }
             Event::RecordDue => self.events.push(self.record_batch()),
             Event::Recorded(count) => {
                 let count = count?;
@@ -230,9 +248,22 @@ impl<'a, T: Task> Scheduler<'a, T> {
         }
         let Step { coordinator, name, .. } = self.step;
         tracing::debug!(operation = coordinator.operation.id, "repeating task {index} of step {name:?}: {error}");
+        self.suspend_silent_node(node);
         let waiting_indexes = std::mem::take(&mut self.queues.entry(node).or_default().task_indexes);
         waiting_indexes.into_iter().chain([index]).for_each(|index| self.reassign_task(index, node));
         Ok(())
+    }
+
+    fn suspend_silent_node(&mut self, node: NodeId) {
+        let (session, queue) = (&self.step.coordinator.session, self.queues.entry(node).or_default());
+        if queue.takes_any_task && session.is_silent(node) && !std::mem::replace(&mut queue.is_suspended, true) {
+            self.events.push(Box::pin(async move {
+                while !session.ping_node(node, TASK_REQUEST_TIMEOUT).await {
+                    sleep(RETRY_DELAY).await;
+                }
+                Event::Resumed(node)
+            }));
+        }
     }
 
     fn reassign_task(&self, index: u32, failed_node: NodeId) {
@@ -243,7 +274,8 @@ impl<'a, T: Task> Scheduler<'a, T> {
     fn start_attempts(&mut self, node: NodeId, count_max: usize) {
         let (step, queue) = (self.step, self.queues.entry(node).or_default());
         while queue.running_count < count_max {
-            let take_shared_task = || queue.takes_any_task.then(|| self.shared_queue.pop_front())?;
+            let take_shared_task =
+                || (queue.takes_any_task && !queue.is_suspended).then(|| self.shared_queue.pop_front())?;
             let Some(index) = queue.task_indexes.pop_front().or_else(take_shared_task) else { return };
             queue.running_count += 1;
             self.events.push(Box::pin(async move {

@@ -143,7 +143,7 @@ impl MockCluster {
         }
     }
 
-    async fn run_coordinator(&self) -> Vec<u32> {
+    async fn create_coordinator(&self) -> Coordinator {
         let (node, stores) = (NodeId(1), Arc::new(EnvironmentStores::read()));
         let options = WorkerOptions::new(
             node,
@@ -157,9 +157,38 @@ impl MockCluster {
         let (client, id) =
             (worker.get_client().await.unwrap(), CoordinatorId { operation_id: "a".to_owned(), epoch: Epoch(1) });
         let context = worker.open_operation(self.operation.clone(), client.clone(), Lease::new(Default::default()));
-        let coordinator = Coordinator::new(context, Rc::new(CoordinatorSession::new(id, client)));
-        coordinator.run_tasks("step", (0..TASK_COUNT).map(Echo).collect()).await.unwrap()
+        Coordinator::new(context, Rc::new(CoordinatorSession::new(id, client)))
     }
+
+    async fn run_coordinator(&self) -> Vec<u32> {
+        self.create_coordinator().await.run_tasks("step", (0..TASK_COUNT).map(Echo).collect()).await.unwrap()
+    }
+
+    fn serve_during<T>(self: &Rc<Self>, coordinators: impl Future<Output = T>) -> T {
+        let main = async {
+            tokio::select! {
+                biased;
+                output = coordinators => output,
+                () = self.serve_requests() => unreachable!("the mock does not stop"),
+            }
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+        run_in_environment(self.clone(), || runtime.block_on(main))
+    }
+}
+
+#[test]
+fn failed_nodes_get_no_task_and_delay_no_step_by_a_request_timeout() {
+    let cluster = Rc::new(MockCluster::new());
+    cluster.serve_during(async {
+        let (coordinator, start_time) = (cluster.create_coordinator().await, Instant::now());
+        for name in ["first", "second", "third"] {
+            cluster.outputs.take();
+            coordinator.run_tasks(name, (0..2 * NODE_COUNT).map(|_| Echo(0)).collect()).await.unwrap();
+        }
+        assert!(start_time.elapsed() < TASK_REQUEST_TIMEOUT, "{:?} of virtual time", start_time.elapsed());
+        assert_eq!(*coordinator.session.unsettled_nodes.borrow(), []);
+    });
 }
 
 #[test]
@@ -173,15 +202,7 @@ fn large_step_survives_failed_nodes_and_its_coordinator_with_few_metadata_reques
         assert!(cluster.outputs.borrow().len() > TASK_COUNT as usize / 4);
         cluster.run_coordinator().await
     };
-    let main = async {
-        tokio::select! {
-            biased;
-            outputs = coordinators => outputs,
-            () = cluster.serve_requests() => unreachable!("the mock does not stop"),
-        }
-    };
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-    assert!(run_in_environment(cluster.clone(), || runtime.block_on(main)).into_iter().eq(0..TASK_COUNT));
+    assert!(cluster.serve_during(coordinators).into_iter().eq(0..TASK_COUNT));
     assert_eq!(cluster.outputs.borrow().len(), TASK_COUNT as usize);
 
     let (runs, request_count) = (cluster.runs.borrow(), cluster.metadata_request_count.get());
