@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use futures_util::future::{join_all, select_ok};
 use meshvm_protocol::{ClusterId, ClusterMap, ClusterResponse, NodeId, NodeStatus, Request, Response};
-use meshvm_transport::{Connection, Credentials};
+use meshvm_transport::{Connection, Credentials, SILENT_NODE_TIMEOUT, SilenceReports};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -17,9 +17,6 @@ use crate::scope::lock;
 
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const QUERY_CONCURRENCY: usize = 128;
-/// A query for a status ends after this time if `REPORTER_COUNT_MIN` other nodes report its node as silent.
-const SILENT_NODE_TIMEOUT: Duration = Duration::from_millis(500);
-const REPORTER_COUNT_MIN: usize = 2;
 /// The delay between the queries to consecutive triples of seed addresses.
 const SEED_STAGGER: Duration = Duration::from_millis(100);
 const SEED_STAGGER_COUNT_MAX: usize = 5;
@@ -93,24 +90,22 @@ impl Monitor {
         requests: impl IntoIterator<Item = (NodeId, Request)>,
         timeout: Duration,
     ) -> BTreeMap<NodeId, Result<Response>> {
-        let (permits, reporter_counts) = (&Semaphore::new(QUERY_CONCURRENCY), &Mutex::new(HashMap::new()));
+        let (permits, reports) = (&Semaphore::new(QUERY_CONCURRENCY), &SilenceReports::default());
         let calls = requests.into_iter().map(|(node, request)| async move {
             // A request's timeout starts when it gets its permit. Silent nodes do not keep theirs.
             let (permit, address) = (permits.acquire().await, &map.members[&node].address);
             let wait_for_reports = async {
                 sleep(SILENT_NODE_TIMEOUT).await;
                 drop(permit);
-                while lock(reporter_counts).get(&node).is_none_or(|&count| count < REPORTER_COUNT_MIN) {
-                    sleep(SILENT_NODE_TIMEOUT / 10).await;
-                }
+                reports.wait_for_reports(node).await
             };
             let response = tokio::select! {
                 biased;
                 response = self.call_node(address, cluster_id, request, timeout) => response,
-                () = wait_for_reports => Err(anyhow!("{address} did not answer, and its peers do not hear it either")),
+                cause = wait_for_reports => Err(anyhow!("{address} {cause}")),
             };
             if let Ok(Response::Cluster(ClusterResponse::NodeStatus(status))) = &response {
-                status.unreachable_peers.iter().for_each(|&peer| *lock(reporter_counts).entry(peer).or_insert(0) += 1);
+                reports.record_status(status);
             }
             (node, response)
         });

@@ -7,6 +7,7 @@ use axum::extract::State;
 use futures_util::future::join_all;
 use meshvm_client::UpgradeReport;
 use meshvm_protocol::{ClusterMap, HotPartition, NodeStatus};
+use meshvm_transport::{SILENT_NODE_TIMEOUT, SilenceReports};
 use serde_json::{Value, json};
 
 use crate::error::ApiError;
@@ -21,9 +22,19 @@ pub(crate) async fn query_members(
 ) -> Result<(ClusterMap, Vec<Result<NodeStatus, String>>, Vec<u64>), ApiError> {
     let client = api.get_client().await?;
     let map = client.fetch_map().await?;
+    let reports = SilenceReports::default();
     let query_member = async |id| {
+        let wait_for_reports = async {
+            tokio::time::sleep(SILENT_NODE_TIMEOUT).await;
+            reports.wait_for_reports(id).await
+        };
+        let status = tokio::select! {
+            biased;
+            status = client.query_member_status(id, STATUS_TIMEOUT) => status,
+            cause = wait_for_reports => Err(format!("the node {cause}")),
+        };
         (
-            client.query_member_status(id, STATUS_TIMEOUT).await,
+            status.inspect(|status| reports.record_status(status)),
             UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         )
     };

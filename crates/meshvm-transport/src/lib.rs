@@ -13,6 +13,7 @@ mod local;
 mod read_wait;
 mod resolver;
 mod sessions;
+mod silence_reports;
 mod transfer;
 mod versions;
 
@@ -28,3 +29,4 @@ pub use local::listen_locally;
 pub use read_wait::ReadWaitClock;
 pub use resolver::resolve_address;
 pub use sessions::{Authenticator, REVOKED_TOKEN_REFUSAL, Session, format_token, generate_token, hash_token};
+pub use silence_reports::{SILENT_NODE_TIMEOUT, SilenceReports};

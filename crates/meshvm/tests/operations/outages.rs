@@ -112,4 +112,9 @@ fn status_queries_do_not_wait_for_a_silent_zone() {
         let error = statuses[&id].as_ref().unwrap_err().to_string();
         assert!(error.contains("its peers do not hear it"), "{error}");
     }
+    let nodes: serde_json::Value = serde_json::from_str(&send_request(test, 1, "GET /v1/nodes", "").1).unwrap();
+    for index in [0, 3] {
+        let error = nodes["nodes"][index]["error"].to_string();
+        assert!(error.contains("its peers do not hear it"), "{error}");
+    }
 }
