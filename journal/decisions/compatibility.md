@@ -15,6 +15,8 @@ eight times, after 2 to 800 ms, and then finished the job, with 0 violations und
 
 ## The execution fingerprint
 
+An explicit VM version has since [replaced it](rolling-upgrades.md).
+
 The gas of a regex depends on the state count of a library, so two builds of one commit could differ.
 
 | Option | Outcome |

@@ -17,7 +17,7 @@
 //! [`WatermarkModel`] checks the evidence that a disk went back, and [`LogTailModel`] the verdict on an incomplete group commit.
 //! [`LateBatchModel`] checks the batches of a killed import, and [`DelayedConfirmationModel`] the messages of a lost history.
 //! [`WriterFenceModel`] checks the fencing tokens of imports, and [`RunningCutModel`] the running programs of a backup.
-//! [`InstallationModel`] checks the installation of record files.
+//! [`InstallationModel`] checks the installation of record files, and [`UpgradeModel`] a rolling upgrade.
 //! [`forks`] checks the children of `map_parallel`.
 //! [`pins`] and [`stalled_witness`] check designs for restarts beside a dead node.
 
@@ -46,6 +46,7 @@ pub mod stalled_witness;
 mod state;
 mod supersession;
 mod transitions;
+mod upgrade;
 mod watermarks;
 mod writer_fence;
 
@@ -76,6 +77,7 @@ pub use state::{Action, Cluster};
 pub use supersession::{
     ONE_PROCESS_REMAINS, SupersessionAction, SupersessionCluster, SupersessionDefect, SupersessionModel,
 };
+pub use upgrade::{ACTIVATION_STOPS_NO_MEMBER, OLD_RELEASE_GETS_NO_NEW_DATA, UpgradeDefect, UpgradeModel};
 pub use watermarks::{CURRENT_DISK_IS_ACCEPTED, WITNESSED_LOSS_IS_DETECTED, WatermarkDefect, WatermarkModel};
 pub use writer_fence::{LOWER_EPOCH_STORES_NOTHING, WriterFenceDefect, WriterFenceModel};
 

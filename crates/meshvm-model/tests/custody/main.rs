@@ -9,6 +9,7 @@ mod log_tail;
 mod read_cache;
 mod running_cut;
 mod salvage;
+mod upgrade;
 mod watermarks;
 mod writer_fence;
 
