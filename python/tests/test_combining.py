@@ -8,7 +8,7 @@ from typing import Any
 
 import pyarrow.parquet
 import pytest
-from conftest import find_executable
+from conftest import find_executable, wait_until
 
 from meshvm import Client, CombinedResult, MeshvmError, Result
 from meshvm.testing import Store
@@ -121,9 +121,20 @@ def test_failed_combine_loses_nothing(client: Client, tmp_path: Path, statement:
     for *results, last in outputs:
         assert (type(last), last.status, last.error and last.error["type"]) == (CombinedResult, "failed", error_type)
         assert (list_numbers(results), sum(result.program_count for result in results)) == (NUMBERS, len(NUMBERS))
+    assert error_type in client.get_job(tmp_path.name).get_status()["combine_error"]
     *_, last = client.dry_run(program, INPUTS, gas=20_000_000, **options)
     assert last.error and last.error["type"] == error_type
     assert count_visits(client, tmp_path) == len(NUMBERS)
+
+
+def test_list_shows_a_failure_whose_output_nobody_has_read(client: Client, tmp_path: Path) -> None:
+    job = client.launch(write_program(tmp_path, "1 // 0"), INPUTS, job_id=tmp_path.name, **create_options(tmp_path))
+    wait_until(lambda: job.get_status()["finished_count"] == len(NUMBERS))
+    assert "ZeroDivisionError" in job.get_status()["combine_error"]
+    # The second list has cached counts.
+    for _ in range(2):
+        [listing] = client.list_jobs(prefix=tmp_path.name)
+        assert (listing["outcome"], "ZeroDivisionError" in listing["combine_error"]) == ("failed", True)
 
 
 def test_other_uses_of_the_values_are_refused(client: Client, tmp_path: Path) -> None:

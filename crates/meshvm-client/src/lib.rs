@@ -24,8 +24,8 @@
 //! | `page_gate`, `task_stream` | Streams of items from background tasks, with bounded read-ahead |
 //! | `connection` | The `Client`: reaching a shard's leader, retries, batches and their flow control |
 //! | `records` | Reading, exporting and importing records |
-//! | `jobs` | Running jobs and calls, and everything that reads or changes an existing job |
 //! | `operations` | Locations, and the operations that the nodes carry out themselves |
+//! | `jobs` | Running jobs and calls, and everything that reads or changes an existing job |
 //! | `admin` | Membership, upgrades, tokens, recovery, backup and restore |
 //! | `arguments` | The arguments that the command line and Python share |
 
@@ -64,7 +64,8 @@ pub use error::{ClientError, OverlapReason, Result};
 pub use jobs::call::{CallOptions, OVERLOAD_RETRY_DELAY};
 pub use jobs::definition::DefinitionArguments;
 pub use jobs::duration::{parse_duration, parse_start_timeout};
-pub use jobs::inputs::Inputs;
+pub use jobs::input_file::INPUT_SHAPE;
+pub use jobs::inputs::{Inputs, hash_program_id};
 pub use jobs::job_control::{HistoryStatus, JobStatus, LockWaitStatus};
 pub use jobs::job_list::{JobFilter, JobList, JobListing, JobOutcome, JobQuery};
 pub use jobs::job_results::{JobResults, LaunchInterruption, MissingResults};
@@ -74,8 +75,11 @@ pub use jobs::program_file::{DEFAULT_FILE_NAME, compile_file};
 pub use jobs::result_groups::{ResultExample, ResultGroup, ResultGroups};
 pub use jobs::results::{CombineError, FinishedProgram, ResultBatch, ResultCounts, parse_variant};
 pub use jobs::retention::{Retention, enforce_retention};
+pub use jobs::run::list_launcher::{LAUNCH_CHUNK_LENGTH, LaunchSettings, ListLauncher, NewCounts};
+pub use jobs::run::node_launch::{InputCheckSummary, LAUNCH_STEP, LaunchPlan, LaunchSummary};
 pub use jobs::run::{JobRun, RunEnding, RunProgress, RunSummary};
 pub use jobs::run_options::{JobRetry, RetryOptions, RunOptions, RunPlan};
+pub use jobs::submission::ShardListWriter;
 pub use jobs::trace::{Position, ProgramTrace, TracedStop};
 pub use jobs::trace_tree::{TracedChild, TracedFork};
 pub use jobs::undo::{JobUndo, UndoSummary};

@@ -9,8 +9,8 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use meshvm_client::{
-    CallOptions, DefinitionArguments, Inputs, JobRetry, JobRun, MissingResults, RetryOptions, RunOptions,
-    parse_start_timeout,
+    CallOptions, CsvOptions, DefinitionArguments, FileOptions, Inputs, JobRetry, JobRun, MissingResults, RetryOptions,
+    RunOptions, StorageUrl, parse_start_timeout,
 };
 use meshvm_compiler::{Modules, collect_modules};
 use meshvm_protocol::{JobSource, Placement};
@@ -68,6 +68,8 @@ define_job_request! {
         #[serde(borrow)]
         inputs: Option<Vec<InputRow<'a>>>,
         partitions: Option<String>,
+        inputs_url: Option<String>,
+        id_column: Option<String>,
         inputs_from: Option<String>,
         #[serde(default)]
         allow_empty: bool,
@@ -116,6 +118,7 @@ enum InputSource {
     Request(Inputs),
     Results(String),
     Retained(String),
+    Url(StorageUrl, Box<FileOptions>),
 }
 
 /// Leaves out the modules that `source` does not import.
@@ -149,6 +152,7 @@ pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result
     let inputs = match input_source {
         InputSource::Request(inputs) => inputs,
         InputSource::Results(job_id) => client.read_result_inputs(&job_id, options.allows_empty).await?,
+        InputSource::Url(url, options) => client.check_url_inputs(url, *options).await?,
         InputSource::Retained(job_id) => Inputs::from_retained(&client.get_job(&job_id).await?),
     };
     // With a rate, the launch may take any time.
@@ -170,24 +174,36 @@ fn parse_launch(
 ) -> Result<(JobSource, RunDefinition, InputSource, RunOptions), ApiError> {
     let request: LaunchRequest<'_> = serde_json::from_slice(body).map_err(ApiError::invalid)?;
     let arguments = (request.get_definition(), request.combine);
-    let input_source =
-        match (request.inputs, request.partitions, request.inputs_from.clone(), request.retry_failed.clone()) {
-            (Some(rows), None, None, None) => {
-                let rows = rows.into_iter().map(|row| (row.id, row.input.get()));
-                InputSource::Request(match spool_directory {
-                    Some(directory) => Inputs::spool_json(rows, &directory)?,
-                    None => Inputs::from_json(rows)?,
-                })
-            }
-            (None, Some(prefix), None, None) => InputSource::Request(Inputs::from_partitions(prefix)),
-            (None, None, Some(job_id), None) => InputSource::Results(job_id),
-            (None, None, None, Some(job_id)) => InputSource::Retained(job_id),
-            _ => {
-                return Err(ApiError::invalid(
-                    "exactly one of inputs, partitions, inputs_from and retry_failed is required",
-                ));
-            }
-        };
+    if request.id_column.is_some() && request.inputs_url.is_none() {
+        return Err(ApiError::invalid("id_column requires inputs_url"));
+    }
+    let input_source = match (
+        request.inputs,
+        request.partitions,
+        request.inputs_from.clone(),
+        request.retry_failed.clone(),
+        request.inputs_url,
+    ) {
+        (None, None, None, None, Some(url)) => {
+            let csv = CsvOptions { id_column: request.id_column, ..Default::default() };
+            InputSource::Url(url.parse().map_err(ApiError::invalid)?, FileOptions { csv, ..Default::default() }.into())
+        }
+        (Some(rows), None, None, None, None) => {
+            let rows = rows.into_iter().map(|row| (row.id, row.input.get()));
+            InputSource::Request(match spool_directory {
+                Some(directory) => Inputs::spool_json(rows, &directory)?,
+                None => Inputs::from_json(rows)?,
+            })
+        }
+        (None, Some(prefix), None, None, None) => InputSource::Request(Inputs::from_partitions(prefix)),
+        (None, None, Some(job_id), None, None) => InputSource::Results(job_id),
+        (None, None, None, Some(job_id), None) => InputSource::Retained(job_id),
+        _ => {
+            return Err(ApiError::invalid(
+                "exactly one of inputs, inputs_url, partitions, inputs_from and retry_failed is required",
+            ));
+        }
+    };
     let options = RunOptions {
         job_id: Some(request.job_id),
         allows_empty: request.allow_empty,

@@ -12,7 +12,7 @@ pub(crate) struct Error(pub OperationError);
 
 impl Error {
     pub(crate) fn new(kind: ErrorKind, message: impl Display) -> Self {
-        Self(OperationError { kind, message: message.to_string() })
+        Self(OperationError { kind, message: message.to_string(), refusal: None })
     }
 
     pub(crate) fn permanent(message: impl Display) -> Self {
@@ -48,7 +48,9 @@ impl From<ClientError> for Error {
             ClientError::Refused(RequestError::CutClosed(_)) => ErrorKind::CutClosed,
             _ => ErrorKind::Permanent,
         };
-        Self::new(kind, error)
+        let refusal =
+            if let ClientError::Refused(refusal) = &error { serde_json::to_string(refusal).ok() } else { None };
+        Self(OperationError { kind, message: error.to_string(), refusal })
     }
 }
 

@@ -69,7 +69,7 @@ impl Supervisor {
         let is_final = kind != Some(ErrorKind::Unavailable)
             && (kind != Some(ErrorKind::Storage) || self.storage_failure_count >= STORAGE_ATTEMPT_COUNT);
         let request = match outcome {
-            Err(error) if is_final && state == OperationState::Running => CoordinatorRequest::Fail(error.to_string()),
+            Err(error) if is_final && state == OperationState::Running => CoordinatorRequest::Fail(error.0),
             Err(error) if is_final => CoordinatorRequest::FinishAbort(Some(error.to_string())),
             outcome => outcome?,
         };

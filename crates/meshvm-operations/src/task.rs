@@ -22,6 +22,8 @@ pub(crate) trait Task: Serialize + DeserializeOwned {
     const NAME: &str;
     /// What the task reserves of the worker's memory. One task can always run.
     const MEMORY_BYTES: usize;
+    /// How many tasks of a step a node runs at once. By default, one computes while the other waits for the store.
+    const COUNT_PER_NODE: usize = 2;
     type Output: Serialize + DeserializeOwned;
 
     /// The shard whose leader gets the task, although it may not stay the leader. With `None`, any node does.

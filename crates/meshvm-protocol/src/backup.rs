@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CombinedValue, HistoryBlock, HistoryPosition, Incarnation, InstallationPart, JobDefinition, JobNumber, JobPhase,
-    ProgramIdBlock, ProgramPath, RetryOrigin, Status,
+    CombinedValue, HistoryBlock, HistoryPosition, IdBlock, IdBlockAddress, Incarnation, InstallationPart,
+    JobDefinition, JobNumber, JobPhase, ProgramIdBlock, ProgramPath, RetryOrigin, Status,
 };
 
 /// Random for each backup.
@@ -47,6 +47,8 @@ pub enum JobEntry {
     CombinedValue(JobNumber, CombinedValue),
     /// The id of a call, and the Unix time in microseconds at which it expires unless it has started.
     StartDeadline(JobNumber, String, NonZeroU64),
+    /// It belongs to the shard that `ClusterMap::locate_id_list` names.
+    IdBlock(JobNumber, IdBlockAddress, IdBlock),
 }
 
 /// A key of the metadata shard, and its value.
@@ -176,7 +178,7 @@ pub enum RestoreRequest {
     LoadResults(Vec<(LaunchedProgram, Option<RestoredResult>)>),
     /// Like `RecordRequest::OpenImport`. The end of `RestorePhase::Loading` closes the import.
     OpenImport { nonce: u64 },
-    /// Stores the entries `ProgramIds`, `History`, `IncompleteHistory`, `Child` and `CombinedValue`, and returns `Done`.
+    /// Stores the entries `ProgramIds`, `History`, `IncompleteHistory`, `Child`, `CombinedValue` and `IdBlock`, and returns `Done`.
     LoadHistory(Vec<JobEntry>),
     /// Metadata shard. Returns `Done`. If the catalog has no job yet, a restore that is abandoned before `EndCatalog`
     /// deletes it, because its keys refer to each other.

@@ -10,10 +10,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::format::deserialize_since;
-use crate::{BATCH_BYTES, Incarnation, JobDefinition, JobNumber, RequestError, Status, pack, unpack};
+use crate::{BATCH_BYTES, Incarnation, JobDefinition, JobNumber, RequestError, ShardId, Status, pack, unpack};
 
 /// The maximum length of an [`IdBlock`], packed or unpacked. Clients close a block at `BATCH_BYTES`.
 pub const ID_BLOCK_BYTES_MAX: usize = 2 * BATCH_BYTES;
+
+/// In characters.
+const COMBINE_ERROR_LENGTH_MAX: usize = 1000;
 
 /// A job's entry in the catalog of the metadata shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +90,18 @@ pub struct JobRecord {
     /// Whether its definition has a combiner.
     #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
     pub combines: bool,
+    /// The latest one of each submission that the nodes launch.
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub launch_operations: Vec<LaunchOperation>,
+    /// Describes the failure of `combine` that a client has found, in the job or in a retry.
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub combine_error: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaunchOperation {
+    pub key: SubmissionKey,
+    pub operation_id: String,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -287,6 +302,13 @@ pub enum JobEvent {
     Cancel {
         earlier_count: u64,
     },
+    /// Records `operation`, unless its submission has another one than `previous_id`. It also counts as a `LaunchHeartbeat`.
+    BeginLaunch {
+        operation: LaunchOperation,
+        previous_id: Option<String>,
+    },
+    /// Sets `combine_error` once.
+    RecordCombineError(String),
 }
 
 /// A job's number, and a count that rises with each submission and retry, and with the first call.
@@ -335,6 +357,16 @@ impl JobRecord {
                     self.undo_counts = Some(counts);
                 }
             }
+            JobEvent::BeginLaunch { operation, previous_id } => {
+                if self.find_launch_operation(operation.key) == previous_id.as_ref() {
+                    self.launch_operations.retain(|earlier| earlier.key != operation.key);
+                    self.launch_operations.push(operation);
+                }
+                self.apply_event(JobEvent::LaunchHeartbeat)
+            }
+            JobEvent::RecordCombineError(message) => {
+                self.combine_error.get_or_insert_with(|| message.chars().take(COMBINE_ERROR_LENGTH_MAX).collect());
+            }
             JobEvent::RecordWrites(had_writes) => _ = self.had_writes.get_or_insert(had_writes),
             JobEvent::Advance(phase) => self.phase = self.phase.max(phase),
             JobEvent::Cancel { earlier_count } => {
@@ -342,6 +374,10 @@ impl JobRecord {
                 self.phase = self.phase.max(JobPhase::Cancelled)
             }
         }
+    }
+
+    pub fn find_launch_operation(&self, key: SubmissionKey) -> Option<&String> {
+        self.launch_operations.iter().find(|operation| operation.key == key).map(|operation| &operation.operation_id)
     }
 
     /// `owner` is `None` for a run that names its job, which any number of runs may share.
@@ -405,6 +441,8 @@ impl JobRecord {
         let index = self.submission_count;
         self.submission_count += 1;
         self.open_submission_count += 1;
+        // The final fold may succeed with further values. A client finds the failure of a home again.
+        self.combine_error = None;
         self.single_input_hash = opening.single_input_hash.filter(|_| index == 0);
         if self.run_phase >= RunPhase::Detached {
             // The job has already counted for its owner, so no run without a job id may resume it.
@@ -417,6 +455,7 @@ impl JobRecord {
             created_at_ms: opening.created_at_ms,
             ids: None,
             is_closed: false,
+            shard_lists: Vec::new(),
         }
     }
 
@@ -448,6 +487,37 @@ pub struct Submission {
     pub ids: Option<IdList>,
     /// Whether every id is launched.
     pub is_closed: bool,
+    /// The ids that the nodes have listed. `ids` then has their number, and no block. It must stay the last field, because
+    /// earlier format versions lack it.
+    pub shard_lists: Vec<ShardIdList>,
+}
+
+impl Submission {
+    /// Yields the lists of ids, each with its origin unless the catalog stores it.
+    pub fn iter_lists(&self) -> impl DoubleEndedIterator<Item = (Option<ShardId>, IdList)> {
+        let shard_lists = self.shard_lists.iter().map(|list| (Some(list.origin), list.ids));
+        self.ids.filter(|ids| ids.block_count > 0).map(|ids| (None, ids)).into_iter().chain(shard_lists)
+    }
+
+    pub fn list_blocks(&self) -> Vec<IdBlockAddress> {
+        self.iter_lists().flat_map(|(origin, list)| list.iter_blocks(origin)).collect()
+    }
+}
+
+/// The part of a submission's ids that one data shard has listed, and stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardIdList {
+    pub origin: ShardId,
+    pub ids: IdList,
+}
+
+/// Names an [`IdBlock`] within its job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdBlockAddress {
+    /// See `ClusterMap::locate_id_list`. `None` for a block of the catalog.
+    pub origin: Option<ShardId>,
+    pub run_id: u64,
+    pub block_index: u64,
 }
 
 /// Locates the [`IdBlock`]s of a submission.
@@ -457,6 +527,12 @@ pub struct IdList {
     pub run_id: u64,
     pub block_count: u64,
     pub program_count: u64,
+}
+
+impl IdList {
+    pub fn iter_blocks(self, origin: Option<ShardId>) -> impl Iterator<Item = IdBlockAddress> {
+        (0..self.block_count).map(move |block_index| IdBlockAddress { origin, run_id: self.run_id, block_index })
+    }
 }
 
 /// A part of a submission's program ids.
@@ -497,10 +573,12 @@ pub struct SubmissionOpening {
     pub created_at_ms: u64,
     pub key: SubmissionKey,
     pub partition_prefix: Option<String>,
-    /// Whether `partition_prefix` may match nothing.
-    pub allows_empty: bool,
+    /// States that no partition has `partition_prefix`, and that this is an error unless the submission has its ids.
+    pub lacks_partitions: bool,
+    /// Gives a new job a number that `is_colocated`.
+    pub is_colocated: bool,
     pub single_input_hash: Option<[u8; 16]>,
-    /// `None` if the submission is known to have its ids.
+    /// `None` if the submission is known to have its ids, or if the nodes list them.
     pub first_upload: Option<IdUpload>,
     /// `None` if a user has named the job.
     pub claim: Option<JobClaim>,
@@ -554,6 +632,8 @@ pub enum SubmissionRequest {
     List { is_closed: bool, start_after: Option<SubmissionKey> },
     /// Returns `IdBlock`.
     ReadIds { run_id: u64, block_index: u64 },
+    /// Like `RecordIds`, for lists whose blocks the data shards have committed.
+    RecordShardLists(SubmissionKey, Vec<ShardIdList>),
 }
 
 /// The maximum number of launches in a [`LaunchSelection`].

@@ -189,7 +189,15 @@ impl ClusterMap {
 
     /// Returns the home shard of a program, which stores its launch record and its result.
     pub fn locate_program(&self, job: JobNumber, program_id: &str) -> ShardId {
+        if job.is_colocated() {
+            return self.locate_partition(program_id);
+        }
         self.locate_hash(XxHash3_64::oneshot_with_seed(job.0, program_id.as_bytes()))
+    }
+
+    /// Returns the shard that stores the program ids which `origin` has listed. It differs only after a restore into fewer shards.
+    pub fn locate_id_list(&self, origin: ShardId) -> ShardId {
+        ShardId(1 + origin.0.saturating_sub(1) % self.data_shard_count())
     }
 
     fn locate_hash(&self, hash: u64) -> ShardId {

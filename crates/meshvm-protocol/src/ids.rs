@@ -38,6 +38,25 @@ define_id!(
     JobNumber(u64)
 );
 
+impl JobNumber {
+    /// Earlier format versions assigned no number in the upper half of an incarnation.
+    const UPPER_HALF_BIT: u64 = 1 << 43;
+    const COLOCATED_STRIDE: u64 = 1 << 16;
+
+    /// Whether the home of each program is the shard of the partition that has the program's id as its name. The number
+    /// carries this, so that a home stays a function of the number and the id.
+    pub fn is_colocated(self) -> bool {
+        self.0 & (Self::UPPER_HALF_BIT | (Self::COLOCATED_STRIDE - 1)) == Self::UPPER_HALF_BIT
+    }
+
+    /// Returns the least number from this one on that `is_colocated`.
+    pub fn find_colocated(self) -> Self {
+        let number = self.0.next_multiple_of(Self::COLOCATED_STRIDE);
+        let first_number = number & !(Self::UPPER_HALF_BIT - 1) | Self::UPPER_HALF_BIT;
+        Self(number.max(first_number))
+    }
+}
+
 impl ShardId {
     /// The shard that holds the job catalog and no records.
     pub const METADATA: Self = Self(0);

@@ -39,10 +39,10 @@ pub use backup::{
     RestorePhase, RestoreRequest, RestoreRun, RestoreScope, RestoreStatus, RestoredResult, SuspendedState,
 };
 pub use catalog::{
-    HistoryState, ID_BLOCK_BYTES_MAX, IdBlock, IdList, IdUpload, JobClaim, JobCounts, JobEvent, JobPhase, JobRecord,
-    JobSource, JobVersion, LAUNCH_PAGE_LENGTH, LaunchSelection, ProgramIdentity, RETRY_COUNT_MAX, RetentionSetting,
-    RetryClaim, RetryLink, RetryOrigin, RunPhase, Submission, SubmissionKey, SubmissionOpening, SubmissionRequest,
-    UndoCounts,
+    HistoryState, ID_BLOCK_BYTES_MAX, IdBlock, IdBlockAddress, IdList, IdUpload, JobClaim, JobCounts, JobEvent,
+    JobPhase, JobRecord, JobSource, JobVersion, LAUNCH_PAGE_LENGTH, LaunchOperation, LaunchSelection, ProgramIdentity,
+    RETRY_COUNT_MAX, RetentionSetting, RetryClaim, RetryLink, RetryOrigin, RunPhase, ShardIdList, Submission,
+    SubmissionKey, SubmissionOpening, SubmissionRequest, UndoCounts,
 };
 pub use catalog_fence::{CatalogId, FencedRequest};
 pub use children::{ChildPosition, ChildRange, ChildSummary, ProgramPath};

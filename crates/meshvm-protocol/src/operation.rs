@@ -24,6 +24,10 @@ pub enum OperationKind {
     BackupPrune,
     /// Computes the digests that check the dataset of a benchmark.
     Digest,
+    /// Lists and launches the programs of one submission.
+    Launch,
+    /// Validates the inputs of a job that does not exist yet.
+    InputCheck,
 }
 
 /// Two operations whose URLs overlap exclude each other if one writes, and the other reads or writes.
@@ -40,7 +44,9 @@ impl OperationKind {
     pub fn get_required_role(self) -> AccessRole {
         match self {
             Self::BackupList => AccessRole::Reader,
-            Self::Export | Self::Import | Self::Backup | Self::Digest => AccessRole::Writer,
+            Self::Export | Self::Import | Self::Backup | Self::Digest | Self::Launch | Self::InputCheck => {
+                AccessRole::Writer
+            }
             Self::Restore | Self::BackupPrune => AccessRole::Admin,
         }
     }
@@ -48,7 +54,7 @@ impl OperationKind {
     pub fn get_url_access(self) -> UrlAccess {
         match self {
             Self::BackupList | Self::Digest => UrlAccess::None,
-            Self::Import | Self::Restore => UrlAccess::Read,
+            Self::Import | Self::Restore | Self::Launch | Self::InputCheck => UrlAccess::Read,
             Self::Export | Self::Backup | Self::BackupPrune => UrlAccess::Write,
         }
     }
@@ -128,6 +134,8 @@ pub struct Operation {
     pub progress: OperationProgress,
     pub started_at_ms: u64,
     pub ended_at_ms: Option<u64>,
+    /// The `OperationError::refusal` of a failed operation.
+    pub refusal: Option<String>,
 }
 
 /// For the metadata shard.
@@ -188,8 +196,8 @@ pub enum CoordinatorRequest {
     StopTasks { generation: u32, discards_files: bool },
     /// Has no effect unless the operation is running.
     Commit,
-    /// Makes a running operation abort with this message.
-    Fail(String),
+    /// Makes a running operation abort with this error.
+    Fail(OperationError),
     /// Ends a running operation with this summary.
     Succeed(String),
     /// Ends an aborting operation. With a message, its cleanup has failed.
@@ -269,4 +277,6 @@ pub enum ErrorKind {
 pub struct OperationError {
     pub kind: ErrorKind,
     pub message: String,
+    /// The `RequestError` that has caused it. It is JSON, so that a stored one does not depend on the order of the variants.
+    pub refusal: Option<String>,
 }

@@ -18,6 +18,7 @@ BUGS = {
     "fold-ignores-the-tail": plant(
         FOLDS, "get_program(), self.tail.read(shard))", "get_program(), shard.table.read())"
     ),
+    "entry-lacks-its-combined-value": plant("leader/tail/proposals.rs", "batch.add_deferred_writes();", ""),
     "folded-result-keeps-its-value": plant(FOLDS, "(outcome.value, outcome.output) = Default::default();", ""),
     "failed-fold-drops-the-value": plant(
         FOLDS,

@@ -25,7 +25,9 @@ BUGS = {
         HALF_RESERVE_TEST, "leader/requests/catalog.rs", "if may_add_job &&", "if false && may_add_job &&"
     ),
     "undo-ignores-a-full-disk": plant_for_process_test(
-        HALF_RESERVE_TEST, "leader/requests/jobs.rs", "check_disk_space(shard.id, SpaceUse::Programs, context)?;"
+        HALF_RESERVE_TEST,
+        "leader/requests/jobs.rs",
+        "if request.mode == UndoMode::Revert { check_disk_space(shard.id, SpaceUse::Programs, context)?; }",
     ),
     "restore-ignores-a-full-disk": plant_for_process_test(
         "restore_of_jobs_without_records_is_refused",

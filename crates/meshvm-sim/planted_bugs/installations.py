@@ -72,7 +72,9 @@ BUGS = {
     ),
     "equal-keys-ignore-their-split": plant_in_import("entries.rs", "(self.key, self.split_index)", "(self.key, 0)"),
     "import-skips-a-lost-split": plant_in_import(
-        "install.rs", "= first_page else { return Ok(Err(index)) };", "= first_page else { continue };"
+        "shard_rows.rs",
+        "= first_page else { return Ok(Err(self.list_missing_splits(index, context))) };",
+        "= first_page else { continue };",
     ),
     "import-installs-before-its-decision": plant_in_import("mod.rs", "coordinator.commit().await?;", ""),
     "import-reports-the-guessed-line": plant_in_import(

@@ -7,7 +7,7 @@ use meshvm_formats::{FileOptions, ImportArguments};
 use meshvm_protocol::StorageUrl;
 
 use super::paths::PathOrUrl;
-use crate::{ClientError, OperationArguments, Result};
+use crate::{OperationArguments, Result};
 
 #[derive(Args)]
 pub struct ImportCommandArguments {
@@ -35,9 +35,7 @@ impl ImportCommandArguments {
         if let [PathOrUrl::Url(url)] = &self.paths[..] {
             return Ok((ImportInput::Url(url.clone(), self.operation), options));
         }
-        let paths: Option<_> = self.paths.iter().map(|path| path.as_path().map(PathBuf::from)).collect();
-        let message = "a URL cannot be combined with other paths or URLs; pass the URL of a directory, or import each";
-        let paths = paths.ok_or_else(|| ClientError::InvalidArgument(message.to_owned()))?;
+        let paths = PathOrUrl::collect_paths(&self.paths)?;
         self.operation.refuse_without_url()?;
         Ok((ImportInput::Paths(paths), options))
     }

@@ -6,7 +6,7 @@ mod jobs;
 mod paths;
 mod run;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use clap::{ArgGroup, Args};
 use meshvm_protocol::Status;
@@ -17,6 +17,7 @@ pub use self::import::{ImportCommandArguments, ImportInput};
 pub use self::jobs::{CallArguments, RetryArguments};
 pub use self::paths::{PathOrUrl, add_url_checks};
 pub use self::run::RunArguments;
+use crate::jobs::inputs::create_url_error;
 use crate::jobs::partitions::PartitionLister;
 use crate::jobs::program_file::read_program;
 use crate::{
@@ -32,9 +33,10 @@ const INPUT_OPTIONS: [&str; 4] = ["inputs", "input", "partitions", "inputs_from"
 pub struct RunCommandArguments {
     #[arg(value_name = "PROGRAM.py", required_unless_present = "inputs")]
     program: Option<PathBuf>,
-    /// The inputs as JSON Lines, CSV or Parquet: files or directories, read in name order; - is standard input
-    #[arg(long, conflicts_with = "id", value_name = "PATH", num_args = 1..)]
-    inputs: Vec<PathBuf>,
+    /// The inputs as JSON Lines, CSV or Parquet: files or directories, read in name order; - is standard input; or one URL,
+    /// which the nodes read
+    #[arg(long, conflicts_with = "id", value_name = "PATH|URL", num_args = 1..)]
+    inputs: Vec<PathOrUrl>,
     /// The column with the program id [default: id]
     #[arg(long, value_name = "COLUMN")]
     pub id_column: Option<String>,
@@ -52,9 +54,9 @@ pub struct RunCommandArguments {
 
 impl RunCommandArguments {
     /// Returns the paths of the program and of the inputs. `--inputs` also takes a program that follows its paths.
-    fn split_paths(&self) -> Result<(&PathBuf, &[PathBuf])> {
+    fn split_paths(&self) -> Result<(&Path, &[PathOrUrl])> {
         match (&self.program, &self.inputs[..]) {
-            (Some(program), inputs) | (None, [inputs @ .., program])
+            (Some(program), inputs) | (None, [inputs @ .., PathOrUrl::Path(program)])
                 if self.program.is_some() || !inputs.is_empty() =>
             {
                 Ok((program, inputs))
@@ -64,8 +66,9 @@ impl RunCommandArguments {
     }
 
     /// Yields the files and directories that the run reads.
-    pub fn iter_read_paths(&self) -> impl Iterator<Item = &PathBuf> {
-        self.inputs.iter().chain(&self.program).chain(&self.run.definition.parameters_file)
+    pub fn iter_read_paths(&self) -> impl Iterator<Item = &Path> {
+        let program_files = self.program.iter().chain(&self.run.definition.parameters_file).map(PathBuf::as_path);
+        self.inputs.iter().filter_map(PathOrUrl::as_path).chain(program_files)
     }
 
     /// Compiles the program, then reads the inputs while `connect` runs. `rows` replaces the files of `--inputs`.
@@ -76,7 +79,7 @@ impl RunCommandArguments {
     ) -> Result<(Client, RunPlan), E> {
         let (program, input_paths) = self.split_paths()?;
         let (definition, source) =
-            self.run.definition.compile_run(read_program(program)?, Some(program.clone()), self.run.combine).await?;
+            self.run.definition.compile_run(read_program(program)?, Some(program.to_owned()), self.run.combine).await?;
         let (options, connection) = (self.run.create_options(source), SetOnce::new());
         let read_inputs = async {
             let inputs = Box::pin(self.read_inputs(rows, input_paths, &definition.module, &connection)).await;
@@ -88,7 +91,7 @@ impl RunCommandArguments {
             if let Some(retry) = &options.retry {
                 inputs = Box::pin(client.select_failed_inputs(inputs, retry, options.job_id.clone())).await?.inputs;
             } else if let Some(prefix) = inputs.partition_prefix().filter(|_| options.allows_empty)
-                && PartitionLister::new(&client, prefix).read_names().await?.is_empty()
+                && !PartitionLister::new(&client, prefix).has_names().await?
             {
                 inputs = inputs.select_programs(Default::default())?;
             }
@@ -99,20 +102,28 @@ impl RunCommandArguments {
     async fn read_inputs(
         &self,
         rows: Option<Source>,
-        paths: &[PathBuf],
+        paths: &[PathOrUrl],
         module: &[u8],
         client: &SetOnce<Client>,
     ) -> Result<Inputs> {
-        let sources = rows
-            .map(|rows| Ok(rows.into()))
-            .or_else(|| (!paths.is_empty()).then(|| SourceList::open(paths)))
-            .transpose()?;
         let columns = CsvOptions {
             id_column: self.id_column.clone(),
             id_template: self.id_template.clone(),
             ..Default::default()
         };
-        self.run.read_inputs(sources, &self.file_arguments.clone().into_options(columns), module, client).await
+        let options = self.file_arguments.clone().into_options(columns);
+        if let [PathOrUrl::Url(url)] = paths {
+            if self.run.dry_run || self.run.retry_failed.is_some() {
+                return Err(create_url_error());
+            }
+            return client.wait().await.check_url_inputs(url.clone(), options).await;
+        }
+        let paths = PathOrUrl::collect_paths(paths)?;
+        let sources = rows
+            .map(|rows| Ok(rows.into()))
+            .or_else(|| (!paths.is_empty()).then(|| SourceList::open(&paths)))
+            .transpose()?;
+        self.run.read_inputs(sources, &options, module, client).await
     }
 }
 

@@ -8,6 +8,8 @@ use clap::Command;
 use clap::builder::{OsStringValueParser, PathBufValueParser, TypedValueParser, ValueParser, ValueParserFactory};
 use meshvm_protocol::StorageUrl;
 
+use crate::ClientError;
+
 /// An argument whose files pass through the client, or are read or written by the nodes.
 #[derive(Clone, Debug)]
 pub enum PathOrUrl {
@@ -18,6 +20,13 @@ pub enum PathOrUrl {
 impl PathOrUrl {
     pub fn as_path(&self) -> Option<&Path> {
         if let Self::Path(path) = self { Some(path) } else { None }
+    }
+
+    /// For a command that takes either one URL or any number of paths, and has no single URL.
+    pub(crate) fn collect_paths(arguments: &[Self]) -> Result<Vec<PathBuf>, ClientError> {
+        let paths: Option<_> = arguments.iter().map(|argument| argument.as_path().map(PathBuf::from)).collect();
+        let message = "a URL cannot be combined with other paths or URLs; pass the URL of a directory, or use one command for each";
+        paths.ok_or_else(|| ClientError::InvalidArgument(message.to_owned()))
     }
 
     pub fn as_url(&self) -> Option<&StorageUrl> {

@@ -37,7 +37,7 @@ pub struct RunArguments {
     add_programs: bool,
     /// Launch only the inputs whose programs did not complete in this job [default inputs: the stored ones]
     #[arg(long, value_name = "JOB_ID")]
-    retry_failed: Option<String>,
+    pub(crate) retry_failed: Option<String>,
     /// Retry also if some of those programs had written; they start from the beginning, and so write again
     #[arg(long, requires = "retry_failed")]
     repeat_writes: bool,

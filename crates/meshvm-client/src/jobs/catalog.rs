@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use meshvm_protocol::{
-    CatalogRequest, CatalogResponse, JobDefinition, JobEvent, JobNumber, JobPhase, JobRecord, JobSource, RequestError,
-    Response, ShardId, ShardRequest,
+    CatalogRequest, CatalogResponse, JobDefinition, JobEvent, JobNumber, JobPhase, JobRecord, JobSource, Operation,
+    OperationState, RequestError, Response, ShardId, ShardRequest, SubmissionKey,
 };
 use rand::Rng;
 use tokio::time::sleep;
@@ -40,7 +40,7 @@ impl Client {
     }
 
     /// Fails unless `job_id` still names the job `number`. After the loss of that job, another one can take its id.
-    pub(crate) async fn get_numbered_job(&self, job_id: &str, number: JobNumber) -> Result<JobRecord> {
+    pub async fn get_numbered_job(&self, job_id: &str, number: JobNumber) -> Result<JobRecord> {
         let job = self.find_job(job_id).await?.filter(|job| job.number == number);
         job.ok_or_else(|| RequestError::JobLost(job_id.to_owned()).into())
     }
@@ -146,8 +146,34 @@ impl Client {
         Ok(self.watch_job(&job.name, is_alive).await?.is_some())
     }
 
-    /// Like `has_live_client`, but ignores the clients that only wait for results.
+    /// Whether the nodes are listing or launching the submission `key`.
+    pub(crate) async fn is_launch_running(&self, job: &JobRecord, key: SubmissionKey) -> Result<bool> {
+        Ok(self.find_running_launch(job, key).await?.is_some())
+    }
+
+    pub(crate) async fn find_running_launch(&self, job: &JobRecord, key: SubmissionKey) -> Result<Option<Operation>> {
+        let Some(operation_id) = job.find_launch_operation(key) else { return Ok(None) };
+        match self.read_operation(operation_id).await {
+            // A run may end before it has started its operation, and a backup has none.
+            Err(ClientError::Refused(RequestError::OperationNotFound(_))) => Ok(None),
+            operation => Ok(Some(operation?).filter(|operation| operation.state == OperationState::Running)),
+        }
+    }
+
+    pub(crate) async fn has_running_launch(&self, job: &JobRecord) -> Result<bool> {
+        for operation in job.launch_operations.iter().rev() {
+            if self.is_launch_running(job, operation.key).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Like `has_live_client`, but ignores the clients that only wait for results, and includes the nodes.
     pub(crate) async fn has_live_launcher(&self, job: &JobRecord) -> Result<bool> {
+        if self.has_running_launch(job).await? {
+            return Ok(true);
+        }
         let is_alive = |current: &JobRecord| {
             current.launch_heartbeat_count > job.launch_heartbeat_count + 1
                 || current.open_submission_count != job.open_submission_count

@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
-    CombinedValue, JobNumber, JobProgress, JobRecord, JobRequest, JobResponse, Outcome, ProgramError, ProgramTotals,
-    RequestError, Response, ShardId, ShardRequest, Status, Usage, is_folded,
+    CombineFailure, CombinedValue, JobEvent, JobNumber, JobPhase, JobProgress, JobRecord, JobRequest, JobResponse,
+    Outcome, ProgramError, ProgramTotals, RequestError, Response, ShardId, ShardRequest, Status, Usage, is_folded,
 };
 use tokio::sync::mpsc;
 
@@ -72,6 +72,7 @@ impl Client {
 
     async fn send_combined_results(&self, read: CombinedRead, output: mpsc::Sender<ResultBatch>) -> Result<()> {
         let CombinedRead { mut jobs, lost_retries, is_complete, finished_count } = read;
+        let job_id = jobs[jobs.len() - 1].0.name.clone();
         let (mut values, mut completed_count) = (Vec::new(), 0);
         for (index, (job, snapshot)) in jobs.iter_mut().enumerate().rev() {
             let finished_count = if index == 0 { finished_count.clone() } else { Arc::default() };
@@ -115,6 +116,9 @@ impl Client {
             }
         }
         let has_failed = combiner.failure.is_some();
+        if let Some(error) = &combiner.failure {
+            self.record_combine_error(&job_id, error.to_string()).await;
+        }
         for FinishedProgram { program_id, outcome, .. } in kept {
             let mut batch = ResultBatch::default();
             batch.push_outcome(program_id, outcome, None, &[])?;
@@ -127,6 +131,59 @@ impl Client {
             self.send_batch(combiner.finish(program_count)?, &output).await;
         }
         Ok(())
+    }
+
+    /// A reader's token cannot change the catalog, and the caller reports the error in any case.
+    async fn record_combine_error(&self, job_id: &str, message: String) {
+        let _ = self.update_job(job_id, JobEvent::RecordCombineError(message)).await;
+    }
+
+    /// Describes a failure of `combine` in the job or retry `job`. Unless the catalog has one, it asks the homes whose programs
+    /// have all ended, and it runs no final fold.
+    pub(crate) async fn find_combine_error(&self, job: &JobRecord, snapshot: &JobSnapshot) -> Result<Option<String>> {
+        if !job.combines || job.combine_error.is_some() || job.phase >= JobPhase::Deleting {
+            return Ok(job.combine_error.clone());
+        }
+        let is_idle = |progress: &JobProgress| {
+            count_completed(progress) > 0 && progress.finished_count() == progress.get_final_result_count()
+        };
+        let homes =
+            Vec::from_iter(snapshot.shards.iter().filter(|(_, progress)| is_idle(progress)).map(|(shard, _)| *shard));
+        let client = &self.prepare_fan_out(homes.len() as u64);
+        let mut failures =
+            stream::iter(homes).map(|home| client.find_home_failure(home, job.number)).buffered(EXPORT_CONCURRENCY);
+        while let Some(failure) = failures.try_next().await? {
+            if let Some(failure) = failure {
+                return Ok(Some(CombineError::from(failure).to_string()));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn find_home_failure(&self, home: ShardId, job: JobNumber) -> Result<Option<CombineFailure>> {
+        let mut start_after = None;
+        loop {
+            let (_, values, next_page) = self.read_value_page(home, job, start_after).await?;
+            let failure = values.into_iter().find_map(|value| value.failure);
+            if failure.is_some() || next_page.is_none() {
+                return Ok(failure);
+            }
+            start_after = next_page;
+        }
+    }
+
+    async fn read_value_page(
+        &self,
+        home: ShardId,
+        job: JobNumber,
+        start_after: Option<String>,
+    ) -> Result<(JobProgress, Vec<CombinedValue>, Option<String>)> {
+        match self.send_request(home, ShardRequest::Jobs(JobRequest::ReadCombinedValues { job, start_after })).await? {
+            Response::Jobs(JobResponse::CombinedValues { progress, values, next_page }) => {
+                Ok((progress, values, next_page))
+            }
+            _ => Err(ClientError::unexpected_response("combined values")),
+        }
     }
 
     async fn send_batch(&self, batch: ResultBatch, output: &mpsc::Sender<ResultBatch>) {
@@ -180,12 +237,7 @@ impl Client {
                 self.read_results(shard, job, known.launched_count - 1).await?;
             }
             let is_first_page = start_after.is_none();
-            let request = ShardRequest::Jobs(JobRequest::ReadCombinedValues { job, start_after });
-            let Response::Jobs(JobResponse::CombinedValues { progress, values, next_page }) =
-                self.send_request(shard, request).await?
-            else {
-                return Err(ClientError::unexpected_response("combined values"));
-            };
+            let (progress, values, next_page) = self.read_value_page(shard, job, start_after).await?;
             if progress.is_abandoned && !known.is_abandoned {
                 return Err(RequestError::JobAbandoned.into());
             } else if progress.launched_count < known.launched_count

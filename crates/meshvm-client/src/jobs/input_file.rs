@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use crate::jobs::hop_estimator::Estimate;
 use crate::{ClientError, Result};
 
-pub(crate) const INPUT_SHAPE: RowShape<1> = RowShape {
+pub const INPUT_SHAPE: RowShape<1> = RowShape {
     names: [("id", NAME_BYTES_MAX)],
     payload: ("input", INPUT_BYTES_MAX),
     payload_repeats_names: true,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshvm_formats::{FileOptions, JsonLinesFile, RowShape, SourceList, THREAD_COUNT_MAX, check_length};
-use meshvm_protocol::{JobNumber, JobRecord, Launch, RequestError, SubmissionKey};
+use meshvm_protocol::{JobNumber, JobRecord, Launch, RequestError, StorageUrl, SubmissionKey};
 use rustc_hash::FxBuildHasher;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -51,6 +51,22 @@ enum Storage {
     /// With the name of that job.
     Retained(JobNumber, String),
     Files(Vec<InputFile>),
+    /// Their ids are not in `ids`.
+    Url(Box<UrlInputs>),
+}
+
+/// Files that the nodes have validated.
+#[derive(Clone)]
+pub(crate) struct UrlInputs {
+    pub url: StorageUrl,
+    pub options: FileOptions,
+    pub key: SubmissionKey,
+    pub program_count: u64,
+}
+
+/// Returns what `id` adds to the key of its submission, with wrapping.
+pub fn hash_program_id(id: &str) -> u128 {
+    XxHash3_128::oneshot(id.as_bytes())
 }
 
 /// Returns for each of `names` a launch whose id is NAME and whose input is `{"partition": NAME}`.
@@ -173,6 +189,10 @@ impl Inputs {
         Self::new(IdSet::default(), Storage::Partitions(prefix.into()))
     }
 
+    pub(crate) fn from_url(inputs: UrlInputs, read_duration: Duration) -> Self {
+        Self { read_duration, ..Self::new(IdSet::default(), Storage::Url(inputs.into())) }
+    }
+
     /// The stored inputs of the unsuccessful programs of `job`. Only for a run with `RetryOptions`, which selects the ids.
     pub fn from_retained(job: &JobRecord) -> Self {
         Self::new(IdSet::default(), Storage::Retained(job.number, job.name.clone()))
@@ -192,6 +212,7 @@ impl Inputs {
             return Err(ClientError::InvalidArgument(format!("the inputs have no program {id:?}")));
         }
         match self.storage {
+            Storage::Url(_) => Err(create_url_error()),
             Storage::Partitions(_) => Self::from_launches(create_partition_launches(ids)?),
             _ => Ok(Self { ids: Arc::new(ids.into_iter().collect()), is_selection: true, ..self }),
         }
@@ -199,18 +220,35 @@ impl Inputs {
 
     /// Returns `None` for partitions.
     pub fn count_programs(&self) -> Option<u64> {
-        self.partition_prefix().is_none().then_some(self.ids.len() as u64)
+        match &self.storage {
+            Storage::Partitions(_) => None,
+            Storage::Url(inputs) => Some(inputs.program_count),
+            _ => Some(self.ids.len() as u64),
+        }
     }
 
-    /// For partitions, whether `id` has their prefix.
+    /// Whether the nodes list and launch the programs, so that the client has no ids.
+    pub(crate) fn is_listed_by_nodes(&self) -> bool {
+        matches!(self.storage, Storage::Partitions(_) | Storage::Url(_))
+    }
+
+    pub(crate) fn get_url_inputs(&self) -> Option<&UrlInputs> {
+        if let Storage::Url(inputs) = &self.storage { Some(inputs) } else { None }
+    }
+
+    /// For inputs that the nodes list, whether `id` may be among them.
     pub(crate) fn contains(&self, id: &str) -> bool {
-        self.partition_prefix().map_or_else(|| self.ids.contains(id), |prefix| id.starts_with(prefix))
+        match &self.storage {
+            Storage::Partitions(prefix) => id.starts_with(prefix),
+            Storage::Url(_) => true,
+            _ => self.ids.contains(id),
+        }
     }
 
     pub(crate) fn may_contain_prefix(&self, prefix: &str) -> bool {
         match self.partition_prefix() {
             Some(own_prefix) => own_prefix.starts_with(prefix) || prefix.starts_with(own_prefix),
-            None => self.ids.iter().any(|id| id.starts_with(prefix)),
+            None => self.is_listed_by_nodes() || self.ids.iter().any(|id| id.starts_with(prefix)),
         }
     }
 
@@ -228,11 +266,12 @@ impl Inputs {
 
     /// Does not depend on the order of the inputs.
     pub(crate) fn compute_submission_key(&self) -> SubmissionKey {
+        if let Storage::Url(inputs) = &self.storage {
+            return inputs.key;
+        }
         let prefix_hash =
             self.partition_prefix().map_or(0, |prefix| XxHash3_128::oneshot_with_seed(1, prefix.as_bytes()));
-        SubmissionKey(
-            self.ids.iter().map(|id| XxHash3_128::oneshot(id.as_bytes())).fold(prefix_hash, u128::wrapping_add),
-        )
+        SubmissionKey(self.ids.iter().map(|id| hash_program_id(id)).fold(prefix_hash, u128::wrapping_add))
     }
 
     fn list_files(&self) -> &[InputFile] {
@@ -295,6 +334,7 @@ impl Inputs {
                     Ok(())
                 });
             }
+            Storage::Url(_) => stream.spawn(async { Err(create_url_error()) }),
             Storage::Files(_) => return self.stream_file_launches(),
         }
         stream
@@ -310,6 +350,14 @@ impl Inputs {
         });
         stream
     }
+}
+
+pub(crate) fn create_url_error() -> ClientError {
+    ClientError::InvalidArgument(
+        "only the nodes read a URL, so it cannot supply --dry-run or --retry-failed; pass a local copy, or let \
+         --retry-failed take the stored inputs"
+            .to_owned(),
+    )
 }
 
 fn insert_id(ids: &mut IdSet, id: String) -> Result<()> {

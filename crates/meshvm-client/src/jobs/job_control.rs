@@ -32,6 +32,9 @@ pub struct JobStatus {
     /// Whether its values are folded with `combine`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub combines: bool,
+    /// Why `combine` has failed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub combine_error: Option<String>,
 }
 
 /// A `HistoryState`, and whether the undo has reverted everything.
@@ -97,10 +100,12 @@ impl Client {
         }
         let mut snapshot = self.read_job_snapshot(&job).await?;
         let counts = self.count_programs(&job, &snapshot).await?;
+        let mut combine_error = self.find_combine_error(&job, &snapshot).await?;
         let (retries, mut retry_counts) = (self.get_retries(&job).await?, Vec::new());
         for retry in &retries {
             let retry_snapshot = self.read_job_snapshot(retry).await?;
             retry_counts.push(self.count_programs(retry, &retry_snapshot).await?);
+            combine_error = combine_error.or(self.find_combine_error(retry, &retry_snapshot).await?);
             snapshot.shards.extend(retry_snapshot.shards);
         }
         let counts = self.combine_counts(&job, counts, &retries, &retry_counts, self.find_lost_retries(&job)).await?;
@@ -117,6 +122,7 @@ impl Client {
             retries,
             lock_waits,
             combines: job.combines,
+            combine_error,
         })
     }
 

@@ -57,6 +57,9 @@ pub struct JobListing {
     pub program_count: Option<u64>,
     #[serde(flatten)]
     pub counts: Option<JobCounts>,
+    /// Why `combine` has failed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub combine_error: Option<String>,
     #[serde(skip)]
     pub(crate) record: JobRecord,
 }
@@ -162,6 +165,14 @@ impl Client {
     }
 }
 
+/// The state of a job without its retries, or of one retry.
+struct RecordState {
+    counts: JobCounts,
+    /// Whether a client or the nodes are launching its programs.
+    is_launching: bool,
+    combine_error: Option<String>,
+}
+
 #[derive(Clone)]
 struct Lister<'a> {
     client: &'a Client,
@@ -173,12 +184,12 @@ struct Lister<'a> {
 
 impl Lister<'_> {
     async fn describe_job(self, job: JobRecord) -> Result<JobListing> {
-        let (outcome, counts) = match self.find_outcome(&job).await {
-            Ok((outcome, counts)) => (outcome, Some(counts)),
-            Err(ClientError::Refused(RequestError::JobDeleted)) => (JobOutcome::Deleting, None),
+        let (outcome, counts, combine_error) = match self.find_outcome(&job).await {
+            Ok((outcome, counts, combine_error)) => (outcome, Some(counts), combine_error),
+            Err(ClientError::Refused(RequestError::JobDeleted)) => (JobOutcome::Deleting, None, None),
             Err(ClientError::ShardUnavailable { .. } | ClientError::Unreachable { .. }) => {
                 self.has_timed_out.store(true, Relaxed);
-                (JobOutcome::Unavailable, None)
+                (JobOutcome::Unavailable, None, None)
             }
             Err(error) => return Err(error),
         };
@@ -198,24 +209,29 @@ impl Lister<'_> {
                 _ => job.program_count.filter(|_| job.open_submission_count == 0),
             },
             counts,
+            combine_error,
             record: job,
         })
     }
 
-    async fn find_outcome(&self, job: &JobRecord) -> Result<(JobOutcome, JobCounts)> {
+    async fn find_outcome(&self, job: &JobRecord) -> Result<(JobOutcome, JobCounts, Option<String>)> {
         if job.phase >= JobPhase::Deleting {
             return Err(RequestError::JobDeleted.into());
         }
         let retries = self.client.get_retries(job).await?;
-        let (counts, mut is_launching) = self.read_counts(job).await?;
-        let retry_counts = try_join_all(retries.iter().map(|retry| self.read_counts(retry))).await?;
-        is_launching |= retry_counts.iter().any(|&(_, is_retry_launching)| is_retry_launching);
-        let retry_counts = Vec::from_iter(retry_counts.into_iter().map(|(counts, _)| counts));
+        let RecordState { counts, mut is_launching, mut combine_error } = self.read_state(job).await?;
+        let mut retry_counts = Vec::new();
+        for retry in try_join_all(retries.iter().map(|retry| self.read_state(retry))).await? {
+            is_launching |= retry.is_launching;
+            combine_error = combine_error.or(retry.combine_error);
+            retry_counts.push(retry.counts);
+        }
         let counts =
             self.client.combine_counts(job, counts, &retries, &retry_counts, self.find_lost_retries(job)).await?;
         let is_cancelled = retries.last().unwrap_or(job).phase == JobPhase::Cancelled;
-        let has_failures =
-            counts.unknown_count > 0 || counts.status_counts.keys().any(|&status| status != Status::Completed);
+        let has_failures = combine_error.is_some()
+            || counts.unknown_count > 0
+            || counts.status_counts.keys().any(|&status| status != Status::Completed);
         let undo_outcome = match HistoryStatus::from_record(job) {
             HistoryStatus::Missing | HistoryStatus::Recorded => None,
             HistoryStatus::Undoing => Some(JobOutcome::Undoing),
@@ -235,32 +251,50 @@ impl Lister<'_> {
         } else {
             JobOutcome::Failed
         };
-        Ok((outcome, counts))
+        Ok((outcome, counts, combine_error))
     }
 
-    /// Returns the counts of `job` without its retries, and whether a client is launching its programs.
-    async fn read_counts(&self, job: &JobRecord) -> Result<(JobCounts, bool)> {
-        if let Some(counts) = job.cached_counts.as_ref().filter(|counts| counts.is_launch_complete) {
-            return Ok((counts.clone(), false));
+    async fn read_state(&self, job: &JobRecord) -> Result<RecordState> {
+        if let Some(counts) = job.cached_counts.clone().filter(|counts| counts.is_launch_complete) {
+            return Ok(RecordState { counts, is_launching: false, combine_error: job.combine_error.clone() });
         }
-        let mut counts = self.query_homes(job).await?;
-        if !counts.is_launch_complete && job.cached_counts.is_none() && job.open_submission_count > 0 {
+        let mut state = self.query_homes(job).await?;
+        // An operation sends no heartbeats that would clear the cache.
+        let may_be_launching = job.cached_counts.is_none() || self.client.has_running_launch(job).await?;
+        if !state.counts.is_launch_complete && may_be_launching && job.open_submission_count > 0 {
             if self.client.has_live_launcher(job).await? {
-                return Ok((counts, true));
+                return Ok(RecordState { is_launching: true, ..state });
             }
             // The last launches of a client may arrive after its death.
-            counts = self.query_homes(job).await?;
+            state = self.query_homes(job).await?;
         }
-        if !counts.has_unfinished_programs() && !job.accepts_calls && job.cached_counts.as_ref() != Some(&counts) {
-            let event = JobEvent::CacheCounts { heartbeat_count: job.heartbeat_count, counts: counts.clone().into() };
+        let counts = &state.counts;
+        if !counts.has_unfinished_programs() && !job.accepts_calls && job.cached_counts.as_ref() != Some(counts) {
             // Without the cache, the next list only takes longer.
-            let _ = self.client.update_job(&job.name, event).await;
+            let _ = self.cache_state(job, &state).await;
         }
-        Ok((counts, false))
+        Ok(state)
     }
 
-    async fn query_homes(&self, job: &JobRecord) -> Result<JobCounts> {
-        let query = async { self.client.count_programs(job, &self.client.read_job_snapshot(job).await?).await };
+    /// The error comes first, because a list that finds the counts does not ask the homes.
+    async fn cache_state(&self, job: &JobRecord, state: &RecordState) -> Result<()> {
+        if let Some(message) = state.combine_error.clone().filter(|_| job.combine_error.is_none()) {
+            self.client.update_job(&job.name, JobEvent::RecordCombineError(message)).await?;
+        }
+        let event = JobEvent::CacheCounts { heartbeat_count: job.heartbeat_count, counts: state.counts.clone().into() };
+        self.client.update_job(&job.name, event).await.map(drop)
+    }
+
+    async fn query_homes(&self, job: &JobRecord) -> Result<RecordState> {
+        let query = async {
+            let snapshot = self.client.read_job_snapshot(job).await?;
+            let combine_error = self.client.find_combine_error(job, &snapshot).await?;
+            Ok(RecordState {
+                counts: self.client.count_programs(job, &snapshot).await?,
+                is_launching: false,
+                combine_error,
+            })
+        };
         self.query_shards(query).await
     }
 

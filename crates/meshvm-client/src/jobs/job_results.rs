@@ -322,7 +322,8 @@ impl Client {
         while (job.program_count.is_none() || job.open_submission_count > 0) && silent_poll_count < SILENT_POLL_COUNT {
             sleep(JOB_POLL_INTERVAL).await;
             let current = refuse_deleted(self.get_job(job_id).await?)?;
-            let is_silent = current.launch_heartbeat_count == job.launch_heartbeat_count;
+            let is_silent = current.launch_heartbeat_count == job.launch_heartbeat_count
+                && !self.has_running_launch(&current).await?;
             silent_poll_count = if is_silent { silent_poll_count + 1 } else { 0 };
             job = current;
         }

@@ -22,11 +22,24 @@ impl PartitionLister {
         Self { client: client.prepare_broadcast(), prefix: prefix.to_owned(), cursors }
     }
 
+    /// Returns a lister of the partitions of `shard` alone.
+    pub(crate) fn for_shard(client: &Client, prefix: &str, shard: ShardId) -> Self {
+        Self { client: client.clone(), prefix: prefix.to_owned(), cursors: vec![(shard, None)] }
+    }
+
+    /// Reads at most one name from each shard.
+    pub(crate) async fn has_names(mut self) -> Result<bool> {
+        Ok(!self.read_pages(1).await?.is_empty())
+    }
+
     /// Returns the next page of every shard, merged so that consecutive programs visit different shards. It is empty
     /// only at the end.
     pub(crate) async fn read_names(&mut self) -> Result<Vec<String>> {
-        let (client, prefix) = (&self.client, &self.prefix);
-        let limit = Some(NAME_COUNT_MAX.div_ceil(self.cursors.len().max(1) as u64));
+        self.read_pages(NAME_COUNT_MAX.div_ceil(self.cursors.len().max(1) as u64)).await
+    }
+
+    async fn read_pages(&mut self, page_length: u64) -> Result<Vec<String>> {
+        let (client, prefix, limit) = (&self.client, &self.prefix, Some(page_length));
         let requests = self.cursors.drain(..).map(|(shard, last)| {
             let start_after = last.map(|partition| RecordCursor { partition, key: String::new() });
             let query =

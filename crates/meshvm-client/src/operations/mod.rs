@@ -46,6 +46,10 @@ impl OperationArguments {
     }
 }
 
+pub(crate) fn compute_poll_interval(start_time: Instant) -> Duration {
+    (start_time.elapsed() / POLL_INTERVAL_DIVISOR).clamp(POLL_INTERVAL_MIN, POLL_INTERVAL_MAX)
+}
+
 impl Client {
     /// Starts an operation, unless one with `id` and the same definition exists.
     pub async fn start_operation(
@@ -92,9 +96,12 @@ impl Client {
 
     /// Returns once the operation has removed what it has staged.
     pub async fn cancel_operation_and_wait(&self, id: &str) -> Result<OperationStatus> {
-        let kind = self.read_operation(id).await?.definition.kind;
-        self.request_operation(ControlRequest::Cancel(id.to_owned(), kind)).await?;
+        self.cancel_operation(id, self.read_operation(id).await?.definition.kind).await?;
         self.wait_for_operation_end(id, |_| {}).await
+    }
+
+    pub(crate) async fn cancel_operation(&self, id: &str, kind: OperationKind) -> Result<()> {
+        self.request_operation(ControlRequest::Cancel(id.to_owned(), kind)).await.map(drop)
     }
 
     /// Returns the status of the operation once it has ended, whatever its outcome.
@@ -110,7 +117,7 @@ impl Client {
                 return Ok(status);
             }
             report_progress(&status);
-            sleep((start_time.elapsed() / POLL_INTERVAL_DIVISOR).clamp(POLL_INTERVAL_MIN, POLL_INTERVAL_MAX)).await;
+            sleep(compute_poll_interval(start_time)).await;
         }
     }
 

@@ -100,6 +100,9 @@ impl Node {
                 .iter()
                 .filter_map(|record| prefetch_key(&keys::encode_record(&record.partition, &record.key)))
                 .max(),
+            ShardRequest::Jobs(JobRequest::ReadIdBlock(job, address)) => {
+                prefetch_key(&keys::encode_shard_id_block(*job, address.run_id, address.block_index))
+            }
             ShardRequest::Jobs(JobRequest::Launch { job, launches, .. }) => launches
                 .iter()
                 .filter_map(|launch| prefetch_key(&keys::encode_input_hash(*job, &launch.program_id)))

@@ -95,13 +95,6 @@ impl Shard {
                 }
                 self.store_result(program, status, block.resolve_payload(outcome)?)?;
             }
-            Command::CombinedResult { inbound, program, outcome, writes } => {
-                if !self.consume_outcome(inbound, program) {
-                    return Ok(Applied::Fenced);
-                }
-                self.table.apply_writes(writes)?;
-                self.store_result(program, Status::Completed, block.resolve_payload(outcome)?)?;
-            }
             Command::Decide { inbound, decision, result, writes } => {
                 if !self.consume_outcome(inbound, decision.program) {
                     return Ok(Applied::Fenced);

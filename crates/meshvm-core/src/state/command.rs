@@ -124,13 +124,6 @@ pub(crate) enum Command<'a> {
         child: ProgramKey,
         writes: Slice<'a>,
     },
-    /// Like `Result`, for a completed program of a job with a combiner. `writes` store the home's `CombinedValue`.
-    CombinedResult {
-        inbound: TransferId,
-        program: ProgramKey,
-        outcome: Payload<'a>,
-        writes: Slice<'a>,
-    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -259,12 +252,7 @@ impl Command<'_> {
     fn has_program_effects(&self) -> bool {
         matches!(
             self,
-            Self::Stop(_)
-                | Self::Result { .. }
-                | Self::Decide { .. }
-                | Self::Fork(_)
-                | Self::ChildResult { .. }
-                | Self::CombinedResult { .. }
+            Self::Stop(_) | Self::Result { .. } | Self::Decide { .. } | Self::Fork(_) | Self::ChildResult { .. }
         )
     }
 

@@ -119,6 +119,8 @@ enum Space {
     CombinedValue = 128,
     /// Job: empty. Present at a home if the job has a combiner.
     Combines = 129,
+    /// Job, run id, block index: the `IdBlockAddress` and the `IdBlock` of a list on a data shard.
+    ShardIdBlock = 140,
     /// Job, program id: the Unix time, in microseconds, at which a call expires. Stop 0 deletes it unless the call has expired.
     StartDeadline = 150,
     /// Job: empty. Present at a home if a call of the job has had a `StartDeadline`.
@@ -224,7 +226,7 @@ pub(crate) fn get_short_lived_range() -> Range<Key> {
 }
 
 /// The keys of which a shard has none once all jobs are deleted and all exports have ended.
-pub(crate) fn list_temporary_prefixes() -> [Key; 28] {
+pub(crate) fn list_temporary_prefixes() -> [Key; 29] {
     use Space::{Attempt, BeforeImage, Footprint, InputHash, JobDefinition, LaunchInput, Link, ProgramId};
     [
         Link,
@@ -255,6 +257,7 @@ pub(crate) fn list_temporary_prefixes() -> [Key; 28] {
         Space::Fork,
         Space::ParkedState,
         Space::ChildResult,
+        Space::ShardIdBlock,
     ]
     .map(|space| join(space, &[]))
 }
@@ -450,6 +453,18 @@ pub(crate) fn encode_submission(job: JobNumber, is_closed: bool, key: Submission
 
 pub(crate) fn encode_id_block(job: JobNumber, run_id: u64, block_index: u64) -> Key {
     join(Space::IdBlock, &[&job.0.to_be_bytes(), &run_id.to_be_bytes(), &block_index.to_be_bytes()])
+}
+
+pub(crate) fn get_shard_id_block_prefix() -> Key {
+    join(Space::ShardIdBlock, &[])
+}
+
+pub(crate) fn encode_shard_id_block_prefix(job: JobNumber) -> Key {
+    join(Space::ShardIdBlock, &[&job.0.to_be_bytes()])
+}
+
+pub(crate) fn encode_shard_id_block(job: JobNumber, run_id: u64, block_index: u64) -> Key {
+    join(Space::ShardIdBlock, &[&job.0.to_be_bytes(), &run_id.to_be_bytes(), &block_index.to_be_bytes()])
 }
 
 /// The prefixes of the keys that the metadata shard deletes with a job.

@@ -48,7 +48,7 @@ impl FromStr for QuoteStyle {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileOptions {
     /// By default what the file's extension says, or else CSV if `csv` is set and the text is not JSON.
     pub format: Option<FileFormat>,

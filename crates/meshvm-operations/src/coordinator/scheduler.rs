@@ -19,8 +19,6 @@ use crate::context::{RETRY_DELAY, STORAGE_ATTEMPT_COUNT};
 use crate::error::{Error, Result};
 use crate::task::Task;
 
-/// One computes while the other waits for the store.
-const TASKS_PER_NODE: usize = 2;
 /// How long a step waits for a node before it starts without it. The node gets tasks once it answers.
 const FIRST_PING_TIMEOUT: Duration = Duration::from_millis(500);
 const RECORD_INTERVAL: Duration = Duration::from_millis(250);
@@ -179,7 +177,7 @@ impl<'a, T: Task> Scheduler<'a, T> {
             }
         }
         // Each node gets its first task before any gets a second.
-        for count_max in 1..=TASKS_PER_NODE {
+        for count_max in 1..=T::COUNT_PER_NODE {
             nodes.iter().for_each(|&node| self.start_attempts(node, count_max));
         }
         self.events.push(self.record_batch());
@@ -199,7 +197,7 @@ impl<'a, T: Task> Scheduler<'a, T> {
         match event {
             Event::Assigned(index, Ok(node)) => {
                 self.queues.entry(node).or_default().task_indexes.push_back(index);
-                self.start_attempts(node, TASKS_PER_NODE);
+                self.start_attempts(node, T::COUNT_PER_NODE);
             }
             Event::Assigned(index, Err(error)) if error.get_kind() == ErrorKind::Unavailable => {
                 self.reassign_task(index, self.step.coordinator.node.id)
@@ -216,11 +214,11 @@ impl<'a, T: Task> Scheduler<'a, T> {
                     }
                     Err(error) => self.handle_failure(index, node, error)?,
                 }
-                self.start_attempts(node, TASKS_PER_NODE);
+                self.start_attempts(node, T::COUNT_PER_NODE);
             }
             Event::Resumed(node) => {
                 self.queues.entry(node).or_default().is_suspended = false;
-                self.start_attempts(node, TASKS_PER_NODE);
+                self.start_attempts(node, T::COUNT_PER_NODE);
             }
             Event::RecordDue => self.events.push(self.record_batch()),
             Event::Recorded(count) => {

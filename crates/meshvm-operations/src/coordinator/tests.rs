@@ -83,6 +83,7 @@ impl MockCluster {
             start_epoch: Epoch(1),
             task_generation: 0,
             first_kept_generation: 0,
+            refusal: None,
             progress: Default::default(),
             started_at_ms: 0,
             ended_at_ms: None,

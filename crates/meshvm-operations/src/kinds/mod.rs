@@ -4,6 +4,7 @@ mod backup;
 mod datasets;
 mod export;
 mod import;
+mod launch;
 
 use meshvm_protocol::OperationKind;
 use serde::Serialize;
@@ -23,6 +24,10 @@ pub(crate) const TASK_TYPES: &[TaskType] = &[
     TaskType::of::<export::WriteParts>(),
     TaskType::of::<import::ParseSplit>(),
     TaskType::of::<import::InstallShard>(),
+    TaskType::of::<launch::partitions::ListPartitions>(),
+    TaskType::of::<launch::partitions::LaunchPartitions>(),
+    TaskType::of::<launch::files::CheckRows>(),
+    TaskType::of::<launch::files::LaunchRows>(),
     TaskType::of::<datasets::DigestShard>(),
 ];
 
@@ -35,6 +40,8 @@ pub(crate) async fn coordinate(coordinator: &Coordinator) -> Result<String> {
         OperationKind::Restore => encode_summary(&backup::restore::coordinate(coordinator).await?),
         OperationKind::Export => encode_summary(&export::coordinate(coordinator).await?),
         OperationKind::Import => encode_summary(&import::coordinate(coordinator).await?),
+        OperationKind::Launch => encode_summary(&launch::coordinate(coordinator).await?),
+        OperationKind::InputCheck => encode_summary(&launch::files::check_inputs(coordinator).await?),
         OperationKind::Digest => encode_summary(&datasets::coordinate(coordinator).await?),
     }
 }

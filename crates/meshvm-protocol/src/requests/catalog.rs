@@ -94,6 +94,8 @@ impl JobEvent {
             | Self::BeginUndo(_)
             | Self::CacheCounts { .. }
             | Self::Cancel { .. }
+            | Self::BeginLaunch { .. }
+            | Self::RecordCombineError(_)
             | Self::Advance(JobPhase::Open | JobPhase::Cancelled) => AccessRole::Writer,
             Self::Advance(JobPhase::Deleting | JobPhase::Deleted) | Self::Expire { .. } | Self::RecordWrites(_) => {
                 AccessRole::Admin
@@ -107,6 +109,7 @@ impl SubmissionRequest {
         match self {
             Self::Get(_) | Self::List { .. } | Self::ReadIds { .. } => AccessRole::Reader,
             Self::Open(_) | Self::RecordIds(..) | Self::Close { .. } => AccessRole::Writer,
+            Self::RecordShardLists(..) => AccessRole::Admin,
         }
     }
 }

@@ -6,8 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessRole, CombinedValue, HistoryBlock, HistoryRequest, HistoryResponse, JobDefinition, JobNumber, JobProgress,
-    Launch, LaunchSelection, ProgramResult, Receipt, RetryOrigin, TraceRequest, TraceResponse, UndoMode,
+    AccessRole, CombinedValue, HistoryBlock, HistoryRequest, HistoryResponse, IdBlock, IdBlockAddress, JobDefinition,
+    JobNumber, JobProgress, Launch, LaunchSelection, ProgramResult, Receipt, RetryOrigin, TraceRequest, TraceResponse,
+    UndoMode,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,6 +73,10 @@ pub enum JobRequest {
     /// Returns `UnfoldedResults`, confirmed by a quorum: the results at the first of `indexes` that are unsuccessful or
     /// have a value.
     ReadUnfoldedResults { job: JobNumber, indexes: Range<u64> },
+    /// Returns `Done` once the block is durable. It is purged with its job.
+    StoreIdBlock(JobNumber, IdBlockAddress, IdBlock),
+    /// Returns `IdBlock`, confirmed by a quorum.
+    ReadIdBlock(JobNumber, IdBlockAddress),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -120,6 +125,8 @@ pub enum JobResponse {
         results: Vec<ProgramResult>,
         next_index: u64,
     },
+    /// `None` if the job is purged, or the shard has lost the block.
+    IdBlock(Option<IdBlock>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -170,6 +177,7 @@ impl JobRequest {
             | Self::ReadCombinedValues { .. }
             | Self::ReadUnfoldedResults { .. }
             | Self::ReadRetainedInputs { .. }
+            | Self::ReadIdBlock(..)
             | Self::GetJobProgress { .. }
             | Self::FindResultEnd { .. }
             | Self::ListRetryOrigins { .. }
@@ -179,7 +187,7 @@ impl JobRequest {
             | Self::RecordRetryOrigins(_)
             | Self::CancelJob { .. }
             | Self::CloseJob { .. } => AccessRole::Writer,
-            Self::SealJob { .. } | Self::PurgeJob { .. } => AccessRole::Admin,
+            Self::SealJob { .. } | Self::PurgeJob { .. } | Self::StoreIdBlock(..) => AccessRole::Admin,
         }
     }
 
@@ -194,6 +202,7 @@ impl JobRequest {
                 launches.iter().map(Launch::estimate_bytes).chain(module_bytes).sum()
             }
             Self::Call(call) => call.launch.estimate_bytes(),
+            Self::StoreIdBlock(_, _, block) => block.0.len(),
             _ => 0,
         }
     }
@@ -224,6 +233,7 @@ impl JobResponse {
             Self::History(HistoryResponse::ProgramIds(blocks)) => {
                 blocks.iter().flat_map(|block| &block.ids).map(|id| size_of_val(id) + id.len()).sum()
             }
+            Self::IdBlock(Some(block)) => block.0.len(),
             Self::Inputs(launches) => launches.iter().flatten().map(Launch::estimate_bytes).sum(),
             _ => 0,
         }

@@ -95,6 +95,9 @@ pub(super) fn is_timeout(error: &ClientError) -> bool {
         ClientError::Unreachable { .. } | ClientError::ShardUnavailable { .. } | ClientError::CutTimeout(_) => true,
         ClientError::Refused(RequestError::CutClosed(_) | RequestError::DiskFull(_)) => true,
         ClientError::ImportFailed { cause, .. } => is_timeout(cause),
+        ClientError::OperationFailed { error: Some(error), .. } => {
+            error.contains(crate::object_store::INJECTED_FAILURE)
+        }
         _ => false,
     }
 }

@@ -18,6 +18,7 @@ use serde_json::json;
 
 use super::Context;
 use super::command::{CommandError, collect_lines};
+use super::operations::get_directory;
 use super::records::Line;
 use crate::violation::require;
 use crate::{Scenario, Violation};
@@ -37,6 +38,7 @@ pub(super) enum LaunchKind {
     Detached,
     Unnamed,
     Sweep,
+    UrlInputs,
     Calls,
 }
 
@@ -79,8 +81,9 @@ pub(super) async fn read_job_results(client: &Client, job_id: &str) -> Result<St
 
 impl JobRound {
     fn generate(index: u32, random: &mut impl Rng) -> Self {
-        use LaunchKind::{Calls, Detached, Named, Sweep, Unnamed};
-        let (kind, is_atomic) = ([Named, Detached, Unnamed, Sweep, Calls][random.random_range(0..5)], random.random());
+        use LaunchKind::{Calls, Detached, Named, Sweep, Unnamed, UrlInputs};
+        let (kind, is_atomic) =
+            ([Named, Detached, Unnamed, Sweep, UrlInputs, Calls][random.random_range(0..6)], random.random());
         Self {
             name: format!("round{index}"),
             kind,
@@ -128,6 +131,7 @@ impl JobRound {
             self.build_arguments(self.has_failures).compile_job(self.build_source(), None).await?;
         let inputs = match self.kind {
             LaunchKind::Sweep => Inputs::from_partitions(format!("{}/", self.name)),
+            LaunchKind::UrlInputs => client.check_url_inputs(get_directory(&self.name), Default::default()).await?,
             _ => Inputs::from_json(self.list_ids().map(|id| (id.clone(), json!({"partition": id}).to_string())))?,
         };
         let is_detached = self.kind == LaunchKind::Detached;
@@ -184,6 +188,12 @@ impl Context {
         if round.kind == LaunchKind::Sweep {
             let lines = round.list_ids().map(|partition| Line { partition, key: "seed".to_owned(), value: json!({}) });
             self.import_lines(&Vec::from_iter(lines)).await?;
+        } else if round.kind == LaunchKind::UrlInputs {
+            self.add_location().await?;
+            for (index, id) in round.list_ids().enumerate() {
+                let url = get_directory(&round.name).join(&format!("{index}.jsonl")).expect("the name is valid");
+                self.object_store.write_object(&url, json!({"id": id, "input": {"partition": id}}).to_string().into());
+            }
         }
         let (launch, cancellation) = (self.launch_round(round), self.cancel_round(round));
         let ((job_id, statuses), catalog_requests, ()) =

@@ -21,7 +21,7 @@ pub(super) fn is_injected_failure(error: &str) -> bool {
     error.contains(INJECTED_FAILURE) || error.contains("bytes are free, and its reserve is")
 }
 
-fn get_directory(id: &str) -> StorageUrl {
+pub(super) fn get_directory(id: &str) -> StorageUrl {
     format!("{LOCATION_URL}/{id}").parse().expect("the id is a valid name")
 }
 
@@ -29,10 +29,15 @@ impl Context {
     /// Returns a new operation id that starts with `name`, and the URL of a new directory within a location.
     pub(super) async fn prepare_operation(&self, name: &str) -> Result<(String, StorageUrl), Violation> {
         let id = format!("{name}-{}", self.operation_count.replace(self.operation_count.get() + 1));
+        self.add_location().await?;
+        Ok((id.clone(), get_directory(&id)))
+    }
+
+    pub(super) async fn add_location(&self) -> Result<(), Violation> {
         let location = get_directory("");
         let add_location = async |client: Client| client.add_location("bucket".to_owned(), location.clone()).await;
         self.prepare_command("location add").repeat(add_location).await?;
-        Ok((id.clone(), get_directory(&id)))
+        Ok(())
     }
 
     /// Returns once the directory of the operation `id` has a file, or after a timeout.

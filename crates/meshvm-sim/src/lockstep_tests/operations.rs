@@ -1,8 +1,8 @@
 //! Requests about persisted operations that arrive late, or in an order that random faults rarely give.
 
 use meshvm_protocol::{
-    ControlRequest, CoordinatorId, CoordinatorRequest, Operation, OperationDefinition, OperationKind, OperationRequest,
-    OperationResponse, OperationState, RequestError, TaskOutput,
+    ControlRequest, CoordinatorId, CoordinatorRequest, ErrorKind, Operation, OperationDefinition, OperationError,
+    OperationKind, OperationRequest, OperationResponse, OperationState, RequestError, TaskOutput,
 };
 
 use super::*;
@@ -57,7 +57,8 @@ fn coordinator_of_another_epoch_is_refused() {
     let coordinator = cluster.start_operation("a");
     cluster.get_member(FIRST_LEADER).node = None;
     cluster.run_for(Duration::from_secs(5), |_, _, _| true);
-    assert_conflict(cluster.coordinate(&coordinator, CoordinatorRequest::Fail("late".to_owned())));
+    let error = OperationError { kind: ErrorKind::Permanent, message: "late".to_owned(), refusal: None };
+    assert_conflict(cluster.coordinate(&coordinator, CoordinatorRequest::Fail(error)));
     assert_eq!(
         get_operation(cluster.send_control_request(ControlRequest::Get("a".to_owned()))).state,
         OperationState::Running

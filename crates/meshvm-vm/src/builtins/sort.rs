@@ -89,11 +89,26 @@ pub(crate) fn is_less(heap: &mut Heap, left: Value, right: Value) -> Result<bool
         // Most comparisons of tuples end at their first items.
         let items = heap.read(left.to_block())?.iter().copied().zip(heap.read(right.to_block())?.iter().copied());
         (first, second) = items.take(4).find(|(left, right)| left != right).unwrap_or((left, right));
+    } else if let Some(is_less) = compare_first_ints(heap, left, right) {
+        // That of `Heap::compare` for the lists, for their first items, and for the order of those.
+        heap.charge(6)?;
+        return Ok(is_less);
     }
     match first.to_doubled_ints(second) {
         Some((first, second)) => Ok(first < second),
         None => heap.compare(CompareOperator::Less, left, right),
     }
+}
+
+/// Returns `left < right` if both are decoded lists that begin with different small ints, like the rows of a JSON value.
+#[inline]
+fn compare_first_ints(heap: &Heap, left: Value, right: Value) -> Option<bool> {
+    let get_first_item = |list: Value| {
+        let items = heap.try_get_item_block(Some(list).filter(|list| list.has_tag(Kind::List))?)?;
+        heap.read(items).ok()?.first().copied()
+    };
+    let (first, second) = get_first_item(left)?.to_doubled_ints(get_first_item(right)?)?;
+    (first != second).then_some(first < second)
 }
 
 /// Unlike the sort of the standard library, this accepts comparisons that fail or are inconsistent.

@@ -5,7 +5,7 @@ use std::process::Child;
 use std::time::Duration;
 
 use meshvm_admin::wait_until;
-use meshvm_client::Client;
+use meshvm_client::{Client, ShardListWriter};
 use meshvm_protocol::{JobDefinition, JobEvent, Launch};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -213,6 +213,27 @@ fn partitions_are_fixed_before_the_first_launch() {
         }
         assert_eq!(list_job_ids(&cluster).len(), 1);
     }
+}
+
+#[test]
+fn late_listing_does_not_replace_the_partitions_of_a_job() {
+    let cluster = start_cluster(&[]);
+    cluster.sandbox.write_file("migrate.py", MIGRATION_SOURCE);
+    cluster.sandbox.write_file("records.jsonl", r#"{"partition": "p/1", "key": "amount", "value": 1}"#);
+    run_command(&cluster, "import records.jsonl").assert_success();
+    run_command(&cluster, "run migrate.py --partitions p/ --job-id migration").assert_success();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&[cluster.cluster.nodes()[0].address.clone()], Default::default()).await.unwrap();
+        let job = client.get_job("migration").await.unwrap();
+        assert_eq!(client.map().locate_program(job.number, "p/1"), client.map().locate_partition("p/1"));
+        let key = job.launch_operations[0].key;
+        let expected = client.find_submission("migration", key).await.unwrap().unwrap();
+        let mut writer = ShardListWriter::new(&client, job.number, client.map().locate_partition("p/1/cents"));
+        writer.add_partitions("p/", |_| ()).await.unwrap();
+        let list = writer.finish().await.unwrap();
+        assert_eq!(list.ids.program_count, 1);
+        assert_eq!(client.record_shard_lists("migration", key, vec![list]).await.unwrap(), expected);
+    });
 }
 
 #[test]

@@ -136,6 +136,7 @@ impl EntryFilter {
             | JobEntry::ProgramIds(job, _)
             | JobEntry::CombinedValue(job, _)
             | JobEntry::StartDeadline(job, ..)
+            | JobEntry::IdBlock(job, ..)
             | JobEntry::Child(job, ..) => {
                 return !self.deleted_jobs.contains(job);
             }

@@ -436,6 +436,10 @@ impl Client {
                         let home = self.map().locate_program(job, program_id);
                         history.push((home, size_of::<JobEntry>() + program_id.len(), entry));
                     }
+                    JobEntry::IdBlock(_, address, ref block) => {
+                        let shard = self.map().locate_id_list(address.origin.unwrap_or_default());
+                        history.push((shard, size_of::<JobEntry>() + block.0.len(), entry));
+                    }
                     JobEntry::History(block) => history.extend(split_history_block(block, self.map())),
                     JobEntry::IncompleteHistory(ref numbers) => {
                         if incomplete_jobs.insert(numbers.clone()) {

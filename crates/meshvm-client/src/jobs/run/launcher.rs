@@ -1,13 +1,13 @@
 //! The work of a run on one home shard: sending its launches and collecting their results.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::{FuturesUnordered, unfold};
+use futures_util::{Stream, StreamExt};
 use meshvm_protocol::{
     BATCH_BYTES, JobDefinition, JobNumber, JobRequest, JobResponse, Launch, ProgramResult, Response, ShardId,
     ShardRequest,
@@ -16,16 +16,15 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{SemaphorePermit, mpsc, watch};
 use tokio::time::Instant;
 
-use crate::connection::batching::{Batch, BatchReceiver, LAUNCH_BATCH_LENGTH_MAX, PIPELINE_DEPTH, SendLimit};
-use crate::jobs::job_control::count_launches;
+use crate::connection::batching::{
+    Batch, BatchReceiver, LAUNCH_BATCH_LENGTH_MAX, PIPELINE_DEPTH, SendLimit, ShardQueues, group_by_shard,
+};
 use crate::jobs::result_cursor::ResultCursor;
 use crate::jobs::rollback_check::{RollbackCheck, RollbackChecks};
 use crate::jobs::run::backlog::BacklogLimit;
 use crate::jobs::run::confirmation::JobConfirmation;
+use crate::jobs::run::throttle::Throttle;
 use crate::{Client, ClientError, Result, ResultBatch};
-
-/// The unfinished programs per shard whose latency a run over partitions measures.
-const TIMED_PARTITION_COUNT_MAX: usize = 256;
 
 /// What the shard tasks of one run share.
 pub(crate) struct RunState {
@@ -37,16 +36,47 @@ pub(crate) struct RunState {
     pub(crate) confirmation: JobConfirmation,
     pub(crate) run_id: u64,
     pub(crate) definition: JobDefinition,
-    /// Present if the inputs are partitions.
-    pub(crate) partition_prefix: Option<String>,
     pub(crate) acknowledged_count: watch::Sender<u64>,
     /// Of the first and the latest acknowledgement.
     pub(crate) acknowledgement_times: Mutex<Option<(Instant, Instant)>>,
-    pub(crate) new_count: AtomicU64,
+    /// By home, the programs that the run has added.
+    pub(crate) new_counts: Mutex<BTreeMap<ShardId, u64>>,
     pub(crate) received_count: Arc<AtomicU64>,
     pub(crate) rollback_checks: RollbackChecks,
     pub(crate) is_submission_closed: AtomicBool,
     pub is_cancelled: AtomicBool,
+}
+
+impl RunState {
+    pub(crate) fn new(
+        client: Client,
+        (job_id, job): (&str, JobNumber),
+        run_id: u64,
+        definition: JobDefinition,
+    ) -> Self {
+        Self {
+            planned_count: 0,
+            send_limit: client.uses_gateways.then(|| SendLimit::new(client.launch_window().get_bytes_max() / 2)),
+            rollback_checks: RollbackChecks::new(&client),
+            client,
+            job,
+            confirmation: JobConfirmation::new(job_id.to_owned()),
+            run_id,
+            definition,
+            acknowledged_count: Default::default(),
+            acknowledgement_times: Default::default(),
+            new_counts: Default::default(),
+            received_count: Default::default(),
+            is_submission_closed: Default::default(),
+            is_cancelled: Default::default(),
+        }
+    }
+
+    pub(crate) fn record_acknowledgements(&self, launch_count: u64) {
+        let now = Instant::now();
+        self.acknowledgement_times.lock().unwrap().get_or_insert((now, now)).1 = now;
+        self.acknowledged_count.send_modify(|count| *count += launch_count);
+    }
 }
 
 impl Client {
@@ -81,14 +111,49 @@ impl Client {
     }
 }
 
+pub(crate) async fn launch_inputs(
+    state: Arc<RunState>,
+    chunks: impl Stream<Item = Result<Vec<Launch>>>,
+    type_causes: Arc<[String]>,
+    mut throttle: Option<Throttle>,
+    output: Option<mpsc::Sender<ResultBatch>>,
+) -> Result<()> {
+    let mut queues = ShardQueues::new(state.client.launch_window(), |shard, queue| {
+        let (task, type_causes) = (run_shard(state.clone(), shard, queue, output.clone()), type_causes.clone());
+        async move { task.await.map_err(|error| error.explain_launch_conflict(&type_causes)) }
+    });
+    let mut chunks = pin!(chunks);
+    while let Some(launches) = chunks.next().await.transpose()? {
+        let mut launches = launches.into_iter();
+        while launches.len() > 0 {
+            if throttle.take_if(|_| state.is_cancelled.load(Relaxed)).is_some() {
+                // Once every shard has the cancellation, the remaining launches only give each input its result.
+                state.client.cancel_on_shards(state.job).await?;
+            }
+            let admitted_count = match &mut throttle {
+                Some(throttle) => throttle.admit_launches(launches.len()).await,
+                None => launches.len(),
+            };
+            let locate_launch = |launch: Launch| {
+                (state.client.map().locate_program(state.job, &launch.program_id), launch.estimate_bytes(), launch)
+            };
+            for group in group_by_shard(launches.by_ref().take(admitted_count).map(locate_launch).collect()) {
+                queues.push_group(group).await?;
+            }
+        }
+    }
+    queues.finish().await?;
+    state.rollback_checks.verify_receipts().await
+}
+
 /// Launches everything in `queue` and, unless `output` is `None`, sends it one result for each launch.
-pub(crate) async fn run_shard(
+async fn run_shard(
     run: Arc<RunState>,
     shard: ShardId,
     queue: BatchReceiver<Launch>,
     output: Option<mpsc::Sender<ResultBatch>>,
 ) -> Result<()> {
-    let mut matcher = ResultMatcher { partition_prefix: run.partition_prefix.as_deref(), ..Default::default() };
+    let mut matcher = ResultMatcher::default();
     let mut cursor = ResultCursor::new(&run.client, shard, run.job);
     run.rollback_checks.add_check(shard, &cursor.rollback_check);
     let mut batches = pin!(unfold(queue.limit_batch_length(LAUNCH_BATCH_LENGTH_MAX), |mut queue| async {
@@ -103,15 +168,10 @@ pub(crate) async fn run_shard(
     let mut reads = FuturesUnordered::new();
     let mut deliveries = FuturesUnordered::new();
     let (mut is_queue_open, mut needs_definition, mut new_count) = (true, true, 0);
-    let mut is_end_confirmed = false;
     loop {
         let is_launching = is_queue_open || !launches.is_empty();
         if !is_launching {
             matcher.discard_unmatched();
-            if output.is_some() && run.partition_prefix.is_some() && matcher.end_index.is_none() {
-                let request = ShardRequest::Jobs(JobRequest::GetJobProgress { job: run.job });
-                matcher.end_index = Some(count_launches(&run.client.collect_progress(vec![shard], request).await?));
-            }
         }
         if let Some(output) = &output
             && deliveries.is_empty()
@@ -127,13 +187,7 @@ pub(crate) async fn run_shard(
             }
         }
         if !is_launching && !matcher.expects_results() && deliveries.is_empty() {
-            if let Some(launched_count @ 1..) = matcher.end_index
-                && !is_end_confirmed
-            {
-                (matcher.end_index, is_end_confirmed) = (Some(cursor.find_end_index(launched_count).await?), true);
-                continue;
-            }
-            run.new_count.fetch_add(new_count, Relaxed);
+            run.new_counts.lock().unwrap().insert(shard, new_count);
             return Ok(());
         }
         let is_backlogged = output.is_some() && backlog.is_full(matcher.count_unfinished());
@@ -193,20 +247,14 @@ async fn send_launches(
     };
     drop(batch.permit);
     rollback_check.verify_receipt(&run.client, shard, receipt).await?;
-    let now = Instant::now();
-    run.acknowledgement_times.lock().unwrap().get_or_insert((now, now)).1 = now;
-    run.acknowledged_count.send_modify(|count| *count += program_ids.len() as u64);
+    run.record_acknowledgements(program_ids.len() as u64);
     Ok((program_ids, sent_at, new_count))
 }
 
 /// Pairs a shard's results with acknowledged launches, in whichever order they arrive. A result without such a launch
 /// is withheld: it belongs to another client's input, or to an earlier launch that may conflict with ours.
 #[derive(Default)]
-struct ResultMatcher<'a> {
-    /// A run over partitions keeps no ids. It takes every result with this prefix, and `awaited` is only a sample.
-    partition_prefix: Option<&'a str>,
-    /// With `partition_prefix`: the job's launches on the shard after the run's last one, then `find_end_index` of that.
-    end_index: Option<u64>,
+struct ResultMatcher {
     launch_count: u64,
     /// The acknowledged launches without a result, and when they were sent.
     awaited: FxHashMap<String, Instant>,
@@ -216,17 +264,14 @@ struct ResultMatcher<'a> {
     ready: VecDeque<(ProgramResult, Option<Duration>)>,
 }
 
-impl ResultMatcher<'_> {
+impl ResultMatcher {
     fn expects_results(&self) -> bool {
         self.result_count < self.count_expected_results()
     }
 
     /// Includes those that have arrived.
     fn count_expected_results(&self) -> u64 {
-        match self.partition_prefix {
-            Some(_) => self.end_index.unwrap_or(self.launch_count),
-            None => self.result_count + self.awaited.len() as u64,
-        }
+        self.result_count + self.awaited.len() as u64
     }
 
     fn count_unfinished(&self) -> u64 {
@@ -243,7 +288,7 @@ impl ResultMatcher<'_> {
             if let Some(result) = self.unmatched.remove(&program_id) {
                 self.unmatched_bytes -= result.packed_outcome.len();
                 self.ready.push_back((result, Some(sent_at.elapsed())));
-            } else if self.partition_prefix.is_none() || self.awaited.len() < TIMED_PARTITION_COUNT_MAX {
+            } else {
                 self.awaited.insert(program_id, sent_at);
             }
         }
@@ -254,8 +299,6 @@ impl ResultMatcher<'_> {
         for result in results {
             if let Some(sent_at) = self.awaited.remove(&result.program_id) {
                 self.ready.push_back((result, Some(sent_at.elapsed())));
-            } else if let Some(prefix) = self.partition_prefix {
-                self.ready.extend(result.program_id.starts_with(prefix).then_some((result, None)));
             } else {
                 self.unmatched_bytes += result.packed_outcome.len();
                 self.unmatched.insert(result.program_id.clone(), result);

@@ -4,28 +4,30 @@ mod backlog;
 mod confirmation;
 mod heartbeats;
 mod launcher;
+pub(crate) mod list_launcher;
+pub(crate) mod node_launch;
 mod throttle;
 
-use std::num::NonZeroU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
+use futures_util::FutureExt;
+use futures_util::future::{try_join, try_join_all};
 use meshvm_protocol::{
-    JobDefinition, JobEvent, JobRecord, JobRequest, Launch, RequestError, RunPhase, ShardRequest, SubmissionKey,
+    JobDefinition, JobEvent, JobRecord, JobRequest, RequestError, RunPhase, ShardRequest, SubmissionKey,
 };
 use rand::Rng;
 use serde::Serialize;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use crate::connection::batching::{SendLimit, ShardQueues, group_by_shard};
 use crate::environment::Random;
 use crate::jobs::catalog::check_owner;
 use crate::jobs::latency::{LatencySample, find_percentile_ms};
 use crate::jobs::retry::RetrySelection;
-use crate::jobs::rollback_check::RollbackChecks;
-use crate::jobs::run::confirmation::JobConfirmation;
-use crate::jobs::run::launcher::{RunState, run_shard};
+use crate::jobs::run::launcher::{RunState, launch_inputs};
+use crate::jobs::run::list_launcher::LaunchSettings;
+use crate::jobs::run::node_launch::{NodeLaunch, forward_results};
 use crate::jobs::run::throttle::Throttle;
 use crate::jobs::submission::RecordedSubmission;
 use crate::{
@@ -170,7 +172,7 @@ impl Client {
         }
         let (started_at, run_id) = (Instant::now() - inputs.read_duration, Random.random());
         let launch_client = self.prepare_fan_out(inputs.count_programs().unwrap_or(u64::MAX));
-        let RecordedSubmission { job, definition, key, ids, is_resumed, is_partial } =
+        let RecordedSubmission { job, definition, submission, is_resumed, is_partial } =
             Box::pin(self.record_submission(run_id, definition, &inputs, &options)).await?;
         if is_resumed {
             tracing::warn!("resuming job {}, which was interrupted", job.name);
@@ -180,33 +182,30 @@ impl Client {
         }
         let has_lost_retry =
             !options.is_detached && Box::pin(self.find_lost_retries(&job)).await?.has_replaced_results();
+        let (key, mut program_count, mut node_launch) =
+            (submission.key, submission.ids.map_or(0, |ids| ids.program_count), None);
+        if inputs.is_listed_by_nodes() {
+            let (rate, is_detached) = (options.rate, options.is_detached);
+            let settings = LaunchSettings { job_id: job.name.clone(), job: job.number, run_id, rate, is_detached };
+            let listing = async {
+                let launch = node_launch.insert(NodeLaunch::start(self, settings, (&job, &submission), &inputs).await?);
+                launch.wait_for_ids(submission).await
+            };
+            program_count = tokio::select! {
+                biased;
+                count = Box::pin(listing) => count?,
+                error = self.send_launch_heartbeats(&job.name) => return Err(error),
+            };
+        }
         let (_, mut heartbeats) = TaskStream::new();
         let (client, job_id, owner) = (self.clone(), job.name.clone(), options.job_id.is_none().then_some(run_id));
 
         let state = Arc::new(RunState {
-            planned_count: if options.rate.is_some() { 0 } else { ids.program_count },
-            send_limit: launch_client.uses_gateways.then(|| SendLimit::new(self.launch_window().get_bytes_max() / 2)),
-            rollback_checks: RollbackChecks::new(&launch_client),
-            client: launch_client,
-            job: job.number,
-            confirmation: JobConfirmation::new(job.name.clone()),
-            run_id,
-            definition,
-            partition_prefix: inputs.partition_prefix().map(str::to_owned),
-            acknowledged_count: Default::default(),
-            acknowledgement_times: Default::default(),
-            new_count: Default::default(),
-            received_count: Default::default(),
-            is_submission_closed: Default::default(),
-            is_cancelled: Default::default(),
+            planned_count: if options.rate.is_some() { 0 } else { program_count },
+            ..RunState::new(launch_client, (&job.name, job.number), run_id, definition)
         });
         let heartbeat_state = state.clone();
         heartbeats.spawn(async move { Err(client.send_heartbeats(&job_id, owner, &heartbeat_state).await) });
-        let type_causes = inputs.get_type_causes();
-        let launches = match inputs.partition_prefix() {
-            Some(_) => self.stream_recorded_partitions(&job.name, ids),
-            None => inputs.into_launches(self),
-        };
         let (mut sender, mut batches) = TaskStream::new();
         state.rollback_checks.attach_to(&mut heartbeats);
         state.rollback_checks.attach_to(&mut batches);
@@ -233,20 +232,36 @@ impl Client {
             });
         }
         let output = (reads_results || checks_results).then_some(sender);
-        let launching = launch_inputs(state.clone(), launches, type_causes, options.rate, output);
         let (client, job_id) = (self.clone(), job.retried_job.as_ref().unwrap_or(&job.name).clone());
-        let closing = close_when_launched(state.clone(), job.clone(), key, ids.program_count);
-        if let Some(output) = combined_output {
-            let (state, missing_results) = (state.clone(), missing_results.clone());
-            batches.spawn(async move {
-                let launching = async { client.explain_closed_job(&job_id, launching.await).await };
-                futures_util::future::try_join(launching, closing).await?;
-                Box::pin(forward_combined_results(&state, &job_id, output, &missing_results)).await
-            });
+        let launching = if let Some(launch) = node_launch {
+            if let Some(output) = output {
+                let selection = (inputs.partition_prefix().unwrap_or_default().to_owned(), program_count);
+                let forward =
+                    |home| forward_results(state.clone(), home, selection.clone(), job.is_abandoned(), output.clone());
+                let (reads, checks) =
+                    (try_join_all(self.map().data_shards().map(forward)), state.rollback_checks.clone());
+                let (client, job_id) = (client.clone(), job_id.clone());
+                batches.spawn(async move {
+                    client.explain_closed_job(&job_id, reads.await).await?;
+                    checks.verify_receipts().await
+                });
+            }
+            launch.wait_for_launches(state.clone(), program_count).boxed()
         } else {
-            batches.spawn(async move { client.explain_closed_job(&job_id, launching.await).await });
-            batches.spawn(closing);
-        }
+            let (type_causes, chunks) = (inputs.get_type_causes(), inputs.into_launches(self).into_stream());
+            let launching = launch_inputs(state.clone(), chunks, type_causes, options.rate.map(Throttle::new), output);
+            let job_id = job_id.clone();
+            let launching = async move { client.explain_closed_job(&job_id, launching.await).await };
+            try_join(launching, close_when_launched(state.clone(), job.clone(), key, program_count))
+                .map(|outcome| outcome.map(drop))
+                .boxed()
+        };
+        let (run, missing) = (state.clone(), missing_results.clone());
+        batches.spawn(async move {
+            launching.await?;
+            let Some(output) = combined_output else { return Ok(()) };
+            Box::pin(forward_combined_results(&run, &job_id, output, &missing)).await
+        });
 
         let final_phase = match (is_partial, options.is_detached) {
             (true, _) => RunPhase::Working,
@@ -257,7 +272,7 @@ impl Client {
             ending: RunEnding { client: self.clone(), job_id: job.name.clone(), owner, is_retry, final_phase },
             job,
             is_resumed,
-            program_count: ids.program_count,
+            program_count,
             is_detached: options.is_detached,
             unknown_count,
             may_lack_calls,
@@ -384,7 +399,7 @@ impl JobRun {
             job_id: self.get_job_id().to_owned(),
             missing_results: MissingResults { may_lack_calls: self.may_lack_calls, ..missing_results },
             program_count: self.program_count,
-            new_count: self.state.new_count.load(Relaxed),
+            new_count: self.state.new_counts.lock().unwrap().values().sum(),
             unknown_count: self.unknown_count + missing_results.abandoned_count,
             counts: self.counts.clone(),
             elapsed_seconds: self.started_at.elapsed().as_secs_f64(),
@@ -419,39 +434,4 @@ async fn close_when_launched(
     state.client.close_submission(&job, key).await?;
     state.is_submission_closed.store(true, Relaxed);
     Ok(())
-}
-
-async fn launch_inputs(
-    state: Arc<RunState>,
-    mut chunks: TaskStream<Vec<Launch>>,
-    type_causes: Arc<[String]>,
-    rate: Option<NonZeroU32>,
-    output: Option<mpsc::Sender<ResultBatch>>,
-) -> Result<()> {
-    let mut queues = ShardQueues::new(state.client.launch_window(), |shard, queue| {
-        let (task, type_causes) = (run_shard(state.clone(), shard, queue, output.clone()), type_causes.clone());
-        async move { task.await.map_err(|error| error.explain_launch_conflict(&type_causes)) }
-    });
-    let mut throttle = rate.map(Throttle::new);
-    while let Some(launches) = chunks.next().await? {
-        let mut launches = launches.into_iter();
-        while launches.len() > 0 {
-            if throttle.take_if(|_| state.is_cancelled.load(Relaxed)).is_some() {
-                // Once every shard has the cancellation, the remaining launches only give each input its result.
-                state.client.cancel_on_shards(state.job).await?;
-            }
-            let admitted_count = match &mut throttle {
-                Some(throttle) => throttle.admit_launches(launches.len()).await,
-                None => launches.len(),
-            };
-            let locate_launch = |launch: Launch| {
-                (state.client.map().locate_program(state.job, &launch.program_id), launch.estimate_bytes(), launch)
-            };
-            for group in group_by_shard(launches.by_ref().take(admitted_count).map(locate_launch).collect()) {
-                queues.push_group(group).await?;
-            }
-        }
-    }
-    queues.finish().await?;
-    state.rollback_checks.verify_receipts().await
 }

@@ -11,7 +11,7 @@ use crate::{Client, ClientError, Result};
 impl Client {
     /// Closes the submission `key`, whose launches are all acknowledged, and the earlier ones that these have completed.
     /// `opened_job` is the record from before the first launch.
-    pub(crate) async fn close_submission(&self, opened_job: &JobRecord, key: SubmissionKey) -> Result<()> {
+    pub async fn close_submission(&self, opened_job: &JobRecord, key: SubmissionKey) -> Result<()> {
         let close = |key, launched_count| async move {
             let request = SubmissionRequest::Close { key, launched_count };
             match self.request_submission(&opened_job.name, request).await.and_then(expect_submission) {
@@ -51,13 +51,16 @@ impl Client {
         Ok(None)
     }
 
-    /// Returns the distinct ids of the open submissions of `job` that are not launched; `None` if some are not recorded.
+    /// Returns the distinct ids of the open submissions of `job` that are not launched; `None` if some are not recorded, or
+    /// if the nodes are launching them.
     pub(crate) async fn count_unlaunched_ids(&self, job: &JobRecord) -> Result<Option<u64>> {
         let mut unlaunched_ids = HashSet::new();
         for submission in self.list_submissions(job, false).await? {
-            let Some(list) = submission.ids else { return Ok(None) };
-            for block_index in 0..list.block_count {
-                let ids = self.read_id_block(&job.name, list, block_index).await?;
+            if submission.ids.is_none() || self.is_launch_running(job, submission.key).await? {
+                return Ok(None);
+            }
+            for address in submission.list_blocks() {
+                let Some(ids) = self.read_id_block((&job.name, job.number), address).await? else { return Ok(None) };
                 let launches = self.find_launches(job.number, ids.clone()).await?;
                 unlaunched_ids.extend(ids.into_iter().filter(|id| !launches.contains_key(id)));
             }
@@ -66,10 +69,13 @@ impl Client {
     }
 
     async fn is_launched(&self, job: &JobRecord, submission: &Submission) -> Result<bool> {
-        let Some(list) = submission.ids else { return Ok(false) };
+        // A running operation closes its submission, so the client need not read the ids.
+        if submission.ids.is_none() || self.is_launch_running(job, submission.key).await? {
+            return Ok(false);
+        }
         // The last block is the most likely to have a missing launch.
-        for block_index in (0..list.block_count).rev() {
-            let ids = self.read_id_block(&job.name, list, block_index).await?;
+        for address in submission.list_blocks().into_iter().rev() {
+            let Some(ids) = self.read_id_block((&job.name, job.number), address).await? else { return Ok(false) };
             if ids.len() > self.find_launches(job.number, ids).await?.len() {
                 return Ok(false);
             }

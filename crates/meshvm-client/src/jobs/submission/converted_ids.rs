@@ -45,9 +45,9 @@ impl Comparison<'_> {
                 if submission.key == self.opening.key {
                     return Ok(());
                 }
-                let Some(list) = self.wait_for_ids(job, &submission).await? else { continue };
-                for block_index in 0..list.block_count {
-                    self.client.read_id_block(&job.name, list, block_index).await?.iter().for_each(&mut visit_id);
+                for address in self.wait_for_ids(job, &submission).await?.unwrap_or_default() {
+                    let ids = self.client.read_id_block((&job.name, job.number), address).await?;
+                    ids.iter().flatten().for_each(&mut visit_id);
                 }
             }
         }

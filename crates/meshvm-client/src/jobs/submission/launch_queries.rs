@@ -59,7 +59,7 @@ impl Client {
     }
 
     /// Returns `None` for a job of format version 1 without a launch, because only its homes would have the definition.
-    pub(crate) async fn find_definition(&self, job: JobNumber) -> Result<Option<JobDefinition>> {
+    pub async fn find_definition(&self, job: JobNumber) -> Result<Option<JobDefinition>> {
         if let Some(definition) = self.read_definition(ShardId::METADATA, job).await? {
             return Ok(Some(definition));
         }

@@ -10,11 +10,12 @@ mod overlap;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshvm_protocol::{
-    CatalogRequest, CatalogResponse, IdList, JobClaim, JobDefinition, JobRecord, ProgramIdentity, RequestError,
-    Response, RunPhase, ShardId, ShardRequest, Submission, SubmissionKey, SubmissionOpening, SubmissionRequest,
+    CatalogRequest, CatalogResponse, JobClaim, JobDefinition, JobRecord, ProgramIdentity, RequestError, Response,
+    RunPhase, ShardId, ShardRequest, Submission, SubmissionKey, SubmissionOpening, SubmissionRequest,
 };
 
 use self::id_lists::IdUploader;
+pub use self::id_lists::ShardListWriter;
 use self::overlap::Comparison;
 use crate::environment::get_unix_time_ms;
 use crate::jobs::catalog::generate_job_id;
@@ -22,13 +23,12 @@ use crate::jobs::code_hash::compute_code_hash;
 use crate::jobs::partitions::PartitionLister;
 use crate::{Client, ClientError, Inputs, OverlapReason, Result, RunOptions};
 
-/// A submission whose ids are recorded, so that its programs may be launched.
+/// A submission whose ids are recorded, unless the nodes list them.
 pub(crate) struct RecordedSubmission {
     pub(crate) job: JobRecord,
     /// The job's definition, which is equivalent to the submitted one.
     pub(crate) definition: JobDefinition,
-    pub(crate) key: SubmissionKey,
-    pub(crate) ids: IdList,
+    pub(crate) submission: Submission,
     /// Whether a run without a job id has taken over an interrupted job.
     pub(crate) is_resumed: bool,
     /// Whether the run names the job of an unfinished run without a job id, and lacks some of its ids. It must then leave
@@ -59,10 +59,11 @@ impl Client {
             partition_prefix: inputs.partition_prefix().map(str::to_owned),
             single_input_hash: inputs.single_input_hash(),
             is_job_empty: false,
+            lacks_partitions: false,
             are_ids_launched: false,
             first_upload: None,
             claim: None,
-            allows_empty: options.allows_empty,
+            is_colocated: inputs.is_listed_by_nodes(),
             source: options.source.clone(),
             submitter: options.submitter.clone(),
             retry_claim: options.retry_claim.clone(),
@@ -74,23 +75,30 @@ impl Client {
         {
             Comparison { client: self, opening: &opening, inputs, may_add_programs }.check_converted_ids(&job).await?;
         }
-        let mut opener = Opener { client: self, run_id, inputs, opening, uploader: None, interrupted_job: None };
+        let mut opener = Opener {
+            client: self,
+            run_id,
+            inputs,
+            opening,
+            allows_empty: options.allows_empty,
+            uploader: None,
+            interrupted_job: None,
+        };
         opener.prepare_ids(options.job_id.as_deref()).await?;
         let (mut job, mut submission) = expect_submission(match &options.job_id {
             Some(job_id) => opener.open_named_job(job_id).await?,
             None => opener.claim_job(options.is_new_job, may_add_programs).await?,
         })?;
         while let (None, Some(uploader)) = (submission.ids, &mut opener.uploader) {
-            let request = SubmissionRequest::RecordIds(key, uploader.create_upload().await?);
+            let request = SubmissionRequest::RecordIds(key, uploader.create_upload());
             (job, submission) = expect_submission(self.request_submission(&job.name, request).await?)?;
         }
-        let ids = submission.ids.ok_or_else(|| ClientError::unexpected_response("a submission with ids"))?;
         let has_other_owner = options.job_id.is_some() && job.owner.is_some() && job.run_phase < RunPhase::Detached;
         let comparison = Comparison { client: self, opening: &opener.opening, inputs, may_add_programs };
         // An earlier release may have converted the same file differently. The homes would refuse the run only after it
         // has launched other programs, and then neither conversion could resume the job.
         let may_differ = job.precedes_format_version_3() || comparison.has_earlier_conversion(&job);
-        if may_differ && options.job_id.is_some() && inputs.partition_prefix().is_none() {
+        if may_differ && options.job_id.is_some() && !inputs.is_listed_by_nodes() {
             let differing_id = tokio::select! {
                 biased;
                 id = comparison.find_differing_input(&job) => id?,
@@ -108,42 +116,27 @@ impl Client {
                 error = self.send_launch_heartbeats(&job.name) => return Err(error),
             };
         let (definition, is_resumed) = (opener.opening.definition, opener.interrupted_job.is_some());
-        Ok(RecordedSubmission { job, definition, key, ids, is_resumed, is_partial })
+        Ok(RecordedSubmission { job, definition, submission, is_resumed, is_partial })
     }
 
-    /// Returns `None` if the job already has its set of partitions.
-    async fn prepare_partition_upload(
-        &self,
-        run_id: u64,
-        job_id: Option<&str>,
-        key: SubmissionKey,
-        prefix: &str,
-    ) -> Result<Option<IdUploader>> {
-        // The listing comes first: if a concurrent run has emptied the partitions, its submission is found below.
-        let mut lister = PartitionLister::new(self, prefix);
-        let mut names = lister.read_names().await?;
-        let job = match job_id {
-            Some(job_id) => self.find_job(job_id).await?,
-            None => None,
-        };
-        if let Some(job) = job {
-            let submissions = self.request_submissions(&job.name, SubmissionRequest::Get(key)).await?;
-            if submissions.iter().any(|submission| submission.ids.is_some()) {
-                return Ok(None);
-            }
-            // The launches of a job of format version 1 are the only record of its partitions.
-            if job.program.is_none() {
-                let launches = self.list_launches(job.number).await?;
-                let is_launch_complete = job.program_count >= Some(launches.len() as u64);
-                let mut all_names: BTreeSet<_> = launches.into_keys().filter(|id| id.starts_with(prefix)).collect();
-                let needs_listing = all_names.is_empty() || !is_launch_complete;
-                while needs_listing && !names.is_empty() {
-                    all_names.extend(std::mem::replace(&mut names, lister.read_names().await?));
-                }
-                return Ok(Some(IdUploader::new(run_id, all_names.into_iter().collect(), None)));
+    pub async fn find_submission(&self, job_id: &str, key: SubmissionKey) -> Result<Option<Submission>> {
+        Ok(self.request_submissions(job_id, SubmissionRequest::Get(key)).await?.pop())
+    }
+
+    /// The launches of a job of format version 1 are the only record of its partitions.
+    async fn list_version_1_partitions(&self, job: &JobRecord, prefix: &str) -> Result<BTreeSet<String>> {
+        let launches = self.list_launches(job.number).await?;
+        let is_launch_complete = job.program_count >= Some(launches.len() as u64);
+        let mut names: BTreeSet<_> = launches.into_keys().filter(|id| id.starts_with(prefix)).collect();
+        if names.is_empty() || !is_launch_complete {
+            let mut lister = PartitionLister::new(self, prefix);
+            while let page = lister.read_names().await?
+                && !page.is_empty()
+            {
+                names.extend(page);
             }
         }
-        Ok(Some(IdUploader::new(run_id, names, Some(lister))))
+        Ok(names)
     }
 
     async fn request_submission(&self, job_id: &str, request: SubmissionRequest) -> Result<Response> {
@@ -179,6 +172,7 @@ struct Opener<'a> {
     run_id: u64,
     inputs: &'a Inputs,
     opening: SubmissionOpening,
+    allows_empty: bool,
     /// Has the ids after `opening.first_upload`.
     uploader: Option<IdUploader>,
     /// The job that a run without a job id resumes.
@@ -189,14 +183,34 @@ impl Opener<'_> {
     /// `job_id` is `None` for a new job.
     async fn prepare_ids(&mut self, job_id: Option<&str>) -> Result<()> {
         self.uploader = match self.inputs.partition_prefix() {
-            Some(prefix) => self.client.prepare_partition_upload(self.run_id, job_id, self.opening.key, prefix).await?,
-            None => Some(IdUploader::new(self.run_id, self.inputs.iter_ids().cloned().collect(), None)),
+            Some(prefix) => self.prepare_partitions(job_id, prefix).await?,
+            None if self.inputs.is_listed_by_nodes() => None,
+            None => Some(IdUploader::new(self.run_id, self.inputs.iter_ids().cloned())),
         };
-        self.opening.first_upload = match &mut self.uploader {
-            Some(uploader) => Some(uploader.create_upload().await?),
-            None => None,
-        };
+        self.opening.first_upload = self.uploader.as_mut().map(IdUploader::create_upload);
         Ok(())
+    }
+
+    /// Returns `None` unless the job is of format version 1, because the nodes list the partitions of all others.
+    async fn prepare_partitions(&mut self, job_id: Option<&str>, prefix: &str) -> Result<Option<IdUploader>> {
+        // This comes first: if a concurrent run has emptied the partitions, its submission is found below.
+        self.opening.lacks_partitions =
+            !self.allows_empty && !PartitionLister::new(self.client, prefix).has_names().await?;
+        let Some(job_id) = job_id else { return Ok(None) };
+        let Some(job) = self.client.find_job(job_id).await?.filter(|job| job.program.is_none()) else {
+            return Ok(None);
+        };
+        if self
+            .client
+            .find_submission(job_id, self.opening.key)
+            .await?
+            .is_some_and(|submission| submission.ids.is_some())
+        {
+            return Ok(None);
+        }
+        let names = self.client.list_version_1_partitions(&job, prefix).await?;
+        self.opening.lacks_partitions &= names.is_empty();
+        Ok(Some(IdUploader::new(self.run_id, names)))
     }
 
     /// Adopts the job's definition if it is equivalent to the submitted one.
@@ -262,9 +276,11 @@ impl Opener<'_> {
     async fn are_ids_launched(&self, job_id: &str) -> Result<bool> {
         let job = self.client.get_job(job_id).await?.number;
         let are_launched =
-            async |ids: Vec<String>| Result::Ok(ids.len() == self.client.find_launches(job, ids).await?.len());
+            async |ids: Vec<String>| Result::<_>::Ok(ids.len() == self.client.find_launches(job, ids).await?.len());
         let Some(prefix) = self.inputs.partition_prefix() else {
-            return are_launched(self.inputs.iter_ids().cloned().collect()).await;
+            return Ok(
+                !self.inputs.is_listed_by_nodes() && are_launched(self.inputs.iter_ids().cloned().collect()).await?
+            );
         };
         let mut lister = PartitionLister::new(self.client, prefix);
         loop {

@@ -3,8 +3,7 @@
 
 use futures_util::{StreamExt, stream};
 use meshvm_protocol::{
-    IdList, JobDefinition, JobEvent, JobPhase, JobRecord, RequestError, RunPhase, Submission, SubmissionOpening,
-    SubmissionRequest,
+    IdBlockAddress, JobDefinition, JobEvent, JobPhase, JobRecord, RequestError, RunPhase, Submission, SubmissionOpening,
 };
 use tokio::time::sleep;
 
@@ -151,7 +150,7 @@ impl Comparison<'_> {
                 self.compare_submission(job, &submission, &mut overlap).await?;
             }
         }
-        if job.program.is_none() || (job.accepts_calls && self.inputs.partition_prefix().is_some()) {
+        if job.program.is_none() || (job.accepts_calls && self.inputs.is_listed_by_nodes()) {
             overlap.add_ids(self.client.list_launches(job.number).await?.keys(), self.inputs);
         } else if job.accepts_calls {
             let ids = self.inputs.iter_ids().cloned().collect();
@@ -186,13 +185,16 @@ impl Comparison<'_> {
             return Ok(());
         }
         // A new listing would include the partitions that the job's programs have created.
-        overlap.has_other_ids |= self.inputs.partition_prefix().is_some();
+        overlap.has_other_ids |= self.inputs.is_listed_by_nodes();
         if submission.partition_prefix.as_ref().is_some_and(|prefix| !self.inputs.may_contain_prefix(prefix)) {
             overlap.has_other_ids = true;
-        } else if let Some(list) = self.wait_for_ids(job, submission).await? {
-            for block_index in 0..list.block_count {
+        } else if let Some(addresses) = self.wait_for_ids(job, submission).await? {
+            for address in addresses {
                 if !(overlap.has_shared_ids && overlap.has_other_ids) {
-                    overlap.add_ids(&self.client.read_id_block(&job.name, list, block_index).await?, self.inputs);
+                    match self.client.read_id_block((&job.name, job.number), address).await? {
+                        Some(ids) => overlap.add_ids(&ids, self.inputs),
+                        None => (overlap.has_shared_ids, overlap.has_other_ids) = (true, true),
+                    }
                 }
             }
         } else {
@@ -203,17 +205,21 @@ impl Comparison<'_> {
     }
 
     /// Gives a concurrent run the time to record its remaining blocks.
-    pub(super) async fn wait_for_ids(&self, job: &JobRecord, submission: &Submission) -> Result<Option<IdList>> {
-        let mut ids = submission.ids;
+    pub(super) async fn wait_for_ids(
+        &self,
+        job: &JobRecord,
+        submission: &Submission,
+    ) -> Result<Option<Vec<IdBlockAddress>>> {
+        let list_blocks = |submission: &Submission| submission.ids.map(|_| submission.list_blocks());
+        let mut addresses = list_blocks(submission);
         for _ in 0..SILENT_POLL_COUNT {
-            if ids.is_none() {
+            if addresses.is_none() {
                 sleep(JOB_POLL_INTERVAL).await;
-                let current =
-                    self.client.request_submissions(&job.name, SubmissionRequest::Get(submission.key)).await?;
-                ids = current.first().and_then(|submission| submission.ids);
+                addresses =
+                    self.client.find_submission(&job.name, submission.key).await?.as_ref().and_then(list_blocks);
             }
         }
-        Ok(ids)
+        Ok(addresses)
     }
 
     /// A job of format version 1 has neither a file name nor a source, so it may have any program.
@@ -266,7 +272,7 @@ impl Comparison<'_> {
         let Some(stored) = self.find_equivalent_definition(job).await? else {
             return refuse(OverlapReason::OtherDefinition);
         };
-        if self.inputs.partition_prefix().is_none()
+        if !self.inputs.is_listed_by_nodes()
             && let Some(id) = self.find_differing_input(job).await?
         {
             return refuse(OverlapReason::OtherInput(id));

@@ -10,7 +10,7 @@ use crate::leader::services::LeaderServices;
 use crate::leader::tail::{Completion, Inbound, Proposal, StopCompletion, Successor, Tail};
 use crate::metrics::ProgramEnd;
 use crate::state::{Command, Shard, StopRecord, split_trace};
-use crate::store::{LinkId, Memtable};
+use crate::store::{LinkId, Memtable, keys};
 use crate::token::{LinkLocation, ProgramKey, measure_state};
 use crate::wire::{Acknowledgement, Body, CommittedStop, CustodyMessage, DelegateMessage, PreparedStop};
 
@@ -53,7 +53,7 @@ pub(crate) fn propose_stop(
     })
 }
 
-/// `writes` are those of a fold, or empty.
+/// `writes` are empty, or have the combined value of the job. An entry logs only the last such value.
 pub(crate) fn propose_result(
     inbound: Inbound,
     (program, status): (ProgramKey, Status),
@@ -64,18 +64,21 @@ pub(crate) fn propose_result(
     context: &mut Context,
 ) -> Result<()> {
     let held_bytes = size_of::<Completion>() + packed_outcome.len() + 2 * writes.memory_bytes();
-    let (reservation, has_writes) = (Some(context.memory.uncommitted_stops.reserve(held_bytes)), !writes.is_empty());
+    let reservation = Some(context.memory.uncommitted_stops.reserve(held_bytes));
+    let value_bytes = (!writes.is_empty()).then(|| writes.memory_bytes());
     let end = ProgramEnd::new(status, split_trace(packed_outcome).1, context.get_unix_time());
     let proposal =
         Proposal { writes, completion: Completion::Result(inbound, program, end), reservation, decision_clock: None };
-    tail.propose(proposal, shard, context, |entry, writes| {
-        let (inbound, outcome) = (inbound.id, entry.add_payload(packed_outcome));
-        if has_writes {
-            Command::CombinedResult { inbound, program, outcome, writes }
-        } else {
-            Command::Result { inbound, program, status, outcome }
-        }
-    })
+    tail.propose(proposal, shard, context, |entry, _| Command::Result {
+        inbound: inbound.id,
+        program,
+        status,
+        outcome: entry.add_payload(packed_outcome),
+    })?;
+    if let Some(value_bytes) = value_bytes {
+        tail.defer_write(keys::encode_combined_value(program.job), value_bytes);
+    }
+    Ok(())
 }
 
 impl Custody {

@@ -18,7 +18,7 @@ use crate::error::{FatalError, Result, create_busy_error};
 use crate::leader::children::describe_child_result;
 use crate::leader::failure::{Failure, check_length};
 use crate::leader::history::{decode_id_block, list_incomplete_jobs, read_backup_blocks};
-use crate::leader::jobs::{decode_job, read_retained_input};
+use crate::leader::jobs::{decode_job, decode_shard_id_block, read_retained_input};
 use crate::leader::tail::{CutValue, UnfinishedProgram, read_launch, scan_cut};
 use crate::state::{Shard, split_trace};
 use crate::store::{Key, UnpackedCommands, ValueRef, keys};
@@ -45,6 +45,7 @@ const HOME_SECTIONS: &[Section] = &[
     add_restored_children,
     add_combined_values,
     add_start_deadlines,
+    add_id_blocks,
 ];
 
 struct PageBuilder<'a> {
@@ -288,6 +289,15 @@ fn add_start_deadlines(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(
         if page.shard.has_job(job)? && !page.is_launched_after_cut(job, &program_id)? {
             page.entries.push(JobEntry::StartDeadline(job, program_id.into_owned(), decode(value.expect_inline())?));
         }
+        Ok(Visit::Read { value_bytes: value.expect_inline().len() })
+    })
+}
+
+/// A block never changes, and precedes the catalog's record of its list. No list of the cut names a later one.
+fn add_id_blocks(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
+    page.scan_keys(&keys::get_shard_id_block_prefix(), first_key, |page, key, value| {
+        let (address, block) = decode_shard_id_block(value.expect_inline())?;
+        page.entries.push(JobEntry::IdBlock(JobNumber(keys::decode_first_number(key)?), address, block));
         Ok(Visit::Read { value_bytes: value.expect_inline().len() })
     })
 }

@@ -18,7 +18,7 @@ use crate::io::RequestId;
 use crate::leader::children::load_child;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
 use crate::leader::history::{load_history, mark_incomplete_jobs};
-use crate::leader::jobs::decode_job;
+use crate::leader::jobs::{decode_job, store_id_block};
 use crate::leader::records::open_import;
 use crate::leader::tail::{
     Completion, Proposal, REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES, StoredRestore, Tail, refuse_during_restore,
@@ -237,7 +237,13 @@ pub(crate) fn handle_restore_request(
         }
         RestoreRequest::LoadHistory(mut entries) if !is_metadata => {
             let belongs_to_home = |entry: &mut JobEntry| {
-                matches!(entry, JobEntry::Child(..) | JobEntry::CombinedValue(..) | JobEntry::StartDeadline(..))
+                matches!(
+                    entry,
+                    JobEntry::Child(..)
+                        | JobEntry::CombinedValue(..)
+                        | JobEntry::StartDeadline(..)
+                        | JobEntry::IdBlock(..)
+                )
             };
             let home_entries = Vec::from_iter(entries.extract_if(.., belongs_to_home));
             writes = load_history(entries, shard.id, &tail.read(shard), context)?;
@@ -248,6 +254,8 @@ pub(crate) fn handle_restore_request(
                     check_length("a program id", program_id.len(), NAME_BYTES_MAX)?;
                     check_shard(&program_id, context.map.locate_program(job, &program_id), shard.id)?;
                     StartDeadline(deadline).add_to_writes(job, &program_id, &mut writes);
+                } else if let JobEntry::IdBlock(job, address, block) = entry {
+                    store_id_block((job, address, block), &mut writes, tail)?;
                 } else if let JobEntry::Child(job, path, state) = entry {
                     // Excludes the last child, because a single one may be larger.
                     check_length("the batch of children", writes.memory_bytes(), REQUEST_BYTES_MAX)?;

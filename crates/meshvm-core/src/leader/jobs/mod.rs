@@ -6,6 +6,7 @@ mod calls;
 mod catalog;
 mod combined_values;
 mod delays;
+mod id_blocks;
 mod launch_queries;
 mod launcher;
 mod launches;
@@ -21,6 +22,7 @@ pub(crate) use self::catalog::{
 };
 pub(crate) use self::combined_values::{read_combined_values, read_unfolded_results};
 pub(crate) use self::delays::{DelayMonitor, announce_delay};
+pub(crate) use self::id_blocks::{decode_shard_id_block, read_id_block, store_id_block};
 pub(crate) use self::launch_queries::{read_definition, read_launches};
 pub(crate) use self::launcher::Launcher;
 pub(crate) use self::launches::{LaunchBatch, LaunchOrigin};

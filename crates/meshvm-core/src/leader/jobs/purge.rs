@@ -97,6 +97,7 @@ impl Purger {
             keys::encode_job_child_result_prefix(job),
             keys::encode_combined_value(job),
             keys::encode_combines(job),
+            keys::encode_shard_id_block_prefix(job),
             keys::encode_start_deadline(job, ""),
             keys::encode_has_start_deadlines(job),
         ] {

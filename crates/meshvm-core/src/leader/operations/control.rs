@@ -81,6 +81,7 @@ fn start_operation(
         progress: Default::default(),
         started_at_ms: get_unix_time_ms(context),
         ended_at_ms: None,
+        refusal: None,
     };
     write_operation(&operation, writes);
     for key in [keys::encode_operation_order(operation.number), keys::encode_active_operation(operation.number)] {

@@ -49,8 +49,9 @@ pub(crate) fn decide_coordinator_request(
             end_generation(&mut operation, discards_files)
         }
         (CoordinatorRequest::Commit, OperationState::Running) => operation.is_committed = true,
-        (CoordinatorRequest::Fail(message), OperationState::Running) => {
-            abort_operation(&mut operation, OperationOutcome::Failed(message))
+        (CoordinatorRequest::Fail(error), OperationState::Running) => {
+            operation.refusal = error.refusal;
+            abort_operation(&mut operation, OperationOutcome::Failed(error.message))
         }
         (CoordinatorRequest::Succeed(summary), OperationState::Running) => {
             end_generation(&mut operation, false);

@@ -13,20 +13,22 @@ use crate::leader::failure::{Failure, check_disk_space, create_invalid_failure};
 use crate::leader::history::{list_incomplete_jobs, list_other_jobs, read_program_ids, read_writes};
 use crate::leader::jobs::{
     LaunchBatch, LaunchOrigin, WaitingCall, answer_trace_request, find_result_end, list_retry_origins,
-    read_combined_values, read_definition, read_launches, read_retained_launches, read_unfolded_results,
-    store_retry_origins,
+    read_combined_values, read_definition, read_id_block, read_launches, read_retained_launches, read_unfolded_results,
+    store_id_block, store_retry_origins,
 };
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::Completion;
 use crate::state::{Command, Shard};
-use crate::store::keys;
+use crate::store::{Memtable, keys};
 use crate::token::TransferId;
 
 pub(super) fn get_admission(request: &JobRequest) -> Admission {
     match request {
         JobRequest::Launch { .. } | JobRequest::Call(_) | JobRequest::History(_) => Admission::DATA_ACCESS,
         JobRequest::CancelJob { .. } | JobRequest::CloseJob { .. } => Admission::CUT_START,
-        JobRequest::PurgeJob { .. } | JobRequest::ReadRetainedInputs { .. } => Admission::DISK,
+        JobRequest::PurgeJob { .. } | JobRequest::ReadRetainedInputs { .. } | JobRequest::StoreIdBlock(..) => {
+            Admission::DISK
+        }
         _ => Admission::default(),
     }
 }
@@ -83,6 +85,18 @@ impl Leader {
             }
             JobRequest::ReadUnfoldedResults { job, indexes } => {
                 let response = read_unfolded_results(job, indexes, shard, context)?;
+                let byte_count = response.estimate_page_bytes();
+                self.tail.respond_after_commit(id, response, byte_count, context);
+            }
+            JobRequest::StoreIdBlock(job, address, block) => {
+                check_disk_space(shard.id, SpaceUse::Programs, context)?;
+                let mut writes = Memtable::default();
+                store_id_block((job, address, block), &mut writes, &self.tail)?;
+                self.tail.write_and_respond(writes, id, Response::Done, shard, context)?
+            }
+            JobRequest::ReadIdBlock(job, address) => {
+                let response =
+                    Response::Jobs(JobResponse::IdBlock(read_id_block(job, address, &self.tail.read(shard))?));
                 let byte_count = response.estimate_page_bytes();
                 self.tail.respond_after_commit(id, response, byte_count, context);
             }

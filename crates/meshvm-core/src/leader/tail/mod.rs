@@ -181,6 +181,12 @@ impl Tail {
         Ok(())
     }
 
+    /// Follows `propose` with a command that has omitted its write of `key`. The entry then ends with one write of that key, for
+    /// all such commands in it.
+    pub(crate) fn defer_write(&mut self, key: Key, value_bytes: usize) {
+        self.proposals.defer_write(key, value_bytes);
+    }
+
     /// Skips the hooks. Only the hooks' own writes may.
     #[inline]
     fn append_command<'a>(

@@ -16,7 +16,7 @@ use crate::error::Result;
 use crate::flow::Reservation;
 use crate::io::Timestamp;
 use crate::state::{Command, EntryBuilder, Shard, UnpackedBlocks};
-use crate::store::{Key, LinkId, Memtable, Slice, TableReader, Value};
+use crate::store::{Key, LinkId, Memtable, Slice, TableReader, Value, encode_writes};
 
 /// The size at which a batch is proposed whatever else is in flight.
 const BATCH_BYTES: usize = 256 << 10;
@@ -29,6 +29,8 @@ pub(super) struct Batch {
     file: Option<Arc<SortedFile>>,
     /// The history of the last commands, which is not in `entry` yet.
     history: OpenBlock,
+    /// The keys of `overlay` that no command writes yet, with the sizes of their values. The last command of the entry does.
+    deferred_writes: Vec<(Key, usize)>,
     /// The links that the commands delete. Links are in no overlay.
     pub collected_links: FxHashSet<LinkId>,
     pub completions: Vec<Completion>,
@@ -62,8 +64,20 @@ impl Batch {
         self.overlay.put(key, Value::Inline(block.into()));
     }
 
+    fn add_deferred_writes(&mut self) {
+        let mut writes = Memtable::default();
+        for (key, _) in mem::take(&mut self.deferred_writes) {
+            let value = self.overlay.get(&key).flatten().expect("a deferred write has a value").expect_inline().into();
+            writes.put(key, value);
+        }
+        if !writes.is_empty() {
+            self.entry.add_command(&Command::Write(encode_writes(&writes, &mut Vec::new())));
+            self.completions.push(Completion::Nothing);
+        }
+    }
+
     fn len(&self) -> usize {
-        self.entry.len() + self.history.len()
+        self.entry.len() + self.history.len() + self.deferred_writes.iter().map(|(_, bytes)| bytes).sum::<usize>()
     }
 }
 
@@ -114,7 +128,14 @@ impl Proposals {
         self.batches.back_mut().expect("a command was added").overlay.absorb(writes);
     }
 
-    /// The same for a file. `may_change` selects the prefixes of the partitions that it may have.
+    /// Makes the entry of the last command write the latest exposed value of `key`.
+    pub(super) fn defer_write(&mut self, key: Key, value_bytes: usize) {
+        let writes = &mut self.batches.back_mut().expect("a command was added").deferred_writes;
+        writes.retain(|(other, _)| *other != key);
+        writes.push((key, value_bytes));
+    }
+
+    /// Like `expose_writes`, for a file. `may_change` selects the prefixes of the partitions that it may have.
     pub(super) fn expose_file(
         &mut self,
         file: Arc<SortedFile>,
@@ -174,6 +195,7 @@ impl Proposals {
     ) {
         let batch = &mut self.batches[self.proposed_count];
         batch.seal_history();
+        batch.add_deferred_writes();
         batch.index = append(mem::take(&mut batch.entry).build(epoch));
         batch.proposed_at = now;
         self.proposed_count += 1;

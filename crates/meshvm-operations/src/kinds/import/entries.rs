@@ -6,7 +6,7 @@ use meshvm_protocol::append_record_key;
 const HEADER_BYTES: usize = 3 * size_of::<u32>();
 
 #[derive(Clone, Copy)]
-pub(super) struct Entry<'a> {
+pub(crate) struct Entry<'a> {
     pub key: &'a [u8],
     pub value: &'a [u8],
     pub split_index: u32,

@@ -5,6 +5,7 @@ mod entries;
 mod install;
 mod objects;
 mod parse;
+mod shard_rows;
 mod sorter;
 mod splits;
 mod stager;
@@ -15,15 +16,19 @@ use std::sync::Arc;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_client::{ImportPlan, UrlImportSummary};
 use meshvm_protocol::{RequestError, ShardId};
+use meshvm_workload::DatasetPart;
 
 pub(super) use self::install::InstallShard;
-use self::install::{ShardOutcome, SplitCopy};
 pub(super) use self::parse::ParseSplit;
 use self::parse::ParsedSplit;
+use self::shard_rows::SplitCopy;
+pub(super) use self::shard_rows::{MissingSplits, ShardRows};
+pub(super) use self::sorter::SortedEntries;
 use self::splits::{Boundary, divide_dataset, divide_objects};
 use super::datasets::parse_dataset;
 use crate::coordinator::Coordinator;
 use crate::error::{Error, Result};
+use crate::task::Task;
 
 const QUERY_CONCURRENCY: usize = 256;
 
@@ -34,31 +39,97 @@ fn format_step_name(name: &str, round: u32) -> String {
 
 pub(super) async fn coordinate(coordinator: &Coordinator) -> Result<UrlImportSummary> {
     let plan: ImportPlan = coordinator.parse_plan()?;
-    let divide_input = async {
-        match plan.dataset {
-            Some(_) => Ok((divide_dataset(coordinator, &parse_dataset(plan.dataset.as_ref())?).await?, Vec::new())),
-            None => divide_objects(coordinator).await,
-        }
-    };
-    let (splits, listing_warnings) = coordinator.run_step("list", divide_input).await?;
-    let create_task =
-        |(split_index, split)| ParseSplit { split_index, split, start: Boundary::default(), preferred_node: None };
-    let mut tasks = Vec::from_iter((0..).zip(splits).map(create_task));
-    let parsed_splits = parse_splits(coordinator, &mut tasks).await?;
+    let dataset = plan.dataset.as_ref().map(|dataset| parse_dataset(Some(dataset))).transpose()?;
+    let mut rows = StagedRows::stage_input(coordinator, dataset).await?;
     coordinator.commit().await?;
 
-    let copies = parsed_splits.iter().map(|split| vec![split.copy]).collect();
-    let replaced_row_count =
-        install_shards(coordinator, &tasks, copies, plan.options.is_merge).await.map_err(|error| {
-            let kind = error.get_kind();
-            Error::new(kind, format!("{error}\nSome rows of the import may be stored."))
-        })?;
-    let record_count = parsed_splits.iter().map(|split| split.row_count).sum();
+    let replaced_row_count = install_shards(coordinator, &mut rows, plan.options.is_merge).await.map_err(|error| {
+        let kind = error.get_kind();
+        Error::new(kind, format!("{error}\nSome rows of the import may be stored."))
+    })?;
+    let record_count = rows.count_rows();
     coordinator.client.checkpoint_large_import(record_count).await;
-    let mut findings = Boundary::default().context;
-    findings.add_warnings(&listing_warnings);
-    parsed_splits.iter().for_each(|split| findings.merge_findings(&split.end.context));
-    Ok(UrlImportSummary { record_count, replaced_row_count, warnings: findings.list_warnings() })
+    Ok(UrlImportSummary { record_count, replaced_row_count, warnings: rows.list_warnings() })
+}
+
+/// The valid rows of an operation's input, on the nodes that have parsed them.
+pub(super) struct StagedRows {
+    tasks: Vec<ParseSplit>,
+    splits: Vec<ParsedSplit>,
+    copies: Vec<Vec<SplitCopy>>,
+    listing_warnings: Vec<String>,
+}
+
+impl StagedRows {
+    /// Parses `dataset`, or else the files at the operation's URL.
+    pub(super) async fn stage_input(coordinator: &Coordinator, dataset: Option<DatasetPart>) -> Result<Self> {
+        let divide_input = async {
+            match &dataset {
+                Some(dataset) => Ok((divide_dataset(coordinator, dataset).await?, Vec::new())),
+                None => divide_objects(coordinator).await,
+            }
+        };
+        let (splits, listing_warnings) = coordinator.run_step("list", divide_input).await?;
+        let create_task =
+            |(split_index, split)| ParseSplit { split_index, split, start: Boundary::default(), preferred_node: None };
+        let mut tasks = Vec::from_iter((0..).zip(splits).map(create_task));
+        let splits = parse_splits(coordinator, &mut tasks).await?;
+        Ok(Self { tasks, copies: splits.iter().map(|split| vec![split.copy]).collect(), splits, listing_warnings })
+    }
+
+    pub(super) fn count_rows(&self) -> u64 {
+        self.splits.iter().map(|split| split.row_count).sum()
+    }
+
+    pub(super) fn list_warnings(&self) -> Vec<String> {
+        let mut findings = Boundary::default().context;
+        findings.add_warnings(&self.listing_warnings);
+        self.splits.iter().for_each(|split| findings.merge_findings(&split.end.context));
+        findings.list_warnings()
+    }
+
+    /// Runs one task for the rows of each data shard, and parses the splits again that a task misses.
+    pub(super) async fn run_shard_tasks<T: Task<Output = Result<O, MissingSplits>>, O>(
+        &mut self,
+        coordinator: &Coordinator,
+        step: &str,
+        create_task: impl Fn(ShardRows) -> T,
+    ) -> Result<Vec<(ShardId, O)>> {
+        let (mut shards, mut shard_outputs) = (Vec::from_iter(coordinator.client.map().data_shards()), Vec::new());
+        for round in 0.. {
+            let splits = Arc::new(self.copies.clone());
+            let tasks = shards.iter().map(|&shard| create_task(ShardRows { shard, splits: splits.clone() }));
+            let outcomes = coordinator.run_tasks(&format_step_name(step, round), tasks.collect()).await?;
+            // Each is parsed again on a node that has missed it, so that a cut between two nodes cannot stop the operation.
+            let mut missing_splits = BTreeMap::new();
+            for (shard, outcome) in std::mem::take(&mut shards).into_iter().zip(outcomes) {
+                match outcome {
+                    Ok(output) => shard_outputs.push((shard, output)),
+                    Err(MissingSplits(node, indexes)) => {
+                        shards.push(shard);
+                        indexes
+                            .into_iter()
+                            .for_each(|index| missing_splits.entry(index).or_insert_with(Vec::new).push(node));
+                    }
+                }
+            }
+            if shards.is_empty() {
+                break;
+            }
+            let repeated_tasks = missing_splits.iter().map(|(&index, nodes)| ParseSplit {
+                preferred_node: Some(nodes[index as usize % nodes.len()]),
+                ..self.tasks[index as usize].clone()
+            });
+            let name = format_step_name(&format!("parse lost splits for {step}"), round);
+            let outputs = coordinator.run_tasks(&name, repeated_tasks.collect()).await?;
+            for (index, output) in missing_splits.into_keys().zip(outputs) {
+                let (copies, copy) = (&mut self.copies[index as usize], output.map_err(Error::permanent)?.copy);
+                copies.retain(|(node, _)| *node != copy.0);
+                copies.insert(0, copy);
+            }
+        }
+        Ok(shard_outputs)
+    }
 }
 
 /// The nodes drop what they have staged by themselves. But a part that is in transit must not overwrite a later correction.
@@ -117,51 +188,11 @@ fn correct_starts(tasks: &mut [ParseSplit], outputs: &[Result<ParsedSplit, Strin
 }
 
 /// Returns the number of replaced rows.
-async fn install_shards(
-    coordinator: &Coordinator,
-    tasks: &[ParseSplit],
-    mut copies: Vec<Vec<SplitCopy>>,
-    is_merge: bool,
-) -> Result<u64> {
-    let (mut shards, mut replaced_count): (Vec<ShardId>, _) = (coordinator.client.map().data_shards().collect(), 0);
-    let mut record_counts = Vec::new();
-    for round in 0.. {
-        let splits = Arc::new(copies.clone());
-        let installations = shards.iter().map(|&shard| InstallShard { shard, is_merge, splits: splits.clone() });
-        let outcomes = coordinator.run_tasks(&format_step_name("install", round), installations.collect()).await?;
-        // Each is parsed again on a node that has missed it, so that a cut between two nodes cannot stop the import.
-        let mut missing_splits = BTreeMap::new();
-        for (shard, outcome) in std::mem::take(&mut shards).into_iter().zip(outcomes) {
-            match outcome {
-                ShardOutcome::Installed { record_count, replaced_row_count } => {
-                    record_counts.extend((record_count > 0).then_some((shard, record_count)));
-                    replaced_count += replaced_row_count;
-                }
-                ShardOutcome::MissingSplits(node, indexes) => {
-                    shards.push(shard);
-                    indexes
-                        .into_iter()
-                        .for_each(|index| missing_splits.entry(index).or_insert_with(Vec::new).push(node));
-                }
-            }
-        }
-        if shards.is_empty() {
-            break;
-        }
-        let repeated_tasks = missing_splits.iter().map(|(&index, nodes)| ParseSplit {
-            preferred_node: Some(nodes[index as usize % nodes.len()]),
-            ..tasks[index as usize].clone()
-        });
-        let outputs =
-            coordinator.run_tasks(&format_step_name("parse lost splits", round), repeated_tasks.collect()).await?;
-        for (index, output) in missing_splits.into_keys().zip(outputs) {
-            let (copies, copy) = (&mut copies[index as usize], output.map_err(Error::permanent)?.copy);
-            copies.retain(|(node, _)| *node != copy.0);
-            copies.insert(0, copy);
-        }
-    }
-    verify_installations(coordinator, record_counts).await?;
-    Ok(replaced_count)
+async fn install_shards(coordinator: &Coordinator, rows: &mut StagedRows, is_merge: bool) -> Result<u64> {
+    let shards = rows.run_shard_tasks(coordinator, "install", |rows| InstallShard { rows, is_merge }).await?;
+    let record_counts = shards.iter().map(|(shard, installed)| (*shard, installed.record_count));
+    verify_installations(coordinator, record_counts.filter(|(_, count)| *count > 0).collect()).await?;
+    Ok(shards.iter().map(|(_, installed)| installed.replaced_row_count).sum())
 }
 
 /// A recovery may have restarted a shard since its task ended. This is no step, so each later coordinator repeats it.

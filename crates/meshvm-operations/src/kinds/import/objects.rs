@@ -5,7 +5,7 @@ use std::io::Seek;
 use std::ops::Range;
 use std::sync::Arc;
 
-use meshvm_client::RECORD_SHAPE;
+use meshvm_client::{INPUT_SHAPE, RECORD_SHAPE};
 use meshvm_formats::{
     CSV_HEAD_BYTES, Division, FileOptions, FormatError, PREFIX_BYTES, Piece, PieceContext, Source, TAIL_BYTES,
     can_divide_csv, choose_division, list_row_groups, locate_footer, verify_checksum,
@@ -46,7 +46,7 @@ impl ObjectReader<'_> {
         }
         let outcome = match division {
             Division::Lines => self.stage_lines(range.clone(), None, stager).await?,
-            Division::CsvRows if let Some(head) = self.download_csv_head().await? => {
+            Division::CsvRows if let Some(head) = self.download_csv_head(stager.has_inputs).await? => {
                 self.stage_lines(range.clone(), Some(head), stager).await?
             }
             Division::RowGroups if let Some(groups) = self.list_row_groups().await? => {
@@ -141,14 +141,18 @@ impl ObjectReader<'_> {
     }
 
     /// Returns the lines that give the header and the column types, unless the file must be read as a whole.
-    async fn download_csv_head(&self) -> Result<Option<File>> {
+    async fn download_csv_head(&self, has_inputs: bool) -> Result<Option<File>> {
         if self.object.byte_count <= CSV_HEAD_BYTES {
             return Ok(None);
         }
         let head = self.download_range(0..self.find_line_start(CSV_HEAD_BYTES).await?).await?;
         let source = self.create_source(reopen_file(&head)?, Piece::Whole, &PieceContext::default())?;
         let options = self.options.clone();
-        Ok(run_blocking(move || Ok(can_divide_csv(source, &options, RECORD_SHAPE))).await?.then_some(head))
+        let can_divide = move || match has_inputs {
+            true => Ok(can_divide_csv(source, &options, INPUT_SHAPE)),
+            false => Ok(can_divide_csv(source, &options, RECORD_SHAPE)),
+        };
+        Ok(run_blocking(can_divide).await?.then_some(head))
     }
 
     /// Returns a sparse copy of the Parquet file with its first bytes, its footer and `ranges`.

@@ -1,12 +1,12 @@
 //! The first phase of an import: a task parses one split, and keeps its rows on its node.
 
-use meshvm_client::ImportPlan;
+use meshvm_client::{ImportPlan, LaunchPlan};
 use meshvm_formats::{FormatError, Source};
-use meshvm_protocol::{ErrorKind, NodeId};
+use meshvm_protocol::{ErrorKind, NodeId, OperationKind};
 use serde::{Deserialize, Serialize};
 
-use super::install::SplitCopy;
 use super::objects::ObjectReader;
+use super::shard_rows::SplitCopy;
 use super::splits::{Boundary, Split};
 use super::stager::Stager;
 use crate::error::{Error, Result};
@@ -42,8 +42,15 @@ impl Task for ParseSplit {
     }
 
     async fn run(self, context: &TaskContext) -> Result<Self::Output> {
-        let plan: ImportPlan = context.parse_plan()?;
-        let (mut stager, mut boundary) = (Stager::new(self.split_index, &plan.options, context).await?, self.start);
+        let (plan, has_inputs) = match context.operation.definition.kind {
+            OperationKind::InputCheck => (ImportPlan { options: context.parse_plan()?, dataset: None }, true),
+            OperationKind::Launch => {
+                (ImportPlan { options: context.parse_plan::<LaunchPlan>()?.options, dataset: None }, true)
+            }
+            _ => (context.parse_plan()?, false),
+        };
+        let (mut stager, mut boundary) =
+            (Stager::new(self.split_index, &plan.options, has_inputs, context).await?, self.start);
         match self.split {
             Split::Generated(range) => {
                 let blocks = generate_blocks(&parse_dataset(plan.dataset.as_ref())?.options, range)?.map(Ok);

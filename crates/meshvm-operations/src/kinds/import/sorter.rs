@@ -44,7 +44,7 @@ impl RunBuilder {
     }
 }
 
-pub(super) struct Sorter {
+pub(crate) struct Sorter {
     directory: ScratchDirectory,
     sizes: ImportSizes,
     buffer: Vec<u8>,
@@ -106,7 +106,7 @@ impl Sorter {
         Ok(())
     }
 
-    pub(super) fn finish(mut self) -> Result<SortedEntries> {
+    pub(crate) fn finish(mut self) -> Result<SortedEntries> {
         if !self.buffer.is_empty() {
             self.spill_buffer()?;
         }
@@ -156,7 +156,7 @@ impl PartialEq for RunCursor {
 
 impl Eq for RunCursor {}
 
-pub(super) struct SortedEntries(BinaryHeap<RunCursor>);
+pub(crate) struct SortedEntries(BinaryHeap<RunCursor>);
 
 impl SortedEntries {
     fn merge_runs(runs: Vec<SortedRun>) -> Result<Self> {
@@ -170,11 +170,11 @@ impl SortedEntries {
         Ok(Self(cursors))
     }
 
-    pub(super) fn peek_entry(&self) -> Option<Entry<'_>> {
+    pub(crate) fn peek_entry(&self) -> Option<Entry<'_>> {
         self.0.peek().map(|cursor| Entry::decode(&cursor.entries))
     }
 
-    pub(super) fn skip_entry(&mut self) -> Result<()> {
+    pub(crate) fn skip_entry(&mut self) -> Result<()> {
         let Some(mut cursor) = self.0.peek_mut() else { return Ok(()) };
         let length = Entry::decode(&cursor.entries).bytes.len();
         cursor.entries.advance(length);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meshvm_client::RECORD_SHAPE;
+use meshvm_client::{INPUT_SHAPE, RECORD_SHAPE};
 use meshvm_formats::{FileOptions, FormatError, RowShape, Source};
 use meshvm_protocol::ShardId;
 
@@ -64,10 +64,17 @@ pub(super) struct Stager<'a> {
     /// `None` while another thread has them.
     buffers: Option<ShardBuffers>,
     pub row_count: u64,
+    /// Whether the rows are the inputs of a job instead of records.
+    pub has_inputs: bool,
 }
 
 impl<'a> Stager<'a> {
-    pub(super) async fn new(split_index: u32, options: &'a FileOptions, context: &'a TaskContext) -> Result<Self> {
+    pub(super) async fn new(
+        split_index: u32,
+        options: &'a FileOptions,
+        has_inputs: bool,
+        context: &'a TaskContext,
+    ) -> Result<Self> {
         let directory = context.scratch_directory.clone();
         let buffers = ShardBuffers {
             sizes: context.import_sizes,
@@ -78,7 +85,7 @@ impl<'a> Stager<'a> {
             buffers: vec![Vec::new(); context.client.map().all_shards().count()],
             capacity: 0,
         };
-        Ok(Self { context, options, split_index, buffers: Some(buffers), row_count: 0 })
+        Ok(Self { context, options, split_index, buffers: Some(buffers), row_count: 0, has_inputs })
     }
 
     async fn update_buffers(
@@ -92,12 +99,25 @@ impl<'a> Stager<'a> {
 
     /// The inner result is the number of the line after the source, or the error of its content.
     pub(super) async fn stage_source(&mut self, source: Source) -> Result<Result<u64, FormatError>> {
+        match self.has_inputs {
+            true => self.stage_rows(source, INPUT_SHAPE).await,
+            false => self.stage_rows(source, RECORD_SHAPE).await,
+        }
+    }
+
+    /// The first name of a row is its partition, and the second, if any, its key.
+    async fn stage_rows<const N: usize>(
+        &mut self,
+        source: Source,
+        table_shape: RowShape<N>,
+    ) -> Result<Result<u64, FormatError>> {
         let (client, split_index) = (self.context.client.clone(), self.split_index);
-        let shape = RowShape { requires_object: self.options.is_merge, ..RECORD_SHAPE };
-        let convert_row = move |[partition, key]: [String; 2], value: &[u8]| {
-            (client.map().locate_partition(&partition), encode_entry(&partition, &key, value, split_index))
+        let shape = RowShape { requires_object: self.options.is_merge, ..table_shape };
+        let convert_row = move |names: [String; N], value: &[u8]| {
+            let (partition, key) = (&names[0], names.get(1).map_or("", String::as_str));
+            (client.map().locate_partition(partition), encode_entry(partition, key, value, split_index))
         };
-        let conversion = source.start_conversion(self.options, RECORD_SHAPE, move |lines| {
+        let conversion = source.start_conversion(self.options, table_shape, move |lines| {
             lines.parse_rows(shape, PARSER_THREAD_COUNT_MAX, convert_row, |rows| rows)
         });
         let mut chunks = match conversion.await {

@@ -79,6 +79,7 @@ impl fmt::Display for StatusReport {
         if counts.retry_count > 0 {
             writeln!(formatter, "retries   {}", counts.retry_count)?;
         }
+        status.combine_error.iter().try_for_each(|error| writeln!(formatter, "error     {}", error.escape_debug()))?;
         status.retries.iter().try_for_each(|retry| writeln!(formatter, "retried   as {}", retry.escape_debug()))?;
         status.lock_waits.iter().try_for_each(|wait| {
             let (count, kind) = (wait.waiting_count, if wait.is_prefix { "prefix" } else { "key" });

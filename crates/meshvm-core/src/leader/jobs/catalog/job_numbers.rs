@@ -40,12 +40,21 @@ fn compute_skipped_count(last_job: JobNumber, boot_id: u64) -> u64 {
     XxHash3_64::oneshot_with_seed(boot_id, &last_job.0.to_le_bytes()) % (count_max + 1)
 }
 
+/// Returns the first suitable number from `least` on. A job loses its colocation if the incarnation has no such number left.
+fn choose_number(least: JobNumber, is_colocated: bool) -> JobNumber {
+    let colocated = least.find_colocated();
+    if is_colocated && Incarnation::from_number(colocated.0) == Incarnation::from_number(least.0) {
+        return colocated;
+    }
+    JobNumber(least.0 + u64::from(least.is_colocated()))
+}
+
 impl Catalog<'_> {
-    pub(super) fn assign_job_number(&mut self) -> Result<JobNumber> {
+    pub(super) fn assign_job_number(&mut self, is_colocated: bool) -> Result<JobNumber> {
         let last_job = read_last_job(self.shard, &self.reader)?;
         let is_new_history = read_counter(&self.reader)?.1 != self.process.history;
         let skipped_count = if is_new_history { compute_skipped_count(last_job, self.process.boot_id) } else { 0 };
-        let number = JobNumber(last_job.0 + skipped_count + 1);
+        let number = choose_number(JobNumber(last_job.0 + skipped_count + 1), is_colocated);
         self.writes.put(keys::encode_job_counter(), encode(&(number, self.process.history))[..].into());
         Ok(number)
     }
@@ -58,4 +67,18 @@ fn skips_never_reach_the_next_incarnation() {
         last_job.0 += compute_skipped_count(last_job, boot_id) + 1;
     }
     assert_eq!(Incarnation::from_number(last_job.0), Incarnation(1));
+}
+
+#[test]
+fn numbers_ascend_within_their_incarnation_and_have_the_requested_colocation() {
+    let mut last_job = JobNumber(Incarnation(1).get_first_number());
+    for index in 0..300_000 {
+        let is_colocated = [7, 8, 150_000].contains(&index);
+        let number = choose_number(JobNumber(last_job.0 + 1), is_colocated);
+        assert!(number > last_job && number.is_colocated() == is_colocated, "{number} follows {last_job}");
+        last_job = number;
+    }
+    assert_eq!(Incarnation::from_number(last_job.0), Incarnation(1));
+    let late_number = JobNumber(Incarnation(2).get_first_number() - 5);
+    assert_eq!(choose_number(late_number, true), late_number);
 }

@@ -43,7 +43,7 @@ pub(crate) fn decide_catalog_request(
         CatalogRequest::CreateJob { name, definition, created_at_ms } => {
             let job = match catalog.find_matching_job(&name, &definition)? {
                 Some(job) => job,
-                None => catalog.create_job(name, &definition, created_at_ms)?,
+                None => catalog.create_job(name, &definition, created_at_ms, false)?,
             };
             catalog.save_job(&job)?;
             Response::Catalog(CatalogResponse::Job(job.into()))
@@ -51,6 +51,9 @@ pub(crate) fn decide_catalog_request(
         CatalogRequest::GetJob { name } => Response::Catalog(CatalogResponse::Job(catalog.get_job(name)?.into())),
         CatalogRequest::UpdateJob { name, event } => {
             let mut job = catalog.get_job(name)?;
+            if let JobEvent::BeginLaunch { operation, .. } = &event {
+                check_length("the operation id", operation.operation_id.len(), NAME_BYTES_MAX)?;
+            }
             match event {
                 JobEvent::Expire { retention_version, .. } if !catalog.may_expire(&job, retention_version)? => {}
                 event => job.apply_event(event),
@@ -169,11 +172,12 @@ impl<'a> Catalog<'a> {
         name: String,
         definition: &JobDefinition,
         created_at_ms: u64,
+        is_colocated: bool,
     ) -> Result<JobRecord, Failure> {
         if name.is_empty() {
             return Err(create_invalid_failure("the job id is empty".to_owned()));
         }
-        let number = self.assign_job_number()?;
+        let number = self.assign_job_number(is_colocated)?;
         let definition_hash = self.save_definition(number, definition)?;
         Ok(JobRecord {
             name,

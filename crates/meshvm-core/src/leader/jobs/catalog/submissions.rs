@@ -4,13 +4,13 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    CatalogResponse, ID_BLOCK_BYTES_MAX, IdBlock, IdUpload, JobEvent, JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX,
-    PARTITION_BYTES_MAX, RequestError, Response, RunPhase, Submission, SubmissionKey, SubmissionOpening,
-    SubmissionRequest,
+    CatalogResponse, ID_BLOCK_BYTES_MAX, IdBlock, IdList, IdUpload, JobEvent, JobNumber, JobPhase, JobRecord,
+    NAME_BYTES_MAX, PARTITION_BYTES_MAX, RequestError, Response, RunPhase, Submission, SubmissionKey,
+    SubmissionOpening, SubmissionRequest,
 };
 
 use super::{Catalog, PAGE_LENGTH, limit_page};
-use crate::codec::{decode, encode};
+use crate::codec::{decode_next, encode};
 use crate::error::{FatalError, create_progress_error};
 use crate::leader::failure::{Failure, check_length, create_invalid_failure};
 use crate::store::keys;
@@ -32,6 +32,15 @@ impl Catalog<'_> {
                 let (mut job, mut submission) = self.get_submission(job_name, key)?;
                 job.apply_event(JobEvent::LaunchHeartbeat);
                 self.record_ids(&job, &mut submission, &upload)?;
+                self.save_submission(job, submission)
+            }
+            SubmissionRequest::RecordShardLists(key, lists) => {
+                let (job, mut submission) = self.get_submission(job_name, key)?;
+                if submission.ids.is_none() {
+                    let program_count = lists.iter().fold(0, |sum, list| list.ids.program_count.saturating_add(sum));
+                    submission.ids = Some(IdList { run_id: 0, block_count: 0, program_count });
+                    submission.shard_lists = lists;
+                }
                 self.save_submission(job, submission)
             }
             SubmissionRequest::Close { key, launched_count } => {
@@ -124,12 +133,10 @@ impl Catalog<'_> {
             job.apply_event(JobEvent::LaunchHeartbeat);
             job.run_phase = job.run_phase.min(RunPhase::Detached);
         }
+        if let (None, Some(prefix), true) = (submission.ids, &opening.partition_prefix, opening.lacks_partitions) {
+            return Err(Failure::Confirmed(RequestError::NoPartition(prefix.clone())));
+        }
         if let Some(upload) = &opening.first_upload {
-            if let (None, Some(prefix), 0) = (submission.ids, &opening.partition_prefix, upload.list.program_count)
-                && !opening.allows_empty
-            {
-                return Err(Failure::Confirmed(RequestError::NoPartition(prefix.clone())));
-            }
             self.record_ids(&job, &mut submission, upload)?;
         }
         self.save_submission(job, submission)
@@ -137,7 +144,7 @@ impl Catalog<'_> {
 
     fn create_submitted_job(&mut self, name: String, opening: &SubmissionOpening) -> Result<JobRecord, Failure> {
         check_length("the submitter", opening.submitter.as_ref().map_or(0, String::len), NAME_BYTES_MAX)?;
-        let job = self.create_job(name, &opening.definition, opening.created_at_ms)?;
+        let job = self.create_job(name, &opening.definition, opening.created_at_ms, opening.is_colocated)?;
         if let Some(source) = opening.source.as_ref().map(encode) {
             check_length("the source with its parameters", source.len(), SOURCE_BYTES_MAX)?;
             self.writes.put(keys::encode_job_source(job.number), source[..].into());
@@ -174,7 +181,7 @@ impl Catalog<'_> {
 
     fn find_submission(&self, job: JobNumber, key: SubmissionKey) -> Result<Option<Submission>, FatalError> {
         let read_value = |is_closed| self.reader.get_inline(&keys::encode_submission(job, is_closed, key));
-        read_value(false)?.or(read_value(true)?).map(decode).transpose()
+        read_value(false)?.or(read_value(true)?).map(decode_submission).transpose()
     }
 
     fn get_submission(&self, job_name: String, key: SubmissionKey) -> Result<(JobRecord, Submission), Failure> {
@@ -205,7 +212,7 @@ impl Catalog<'_> {
             &keys::encode_submission_prefix(job, is_closed),
             &first_key.unwrap_or_default(),
             |_, value| {
-                submissions.push(decode(value.expect_inline())?);
+                submissions.push(decode_submission(value.expect_inline())?);
                 Ok(limit_page(submissions.len()))
             },
         )?;
@@ -228,6 +235,11 @@ impl Catalog<'_> {
         }
         Ok(next_key.map(|key| create_progress_error("the job's submissions are being deleted".to_owned(), key)))
     }
+}
+
+/// A submission of an earlier format version ends before `shard_lists`. The appended byte is the encoding of an empty one.
+fn decode_submission(value: &[u8]) -> Result<Submission, FatalError> {
+    decode_next(&mut &[value, &[0]].concat()[..])
 }
 
 fn report_missing(description: String) -> Failure {

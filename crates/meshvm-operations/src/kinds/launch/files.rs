@@ -1,0 +1,165 @@
+//! The rows of the files at a URL as programs. They are staged like the records of an import, with the id as the partition.
+//! So one task sees all rows with the same id, and its shard is their home in a colocated job.
+
+use futures_util::stream;
+use meshvm_client::{
+    ClientError, InputCheckSummary, LAUNCH_CHUNK_LENGTH, LAUNCH_STEP, ListLauncher, NewCounts, ShardListWriter,
+    hash_program_id,
+};
+use meshvm_protocol::{BATCH_BYTES, JobNumber, Launch, ShardId, ShardIdList, decode_record_key};
+use serde::{Deserialize, Serialize};
+
+use super::parts::{OpenSubmission, TASK_COUNT_PER_NODE};
+use crate::blocking::run_blocking;
+use crate::coordinator::Coordinator;
+use crate::error::{Error, Result};
+use crate::kinds::import::{MissingSplits, ShardRows, SortedEntries, StagedRows};
+use crate::task::{Task, TaskContext};
+
+pub(crate) async fn check_inputs(coordinator: &Coordinator) -> Result<InputCheckSummary> {
+    let mut rows = StagedRows::stage_input(coordinator, None).await?;
+    let (_, id_hash) = check_rows(coordinator, &mut rows, None).await?;
+    Ok(InputCheckSummary {
+        program_count: rows.count_rows(),
+        id_hash: id_hash.to_string(),
+        warnings: rows.list_warnings(),
+    })
+}
+
+pub(super) async fn launch_files(coordinator: &Coordinator, open: &mut OpenSubmission) -> Result<Vec<NewCounts>> {
+    let mut rows = StagedRows::stage_input(coordinator, None).await?;
+    let job = open.submission.ids.is_none().then_some(open.plan.settings.job);
+    let (shards, id_hash) = check_rows(coordinator, &mut rows, job).await?;
+    if id_hash != open.plan.key.0 {
+        let url = coordinator.get_store()?.describe_object("");
+        return Err(Error::permanent(format!("the program ids in {url} have changed since the run began")));
+    }
+    // Without `job`, the submission has ids and keeps them.
+    open.record_lists(coordinator, shards.iter().filter_map(|(_, shard)| shard.list).collect()).await?;
+    let row_counts =
+        std::collections::BTreeMap::from_iter(shards.iter().map(|(shard, output)| (*shard, output.row_count)));
+    let create_task = |rows: ShardRows| {
+        let launcher = open.create_launcher(Some(rows.shard), row_counts[&rows.shard]);
+        LaunchRows { rows, launcher }
+    };
+    Ok(rows
+        .run_shard_tasks(coordinator, LAUNCH_STEP, create_task)
+        .await?
+        .into_iter()
+        .map(|(_, counts)| counts)
+        .collect())
+}
+
+/// Fails if an id is not unique. Also returns the sum of all hashes.
+async fn check_rows(
+    coordinator: &Coordinator,
+    rows: &mut StagedRows,
+    job: Option<JobNumber>,
+) -> Result<(Vec<(ShardId, CheckedRows)>, u128)> {
+    let shards = rows.run_shard_tasks(coordinator, "check", |rows| CheckRows { rows, job }).await?;
+    let id_hash = shards.iter().map(|(_, shard)| shard.id_hash).fold(0, u128::wrapping_add);
+    Ok((shards, id_hash))
+}
+
+/// Passes each id and input of the next chunk to `convert`. The chunk is empty only at the end.
+async fn read_chunk<T: Send + 'static>(
+    mut entries: SortedEntries,
+    convert: fn(String, &[u8]) -> T,
+) -> Result<(Vec<T>, SortedEntries)> {
+    run_blocking(move || {
+        let (mut chunk, mut byte_count) = (Vec::new(), 0);
+        while let Some(entry) =
+            entries.peek_entry().filter(|_| chunk.len() < LAUNCH_CHUNK_LENGTH && byte_count < BATCH_BYTES)
+        {
+            let (id, _) = decode_record_key(entry.key).ok_or_else(|| Error::permanent("a staged key is invalid"))?;
+            let (id, key) = (id.to_owned(), entry.key.to_vec());
+            byte_count += entry.bytes.len();
+            chunk.push(convert(id.clone(), entry.value));
+            entries.skip_entry()?;
+            if entries.peek_entry().is_some_and(|next| next.key == key) {
+                return Err(Error::permanent(format!("the id {id:?} is used more than once")));
+            }
+        }
+        Ok((chunk, entries))
+    })
+    .await
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CheckRows {
+    rows: ShardRows,
+    /// With it, the task stores the ids.
+    job: Option<JobNumber>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CheckedRows {
+    row_count: u64,
+    id_hash: u128,
+    list: Option<ShardIdList>,
+}
+
+impl Task for CheckRows {
+    const NAME: &str = "launch: check rows";
+    const MEMORY_BYTES: usize = ShardRows::MEMORY_BYTES;
+    type Output = Result<CheckedRows, MissingSplits>;
+
+    async fn run(self, context: &TaskContext) -> Result<Self::Output> {
+        let sorter = match self.rows.collect_runs(context).await? {
+            Ok(sorter) => sorter,
+            Err(missing) => return Ok(Err(missing)),
+        };
+        let mut writer = self.job.map(|job| ShardListWriter::new(&context.client, job, self.rows.shard));
+        let mut checked = CheckedRows { row_count: sorter.entry_count, id_hash: 0, list: None };
+        let mut entries = run_blocking(move || sorter.finish()).await?;
+        while entries.peek_entry().is_some() {
+            let ids;
+            (ids, entries) = read_chunk(entries, |id, _| id).await?;
+            checked.id_hash = ids.iter().map(|id| hash_program_id(id)).fold(checked.id_hash, u128::wrapping_add);
+            context.add_progress(ids.len() as u64, 0);
+            if let Some(writer) = &mut writer {
+                writer.add_ids(ids).await?;
+            }
+        }
+        if let Some(writer) = writer {
+            checked.list = Some(writer.finish().await?);
+        }
+        Ok(Ok(checked))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LaunchRows {
+    rows: ShardRows,
+    launcher: ListLauncher,
+}
+
+impl Task for LaunchRows {
+    const NAME: &str = "launch: launch rows";
+    const MEMORY_BYTES: usize = ShardRows::MEMORY_BYTES;
+    const COUNT_PER_NODE: usize = TASK_COUNT_PER_NODE;
+    type Output = Result<NewCounts, MissingSplits>;
+
+    fn get_shard(&self) -> Option<ShardId> {
+        Some(self.rows.shard)
+    }
+
+    async fn run(self, context: &TaskContext) -> Result<Self::Output> {
+        let sorter = match self.rows.collect_runs(context).await? {
+            Ok(sorter) => sorter,
+            Err(missing) => return Ok(Err(missing)),
+        };
+        // A failure of the scratch files keeps its kind, so that the task is repeated.
+        let read_error = std::cell::Cell::new(None);
+        let chunks = stream::try_unfold(run_blocking(move || sorter.finish()).await?, async |entries| {
+            let (chunk, entries) = read_chunk(entries, Launch::new).await.map_err(|error| {
+                let message = error.to_string();
+                read_error.set(Some(error));
+                ClientError::InvalidArgument(message)
+            })?;
+            Ok((!chunk.is_empty()).then_some((chunk, entries)))
+        });
+        let counts = self.launcher.launch_chunks(&context.client, chunks, |count| context.add_progress(count, 0)).await;
+        counts.map(Ok).map_err(|error| read_error.take().unwrap_or_else(|| error.into()))
+    }
+}
