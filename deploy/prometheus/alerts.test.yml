@@ -241,3 +241,27 @@ tests:
         exp_alerts:
           - exp_labels: {severity: info, job: meshvm}
             exp_annotations: {summary: "1 nodes have a version installed that `meshvm cluster upgrade` has not activated."}
+  - interval: 1m
+    input_series:
+      - series: 'meshvm_feed_lag_seconds{job="meshvm", instance="a", feed="billing"}'
+        values: 0+60x50
+      - series: 'meshvm_feed_retention_seconds{job="meshvm", instance="a", feed="billing"}'
+        values: 3600x50
+      - series: 'meshvm_feed_retained_bytes{job="meshvm", instance="a", feed="billing"}'
+        values: 50x20 100x30
+      - series: 'meshvm_disk_size_bytes{job="meshvm", instance="a"}'
+        values: 1000x50
+    alert_rule_test:
+      - {eval_time: 20m, alertname: MeshvmFeedLag}
+      - {eval_time: 20m, alertname: MeshvmFeedSize}
+      - eval_time: 45m
+        alertname: MeshvmFeedLag
+        exp_alerts:
+          - exp_labels: {severity: warning, job: meshvm, feed: billing}
+            exp_annotations:
+              summary: "Feed billing has unread changes that are past half their retention. Check its consumers."
+      - eval_time: 45m
+        alertname: MeshvmFeedSize
+        exp_alerts:
+          - exp_labels: {severity: warning, job: meshvm, feed: billing}
+            exp_annotations: {summary: "Feed billing takes more than a quarter of the disks. See `meshvm feed list`."}

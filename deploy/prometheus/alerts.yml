@@ -112,6 +112,20 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "Partition {{ $labels.partition }} has most of the stops of {{ $labels.instance }}."
+      - alert: MeshvmFeedLag
+        expr: max by (job, feed) (meshvm_feed_lag_seconds / meshvm_feed_retention_seconds) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Feed {{ $labels.feed }} has unread changes that are past half their retention. Check its consumers."
+      - alert: MeshvmFeedSize
+        expr: |
+          3 * sum by (job, feed) (meshvm_feed_retained_bytes)
+          > on (job) group_left 0.25 * sum by (job) (meshvm_disk_size_bytes)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Feed {{ $labels.feed }} takes more than a quarter of the disks. See `meshvm feed list`."
       - alert: MeshvmLostWrites
         expr: increase(meshvm_regressions_detected_total[1h]) > 0
         labels: {severity: critical}

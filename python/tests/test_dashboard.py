@@ -96,6 +96,17 @@ def wait_for_responses(page: Page, path: str, response_count: int) -> None:
         page.wait_for_event("requestfinished", lambda request: path in request.url)
 
 
+def test_dashboard_shows_feeds_while_they_exist(page: Page, start_cluster: StartCluster) -> None:
+    address = start_cluster()[0]["address"]
+    client = Client(address)
+    page.goto(f"http://{address}/")
+    client.create_feed("billing", retention="3h")
+    client.import_records([{"partition": "p", "key": "k", "value": 1}])
+    expect(page.locator("#feeds td")).to_have_text(["billing", re.compile(r"^[1-9]\d* B"), re.compile(" s$"), "3.0 h"])
+    client.delete_feed("billing")
+    expect(page.locator("#feed-panel")).to_be_hidden()
+
+
 def test_dashboard_follows_jobs_traces_and_nodes(page: Page, start_cluster: StartCluster, program: Path) -> None:
     nodes = start_cluster()
     client, origin = Client(nodes[0]["address"]), f"http://{nodes[0]['address']}/"

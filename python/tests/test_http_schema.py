@@ -189,6 +189,13 @@ def test_every_operation_matches_its_schema(api: Api, tmp_path: Path) -> None:
     api.send_request("POST /v1/restores", {"url": backups}, 422)
     api.send_request("POST /v1/restores", {"url": backups, "at": point, "overwrite": True})
     api.send_request("DELETE /v1/locations/shared")
+    api.send_request("POST /v1/feeds", {"name": "all", "snapshot": True})
+    api.launch_job("fed", UNDONE_SOURCE, ["c"])
+    api.send_request("POST /v1/jobs/fed/undo")
+    lines = api.send_request("GET /v1/feeds/all/changes?part=0/1")
+    assert api.send_request("POST /v1/feeds/all/changes", {"after": lines[-1]["cursor"]}) == lines[-1:]
+    assert [feed["name"] for feed in api.send_request("GET /v1/feeds")["feeds"]] == ["all"]
+    api.send_request("DELETE /v1/feeds/all")
     for method, path in sorted(api.operations.keys() - api.succeeded_operations):
         if method == "get":
             api.send_request(f"GET {path.replace('{id}', 'all')}")

@@ -58,7 +58,9 @@ def test_tutorial(tmp_path: Path) -> None:
         subprocess.run([find_executable(), "cluster", "down", "--data-dir", tmp_path / "cluster"])
 
 
-@pytest.mark.parametrize("page_name", ["children.md", "cli.md", "combining.md", "http-api.md", "jobs.md", "recipes.md"])
+@pytest.mark.parametrize(
+    "page_name", ["children.md", "cli.md", "combining.md", "feeds.md", "http-api.md", "jobs.md", "recipes.md"]
+)
 def test_commands_of_page(page_name: str, address: str, tmp_path: Path) -> None:
     run_page(page_name, tmp_path, address)
 

@@ -75,6 +75,11 @@ def test_each_http_operation_needs_its_role(admin: Client, address: str, credent
         (reader, writer, "POST /v1/jobs/call/cancel", None),
         (writer, root, "PUT /v1/retention", {"retention_seconds": None}),
         (writer, root, "DELETE /v1/jobs?older_than=30d", None),
+        (writer, root, "POST /v1/feeds", {"name": "roles"}),
+        (anonymous, reader, "GET /v1/feeds/roles/changes", None),
+        (anonymous, reader, "POST /v1/feeds/roles/changes", {}),
+        (writer, root, "POST /v1/feeds", {"name": "changes"}),
+        (writer, root, "DELETE /v1/feeds/changes", None),
         (writer, root, "GET /v1/tokens", None),
         (writer, root, "POST /v1/tokens", {"name": "other", "role": "admin"}),
         (writer, root, "DELETE /v1/tokens/root", None),
@@ -140,6 +145,18 @@ def test_node_that_misses_its_removal_and_a_revocation_writes_nothing(
         for response in responses:
             response.result()
     assert admin.get("p", "k") is None
+
+
+def test_feeds_need_their_roles(admin: Client, address: str, credentials: Path) -> None:
+    tokens = [admin.create_token(f"feed-{role}", role=role) for role in ("reader", "writer")]
+    reader, writer = (Client(address, credentials=credentials, token=token) for token in tokens)
+    admin.create_feed("python", partitions="feed/")
+    for refused_call in (writer.create_feed, writer.delete_feed):
+        with pytest.raises(MeshvmError, match="needs the role admin"):
+            refused_call("python")
+    writer.import_records([{"partition": "feed/", "key": "k", "value": 1}])
+    assert next(reader.read_feed("python"))["value"] == 1
+    assert "python" in [feed["name"] for feed in reader.list_feeds()]
 
 
 def test_locations_and_exports_need_their_roles(admin: Client, address: str, credentials: Path, tmp_path: Path) -> None:

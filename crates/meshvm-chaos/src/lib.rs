@@ -13,7 +13,7 @@
 //! | `workload`, `history`, `checks` | The main workload, what its clients received, and its checkers |
 //! | `clients` | Runs commands, and records them in the history |
 //! | `url_exports` | Exports that the nodes write, for the checker of `transactions` |
-//! | `backups`, `bad_programs`, `repeats`, `transactions`, `undo`, `url_imports`, `writers` | The other workloads, each with its checker |
+//! | `backups`, `bad_programs`, `feeds`, `repeats`, `transactions`, `undo`, `url_imports`, `writers` | The other workloads, each with its checker |
 //! | `trees` | The workload with children, which it also undoes |
 //! | `combining` | The workload with `--combine` |
 //! | `report`, `load` | The outcome of a run, and the rounds that start the workloads |
@@ -26,6 +26,7 @@ mod clients;
 mod combining;
 mod counters;
 mod faults;
+mod feeds;
 mod full_disk;
 mod history;
 mod lines;
@@ -137,6 +138,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     report.verdicts.push(trees::check_tree_rounds(&history.tree_rounds));
     report.verdicts.push(combining::check_combined_rounds(&history.combined_rounds));
     report.verdicts.push(calls::check_call_rounds(&history.call_rounds));
+    report.verdicts.push(feeds::check_feed(history.feed_outcome.as_ref()));
     report.passed = report.problems.is_empty() && report.verdicts.iter().all(|verdict| verdict.violation_count == 0);
     report.log_directory = options.log_directory.clone();
     if !report.passed && report.log_directory.is_none() {

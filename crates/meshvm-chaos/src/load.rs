@@ -16,6 +16,7 @@ use crate::calls::run_call_round;
 use crate::clients::Clients;
 use crate::combining::run_combined_round;
 use crate::faults::{FaultKind, Injector};
+use crate::feeds::{compare_with_export, run_consumers};
 use crate::history::{CommandKind, FaultRun, Operation, RepeatedCommand};
 use crate::transactions::Transactions;
 use crate::trees::run_tree_round;
@@ -64,6 +65,9 @@ pub(crate) fn run_load(
                 Ok(())
             }));
         }
+        // The snapshot of an existing cluster could have any size.
+        let feed_rng = SmallRng::seed_from_u64(options.seed.rotate_left(24));
+        let consumers = injector.is_some().then(|| scope.spawn(move || run_consumers(clients, feed_rng, is_finished)));
         let started_at = Instant::now();
         let repeat_rng = SmallRng::seed_from_u64(options.seed.rotate_left(16));
         let jobs =
@@ -75,7 +79,13 @@ pub(crate) fn run_load(
         report.load_seconds = started_at.elapsed().as_secs_f64();
         report.drain_seconds = rounds_ended_at.elapsed().as_secs_f64();
         is_finished.store(true, Ordering::Relaxed);
-        outcome.and(join_threads(readers))
+        let outcome = outcome.and(join_threads(readers));
+        if let Some(consumers) = consumers.map(|thread| thread.join().expect("no thread panics")) {
+            clients.set_timeout(options.timeout);
+            let counts = consumers.and_then(|consumers| compare_with_export(clients, consumers));
+            clients.lock_history().feed_outcome = Some(counts.map_err(|error| format!("{error:#}")));
+        }
+        outcome
     })
 }
 

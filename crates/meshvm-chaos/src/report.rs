@@ -90,6 +90,7 @@ fn describe_promise(promise: Promise) -> &'static str {
         Promise::TreesRunOnce => "Each child runs exactly once",
         Promise::ValuesAreCombinedOnce => "Each value is combined exactly once",
         Promise::CallsRunOnceOrExpire => "A call runs once, or expires unstarted",
+        Promise::FeedsAreExact => "A feed has each change once, in order",
         Promise::RepeatsRunOnce => "A repeated command runs programs once",
     }
 }

@@ -24,6 +24,7 @@
 //! | `page_gate`, `task_stream` | Streams of items from background tasks, with bounded read-ahead |
 //! | `connection` | The `Client`: reaching a shard's leader, retries, batches and their flow control |
 //! | `records` | Reading, exporting and importing records |
+//! | `feeds` | Creating, reading and deleting change feeds |
 //! | `operations` | Locations, and the operations that the nodes carry out themselves |
 //! | `jobs` | Running jobs and calls, and everything that reads or changes an existing job |
 //! | `admin` | Membership, upgrades, tokens, recovery, backup and restore |
@@ -34,6 +35,7 @@ mod arguments;
 mod connection;
 mod environment;
 mod error;
+mod feeds;
 mod jobs;
 mod json;
 mod operations;
@@ -54,13 +56,16 @@ pub use admin::url_backups::{
     BackupSummary, PrunePlan, PruneSummary, RestorePlan, RestorePointList, RestorePointSummary, RestoreSummary,
 };
 pub use arguments::{
-    CallArguments, ExportArguments, ImportCommandArguments, ImportInput, PathOrUrl, ResultsArguments, RetryArguments,
-    RunArguments, RunCommandArguments, ScanArguments, add_url_checks,
+    CallArguments, DEFAULT_FEED_RETENTION, ExportArguments, FeedCreateArguments, FeedReadArguments,
+    ImportCommandArguments, ImportInput, PathOrUrl, ResultsArguments, RetryArguments, RunArguments,
+    RunCommandArguments, ScanArguments, add_url_checks,
 };
 pub use connection::batching::IMPORT_BATCH_LENGTH_MAX;
 pub use connection::{Client, ClientOptions, NodeStatusReader, query_node_status};
 pub use environment::{Environment, run_in_environment};
 pub use error::{ClientError, OverlapReason, Result};
+pub use feeds::management::{FeedDeletion, FeedList, FeedListing, supervise_feeds};
+pub use feeds::reader::FeedReadOptions;
 pub use jobs::call::{CallOptions, OVERLOAD_RETRY_DELAY};
 pub use jobs::definition::DefinitionArguments;
 pub use jobs::duration::{parse_duration, parse_start_timeout};

@@ -203,6 +203,8 @@ define_counters! {
     before_images_logged,
     /// Before-images that received the adds of a program which was decided before their cut.
     before_images_patched,
+    /// The size of the changes that this node has returned to the consumers of feeds.
+    feed_bytes_read,
     /// Links of custody chains that were deleted.
     links_collected,
     /// Elections in which this node was the candidate.

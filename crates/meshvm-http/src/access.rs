@@ -50,6 +50,7 @@ fn get_required_role(method: &Method, uri: &Uri) -> AccessRole {
         (_, "tokens") => AccessRole::Admin,
         (&Method::GET | &Method::HEAD, _) | (&Method::POST, "check") => AccessRole::Reader,
         (&Method::POST, "jobs") if is_undo_dry_run(uri) => AccessRole::Reader,
+        (&Method::POST, "feeds") if uri.path().ends_with("/changes") => AccessRole::Reader,
         // The handler checks the role of the operation's kind.
         (&Method::POST, "operations") => AccessRole::Reader,
         (&Method::POST, "records" | "jobs" | "call" | "exports" | "imports" | "backups") => AccessRole::Writer,

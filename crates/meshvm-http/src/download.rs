@@ -107,6 +107,13 @@ impl Download {
         self.stream_rows(OutputFormat::JsonLines, TableKind::Results, Vec::new(), blocks).await
     }
 
+    /// For a stream that does not end, and would keep other downloads from reading ahead.
+    pub(crate) fn disable_read_ahead(&mut self) {
+        if self.parallel_permit.take().is_some() {
+            self.client = self.client.read_on_demand(self.api.download_pages.clone());
+        }
+    }
+
     fn create_spool(&self, memory_bytes_max: usize) -> SpooledTempFile {
         SpooledTempFile::new_in(memory_bytes_max, &self.api.metric_sources.data_directory)
     }

@@ -70,6 +70,7 @@ impl From<ClientError> for ApiError {
                 RequestError::JobNotFound(_)
                 | RequestError::TokenNotFound(_)
                 | RequestError::OperationNotFound(_)
+                | RequestError::FeedNotFound(_)
                 | RequestError::LocationNotFound(_),
             )
             | ClientError::ProgramNotFound { .. }
@@ -80,6 +81,9 @@ impl From<ClientError> for ApiError {
             ClientError::Refused(RequestError::JobOverloaded) => {
                 Self::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", message)
             }
+            ClientError::Refused(RequestError::FeedCursorExpired(_)) => {
+                Self::new(StatusCode::GONE, "cursor_expired", message)
+            }
             ClientError::Refused(RequestError::JobDeleted) => Self::new(StatusCode::GONE, "job_deleted", message),
             ClientError::Refused(RequestError::JobUndone | RequestError::InputJobUndone(_)) => {
                 Self::new(StatusCode::GONE, "job_undone", message)
@@ -89,6 +93,7 @@ impl From<ClientError> for ApiError {
             }
             ClientError::Refused(
                 RequestError::JobConflict(_)
+                | RequestError::FeedConflict(_)
                 | RequestError::OperationConflict(_)
                 | RequestError::WriterSuperseded { .. }
                 | RequestError::LaunchConflict(_),

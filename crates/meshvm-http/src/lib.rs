@@ -6,6 +6,7 @@ mod bulk;
 mod dashboard;
 mod download;
 mod error;
+mod feeds;
 mod jobs;
 mod json_body;
 mod launches;
@@ -119,6 +120,9 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .route("/v1/tokens/{name}", delete(tokens::revoke_token))
         .route("/v1/locations", get(bulk::list_locations).post(bulk::add_location))
         .route("/v1/locations/{name}", delete(bulk::remove_location))
+        .route("/v1/feeds", get(feeds::list_feeds).post(feeds::create_feed))
+        .route("/v1/feeds/{name}", delete(feeds::delete_feed))
+        .route("/v1/feeds/{name}/changes", get(feeds::read_feed).post(feeds::read_feed_with_body))
         .route("/v1/exports", post(bulk::start_export))
         .route("/v1/imports", post(bulk::start_import))
         .route(

@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use meshvm_protocol::{
-    Histogram, HotPartition, INSTALLED_CLUSTER_VERSION, NodeStatus, ReplicaRole, ReplicaStatus, VM_VERSION,
+    FeedUsage, Histogram, HotPartition, INSTALLED_CLUSTER_VERSION, NodeStatus, ReplicaRole, ReplicaStatus, VM_VERSION,
 };
 use walkdir::WalkDir;
 
@@ -35,6 +35,15 @@ const REPLICA_METRICS: [ReplicaMetric; 8] = [
     ("applied_index", "The index of the replica's last applied entry.", |replica| replica.applied_index),
     ("outbox_length", "Transfers that their destination has not acknowledged.", |replica| replica.outbox_length),
     ("stops_total", "Stops that the replica has applied.", |replica| replica.stop_count),
+];
+
+/// The same for one feed, on the shards that the node leads.
+type FeedMetric = (&'static str, &'static str, fn(&FeedUsage) -> f64);
+
+const FEED_METRICS: [FeedMetric; 3] = [
+    ("retained_bytes", "The size of the feed on the shards that this node leads.", |feed| feed.retained_bytes as f64),
+    ("lag_seconds", "The age of their oldest change that no consumer has read.", |feed| feed.lag_ms as f64 / 1e3),
+    ("retention_seconds", "How long the feed keeps a change.", |feed| feed.retention_seconds as f64),
 ];
 
 pub(crate) async fn get_metrics(State(api): ApiState) -> Result<Response, ApiError> {
@@ -108,6 +117,10 @@ impl Exposition {
             let samples =
                 status.replicas.iter().map(|replica| (format_labels(&[("shard", &replica.shard)]), get_value(replica)));
             self.write_metric(&format!("replica_{name}"), help, samples)?;
+        }
+        for (name, help, get_value) in FEED_METRICS {
+            let samples = status.feeds.iter().map(|feed| (format_labels(&[("feed", &feed.name)]), get_value(feed)));
+            self.write_metric(&format!("feed_{name}"), help, samples)?;
         }
         let peers = status.unreachable_peers.iter().map(|peer| (format_labels(&[("peer", peer)]), 1));
         self.write_metric("peer_is_unreachable", "1 for each silent node with which this one shares a shard.", peers)?;

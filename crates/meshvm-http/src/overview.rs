@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use meshvm_protocol::{Epoch, HotPartition, NodeId, NodeStatus, ReplicaRole};
+use meshvm_protocol::{Epoch, FeedUsage, HotPartition, NodeId, NodeStatus, ReplicaRole};
 use serde::Serialize;
 
 use crate::ApiState;
@@ -15,6 +15,7 @@ pub(crate) struct Overview {
     /// Indexed by shard; `None` if no node that has answered leads it.
     shards: Vec<Option<ShardOverview>>,
     hot_partitions: Vec<HotPartition>,
+    feeds: Vec<FeedUsage>,
 }
 
 #[derive(Serialize)]
@@ -59,6 +60,7 @@ pub(crate) async fn get_overview(State(api): ApiState) -> Result<Json<Overview>,
         nodes: nodes.collect(),
         shards: collect_shards(statuses.iter().flatten(), map.data_shard_count() as usize + 1),
         hot_partitions: HotPartition::merge_statuses(statuses.iter().flatten()),
+        feeds: FeedUsage::merge_usages(statuses.iter().flatten().flat_map(|status| status.feeds.clone())),
     }))
 }
 

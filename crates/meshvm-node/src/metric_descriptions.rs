@@ -81,6 +81,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("store_file_bytes", "The size of the store's files, including the record files."),
     ("store_used_bytes", "The part of the store's files that is not free pages."),
     ("restoring_shards", "Led shards that have an incomplete restore."),
+    ("feed_shards", "The led shards that store changes for feeds, or are deleting them."),
     ("stored_cuts", "Consistent cuts whose before-images are stored."),
     ("stored_footprints", "Stops of atomic programs whose locks and provisional writes are stored."),
     ("resident_jobs", "Jobs with unfinished programs, summed over the replicas."),

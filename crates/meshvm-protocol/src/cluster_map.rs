@@ -66,6 +66,10 @@ pub struct ClusterMap {
     pub activated_version: u32,
 }
 
+pub(crate) fn hash_partition(partition: &str) -> u64 {
+    XxHash3_64::oneshot(partition.as_bytes())
+}
+
 impl ClusterMap {
     /// Numbers `members` from 1 and places `data_shard_count` shards on them (by default 4 per node).
     ///
@@ -117,6 +121,11 @@ impl ClusterMap {
     /// empty polls below 4,000 per second up to 20,000 shards.
     pub fn get_result_poll_timeout(&self) -> Duration {
         (Duration::from_micros(250) * self.data_shard_count()).clamp(Duration::from_millis(250), Duration::from_secs(5))
+    }
+
+    /// How long a leader holds the poll of a feed. An idle consumer sends 250 polls per second at most, up to 1,250 shards.
+    pub fn get_feed_poll_timeout(&self) -> Duration {
+        (Duration::from_millis(4) * self.data_shard_count()).clamp(Duration::from_millis(500), Duration::from_secs(5))
     }
 
     /// Returns one data shard's part of `count_per_node` on every member.
@@ -184,7 +193,7 @@ impl ClusterMap {
     }
 
     pub fn locate_partition(&self, partition: &str) -> ShardId {
-        self.locate_hash(XxHash3_64::oneshot(partition.as_bytes()))
+        self.locate_hash(hash_partition(partition))
     }
 
     /// Returns the home shard of a program, which stores its launch record and its result.
@@ -200,7 +209,7 @@ impl ClusterMap {
         ShardId(1 + origin.0.saturating_sub(1) % self.data_shard_count())
     }
 
-    fn locate_hash(&self, hash: u64) -> ShardId {
+    pub(crate) fn locate_hash(&self, hash: u64) -> ShardId {
         ShardId(1 + ((u128::from(hash) * u128::from(self.data_shard_count())) >> 64) as u32)
     }
 }

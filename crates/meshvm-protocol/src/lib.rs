@@ -13,6 +13,7 @@ mod cut;
 mod cut_transfers;
 mod disk_acceptance;
 mod disk_space;
+mod feed;
 pub mod format;
 mod founding;
 mod histogram;
@@ -57,6 +58,10 @@ pub use cut::{
 pub use cut_transfers::{CutTransfer, TRANSFER_PAGE_LENGTH, TransferName, TransferRequest};
 pub use disk_acceptance::{AcceptanceError, AcceptanceOptions, AuditState, DiskAcceptance, PinState, accept_disks};
 pub use disk_space::{DiskSpace, FullDisk, SpaceUse};
+pub use feed::{
+    BlockEnd, BlockPosition, ChangeSource, FEED_COUNT_MAX, FEED_JOB_COUNT_MAX, Feed, FeedChange, FeedDefinition,
+    FeedId, FeedOpening, FeedPage, FeedPart, FeedPosition, FeedProgress, FeedTable, FeedUsage,
+};
 pub use founding::{FoundingConflict, FoundingId, FoundingState, select_founding};
 pub use histogram::Histogram;
 pub use history::{
@@ -96,6 +101,7 @@ pub use requests::{
     OperationResponse, PageOrigin, Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse, Request,
     RequestError, Response, ShardRequest, WRITER_COUNT_MAX, WRITER_NAME_BYTES_MAX, WriterEpoch,
 };
+pub use requests::{FeedRequest, FeedResponse, FeedTableRequest};
 pub use status::{
     HOT_PARTITION_COUNT_MAX, HotPartition, Initialization, NodeStatus, ReplicaRole, ReplicaStatus, Slowness,
 };

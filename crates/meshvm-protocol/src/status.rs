@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Epoch, FoundingState, FullDisk, Histogram, Incarnation, NodeId, ShardId};
+use crate::{ClusterId, Epoch, FeedUsage, FoundingState, FullDisk, Histogram, Incarnation, NodeId, ShardId};
 
 pub const HOT_PARTITION_COUNT_MAX: usize = 10;
 
@@ -32,6 +32,8 @@ pub struct NodeStatus {
     pub stops_per_second: f64,
     /// The partitions with the most of those stops, hottest first.
     pub hot_partitions: Vec<HotPartition>,
+    /// Of the shards that the node leads.
+    pub feeds: Vec<FeedUsage>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,9 +9,10 @@ use anyhow::{Result, ensure};
 use clap::error::{ContextKind, ErrorKind};
 use clap::{CommandFactory, FromArgMatches, Parser};
 use meshvm_client::{
-    AccessRole, CallArguments, Client, ExportArguments, ImportCommandArguments, ImportInput, ImportProgress, JobFilter,
-    JobQuery, OperationArguments, RestorePlan, ResultsArguments, Retention, RetryArguments, RunCommandArguments,
-    ScanArguments, Source, SourceList, Status, StorageUrl, TaskStream, add_url_checks, compile_file,
+    AccessRole, CallArguments, Client, ExportArguments, FeedCreateArguments, FeedReadArguments, ImportCommandArguments,
+    ImportInput, ImportProgress, JobFilter, JobQuery, OperationArguments, RestorePlan, ResultsArguments, Retention,
+    RetryArguments, RunCommandArguments, ScanArguments, Source, SourceList, Status, StorageUrl, TaskStream,
+    add_url_checks, compile_file,
 };
 use pyo3::exceptions::PyTypeError;
 use pyo3::{PyErr, PyResult};
@@ -75,6 +76,12 @@ pub(crate) enum Command {
         overwrite: bool,
         #[command(flatten)]
         operation: OperationArguments,
+    },
+    CreateFeed(FeedCreateArguments),
+    ListFeeds,
+    ReadFeed(FeedReadArguments),
+    DeleteFeed {
+        name: String,
     },
     ListLocations,
     RemoveLocation {
@@ -223,6 +230,14 @@ impl Command {
                 let started = client.start_url_restore(url, &plan, operation.operation_id).await?;
                 output.send_summary(client.follow_operation(started, operation.detach).await?).await
             }
+            Self::CreateFeed(arguments) => {
+                output.send_summary(client.await?.create_feed(arguments.into()).await?).await
+            }
+            Self::ListFeeds => output.send_summary(client.await?.list_feeds().await?).await,
+            Self::ReadFeed(arguments) => {
+                send_records(arguments.start_read(&client.await?).await?, output.open_sink(None)?, false).await
+            }
+            Self::DeleteFeed { name } => output.send_summary(client.await?.delete_feed(name).await?).await,
             Self::ListLocations => output.send_summary(client.await?.list_locations().await?).await,
             Self::RemoveLocation { name } => output.send_summary(client.await?.remove_location(name).await?).await,
             Self::ListOperations { limit } => output.send_summary(client.await?.list_operations(limit).await?).await,

@@ -5,10 +5,11 @@
 //! the dependencies, and requires the same reads and the same final records. So a history that passes is strictly
 //! serializable, whatever the first step may have missed. Each export is a further transaction that reads all records.
 //!
-//! [`undo`], [`trees`] and [`combining`] are further workloads, each with its own checker.
+//! [`undo`], [`trees`] and [`combining`] are further workloads, each with its own checker. [`feeds`] checks a change feed.
 
 pub mod calls;
 pub mod combining;
+pub mod feeds;
 mod history;
 mod order;
 mod replay;

@@ -60,7 +60,7 @@ BUGS = {
         "",
     ),
     "history-omits-a-file": plant_for_test(
-        "undo_leaves_the_records_of_a_later_file", HOOKS, "if keys.is_empty() {", "if true {"
+        "undo_leaves_the_records_of_a_later_file", HOOKS, "if records.is_empty() {", "if true {"
     ),
     "file-ignores-locks": plant_for_test(REFUSAL_TEST, "leader/records/installations.rs", "locks.is_unused() &&", ""),
     "file-ignores-an-open-cut": plant_for_test(REFUSAL_TEST, HOOKS, "!self.cuts.has_open_cuts()", "true"),

@@ -54,6 +54,8 @@ pub(crate) struct History {
     pub(crate) call_jobs: Vec<meshvm_serializability::calls::CallJob>,
     /// By partition and key: what the import rounds have confirmed last.
     pub(crate) imported_records: BTreeMap<(String, String), Bytes>,
+    /// The last one that a consumer has saved.
+    pub(crate) feed_cursor: Option<(meshvm_protocol::FeedPart, String)>,
     /// See `Report::client_requests`.
     pub(crate) client_requests: Vec<Vec<u8>>,
     /// What has happened to the clients, for the report.

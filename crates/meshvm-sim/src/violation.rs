@@ -23,6 +23,8 @@ pub enum Promise {
     LateRequestsAreHarmless,
     /// An installation writes each record once, and every later stop reads it.
     InstallationsAreWrites,
+    /// A feed has each committed change once and in order, so its replica equals the export.
+    FeedsAreExact,
     /// A command of the production client succeeds or fails as its manual says, and reports what the cluster has.
     CommandsKeepPromises,
     /// Once an import has succeeded, no row of its writer's lower epochs is stored.

@@ -19,6 +19,15 @@ pub(crate) fn create_progress_bar(total: Option<u64>, unit: &str) -> ProgressBar
     bar.with_style(style).with_finish(ProgressFinish::AndClear)
 }
 
+/// Like `create_progress_bar`, for a wait without a count.
+pub(crate) fn create_spinner(message: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template("{elapsed_precise} {msg}").expect("the template is valid");
+    let spinner =
+        ProgressBar::no_length().with_style(style).with_message(message).with_finish(ProgressFinish::AndClear);
+    spinner.enable_steady_tick(PROGRESS_INTERVAL);
+    spinner
+}
+
 /// An `OutputFile` that hides the progress bar while it writes to a terminal.
 pub(crate) struct DataOutput(OutputFile);
 

@@ -7,6 +7,7 @@ runs it on a cluster.
 from meshvm._children import ChildError, map_parallel
 from meshvm._client import Client, Job, Partitions, Record, Run
 from meshvm._error import MeshvmError
+from meshvm._feed import FeedBatch, FeedReader
 from meshvm._program import (
     ConflictError,
     add,
@@ -29,6 +30,8 @@ __all__ = [
     "Client",
     "CombinedResult",
     "ConflictError",
+    "FeedBatch",
+    "FeedReader",
     "Job",
     "MeshvmError",
     "Partitions",

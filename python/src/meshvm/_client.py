@@ -15,6 +15,7 @@ from types import FrameType
 from typing import Any, Literal, TypedDict, Unpack, cast
 
 from meshvm._error import MeshvmError
+from meshvm._feed import FeedReader
 from meshvm._options import (
     CallOptions,
     DryRunOptions,
@@ -217,6 +218,32 @@ class Client:
     def restore_backup(self, url: str, **options: Unpack[RestoreOptions]) -> dict[str, Any]:
         """Make the nodes load the latest restore point at `url`, or the one `at`. Return the operation's status."""
         return self._start_call("restore-backup", url, options=options).read_summary()
+
+    def create_feed(
+        self, name: str, *, partitions: str = "", retention: Duration | None = None, snapshot: bool = False
+    ) -> dict[str, Any]:
+        """Start to keep the changes of the partitions with the prefix `partitions`, by default for 7 days.
+
+        With `snapshot`, the feed begins with their records. A repeat with the same arguments succeeds.
+        """
+        options = {"partitions": partitions, "retention": retention, "snapshot": snapshot}
+        return self._start_call("create-feed", name, options=options).read_summary()
+
+    def list_feeds(self) -> list[dict[str, Any]]:
+        """Return the definition, `retained_bytes` and `lag_seconds` of each feed."""
+        return list(self._start_call("list-feeds").read_summary()["feeds"])
+
+    def read_feed(
+        self, name: str, *, after: str | None = None, follow: bool = False, part: str | tuple[int, int] | None = None
+    ) -> FeedReader:
+        """Stream the changes after the cursor `after`. `part` is `"I/N"` or `(I, N)`, where `I` counts from 0."""
+        part_text = "/".join(map(format_value, part)) if isinstance(part, tuple) else part
+        options = {"after": after, "follow": follow, "part": part_text}
+        return FeedReader(Stream(self._start_call("read-feed", name, options=options), dict))
+
+    def delete_feed(self, name: str) -> None:
+        """Delete a feed, and free the space of its changes."""
+        self._start_call("delete-feed", name).read_summary()
 
     def add_location(self, name: str, url: str) -> None:
         """Allow the nodes to read and write below `url`, which starts with s3://, gs://, az:// or file://."""

@@ -41,6 +41,7 @@ pub enum Promise {
     TreesRunOnce,
     ValuesAreCombinedOnce,
     CallsRunOnceOrExpire,
+    FeedsAreExact,
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -1,6 +1,7 @@
 //! The arguments of the commands that both the command line and the Python package have.
 
 mod export;
+mod feeds;
 mod import;
 mod jobs;
 mod paths;
@@ -13,6 +14,7 @@ use meshvm_protocol::Status;
 use tokio::sync::SetOnce;
 
 pub use self::export::ExportArguments;
+pub use self::feeds::{DEFAULT_FEED_RETENTION, FeedCreateArguments, FeedReadArguments};
 pub use self::import::{ImportCommandArguments, ImportInput};
 pub use self::jobs::{CallArguments, RetryArguments};
 pub use self::paths::{PathOrUrl, add_url_checks};

@@ -106,7 +106,7 @@ impl Attempt<'_> {
         let &Self { client, topology, shard, node, .. } = self;
         let is_long_poll = request.is_long_poll();
         let delay =
-            if is_long_poll { client.map().get_result_poll_timeout() + LONG_POLL_PROBE_DELAY } else { PROBE_DELAY };
+            if is_long_poll { request.get_hold_time(client.map()) + LONG_POLL_PROBE_DELAY } else { PROBE_DELAY };
         let may_seek_detour = self.may_seek_detour
             && self.detour.is_none()
             && request.estimate_batch_bytes() <= CUT_OFF_REQUEST_BYTES_MAX;

@@ -18,7 +18,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterMap, ClusterResponse, FoundingId, NodeId, NodeStatus, Request, Response};
+use meshvm_protocol::{
+    ClusterMap, ClusterResponse, FoundingId, NodeId, NodeStatus, ReplicaRole, Request, Response, ShardId,
+};
 use meshvm_transport::Credentials;
 use tokio::time::Instant;
 
@@ -114,6 +116,11 @@ impl NodeStatusReader {
     pub fn new(address: &str, options: &ClientOptions) -> Self {
         let channel = Channel::new(address, None, &options.credentials);
         Self { address: address.to_owned(), channel, timeout: options.connect_timeout }
+    }
+
+    pub(crate) async fn is_metadata_leader(&self) -> Result<bool> {
+        let replicas = self.read_status().await?.replicas;
+        Ok(replicas.iter().any(|replica| (replica.shard, replica.role) == (ShardId::METADATA, ReplicaRole::Leader)))
     }
 
     pub async fn read_status(&self) -> Result<NodeStatus> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
     CatalogRequest, CatalogResponse, HistoryState, JobCounts, JobEvent, JobNumber, JobPhase, JobRecord, JobRequest,
-    ReplicaRole, RequestError, Response, RetentionSetting, RunPhase, ShardId, ShardRequest,
+    RequestError, Response, RetentionSetting, RunPhase, ShardId, ShardRequest,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -245,8 +245,7 @@ impl Sweeper {
             }
         }
         self.purges_by_job.retain(|_, purge| !purge.is_finished());
-        let replicas = self.status_reader.read_status().await?.replicas;
-        if !replicas.iter().any(|replica| (replica.shard, replica.role) == (ShardId::METADATA, ReplicaRole::Leader)) {
+        if !self.status_reader.is_metadata_leader().await? {
             return Ok(());
         }
         let client = &Client::connect(&[node_address.to_owned()], options.clone()).await?;

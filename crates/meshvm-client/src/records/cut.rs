@@ -53,9 +53,7 @@ impl Client {
 
     /// Opens a cut that the caller must renew within `ClientOptions::cut_timeout`, and close.
     pub async fn open_detached_cut(&self, scope: CutScope) -> Result<CutId> {
-        let cut = Cut::open(self, scope).await?;
-        cut.open_shards.lock().unwrap().clear();
-        Ok(cut.id)
+        Ok(Cut::open(self, scope).await?.detach())
     }
 }
 
@@ -64,6 +62,16 @@ impl Cut {
     pub(crate) fn attach(client: &Client, id: CutId) -> Self {
         let activity = Mutex::new(Activity { pending_count: 0, last_response_time: Instant::now() });
         Self { client: client.clone(), id, open_shards: Mutex::default(), activity }
+    }
+
+    pub(crate) fn get_id(&self) -> CutId {
+        self.id
+    }
+
+    /// Leaves the cut open.
+    pub(crate) fn detach(self) -> CutId {
+        self.open_shards.lock().unwrap().clear();
+        self.id
     }
 
     pub(crate) async fn open(client: &Client, scope: CutScope) -> Result<Self> {

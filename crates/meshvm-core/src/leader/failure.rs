@@ -30,6 +30,19 @@ pub(crate) fn check_length(name: &str, length: usize, length_max: usize) -> Resu
     Ok(())
 }
 
+/// Checks the name that a user has chosen for `object`, such as "a feed".
+pub(crate) fn check_name(object: &str, name: &str) -> Result<(), Failure> {
+    const BYTES_MAX: usize = 64;
+    let is_name_character = |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
+    if !name.starts_with(char::is_alphanumeric) || name.len() > BYTES_MAX || !name.chars().all(is_name_character) {
+        return Err(create_invalid_failure(format!(
+            "the name of {object} has 1 to {BYTES_MAX} letters, digits, `-`, `_` and `.`, and starts with a letter or a \
+             digit"
+        )));
+    }
+    Ok(())
+}
+
 pub(crate) fn check_shard(name: &str, expected: ShardId, actual: ShardId) -> Result<(), Failure> {
     if expected != actual {
         return Err(create_invalid_failure(format!("{name:?} belongs to shard {expected}, not to shard {actual}")));

@@ -22,6 +22,7 @@
 //! | `records` | Clients' reads and imports |
 //! | `export` | Cuts, backups and restores |
 //! | `operations` | Locations, and the records of persisted operations |
+//! | `feeds` | Change feeds: their table, reads, snapshots and retention |
 //! | `messages`, `requests` | Dispatch |
 
 mod atomic;
@@ -31,6 +32,7 @@ mod delegation;
 mod execution;
 mod export;
 mod failure;
+mod feeds;
 mod finished_programs;
 mod history;
 mod jobs;
@@ -43,7 +45,9 @@ mod services;
 mod tail;
 
 use bytes::Bytes;
-use meshvm_protocol::{Epoch, JobNumber, JobProgress, JobResponse, NodeId, RecordResponse, RequestError, Response};
+use meshvm_protocol::{
+    Epoch, FeedUsage, JobNumber, JobProgress, JobResponse, NodeId, RecordResponse, RequestError, Response,
+};
 
 use self::atomic::{Coordinator, Participant};
 use self::children::Joins;
@@ -52,6 +56,7 @@ use self::delegation::{Delegation, DelegationServer};
 pub(crate) use self::execution::read_input_part;
 use self::execution::{Executor, RemoteInputs, StartableStop, StopRunner};
 use self::export::{CutRequests, TransferRequests};
+use self::feeds::{FeedMaintenance, FeedWaiters};
 use self::history::Undos;
 pub(crate) use self::jobs::read_last_job;
 use self::jobs::{Calls, DelayMonitor, Launcher, Purger, ResultReaders};
@@ -91,6 +96,8 @@ pub(crate) struct Leader {
     undos: Undos,
     cut_requests: CutRequests,
     transfer_requests: TransferRequests,
+    feed_maintenance: FeedMaintenance,
+    feed_waiters: FeedWaiters,
     operation_start_count: u64,
 }
 
@@ -125,6 +132,8 @@ impl Leader {
             undos: Undos::default(),
             cut_requests: CutRequests::default(),
             transfer_requests: TransferRequests::default(),
+            feed_maintenance: FeedMaintenance::default(),
+            feed_waiters: FeedWaiters::default(),
             operation_start_count: operations::count_initial_starts(shard)?,
         })
     }
@@ -218,6 +227,14 @@ impl Leader {
         matches!(stored, Ok(Ok(Some(stored))) if stored.is_incomplete_on(shard.id))
     }
 
+    pub(crate) fn get_feed_usages(&self) -> &[FeedUsage] {
+        &self.feed_maintenance.usages
+    }
+
+    pub(crate) fn has_feed_data(&self) -> bool {
+        self.tail.get_feeds().has_data()
+    }
+
     pub(crate) fn count_stored_cuts(&self) -> u64 {
         self.tail.get_cuts().count_stored() as u64
     }
@@ -300,7 +317,7 @@ impl Leader {
         let mut requests: Vec<_> = self.result_readers.into_requests().chain(self.reads.into_requests()).collect();
         requests.extend(self.imports.into_requests().chain(self.calls.into_requests()));
         requests.extend(self.undos.into_requests().chain(self.cut_requests.into_requests()));
-        requests.extend(self.transfer_requests.into_requests());
+        requests.extend(self.transfer_requests.into_requests().chain(self.feed_waiters.into_requests()));
         for completion in self.tail.into_completions() {
             match completion {
                 Completion::Respond(request, _) | Completion::RespondWithProgress(request, _) => requests.push(request),
@@ -393,6 +410,7 @@ impl Leader {
             }
         }
         self.custody.confirm_delegated_stops(context);
+        self.feed_waiters.answer_due(&mut self.tail, shard, context)?;
         self.calls.answer_due(shard, context)?;
         self.result_readers.answer_due(shard, context)
     }
@@ -417,6 +435,8 @@ impl Leader {
             self.undos.get_deadline(),
             self.cut_requests.get_deadline(),
             self.transfer_requests.get_deadline(),
+            self.feed_maintenance.get_deadline(&self.tail),
+            self.feed_waiters.get_deadline(),
         ])
     }
 
@@ -446,7 +466,9 @@ impl Leader {
         self.borrow_delegation_server(shard).handle_timeouts(&services.node_load, context);
         self.transfer_requests.handle_timeouts(&mut self.tail, context);
         self.collector.sweep_links(services, &mut self.tail, shard, context)?;
+        self.feed_maintenance.handle_timeouts(&mut self.tail, shard, context)?;
         self.tail.handle_timeouts(shard, context)?;
+        self.feed_waiters.answer_due(&mut self.tail, shard, context)?;
         self.calls.answer_due(shard, context)?;
         self.result_readers.answer_due(shard, context)
     }

@@ -14,5 +14,5 @@ mod table;
 
 pub(crate) use self::access::{Access, AccessIndex, KeyRange, Owner, merge_scans};
 pub(crate) use self::contention::Contention;
-pub(crate) use self::footprint::{FOOTPRINT_BYTES_MAX, Footprint, FootprintRecord};
+pub(crate) use self::footprint::{FOOTPRINT_BYTES_MAX, Footprint, FootprintRecord, PendingAdds};
 pub(crate) use self::table::{Holder, LockTable, ReleasedLocks};

@@ -3,8 +3,8 @@
 //! To a handler this is a delay of the network, so the predicted reads need not be exact.
 
 use meshvm_protocol::{
-    BATCH_BYTES, CutRequest, InstallationPart, JobRequest, NodeId, OperationRequest, PartContent, RecordCursor,
-    RecordQuery, RecordRequest, Request, ShardRequest,
+    BATCH_BYTES, CutRequest, FeedPosition, FeedRequest, InstallationPart, JobRequest, NodeId, OperationRequest,
+    PartContent, RecordCursor, RecordQuery, RecordRequest, Request, ShardRequest,
 };
 
 use super::Node;
@@ -113,6 +113,17 @@ impl Node {
             ) => {
                 let first_key = keys::encode_result(*job, *first_index, &[]);
                 table.prefetch_range(&keys::encode_result_prefix(*job), &first_key, BATCH_BYTES)
+            }
+            &ShardRequest::Feeds(FeedRequest::Read { feed, position, .. }) => {
+                let (prefix, first_key) = match position {
+                    FeedPosition::Snapshot(index) => {
+                        (keys::encode_feed_snapshot_prefix(feed), keys::encode_feed_snapshot(feed, index))
+                    }
+                    FeedPosition::History(end) => {
+                        (keys::get_history_prefix(), keys::encode_history(end.position.into()))
+                    }
+                };
+                table.prefetch_range(&prefix, &first_key, add_margin(BATCH_BYTES))
             }
             _ => None,
         }

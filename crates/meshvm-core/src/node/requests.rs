@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use meshvm_protocol::{
-    ClusterRequest, ClusterResponse, HotPartition, Initialization, NodeRecoveryState, NodeStatus, ReplicaRole,
-    ReplicaStatus, Request, RequestError, Response, ShardId, ShardRequest,
+    ClusterRequest, ClusterResponse, FeedUsage, HotPartition, Initialization, NodeRecoveryState, NodeStatus,
+    ReplicaRole, ReplicaStatus, Request, RequestError, Response, ShardId, ShardRequest,
 };
 
 use super::Node;
@@ -204,6 +204,7 @@ impl Node {
             ("stored_footprints", sum(|replica| replica.shard.ledger.footprint_count)),
             ("lock_bytes", (memory.locks.used() + memory.blocked_states.used()) as u64),
             ("blocked_stops", sum(|replica| replica.leader.as_ref().map_or(0, Leader::count_blocked_stops))),
+            ("feed_shards", sum(|replica| replica.leader.as_ref().is_some_and(|leader| leader.has_feed_data()).into())),
             ("stored_cuts", sum(|replica| replica.leader.as_ref().map_or(0, Leader::count_stored_cuts))),
             (
                 "restoring_shards",
@@ -235,6 +236,7 @@ impl Node {
         let histograms = [("commit_duration", commit_duration), ("program_duration", program_duration)];
         let (stops_per_second, rates) = partitions.compute_rates(context.now);
         let rates = rates.map(|(partition, rate)| ((partition, context.map.locate_partition(partition)), rate));
+        let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
         NodeStatus {
             node: context.node,
             replicas,
@@ -246,6 +248,7 @@ impl Node {
             requested_failure_domain: context.config.failure_domain.clone(),
             stops_per_second,
             hot_partitions: HotPartition::select_hottest(rates, stops_per_second),
+            feeds: FeedUsage::merge_usages(leaders.flat_map(Leader::get_feed_usages).cloned()),
             counters: context.counters.to_map(),
             gauges: gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect(),
         }

@@ -54,11 +54,6 @@ pub(crate) struct Gateway {
     leader_changes: BTreeMap<ShardId, Timestamp>,
 }
 
-/// How long a healthy leader may keep `request` without any work.
-fn get_hold_time(request: &ShardRequest, map: &ClusterMap) -> Duration {
-    if request.is_long_poll() { map.get_result_poll_timeout() } else { Duration::ZERO }
-}
-
 impl Gateway {
     pub(crate) fn new(boot_id: u64) -> Self {
         Self {
@@ -80,7 +75,7 @@ impl Gateway {
         map: &ClusterMap,
         now: Timestamp,
     ) -> GatewayMessage {
-        let report_deadline = now + get_hold_time(&request, map) + REPORT_TIMEOUT;
+        let report_deadline = now + request.get_hold_time(map) + REPORT_TIMEOUT;
         self.forwarded.insert(id, ForwardedCall { node, shard, report_deadline });
         GatewayMessage::Request(
             CallKey { boot_id: self.boot_id, request_id: id.0 },
@@ -148,7 +143,7 @@ impl Gateway {
     ) -> Option<RequestId> {
         let id = (self.served.len() < SERVED_COUNT_MAX).then_some(RequestId(self.next_served_id))?;
         self.next_served_id += 1;
-        let next_report = now + get_hold_time(request, map) + REPORT_INTERVAL;
+        let next_report = now + request.get_hold_time(map) + REPORT_INTERVAL;
         self.served.insert(id, ServedCall { gateway, key, next_report });
         Some(id)
     }

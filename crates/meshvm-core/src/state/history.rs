@@ -118,7 +118,12 @@ pub(crate) fn encode_untracked_command<'a>(
 ) {
     let mut encoded = Vec::new();
     writes.for_each(|(key, is_sum)| WrittenValue::new(Some(&[]), is_sum).encode(key, &mut encoded));
-    encode_into(&CommandHeader { author, job: None, clock, writes: Slice(&encoded) }, commands);
+    encode_command(author, clock, &encoded, commands);
+}
+
+/// Appends a command with the encoded `writes`. `author` is not a program.
+pub(crate) fn encode_command(author: Author, clock: u32, writes: &[u8], commands: &mut Vec<u8>) {
+    encode_into(&CommandHeader { author, job: None, clock, writes: Slice(writes) }, commands);
 }
 
 /// Appends `write` as a command that is in all cuts.
@@ -180,6 +185,16 @@ pub(crate) struct StoredWrite<'a> {
 impl StoredWrite<'_> {
     pub(crate) fn is_sum(&self) -> bool {
         self.value.is_sum()
+    }
+
+    /// `None` for a deletion. Empty if the history has only the key.
+    pub(crate) fn get_document(&self) -> Option<&[u8]> {
+        self.value.get_document()
+    }
+
+    /// Whether a program's write has left the record as it was.
+    pub(crate) fn is_unchanged(&self) -> bool {
+        matches!(self.old_value, OldValue::Unchanged)
     }
 
     /// An upper bound on the size of the result of `expand`.

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use bytes::Buf;
 use meshvm_protocol::{
-    ChildPosition, HistoryPosition, JobNumber, PARTITION_BYTES_MAX, ProgramPath, ProgramReference, ShardId,
-    SubmissionKey,
+    BlockPosition, ChildPosition, FeedId, HistoryPosition, JobNumber, PARTITION_BYTES_MAX, ProgramPath,
+    ProgramReference, ShardId, SubmissionKey,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -79,7 +79,7 @@ enum Space {
     RetryOrigin = 49,
     /// Job, program id: the hash of the input. Present if a restore has loaded the result of a launch that the home had.
     ReloadedResult = 50,
-    /// `HistoryPosition`, and after a restore a hash: a block of the history (see `state::history`).
+    /// `HistoryPosition`, and a hash after a restore or the time of the `FeedClock` while a feed exists: a block of the history (see `state::history`).
     History = 56,
     /// Job: its `HistorySpan`.
     HistorySpan = 57,
@@ -125,6 +125,16 @@ enum Space {
     StartDeadline = 150,
     /// Job: empty. Present at a home if a call of the job has had a `StartDeadline`.
     HasStartDeadlines = 151,
+    /// Feed name: its `FeedDefinition`.
+    FeedDefinition = 155,
+    /// The `FeedTable`.
+    FeedTable = 156,
+    /// The `ShardFeeds`.
+    ShardFeeds = 157,
+    /// Feed id, 0, index: a block of its snapshot. Feed id, 1, cut clock, `BlockPosition`: a correction (see `tail::feeds`).
+    FeedData = 158,
+    /// The number of a deleted job: its name.
+    DeletedJob = 159,
 }
 
 #[inline(always)]
@@ -226,7 +236,7 @@ pub(crate) fn get_short_lived_range() -> Range<Key> {
 }
 
 /// The keys of which a shard has none once all jobs are deleted and all exports have ended.
-pub(crate) fn list_temporary_prefixes() -> [Key; 29] {
+pub(crate) fn list_temporary_prefixes() -> [Key; 30] {
     use Space::{Attempt, BeforeImage, Footprint, InputHash, JobDefinition, LaunchInput, Link, ProgramId};
     [
         Link,
@@ -258,6 +268,7 @@ pub(crate) fn list_temporary_prefixes() -> [Key; 29] {
         Space::ParkedState,
         Space::ChildResult,
         Space::ShardIdBlock,
+        Space::FeedData,
     ]
     .map(|space| join(space, &[]))
 }
@@ -609,6 +620,7 @@ pub(crate) fn is_catalog_data(key: &[u8]) -> bool {
         OperationOrder,
         ActiveOperation,
         StepOutput,
+        Space::FeedTable,
     ]
     .map(|space| space as u8);
     key.first().is_some_and(|space| !excluded_spaces.contains(space))
@@ -654,6 +666,67 @@ pub(crate) fn decode_history(key: &[u8]) -> Result<HistoryPosition> {
     };
     let fields = key.get(1..).and_then(read_fields);
     fields.ok_or_else(|| FatalError::ViolatedInvariant(format!("{key:?} is not a key of the history")))
+}
+
+/// The key of a block that is written while the shard has a feed.
+pub(crate) fn encode_timed_history(position: HistoryPosition, time_ms: u64) -> Key {
+    extend(&encode_history(position), &time_ms.to_be_bytes())
+}
+
+/// Returns the time in a key of [`encode_timed_history`], or `None` for one of [`encode_history`].
+pub(crate) fn decode_history_time(key: &[u8]) -> Option<u64> {
+    Some(u64::from_be_bytes(key.get(encode_history(HistoryPosition::default()).len()..)?.try_into().ok()?))
+}
+
+/// Returns a key between the block at `position` and the next one.
+pub(crate) fn encode_history_successor(position: BlockPosition) -> Key {
+    get_prefix_end(&encode_history(position.into()))
+}
+
+pub(crate) fn encode_feed_definition(name: &str) -> Key {
+    join(Space::FeedDefinition, &[name.as_bytes()])
+}
+
+/// Whether a key of the catalog has a setting of the cluster, which a restore neither replaces nor deletes.
+pub(crate) fn is_setting(key: &[u8]) -> bool {
+    key.first().is_some_and(|space| [Space::Retention as u8, Space::FeedDefinition as u8].contains(space))
+}
+
+pub(crate) fn encode_feed_table() -> Key {
+    join(Space::FeedTable, &[])
+}
+
+pub(crate) fn encode_shard_feeds() -> Key {
+    join(Space::ShardFeeds, &[])
+}
+
+pub(crate) fn encode_feed_data_prefix(feed: FeedId) -> Key {
+    join(Space::FeedData, &[&feed.0.to_be_bytes()])
+}
+
+pub(crate) fn encode_feed_snapshot_prefix(feed: FeedId) -> Key {
+    extend(&encode_feed_data_prefix(feed), &[0])
+}
+
+pub(crate) fn encode_feed_snapshot(feed: FeedId, block_index: u64) -> Key {
+    extend(&encode_feed_snapshot_prefix(feed), &block_index.to_be_bytes())
+}
+
+pub(crate) fn encode_feed_correction_prefix(feed: FeedId, clock: u32) -> Key {
+    join(Space::FeedData, &[&feed.0.to_be_bytes(), &[1], &clock.to_be_bytes()])
+}
+
+pub(crate) fn encode_feed_correction(feed: FeedId, clock: u32, position: BlockPosition) -> Key {
+    extend(&encode_feed_correction_prefix(feed, clock), &encode_history(position.into()))
+}
+
+/// Returns the position in a key of [`encode_feed_correction`].
+pub(crate) fn decode_feed_correction(key: &[u8]) -> Result<BlockPosition> {
+    Ok(decode_history(key.get(encode_feed_correction_prefix(FeedId(0), 0).len()..).unwrap_or_default())?.into())
+}
+
+pub(crate) fn encode_deleted_job(job: JobNumber) -> Key {
+    join(Space::DeletedJob, &[&job.0.to_be_bytes()])
 }
 
 pub(crate) fn get_history_span_prefix() -> Key {

@@ -88,6 +88,13 @@ pub enum RequestError {
     OperationNotFound(String),
     #[error("{0}")]
     OperationConflict(String),
+    #[error("there is no feed {0:?}")]
+    FeedNotFound(String),
+    #[error("{0}")]
+    FeedConflict(String),
+    /// With the cause.
+    #[error("{0}. Changes are missing, so build the consumer's copy again from a snapshot")]
+    FeedCursorExpired(String),
     #[error("there is no location {0:?}")]
     LocationNotFound(String),
     #[error("{0} is outside every location; an admin can allow it with `meshvm location add NAME URL`")]

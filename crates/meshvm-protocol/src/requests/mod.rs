@@ -6,15 +6,19 @@
 mod catalog;
 mod cluster;
 mod error;
+mod feeds;
 mod jobs;
 mod operations;
 mod records;
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::catalog::{CatalogRequest, CatalogResponse};
 pub use self::cluster::{ClusterRequest, ClusterResponse, MembershipChange};
 pub use self::error::RequestError;
+pub use self::feeds::{FeedRequest, FeedResponse, FeedTableRequest};
 pub use self::jobs::{Call, HistoryId, JobRequest, JobResponse, PageOrigin};
 pub use self::operations::{ImagePage, OperationRequest, OperationResponse};
 pub use self::records::{
@@ -22,7 +26,8 @@ pub use self::records::{
     WRITER_NAME_BYTES_MAX, WriterEpoch,
 };
 use crate::{
-    AccessRole, CatalogId, DiskAcceptance, FencedRequest, FoundingId, NodeId, ShardId, ShardOverride, TaskRequest,
+    AccessRole, CatalogId, ClusterMap, DiskAcceptance, FencedRequest, FoundingId, NodeId, ShardId, ShardOverride,
+    TaskRequest,
 };
 
 /// The size at which a batch of launches, records or results is closed. One item may exceed it.
@@ -82,6 +87,7 @@ pub enum ShardRequest {
     GetFoundingId,
     /// A cluster of another founding returns `CatalogReplaced`. Unlike `Fenced`, this needs no metadata shard.
     InFounding(FoundingId, #[serde(deserialize_with = "crate::catalog_fence::deserialize_unnested")] Box<ShardRequest>),
+    Feeds(FeedRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,6 +101,7 @@ pub enum Response {
     FoundingId(FoundingId),
     Done,
     Error(RequestError),
+    Feeds(FeedResponse),
 }
 
 impl Request {
@@ -127,6 +134,7 @@ impl ShardRequest {
             Self::Records(request) => request.get_required_role(),
             Self::Operations(request) => request.get_required_role(),
             Self::Cluster(request) => request.get_required_role(),
+            Self::Feeds(request) => request.get_required_role(),
             Self::GetCatalogId | Self::GetFoundingId => AccessRole::Reader,
             Self::Fenced(fenced) => fenced.request.get_required_role(),
             Self::InFounding(_, request) => request.get_required_role(),
@@ -140,6 +148,7 @@ impl ShardRequest {
             Self::Operations(request) => request.needs_catalog_fence(),
             Self::Jobs(_) => true,
             Self::Records(_)
+            | Self::Feeds(_)
             | Self::Cluster(_)
             | Self::GetCatalogId
             | Self::Fenced(_)
@@ -148,9 +157,21 @@ impl ShardRequest {
         }
     }
 
-    /// Whether a healthy leader may hold the request for `ClusterMap::get_result_poll_timeout`.
+    /// Whether a healthy leader may hold the request for `get_hold_time`.
     pub fn is_long_poll(&self) -> bool {
-        matches!(self.strip_fence(), Self::Jobs(request) if request.is_long_poll())
+        match self.strip_fence() {
+            Self::Jobs(request) => request.is_long_poll(),
+            request => matches!(request, Self::Feeds(FeedRequest::Poll { .. })),
+        }
+    }
+
+    /// How long a healthy leader may keep the request without any work.
+    pub fn get_hold_time(&self, map: &ClusterMap) -> Duration {
+        match self.strip_fence() {
+            _ if !self.is_long_poll() => Duration::ZERO,
+            Self::Feeds(_) => map.get_feed_poll_timeout(),
+            _ => map.get_result_poll_timeout(),
+        }
     }
 
     /// The approximate size of the launches or records in the request.
@@ -171,6 +192,7 @@ impl Response {
             Self::Jobs(response) => response.estimate_page_bytes(),
             Self::Records(response) => response.estimate_page_bytes(),
             Self::Operations(response) => response.estimate_page_bytes(),
+            Self::Feeds(response) => response.estimate_page_bytes(),
             Self::Cluster(_) | Self::CatalogId(_) | Self::FoundingId(_) | Self::Done | Self::Error(_) => 0,
         }
     }

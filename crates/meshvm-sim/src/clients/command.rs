@@ -36,7 +36,7 @@ const SHORT_REQUEST_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 const INTERRUPTION_COUNT_MAX: u32 = 3;
 /// The simulation reports a stall long before.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3600);
-const CUT_TIMEOUT: Duration = Duration::from_secs(6);
+pub(super) const CUT_TIMEOUT: Duration = Duration::from_secs(6);
 const ADDRESS_COUNT_MAX: usize = 7;
 
 /// Gets each request to a shard when it is sent, and again with its response.
@@ -83,7 +83,7 @@ fn is_loss(error: &ClientError) -> bool {
     match error {
         // This variant is also the error of a malformed or unexpected response, which no loss excuses.
         ClientError::InvalidResponse(message) => message.contains("has lost results or launches"),
-        ClientError::RowsLost(_) => true,
+        ClientError::RowsLost(_) | ClientError::Refused(RequestError::FeedCursorExpired(_)) => true,
         ClientError::ImportFailed { cause, .. } => is_loss(cause),
         _ => false,
     }

@@ -7,6 +7,7 @@ mod calls;
 mod combined_jobs;
 mod command;
 mod exports;
+mod feeds;
 mod id_lists;
 mod import_rounds;
 mod installations;
@@ -139,9 +140,11 @@ impl Context {
             Box::pin(self.access_transaction_records(scenario)),
         ];
         workloads.extend(scenario.jobs.iter().map(|plan| Box::pin(self.run_job(plan)) as _));
-        run_concurrently(workloads).await?;
-        try_join_all(scenario.jobs.iter().map(|plan| self.retire_job(plan))).await?;
-        Ok(())
+        let workload = async {
+            run_concurrently(workloads).await?;
+            try_join_all(scenario.jobs.iter().map(|plan| self.retire_job(plan))).await.map(drop)
+        };
+        Box::pin(self.run_beside_feeds(scenario, workload)).await
     }
 
     /// Yields the indexes of the rounds of a workload: at least one if it `is_enabled`, and more until the faults end.

@@ -125,6 +125,8 @@ impl Context {
             self.retry_rounds_after_catalog_loss().await?;
         }
         self.delete_all_jobs().await?;
+        let old_cursor = self.history.borrow().feed_cursor.clone();
+        self.check_restarted_feeds(old_cursor).await?;
         let Some(template) = scenario.jobs.iter().find(|plan| plan.kind == ProgramKind::Walk) else { return Ok(()) };
         let mut plan =
             JobPlan { name: "after".to_owned(), client_crash_times: Vec::new(), ending: None, ..template.clone() };

@@ -234,7 +234,8 @@ impl Context {
             }
             self.wait_for_expiry().await?;
         }
-        self.delete_all_jobs().await
+        self.delete_all_jobs().await?;
+        self.check_restarted_feeds(source.feed_cursor.clone()).await
     }
 
     async fn wait_for_expiry(&self) -> Result<(), Violation> {

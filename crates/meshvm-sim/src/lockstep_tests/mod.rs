@@ -7,6 +7,7 @@ mod cancellations;
 mod catch_up;
 mod checkpoints;
 mod elections;
+mod feeds;
 mod foundings;
 mod full_disks;
 mod installations;

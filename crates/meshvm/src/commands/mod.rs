@@ -10,6 +10,7 @@ mod completions;
 mod credentials;
 mod demo;
 mod export;
+mod feed;
 mod get;
 mod import;
 mod job;
@@ -38,6 +39,7 @@ pub(crate) enum Command {
     Program(program::Arguments),
     Import(import::Arguments),
     Export(export::Arguments),
+    Feed(feed::Arguments),
     Backup(backup::BackupArguments),
     Restore(backup::RestoreArguments),
     Location(location::Arguments),
@@ -64,6 +66,7 @@ impl Command {
             Self::Program(arguments) => program::execute(arguments, options),
             Self::Import(arguments) => import::execute(arguments, options),
             Self::Export(arguments) => export::execute(arguments, options),
+            Self::Feed(arguments) => feed::execute(arguments, options),
             Self::Backup(arguments) => backup::create_backup(arguments, options),
             Self::Restore(arguments) => backup::restore_backup(arguments, options),
             Self::Location(arguments) => location::execute(arguments, options),

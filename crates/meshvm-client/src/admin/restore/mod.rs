@@ -293,10 +293,17 @@ impl Client {
             return Err(self.explain_load_error(id, run, &loaded_shards, error).await);
         }
         advance_catalog(RestorePhase::Launching).await?;
+        // The data shards still refuse other writes, so the feeds miss none.
+        self.install_feeds().await?;
         advance_data_shards(RestorePhase::Launching).await?;
         launch.await?;
         advance_data_shards(RestorePhase::Complete).await?;
-        advance_catalog(RestorePhase::Complete).await.map(drop)
+        advance_catalog(RestorePhase::Complete).await?;
+        // The restore is complete, and a repeat would be a new one.
+        if let Err(error) = Box::pin(self.settle_feeds()).await {
+            tracing::warn!("the feeds are still starting, and `meshvm feed list` shows when they are ready: {error}");
+        }
+        Ok(())
     }
 
     /// The refusal of an import advises a repeat. After another command has completed the restore, that is a new restore.

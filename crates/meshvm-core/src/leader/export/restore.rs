@@ -89,13 +89,13 @@ fn compare_catalog(entries: Vec<CatalogEntry>, reader: &TableReader<'_>) -> Resu
     Ok(later_jobs)
 }
 
-/// Returns the last deleted key, or `None` if only the retention is left.
+/// Returns the last deleted key, or `None` if only the settings are left.
 fn delete_catalog_page(writes: &mut Memtable, reader: &TableReader<'_>) -> Result<Option<Key>> {
     const PAGE_LENGTH: usize = 1000;
     let mut last_key = None;
     for prefix in (0..=u8::MAX).map(|space| [space]).filter(|prefix| keys::is_catalog_data(prefix)) {
         reader.scan(&prefix, &[], |key, _| {
-            if writes.len() >= PAGE_LENGTH || key == &keys::encode_retention()[..] {
+            if writes.len() >= PAGE_LENGTH || keys::is_setting(key) {
                 return Ok(ControlFlow::Break(()));
             }
             writes.delete(last_key.insert(Key::from_slice(key)).clone());
@@ -220,7 +220,7 @@ pub(crate) fn handle_restore_request(
                     return Err(create_invalid_failure(format!("{key:?} is not a catalog key")));
                 }
                 // The retention of the backup could delete the jobs that the cluster's own setting keeps.
-                if key[..] != keys::encode_retention()[..] || tail.read(shard).get(&key)?.is_none() {
+                if !keys::is_setting(&key) || tail.read(shard).get(&key)?.is_none() {
                     writes.put(key[..].into(), value[..].into());
                 }
             }
@@ -234,6 +234,14 @@ pub(crate) fn handle_restore_request(
         RestoreRequest::RecordLastJob(job) if !is_metadata => {
             tail.update_ledger(&Command::RecordLastJob(job), Completion::Respond(request_id, Response::Done));
             return Ok(());
+        }
+        // An undo would take the writes that a removed feed has kept for later ones.
+        RestoreRequest::LoadHistory(_) if tail.get_feeds().feeds.is_empty() && tail.get_feeds().has_data() => {
+            let position = tail.get_feeds().last_released_block.map(|block| (block.leader_index, block.command_index));
+            return Err(Failure::Immediate(create_progress_error(
+                "the changes of feeds are being deleted".to_owned(),
+                position,
+            )));
         }
         RestoreRequest::LoadHistory(mut entries) if !is_metadata => {
             let belongs_to_home = |entry: &mut JobEntry| {

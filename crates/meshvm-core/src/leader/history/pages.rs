@@ -10,11 +10,12 @@ use meshvm_protocol::{
 };
 use rustc_hash::FxHashMap;
 
+use super::purge::HistoryNeeds;
 use super::scan::{HistoryCursor, HistoryScan, check_decisions_arrived, find_key_range};
 use crate::codec::{decode, encode};
 use crate::error::Result;
 use crate::leader::failure::{Failure, check_length, create_invalid_failure};
-use crate::leader::tail::read_span;
+use crate::leader::tail::{ShardFeeds, read_span};
 use crate::locks::LockTable;
 use crate::store::{Key, TableReader, keys};
 
@@ -90,7 +91,13 @@ pub(crate) fn read_backup_blocks(
     reader: &TableReader<'_>,
 ) -> Result<HistoryPage, Failure> {
     let scan = HistoryScan { selection: None, end_key: Some(keys::encode_history(end)), bytes_max };
-    let first_cursor = encode(&HistoryCursor::default());
+    let mut first_cursor = HistoryCursor::default();
+    // The earlier blocks exist only for feeds, of which a backup has just the definitions.
+    if cursor.is_empty() && ShardFeeds::read(reader)?.has_data() {
+        first_cursor.key =
+            HistoryNeeds::read(None, reader)?.first_needed_key.unwrap_or_else(|| keys::encode_history(end));
+    }
+    let first_cursor = encode(&first_cursor);
     read_page(&scan, if cursor.is_empty() { &first_cursor } else { cursor }, Some(clock), reader)
 }
 

@@ -73,8 +73,9 @@ impl Purger {
         let bytes_max = context.memory.memtable_limit / MEMTABLE_SHARE_DIVISOR;
         // Before the plan of an undo, which a delayed request could otherwise build again.
         tail.seal_history();
+        let feed_watermark = tail.get_feeds().find_lowest_watermark();
         let partial_block_count =
-            purge_history(job, tail.get_history_end(), &mut deletions, bytes_max, &tail.read(shard))?;
+            purge_history(job, tail.get_history_end(), feed_watermark, &mut deletions, bytes_max, &tail.read(shard))?;
         if let Some(block_count) = partial_block_count {
             let deleted_count = purge.deleted_count + block_count;
             self.purges.insert(job, Purge { deleted_count, ..purge });

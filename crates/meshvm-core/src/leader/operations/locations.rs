@@ -4,11 +4,10 @@ use meshvm_protocol::{LocationTable, OperationState, RequestError, StorageUrl};
 
 use super::records::{create_conflict_failure, list_active_operations};
 use crate::codec::{decode, encode};
-use crate::leader::failure::{Failure, create_invalid_failure};
+use crate::leader::failure::{Failure, check_name};
 use crate::store::{Memtable, TableReader, keys};
 
 const LOCATION_COUNT_MAX: usize = 256;
-const LOCATION_NAME_BYTES_MAX: usize = 64;
 
 pub(super) fn read_locations(reader: &TableReader<'_>) -> Result<LocationTable, Failure> {
     Ok(reader.get_inline(&keys::encode_locations())?.map(decode).transpose()?.unwrap_or_default())
@@ -32,16 +31,7 @@ pub(super) fn change_location(
     reader: &TableReader<'_>,
     writes: &mut Memtable,
 ) -> Result<LocationTable, Failure> {
-    let is_name_character = |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
-    if !name.starts_with(char::is_alphanumeric)
-        || name.len() > LOCATION_NAME_BYTES_MAX
-        || !name.chars().all(is_name_character)
-    {
-        return Err(create_invalid_failure(format!(
-            "the name of a location has 1 to {LOCATION_NAME_BYTES_MAX} letters, digits, `-`, `_` and `.`, and starts \
-             with a letter or a digit"
-        )));
-    }
+    check_name("a location", &name)?;
     let mut table = read_locations(reader)?;
     if table.version != version || table.urls.get(&name) == url.as_ref() {
         return Ok(table);

@@ -71,10 +71,14 @@ fn install_file(
     if tail.has_proposed_file() {
         return Err(Failure::Immediate(create_busy_error(format!("shard {} is installing another file", shard.id))));
     }
+    let file = SortedFile::from_bytes(bytes.clone()).map_err(|error| create_invalid_failure(error.to_string()))?;
+    if tail.exceeds_feed_limit(&file)? {
+        tail.respond_after_commit(request, create_status_response(first_index, shard), 0, context);
+        return Ok(());
+    }
     if !context.memory.checkpoint_lag.try_record_import(installation_id.into(), bytes.len()) {
         return Err(create_quota_failure("the import", context));
     }
-    let file = SortedFile::from_bytes(bytes.clone()).map_err(|error| create_invalid_failure(error.to_string()))?;
     let range = file.get_key_range();
     let first_record = meshvm_protocol::decode_record_key(range.start).filter(|_| keys::is_record(range.end));
     let (partition, _) =

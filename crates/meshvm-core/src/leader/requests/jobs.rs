@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::io::RequestId;
 use crate::leader::Leader;
 use crate::leader::failure::{Failure, check_disk_space, create_invalid_failure};
-use crate::leader::history::{list_incomplete_jobs, list_other_jobs, read_program_ids, read_writes};
+use crate::leader::history::{HistoryNeeds, list_incomplete_jobs, read_program_ids, read_writes};
 use crate::leader::jobs::{
     LaunchBatch, LaunchOrigin, WaitingCall, answer_trace_request, find_result_end, list_retry_origins,
     read_combined_values, read_definition, read_id_block, read_launches, read_retained_launches, read_unfolded_results,
@@ -153,7 +153,7 @@ impl Leader {
             }
             HistoryRequest::ListOtherJobs { job } => {
                 tail.seal_history();
-                let jobs = list_other_jobs(job, &tail.read(shard))?.into_keys().collect();
+                let jobs = HistoryNeeds::read(Some(job), &tail.read(shard))?.first_keys.into_keys().collect();
                 HistoryResponse::Jobs { jobs, incomplete_jobs: list_incomplete_jobs(shard)?.into_iter().collect() }
             }
             HistoryRequest::ReadProgramIds { job, start_after } => {

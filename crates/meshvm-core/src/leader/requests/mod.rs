@@ -4,6 +4,7 @@
 //! point. So even a read or a refusal is confirmed by a quorum, and a zombie leader answers nothing.
 
 mod catalog;
+mod feeds;
 mod jobs;
 mod operations;
 mod records;
@@ -79,6 +80,7 @@ impl Leader {
         let is_metadata_shard = shard.id == ShardId::METADATA;
         match request {
             ShardRequest::Operations(request) => self.handle_operation_request(id, request, shard, context),
+            ShardRequest::Feeds(request) => self.handle_feed_request(id, request, shard, context),
             ShardRequest::GetCatalogId if is_metadata_shard => {
                 let response = Response::CatalogId(get_or_create_catalog_id(&mut self.tail, shard, context)?);
                 self.tail.respond_after_commit(id, response, 0, context);
@@ -107,6 +109,7 @@ impl Leader {
             ShardRequest::Jobs(request) => jobs::get_admission(request),
             ShardRequest::Records(request) => records::get_admission(request),
             ShardRequest::Operations(request) => operations::get_admission(request),
+            ShardRequest::Feeds(request) => feeds::get_admission(request),
             _ => Admission::default(),
         };
         let is_catalog_access =

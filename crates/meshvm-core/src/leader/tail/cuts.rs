@@ -309,9 +309,12 @@ impl Tail {
             return footprint.into_writes(&self.proposals.read(shard));
         }
         let later_cuts = &self.cuts.split_started_clocks(decision_clock).1;
-        let patches = patch_before_images(&self.proposals.read(shard), &footprint, later_cuts)?;
+        let mut patches = patch_before_images(&self.proposals.read(shard), &footprint, later_cuts)?;
+        if let Some(patches) = &mut patches {
+            self.add_feed_corrections(&footprint, later_cuts, patches, shard, context)?;
+        }
         let mut writes = footprint.into_writes(&self.proposals.read(shard))?;
-        match patches {
+        match patches.filter(|patches| patches.memory_bytes() <= CUT_COPY_BYTES_MAX) {
             Some(patches) => {
                 context.counters.before_images_patched += patches.len() as u64;
                 writes.absorb(patches);

@@ -10,9 +10,9 @@ use super::{Proposal, StoredRestore, Tail};
 use crate::codec::{decode, encode, encode_into};
 use crate::context::Context;
 use crate::error::Result;
-use crate::state::history::{CommandHeader, HistorySpan, OldValue, encode_block, encode_untracked_command};
+use crate::state::history::{CommandHeader, HistorySpan, OldValue, encode_block, encode_command};
 use crate::state::{Command, Shard};
-use crate::store::{Key, Memtable, Slice, TableReader, keys};
+use crate::store::{Key, Memtable, Slice, TableReader, WrittenValue, keys};
 use crate::token::ProgramKey;
 
 /// A job's span is extended by this many commands at a time.
@@ -35,6 +35,8 @@ pub(crate) enum Writer<'a> {
 pub(super) struct HistoryItem {
     pub position: HistoryPosition,
     pub job: Option<JobNumber>,
+    /// Present while the shard has a feed.
+    pub time_ms: Option<u64>,
     pub encoded: Vec<u8>,
 }
 
@@ -43,6 +45,8 @@ pub(super) struct HistoryItem {
 pub(super) struct OpenBlock {
     /// Of the first one.
     pub position: Option<HistoryPosition>,
+    /// Of the last one.
+    time_ms: Option<u64>,
     jobs: SmallVec<[JobNumber; 4]>,
     commands: Vec<u8>,
 }
@@ -56,7 +60,8 @@ impl OpenBlock {
         self.len() + item.encoded.len() <= BLOCK_BYTES_MAX
     }
 
-    pub(super) fn add_item(&mut self, HistoryItem { position, job, encoded }: HistoryItem) {
+    pub(super) fn add_item(&mut self, HistoryItem { position, job, time_ms, encoded }: HistoryItem) {
+        self.time_ms = time_ms;
         self.position.get_or_insert(position);
         self.jobs.extend(job.filter(|job| !self.jobs.contains(job)));
         self.commands.extend_from_slice(&encoded);
@@ -64,8 +69,12 @@ impl OpenBlock {
 
     /// Returns the key and the value of the block, unless it is empty.
     pub(super) fn take_block(&mut self) -> Option<(Key, Vec<u8>)> {
-        let Self { position, jobs, commands } = std::mem::take(self);
-        Some((keys::encode_history(position?), encode_block(&jobs, &commands)))
+        let Self { position, time_ms, jobs, commands } = std::mem::take(self);
+        let key = match time_ms {
+            Some(time_ms) => keys::encode_timed_history(position?, time_ms),
+            None => keys::encode_history(position?),
+        };
+        Some((key, encode_block(&jobs, &commands)))
     }
 }
 
@@ -137,27 +146,30 @@ impl Tail {
         // Records have the least keys.
         let iter_writes = || proposal.writes.iter_written_values().take_while(|(key, _)| keys::is_record(key));
         let Some((first_key, _)) = iter_writes().next() else { return Ok(items) };
+        let clock = proposal.decision_clock.unwrap_or(self.cuts.clock);
         let (author, job) = match writer {
             Writer::Program(ProgramKey { job, home, serial }) => {
                 (Author::Program(ProgramReference { restore_count: 0, home, serial }), Some(job))
             }
-            Writer::Undo(authors) => (authors[0], None),
-            Writer::Other if let Some(author) = self.find_untracked_author(shard)? => (author, None),
-            Writer::Other => return Ok(items),
-        };
-        let mut position = self.allocate_position(job, shard, context)?;
-        let clock = proposal.decision_clock.unwrap_or(self.cuts.clock);
-        if job.is_none() {
-            let (mut writes, mut encoded) = (iter_writes().map(|(key, value)| (key, value.is_sum())), Vec::new());
-            match writer {
-                Writer::Undo(authors) => authors.chunk_by(PartialEq::eq).for_each(|authors| {
-                    encode_untracked_command(authors[0], clock, writes.by_ref().take(authors.len()), &mut encoded)
-                }),
-                _ => encode_untracked_command(author, clock, writes, &mut encoded),
+            Writer::Undo(authors) => {
+                return self.build_untracked_items(
+                    authors.iter().copied().zip(iter_writes()),
+                    true,
+                    clock,
+                    shard,
+                    context,
+                );
             }
-            items.push(HistoryItem { position, job, encoded });
-            return Ok(items);
-        }
+            Writer::Other => {
+                let author = self.find_untracked_author(shard)?;
+                if author.is_none() && self.feeds.feeds.is_empty() {
+                    return Ok(items);
+                }
+                let writes = std::iter::repeat(author.unwrap_or(Author::Other)).zip(iter_writes());
+                return self.build_untracked_items(writes, author.is_some(), clock, shard, context);
+            }
+        };
+        let (mut position, time_ms) = (self.allocate_position(job, shard, context)?, self.get_block_time(context));
         // Only the commit of an atomic program can write to several partitions.
         let reader = match keys::get_partition_prefix(first_key).filter(|_| proposal.decision_clock.is_none()) {
             Some(prefix) => self.proposals.read_partition(&Key::from_slice(prefix), 0, shard, context)?,
@@ -187,7 +199,43 @@ impl Tail {
                 Vec::with_capacity(size_of::<CommandHeader<'_>>() + self.write_buffer.len() + old_values.len());
             encode_into(&CommandHeader { author, job, clock, writes: Slice(&self.write_buffer) }, &mut encoded);
             encoded.append(&mut old_values);
-            items.push(HistoryItem { position: first_position, job, encoded });
+            items.push(HistoryItem { position: first_position, job, time_ms, encoded });
+        }
+        Ok(items)
+    }
+
+    fn get_block_time(&self, context: &Context) -> Option<u64> {
+        (!self.feeds.feeds.is_empty()).then(|| self.feed_clock.read_ms(context.now))
+    }
+
+    /// For writes that are not a program's. Those of a feed keep their values. The others keep their keys if `needs_keys`.
+    pub(super) fn build_untracked_items<'a>(
+        &mut self,
+        writes: impl Iterator<Item = (Author, (&'a [u8], WrittenValue<'a>))>,
+        needs_keys: bool,
+        clock: u32,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<SmallVec<[HistoryItem; 1]>> {
+        let mut position = self.allocate_position(None, shard, context)?;
+        let (mut items, time_ms) = (SmallVec::new(), self.get_block_time(context));
+        let select_value =
+            |(author, (key, value)): (Author, (&'a [u8], WrittenValue<'a>))| match self.feeds.covers_key(key) {
+                true => Some((author, key, value)),
+                false => needs_keys.then(|| (author, key, WrittenValue::new(Some(&[]), value.is_sum()))),
+            };
+        let mut writes = writes.filter_map(select_value).peekable();
+        while let Some(&(author, ..)) = writes.peek() {
+            let (first_position, mut encoded) = (position, Vec::new());
+            self.write_buffer.clear();
+            while let Some((_, key, value)) =
+                writes.next_if(|write| write.0 == author && self.write_buffer.len() < ITEM_BYTES)
+            {
+                value.encode(key, &mut self.write_buffer);
+                position.write_index += 1;
+            }
+            encode_command(author, clock, &self.write_buffer, &mut encoded);
+            items.push(HistoryItem { position: first_position, job: None, time_ms, encoded });
         }
         Ok(items)
     }

@@ -3,23 +3,43 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meshvm_sorted_files::{FileSet, ReadMode, SortedFile};
+use meshvm_protocol::Author;
+use meshvm_sorted_files::{Cursor, FileSet, ReadMode, SortedFile};
 
 use super::history::HistoryItem;
 use super::{Proposal, Tail};
 use crate::context::Context;
 use crate::error::Result;
-use crate::state::history::encode_untracked_command;
 use crate::state::{Command, Shard};
-use crate::store::{Key, keys};
+use crate::store::{Key, WrittenValue, keys};
 
 /// The keys of a file enter the history as commands of this length, because each page of a block unpacks all of it.
 const HISTORY_KEY_COUNT: usize = 1024;
+/// The values of a file enter the history in one step of the core.
+const FEED_BYTES_MAX: usize = 8 << 20;
+
+fn open_cursor(file: &Arc<SortedFile>) -> Cursor {
+    FileSet::default().add_file(file.clone()).scan_range(&[], None, ReadMode::Background)
+}
 
 impl Tail {
     /// An open cut needs the old value of each record.
     pub(crate) fn can_install_file(&self) -> bool {
         !self.cuts.has_open_cuts()
+    }
+
+    /// Whether the records of `file` that the feeds need are too large for one entry.
+    pub(crate) fn exceeds_feed_limit(&self, file: &Arc<SortedFile>) -> Result<bool> {
+        let (mut cursor, mut byte_count) = (open_cursor(file), 0);
+        while !self.feeds.feeds.is_empty()
+            && byte_count <= FEED_BYTES_MAX
+            && let Some(record) = cursor.read_next()?
+        {
+            if self.feeds.covers_key(record.get_key()) {
+                byte_count += record.get_key().len() + record.get_value().len();
+            }
+        }
+        Ok(byte_count > FEED_BYTES_MAX)
     }
 
     pub(crate) fn has_proposed_file(&self) -> bool {
@@ -28,7 +48,8 @@ impl Tail {
 
     /// Adds a command that installs `file`, whose content is `bytes`. The writes of `proposal` have no record.
     ///
-    /// No key of the file may be locked, `can_install_file` must hold, and `has_proposed_file` must not.
+    /// No key of the file may be locked, `can_install_file` must hold, and `has_proposed_file` and
+    /// `exceeds_feed_limit` must not.
     pub(crate) fn propose_file(
         &mut self,
         file: Arc<SortedFile>,
@@ -59,22 +80,25 @@ impl Tail {
         shard: &Shard,
         context: &Context,
     ) -> Result<Vec<HistoryItem>> {
-        let mut items = Vec::new();
-        let Some(author) = self.find_untracked_author(shard)? else { return Ok(items) };
-        let mut cursor = FileSet::default().add_file(file.clone()).scan_range(&[], None, ReadMode::Background);
+        let (mut items, author) = (Vec::new(), self.find_untracked_author(shard)?);
+        if author.is_none() && self.feeds.feeds.is_empty() {
+            return Ok(items);
+        }
+        let mut cursor = open_cursor(file);
         loop {
-            let mut keys = Vec::with_capacity(HISTORY_KEY_COUNT);
-            while keys.len() < HISTORY_KEY_COUNT
+            let mut records = Vec::with_capacity(HISTORY_KEY_COUNT);
+            while records.len() < HISTORY_KEY_COUNT
                 && let Some(record) = cursor.read_next()?
             {
-                keys.push(Key::from_slice(record.get_key()));
+                let document = if self.feeds.covers_key(record.get_key()) { record.get_value() } else { &[] };
+                records.push((Key::from_slice(record.get_key()), document.to_vec()));
             }
-            if keys.is_empty() {
+            if records.is_empty() {
                 return Ok(items);
             }
-            let (position, mut encoded) = (self.allocate_position(None, shard, context)?, Vec::new());
-            encode_untracked_command(author, self.cuts.clock, keys.iter().map(|key| (&key[..], false)), &mut encoded);
-            items.push(HistoryItem { position, job: None, encoded });
+            let writes = records.iter().map(|(key, document)| (&key[..], WrittenValue::new(Some(document), false)));
+            let writes = std::iter::repeat(author.unwrap_or(Author::Other)).zip(writes);
+            items.extend(self.build_untracked_items(writes, author.is_some(), self.cuts.clock, shard, context)?);
         }
     }
 }

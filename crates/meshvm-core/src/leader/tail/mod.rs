@@ -7,6 +7,7 @@
 mod before_images;
 mod completion;
 mod cuts;
+mod feeds;
 mod history;
 mod installed_files;
 mod job_images;
@@ -25,6 +26,8 @@ use meshvm_protocol::{CUT_COPY_BYTES_MAX, Epoch, NodeId, REPLACED_BYTES_MAX, Res
 pub(crate) use self::before_images::{CutValue, read_cut_page, scan_cut};
 pub(crate) use self::completion::{Completion, DecisionCompletion, Inbound, StopCompletion, Successor};
 pub(crate) use self::cuts::Cuts;
+use self::feeds::FeedClock;
+pub(crate) use self::feeds::{FeedSnapshot, ShardFeed, ShardFeeds, SnapshotPhase};
 use self::history::{HistoryItem, HistoryRecorder};
 pub(crate) use self::history::{Writer, read_span};
 pub(crate) use self::job_images::{
@@ -77,9 +80,11 @@ pub(crate) struct Tail {
     pub watches: Watches,
     pub versions: Versions,
     pub resumed_jobs: ResumedJobs,
+    pub feed_clock: FeedClock,
     proposals: Proposals,
     cuts: Cuts,
     history: HistoryRecorder,
+    feeds: ShardFeeds,
     job_flags: JobFlags,
     next_disk_probe: Timestamp,
     /// Reused for encoding each command's writes.
@@ -88,6 +93,7 @@ pub(crate) struct Tail {
 
 impl Tail {
     pub(crate) fn new(shard: &Shard, epoch: Epoch, now: Timestamp) -> Result<Self> {
+        let feeds = ShardFeeds::read(&shard.table.read())?;
         Ok(Self {
             shard: shard.id,
             epoch,
@@ -97,6 +103,8 @@ impl Tail {
             proposals: Proposals::default(),
             cuts: Cuts::load(shard, now)?,
             history: HistoryRecorder::new(shard),
+            feed_clock: FeedClock::new(&feeds, now),
+            feeds,
             job_flags: shard.ledger.job_flags.clone(),
             next_disk_probe: now,
             write_buffer: Vec::new(),

@@ -1,9 +1,9 @@
-// Polls `/v1/overview` for the health, the totals, the hot partitions, the chart, the shards and the nodes.
+// Polls `/v1/overview` for the health, the totals, the hot partitions, the chart, the shards, the feeds and the nodes.
 
 import { fetchJson } from "./api.js";
 import { addChartSample } from "./chart.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
-import { formatBytes, formatCount } from "./format.js";
+import { formatBytes, formatCount, formatDuration } from "./format.js";
 import { renderNodes } from "./nodes.js";
 import { Poller } from "./poller.js";
 import { measureRate } from "./rates.js";
@@ -16,6 +16,12 @@ const PARTITION_COLUMNS = [
   { heading: "Stops/s", className: "number", createCell: (hot) => formatCount(hot.stops_per_second) },
   { heading: "Share", className: "number", createCell: (hot) => `${(100 * hot.share).toFixed(1)}%` },
   { createCell: (hot) => createBar(["active", hot.share]) },
+];
+const FEED_COLUMNS = [
+  { heading: "Feed", className: "text", createCell: (feed) => feed.name },
+  { heading: "Retained", className: "number", createCell: (feed) => formatBytes(feed.retained_bytes) },
+  { heading: "Lag", className: "number", createCell: (feed) => formatDuration(feed.lag_ms) },
+  { heading: "Retention", className: "number", createCell: (feed) => formatDuration(1000 * feed.retention_seconds) },
 ];
 
 const sumField = (items, field) => items.reduce((total, item) => total + (item?.[field] ?? 0), 0);
@@ -67,6 +73,8 @@ async function refreshCluster(signal) {
   const partitions = createTable(PARTITION_COLUMNS, overview.hot_partitions, (hot) => hot.partition);
   renderChildren(getElement("partitions"), partitions || createLabel("muted", "No recent stops."));
   renderShards(shards);
+  getElement("feed-panel").hidden = overview.feeds.length === 0;
+  renderChildren(getElement("feeds"), createTable(FEED_COLUMNS, overview.feeds, (feed) => feed.name) || []);
   renderNodes(nodes);
 }
 

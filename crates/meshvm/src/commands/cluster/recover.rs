@@ -57,6 +57,7 @@ struct Report {
     unconfirmed_shards: BTreeSet<ShardId>,
     /// The jobs that have programs without a result.
     jobs: Vec<JobReport>,
+    restarted_feed_count: usize,
     has_forgotten_jobs: bool,
     has_revoked_tokens: bool,
 }
@@ -82,6 +83,9 @@ impl fmt::Display for Report {
                 formatter,
                 "job {id}: {finished_count} results; the outcome of {bound}{unknown_count} programs is unknown"
             )?;
+        }
+        if self.restarted_feed_count > 0 {
+            writeln!(formatter, "The feeds begin again here, and their earlier cursors are invalid.")?;
         }
         if self.has_forgotten_jobs {
             writeln!(formatter, "The ids of jobs may be lost. A `run` with such an id would run its programs again.")?;
@@ -130,7 +134,18 @@ pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<(
             eprintln!("warning: the report lists no jobs, because {error}");
             Vec::new()
         });
-        options.print_report(&Report { shards, unconfirmed_shards, jobs, has_forgotten_jobs, has_revoked_tokens })
+        let restarted_feed_count = transport.client.settle_feeds().await.unwrap_or_else(|error| {
+            eprintln!("warning: the feeds may still be starting, because {error}");
+            0
+        });
+        options.print_report(&Report {
+            shards,
+            unconfirmed_shards,
+            jobs,
+            restarted_feed_count,
+            has_forgotten_jobs,
+            has_revoked_tokens,
+        })
     })
 }
 

@@ -12,7 +12,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use meshvm_client::{ClientOptions, enforce_retention};
+use meshvm_client::{ClientOptions, enforce_retention, supervise_feeds};
 use meshvm_http::MetricSources;
 use meshvm_node::{NodeOptions, StopSignals, describe_metric, run_node};
 use meshvm_protocol::{ClusterMap, NodeId, NodeState};
@@ -159,9 +159,12 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
     settings.apply(&mut node_options)?;
     let own_address = node_options.map.members[&node].address.clone();
     let client_options = ClientOptions { credentials: node_options.credentials.clone(), ..Default::default() };
+    let feeds = supervise_feeds(own_address.clone(), client_options.clone());
     let retention = enforce_retention(own_address.clone(), client_options);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    std::thread::Builder::new().name("retention".to_owned()).spawn(move || runtime.block_on(retention))?;
+    std::thread::Builder::new()
+        .name("retention".to_owned())
+        .spawn(move || runtime.block_on(async { tokio::join!(retention, feeds) }))?;
     let metric_sources = MetricSources { data_directory: directory.clone(), describe_metric };
     node_options.http_router =
         Some(meshvm_http::create_router(own_address, node_options.credentials.clone(), metric_sources));

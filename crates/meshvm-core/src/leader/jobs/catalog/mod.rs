@@ -207,10 +207,13 @@ impl<'a> Catalog<'a> {
         self.index_job(job)
     }
 
-    /// Updates the indexes of undeleted and of unreleased jobs.
+    /// Updates the indexes of undeleted, deleted and unreleased jobs.
     fn index_job(&mut self, job: &JobRecord) -> Result<(), FatalError> {
         let name = (job.phase != JobPhase::Deleted).then_some(job.name.as_bytes());
         self.update_index(keys::encode_undeleted_job(job.number), name)?;
+        if name.is_none() {
+            self.update_index(keys::encode_deleted_job(job.number), Some(job.name.as_bytes()))?;
+        }
         self.index_unreleased_job(job)
     }
 
