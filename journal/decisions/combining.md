@@ -34,7 +34,7 @@ No message or rule of custody changed, so there is no new model.
 | Log bytes per program, on all replicas | 1,016 | 1,546 |
 
 A fold of ten parcels into the top 100 takes about 5,900 gas. Each one decodes, encodes and logs the home's whole value. Logging only the last value of an entry would
-save most of the added log bytes, and was not tried.
+save most of the added log bytes, and [sweeps](sweeps.md) have added that.
 
 `job results` received 9,510 bytes for a job of 1,000 programs, and 12,988 for one of 100,000, where the value of each home was 400 bytes longer.
 
