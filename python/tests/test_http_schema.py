@@ -199,6 +199,7 @@ def test_every_operation_matches_its_schema(api: Api, tmp_path: Path) -> None:
     for method, path in sorted(api.operations.keys() - api.succeeded_operations):
         if method == "get":
             api.send_request(f"GET {path.replace('{id}', 'all')}")
+    assert api.send_request("PUT /v1/jobs/all/priority", {"priority": "low"})["priority"] == "low"
     api.send_request("POST /v1/jobs/all/cancel")
     api.send_request("DELETE /v1/jobs/all")
     api.send_request("POST /v1/tokens", {"name": "unchecked", "role": "reader"}, 400)

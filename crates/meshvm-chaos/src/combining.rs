@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use meshvm_serializability::combining::{CombinedJob, RETRY_PARAMETERS, RUN_PARAMETERS};
+use rand::Rng;
 use rand::rngs::SmallRng;
 use serde_json::{Value, json};
 
@@ -18,7 +19,10 @@ pub(crate) fn run_combined_round(name: &str, clients: &Clients<'_>, mut rng: Sma
     let lines = job.iter_inputs().map(|(id, input)| json!({"id": id, "input": input}).to_string());
     clients.write_lines(&format!("{name}.jsonl"), lines)?;
     // A failure of a program or of `combine` makes the exit code 1.
-    let run = format!("run {name}.py --inputs {name}.jsonl --combine --job-id {name} --parameters {RUN_PARAMETERS}");
+    let priority = if rng.random() { "high" } else { "low" };
+    let run = format!(
+        "run {name}.py --inputs {name}.jsonl --combine --job-id {name} --priority {priority} --parameters {RUN_PARAMETERS}"
+    );
     let first_lines: Vec<Value> = read_output(clients, &run, 1)?;
     let retry = format!("job retry {name} --retry-number 1 --parameters {RETRY_PARAMETERS}");
     let final_lines: Vec<Value> = read_output(clients, &retry, 1)?;

@@ -93,7 +93,7 @@ pub use meshvm_formats::{
     OutputEncoder, OutputFile, OutputFormat, PartFormat, QuoteStyle, RecordBatches, Source, SourceList, TableBuilder,
     TableKind, Template, parse_column_type, sync_directory_entry, write_masked_record,
 };
-pub use meshvm_protocol::{AccessRole, OperationKind, Status, StorageUrl};
+pub use meshvm_protocol::{AccessRole, OperationKind, Priority, Status, StorageUrl};
 pub use meshvm_transport::{Credentials, Session};
 pub use operations::OperationArguments;
 pub use operations::export::{ExportPlan, ExportSummary};

@@ -53,6 +53,7 @@ fn get_required_role(method: &Method, uri: &Uri) -> AccessRole {
         (&Method::POST, "feeds") if uri.path().ends_with("/changes") => AccessRole::Reader,
         // The handler checks the role of the operation's kind.
         (&Method::POST, "operations") => AccessRole::Reader,
+        (&Method::PUT, "jobs") => AccessRole::Writer,
         (&Method::POST, "records" | "jobs" | "call" | "exports" | "imports" | "backups") => AccessRole::Writer,
         _ => AccessRole::Admin,
     }

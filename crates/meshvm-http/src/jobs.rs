@@ -9,7 +9,7 @@ use meshvm_client::{
     JobFilter, JobList, JobProfile, JobStatus, OutputFormat, ProgramTrace, ResultGroups, Retention, TableKind,
     parse_variant,
 };
-use meshvm_protocol::JobSource;
+use meshvm_protocol::{JobSource, Priority};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -106,6 +106,21 @@ pub(crate) async fn trace_program(
 
 pub(crate) async fn cancel_job(State(api): ApiState, id: JobId) -> Result<Json<JobStatus>, ApiError> {
     Ok(Json(api.get_client().await?.cancel_job(&id?).await?))
+}
+
+pub(crate) async fn set_priority(
+    State(api): ApiState,
+    id: JobId,
+    request: Request,
+) -> Result<Json<JobStatus>, ApiError> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct PriorityRequest {
+        priority: Priority,
+    }
+    let (PriorityRequest { priority }, _) =
+        process_body(&api, request, |body| serde_json::from_slice(body).map_err(ApiError::invalid)).await?;
+    Ok(Json(api.get_client().await?.set_job_priority(&id?, priority).await?))
 }
 
 pub(crate) async fn delete_job(State(api): ApiState, id: JobId) -> Result<Json<Value>, ApiError> {

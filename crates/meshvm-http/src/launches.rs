@@ -13,7 +13,7 @@ use meshvm_client::{
     RunOptions, StorageUrl, parse_start_timeout,
 };
 use meshvm_compiler::{Modules, collect_modules};
-use meshvm_protocol::{JobSource, Placement};
+use meshvm_protocol::{JobSource, Placement, Priority};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -83,6 +83,7 @@ define_job_request! {
         /// Required, because a caller whose response is lost could not otherwise repeat the request safely.
         job_id: String,
         rate: Option<NonZeroU32>,
+        priority: Option<Priority>,
     }
 }
 
@@ -104,6 +105,7 @@ define_job_request! {
         #[serde(borrow)]
         input: &'a RawValue,
         start_timeout: Option<f64>,
+        priority: Option<Priority>,
     }
 }
 
@@ -212,6 +214,7 @@ fn parse_launch(
         retry: request.retry_failed.map(|job_id| RetryOptions { job_id, may_repeat_writes: request.repeat_writes }),
         is_detached: true,
         rate: request.rate,
+        priority: request.priority,
         ..Default::default()
     };
     Ok((create_source(request.source, &request.modules), arguments, input_source, options))
@@ -278,7 +281,8 @@ pub(crate) async fn call_program(State(api): ApiState, request: Request) -> Resu
         let source = request.source.map(|source| JobSource { source, modules: request.modules, ..Default::default() });
         let start_timeout =
             request.start_timeout.map(|seconds| parse_start_timeout(&seconds.to_string())).transpose()?;
-        let options = CallOptions { job_id: request.job_id, source, definition, start_timeout, ..Default::default() };
+        let CallRequest { job_id, priority, .. } = request;
+        let options = CallOptions { job_id, source, definition, start_timeout, priority, ..Default::default() };
         Ok((options, request.id, request.input.to_owned()))
     };
     let (body, upload_permit) = api.json_bodies.read_body(request.into_body()).await?;

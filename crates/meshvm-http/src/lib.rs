@@ -30,7 +30,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware;
-use axum::routing::{delete, get, post};
+use axum::routing::{delete, get, post, put};
 use meshvm_client::{Client, ClientError, ClientOptions, Credentials, ImportQuota, NodeStatusReader};
 use meshvm_protocol::NodeStatus;
 use tokio::sync::{OnceCell, Semaphore};
@@ -136,6 +136,7 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .route("/v1/jobs", get(jobs::list_jobs).post(launches::launch_job).delete(jobs::delete_old_jobs))
         .route("/v1/jobs/{id}", get(jobs::get_job_status).delete(jobs::delete_job))
         .route("/v1/jobs/{id}/cancel", post(jobs::cancel_job))
+        .route("/v1/jobs/{id}/priority", put(jobs::set_priority))
         .route("/v1/jobs/{id}/retry", post(launches::retry_job))
         .route("/v1/jobs/{id}/source", get(jobs::get_job_source))
         .route("/v1/jobs/{id}/changes", get(jobs::read_changes))

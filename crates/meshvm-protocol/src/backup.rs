@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CombinedValue, HistoryBlock, HistoryPosition, IdBlock, IdBlockAddress, Incarnation, InstallationPart,
-    JobDefinition, JobNumber, JobPhase, ProgramIdBlock, ProgramPath, RetryOrigin, Status,
+    JobDefinition, JobNumber, JobPhase, JobSchedule, ProgramIdBlock, ProgramPath, RetryOrigin, Status,
 };
 
 /// Random for each backup.
@@ -49,6 +49,8 @@ pub enum JobEntry {
     StartDeadline(JobNumber, String, NonZeroU64),
     /// It belongs to the shard that `ClusterMap::locate_id_list` names.
     IdBlock(JobNumber, IdBlockAddress, IdBlock),
+    /// Follows the `Summary` of a job whose schedule was changed. Every data shard stores it.
+    Schedule(JobNumber, JobSchedule),
 }
 
 /// A key of the metadata shard, and its value.

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::format::deserialize_since;
-use crate::{BATCH_BYTES, Incarnation, JobDefinition, JobNumber, RequestError, ShardId, Status, pack, unpack};
+use crate::{
+    BATCH_BYTES, Incarnation, JobDefinition, JobNumber, JobSchedule, RequestError, ShardId, Status, pack, unpack,
+};
 
 /// The maximum length of an [`IdBlock`], packed or unpacked. Clients close a block at `BATCH_BYTES`.
 pub const ID_BLOCK_BYTES_MAX: usize = 2 * BATCH_BYTES;
@@ -90,6 +92,12 @@ pub struct JobRecord {
     /// Whether its definition has a combiner.
     #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
     pub combines: bool,
+    /// A retry has that of its job.
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub schedule: JobSchedule,
+    /// Every data shard has at least this `JobSchedule::version`.
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub applied_schedule_version: u64,
     /// The latest one of each submission that the nodes launch.
     #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
     pub launch_operations: Vec<LaunchOperation>,
@@ -309,6 +317,10 @@ pub enum JobEvent {
     },
     /// Sets `combine_error` once.
     RecordCombineError(String),
+    /// Has no effect unless its version is higher than the stored one.
+    Schedule(JobSchedule),
+    /// Raises `applied_schedule_version`.
+    ConfirmSchedule(u64),
 }
 
 /// A job's number, and a count that rises with each submission and retry, and with the first call.
@@ -369,6 +381,10 @@ impl JobRecord {
             }
             JobEvent::RecordWrites(had_writes) => _ = self.had_writes.get_or_insert(had_writes),
             JobEvent::Advance(phase) => self.phase = self.phase.max(phase),
+            JobEvent::Schedule(schedule) => self.schedule.advance_to(schedule),
+            JobEvent::ConfirmSchedule(version) => {
+                self.applied_schedule_version = self.applied_schedule_version.max(version)
+            }
             JobEvent::Cancel { earlier_count } => {
                 self.cancellation_count = self.cancellation_count.max(earlier_count.saturating_add(1));
                 self.phase = self.phase.max(JobPhase::Cancelled)
@@ -388,6 +404,10 @@ impl JobRecord {
     /// Whether the job precedes a recovery, so that its homes launch nothing more.
     pub fn is_abandoned(&self) -> bool {
         self.number.0 < self.incarnation.get_first_number()
+    }
+
+    pub fn is_schedule_applied(&self) -> bool {
+        self.applied_schedule_version >= self.schedule.version
     }
 
     pub fn list_retry_origins(&self) -> Vec<RetryOrigin> {

@@ -28,6 +28,7 @@ mod recovery;
 mod recovery_procedure;
 mod replica_set;
 mod requests;
+mod schedule;
 mod status;
 mod storage_url;
 mod tokens;
@@ -102,6 +103,7 @@ pub use requests::{
     RequestError, Response, ShardRequest, WRITER_COUNT_MAX, WRITER_NAME_BYTES_MAX, WriterEpoch,
 };
 pub use requests::{FeedRequest, FeedResponse, FeedTableRequest};
+pub use schedule::{JobSchedule, Priority};
 pub use status::{
     HOT_PARTITION_COUNT_MAX, HotPartition, Initialization, NodeStatus, ReplicaRole, ReplicaStatus, Slowness,
 };

@@ -10,9 +10,9 @@ use clap::error::{ContextKind, ErrorKind};
 use clap::{CommandFactory, FromArgMatches, Parser};
 use meshvm_client::{
     AccessRole, CallArguments, Client, ExportArguments, FeedCreateArguments, FeedReadArguments, ImportCommandArguments,
-    ImportInput, ImportProgress, JobFilter, JobQuery, OperationArguments, RestorePlan, ResultsArguments, Retention,
-    RetryArguments, RunCommandArguments, ScanArguments, Source, SourceList, Status, StorageUrl, TaskStream,
-    add_url_checks, compile_file,
+    ImportInput, ImportProgress, JobFilter, JobQuery, OperationArguments, Priority, RestorePlan, ResultsArguments,
+    Retention, RetryArguments, RunCommandArguments, ScanArguments, Source, SourceList, Status, StorageUrl, TaskStream,
+    add_url_checks, compile_file, parse_variant,
 };
 use pyo3::exceptions::PyTypeError;
 use pyo3::{PyErr, PyResult};
@@ -127,6 +127,11 @@ pub(crate) enum Command {
     },
     CancelJob {
         job_id: String,
+    },
+    SetPriority {
+        job_id: String,
+        #[arg(value_parser = parse_variant::<Priority>)]
+        priority: Priority,
     },
     DeleteJob {
         job_id: String,
@@ -275,6 +280,9 @@ impl Command {
                 output.send_summary(undo.get_summary()).await
             }
             Self::CancelJob { job_id } => output.send_summary(client.await?.cancel_job(&job_id).await?).await,
+            Self::SetPriority { job_id, priority } => {
+                output.send_summary(client.await?.set_job_priority(&job_id, priority).await?).await
+            }
             Self::DeleteJob { job_id } => Ok(client.await?.delete_job(&job_id).await?),
         }
     }

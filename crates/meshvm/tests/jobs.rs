@@ -16,6 +16,8 @@ mod pipelines;
 mod repeats;
 #[path = "jobs/retries.rs"]
 mod retries;
+#[path = "jobs/schedules.rs"]
+mod schedules;
 mod support;
 #[path = "jobs/undo.rs"]
 mod undo;

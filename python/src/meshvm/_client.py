@@ -26,6 +26,7 @@ from meshvm._options import (
     LaunchOptions,
     ListOptions,
     OperationOptions,
+    Priority,
     RestoreOptions,
     ResultsOptions,
     RetryOptions,
@@ -420,6 +421,10 @@ class Job:
     def trace_program(self, program_id: str) -> dict[str, Any]:
         """Return the output of `meshvm program trace --json`."""
         return self.client._start_call("trace-program", self.id, program_id).read_summary()
+
+    def set_priority(self, priority: Priority) -> None:
+        """Set the share of a busy cluster that the job and its retries get."""
+        self.client._start_call("set-priority", self.id, priority).read_summary()
 
     def cancel(self) -> None:
         """End each unfinished program at its next stop, with the status `cancelled`. Its earlier writes remain."""

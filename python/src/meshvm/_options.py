@@ -14,6 +14,7 @@ from meshvm._rows import FilePath
 
 Duration = str | timedelta
 """Text has a unit, as in `"90s"`, `"12h"` or `"30d"`."""
+Priority = Literal["high", "normal", "low"]
 JobOutcome = Literal[
     "running",
     "completed",
@@ -103,6 +104,7 @@ class DefinitionOptions(TypedDict, total=False):
 
 class CallOptions(DefinitionOptions, total=False):
     start_timeout: float | Duration | None
+    priority: Priority | None
 
 
 class RetryOptions(DefinitionOptions, OutputOptions, total=False):
@@ -128,6 +130,7 @@ class LaunchOptions(ProgramOptions, total=False):
     job_id: str | None
     new_job: bool
     add_programs: bool
+    priority: Priority | None
     rate: int | None
 
 

@@ -4,9 +4,13 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use meshvm_protocol::Priority;
+
 use crate::jobs::duration::parse_start_timeout;
 use crate::jobs::program_file::read_program;
-use crate::{CallOptions, Client, DefinitionArguments, JobRetry, Result, ResultBatch, RunOptions, RunPlan};
+use crate::{
+    CallOptions, Client, DefinitionArguments, JobRetry, Result, ResultBatch, RunOptions, RunPlan, parse_variant,
+};
 
 #[derive(clap::Args)]
 pub struct RetryArguments {
@@ -64,6 +68,9 @@ pub struct CallArguments {
     /// End the call as `expired` unless it starts within this time
     #[arg(long, value_name = "SECONDS", value_parser = parse_start_timeout, allow_negative_numbers = true)]
     start_timeout: Option<Duration>,
+    /// Set the job's share of a busy cluster: high, normal or low
+    #[arg(long, value_parser = parse_variant::<Priority>)]
+    priority: Option<Priority>,
     #[command(flatten)]
     definition: DefinitionArguments,
 }
@@ -71,8 +78,8 @@ pub struct CallArguments {
 impl CallArguments {
     pub async fn call_program(self, client: &Client) -> Result<ResultBatch> {
         let source = self.program.as_deref().map(read_program).transpose()?;
-        let Self { job_id, definition, start_timeout, .. } = self;
-        let options = CallOptions { job_id, source, definition, start_timeout, ..Default::default() };
+        let Self { job_id, definition, start_timeout, priority, .. } = self;
+        let options = CallOptions { job_id, source, definition, start_timeout, priority, ..Default::default() };
         client.call_program(&options, self.id, self.input.as_bytes()).await
     }
 }

@@ -2,11 +2,12 @@
 
 use std::num::NonZeroU32;
 
-use meshvm_protocol::JobSource;
+use meshvm_protocol::{JobSource, Priority};
 use tokio::sync::SetOnce;
 
 use crate::{
     Client, ClientError, DefinitionArguments, FileOptions, Inputs, Result, RetryOptions, RunOptions, SourceList,
+    parse_variant,
 };
 
 #[derive(Clone, Debug, clap::Args)]
@@ -49,11 +50,14 @@ pub struct RunArguments {
     /// Launch at most this many programs per second
     #[arg(long, value_name = "N")]
     rate: Option<NonZeroU32>,
+    /// The job's share of a busy cluster: high, normal or low [default: that of an existing job, else normal]
+    #[arg(long, value_parser = parse_variant::<Priority>)]
+    priority: Option<Priority>,
     /// Print the job id and return once every launch is acknowledged; see `meshvm job results`
     #[arg(long)]
     pub detach: bool,
     /// Run the programs in this process against the cluster's records, list their writes and apply none
-    #[arg(long, conflicts_with_all = ["detach", "job_id", "rate"])]
+    #[arg(long, conflicts_with_all = ["detach", "job_id", "rate", "priority"])]
     pub dry_run: bool,
 }
 
@@ -70,6 +74,7 @@ impl RunArguments {
             retry: self.retry_failed.clone().map(|job_id| RetryOptions { job_id, may_repeat_writes }),
             is_detached: self.detach,
             rate: self.rate,
+            priority: self.priority,
             ..Default::default()
         }
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    Call, JobDefinition, JobEvent, JobNumber, JobRecord, JobRequest, JobResponse, JobSource, Launch, RequestError,
-    Response, ShardId, ShardRequest, Status,
+    Call, JobDefinition, JobEvent, JobNumber, JobRecord, JobRequest, JobResponse, JobSource, Launch, Priority,
+    RequestError, Response, ShardId, ShardRequest, Status,
 };
 use rand::Rng;
 use tokio::sync::OnceCell;
@@ -33,6 +33,8 @@ pub struct CallOptions {
     pub source: Option<JobSource>,
     pub definition: DefinitionArguments,
     pub submitter: Option<String>,
+    /// Becomes the priority of the job.
+    pub priority: Option<Priority>,
     /// The program expires unless it starts within this time.
     #[serde(skip)]
     pub start_timeout: Option<Duration>,
@@ -91,13 +93,14 @@ impl Client {
         Ok(client.poll_latest_result(call))
     }
 
-    /// Returns a handle for the current catalog, and a cell that is empty if that catalog is known to lack its job.
+    /// Returns a handle for the current catalog, and a cell that is empty if that catalog is known to lack its job,
+    /// or to have another priority for it.
     async fn find_target(&self, options: &CallOptions) -> (Self, Arc<OnceCell<Target>>) {
         loop {
             let client = self.follow_catalog();
             let cell = client.get_call_targets().get_cell(options);
             match cell.get().filter(|target| target.begin_confirmation()) {
-                Some(target) if Box::pin(client.has_lost_job(&options.job_id, target.job)).await => {
+                Some(target) if Box::pin(client.is_target_outdated(options, target.job)).await => {
                     client.get_call_targets().remove_cell(&cell)
                 }
                 _ => return (client, cell),
@@ -105,11 +108,12 @@ impl Client {
         }
     }
 
-    async fn has_lost_job(&self, job_id: &str, number: JobNumber) -> bool {
-        matches!(
-            timeout(CONFIRMATION_TIMEOUT, self.get_numbered_job(job_id, number)).await,
-            Ok(Err(ClientError::Refused(RequestError::JobLost(_) | RequestError::CatalogReplaced)))
-        )
+    async fn is_target_outdated(&self, options: &CallOptions, number: JobNumber) -> bool {
+        match timeout(CONFIRMATION_TIMEOUT, self.get_numbered_job(&options.job_id, number)).await {
+            Ok(Ok(job)) => options.priority.is_some_and(|priority| priority != job.schedule.priority),
+            Ok(Err(ClientError::Refused(RequestError::JobLost(_) | RequestError::CatalogReplaced))) => true,
+            _ => false,
+        }
     }
 
     /// Returns the result of `call`, or of the latest retry that has launched its program again.
@@ -211,7 +215,7 @@ impl Client {
     }
 
     async fn open_target(&self, options: &CallOptions) -> Result<Target> {
-        let CallOptions { job_id, source, definition, submitter, .. } = options.clone();
+        let CallOptions { job_id, source, definition, submitter, priority, .. } = options.clone();
         if let Some(source) = source {
             let (definition, source) = definition.compile_job(source, None).await?;
             let options =
@@ -229,8 +233,11 @@ impl Client {
             let message = format!("job {job_id} has run with --combine, so it would not keep the value of a call");
             return Err(ClientError::InvalidArgument(message));
         }
-        if !job.accepts_calls && !job.is_abandoned() {
-            self.update_job(&job_id, JobEvent::AcceptCalls).await?;
+        if !job.is_abandoned() {
+            if !job.accepts_calls {
+                self.update_job(&job_id, JobEvent::AcceptCalls).await?;
+            }
+            self.prepare_schedule(&job, priority).await?;
         }
         let Some(definition) = self.find_definition(job.number).await? else {
             self.refuse_new_deletion(&job).await?;

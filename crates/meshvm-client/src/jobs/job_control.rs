@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use futures_util::TryStreamExt;
 use meshvm_protocol::{
     HistoryState, JobCounts, JobEvent, JobNumber, JobPhase, JobProgress, JobRecord, JobRequest, JobResponse,
-    LOCK_WAIT_COUNT_MAX, LockWait, RequestError, Response, ShardId, ShardRequest, Status, Submission, TraceRequest,
-    TraceResponse, UndoCounts,
+    LOCK_WAIT_COUNT_MAX, LockWait, Priority, RequestError, Response, ShardId, ShardRequest, Status, Submission,
+    TraceRequest, TraceResponse, UndoCounts,
 };
 use serde::Serialize;
 use tokio::time::sleep;
@@ -18,6 +18,9 @@ use crate::{Client, ClientError, Result};
 pub struct JobStatus {
     pub id: String,
     pub phase: JobPhase,
+    pub priority: Priority,
+    /// False while the command that has last changed the fields above is running, and if it was interrupted.
+    pub is_schedule_applied: bool,
     pub history: HistoryStatus,
     /// Those of the latest complete undo.
     pub undo: Option<UndoCounts>,
@@ -110,11 +113,13 @@ impl Client {
         }
         let counts = self.combine_counts(&job, counts, &retries, &retry_counts, self.find_lost_retries(&job)).await?;
         let lock_waits = self.describe_lock_waits(&job, &snapshot.shards).await?;
-        let history = HistoryStatus::from_record(&job);
+        let (history, is_schedule_applied) = (HistoryStatus::from_record(&job), job.is_schedule_applied());
         let retries = job.retries.into_iter().map(|link| link.name).collect();
         Ok(JobStatus {
             id: job.name,
             phase: job.phase,
+            priority: job.schedule.priority,
+            is_schedule_applied,
             history,
             undo: job.undo_counts,
             created_at_ms: job.created_at_ms,

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use futures_util::future::{ready, try_join_all};
 use futures_util::stream::{BoxStream, StreamExt, TryStreamExt};
-use meshvm_protocol::{Incarnation, JobCounts, JobEvent, JobNumber, JobPhase, JobRecord, RequestError, Status};
+use meshvm_protocol::{
+    Incarnation, JobCounts, JobEvent, JobNumber, JobPhase, JobRecord, Priority, RequestError, Status,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::connection::Stopwatch;
@@ -47,6 +49,7 @@ pub struct JobListing {
     pub id: String,
     pub outcome: JobOutcome,
     pub phase: JobPhase,
+    pub priority: Priority,
     /// The name of the program's main file.
     pub program: Option<String>,
     pub submitter: Option<String>,
@@ -200,6 +203,7 @@ impl Lister<'_> {
             id: job.name.clone(),
             outcome,
             phase: job.phase,
+            priority: job.schedule.priority,
             program: get_file_name(&job),
             submitter: job.submitter.clone(),
             created_at_ms: job.created_at_ms,

@@ -6,7 +6,7 @@
 //! | Running it | `run_options`, `run`, `call`, `dry_run`, `latency` |
 //! | Repeated and concurrent runs | `submission`, `code_hash`, `retry`, `retry_counts`, `lost_retries` |
 //! | Results | `results`, `result_cursor`, `rollback_check`, `job_results`, `result_groups`, `combiner`, `combined_results` |
-//! | Existing jobs | `catalog`, `job_list`, `job_control`, `duration`, `retention`, `trace`, `trace_tree`, `profile`, `changes`, `undo` |
+//! | Existing jobs | `catalog`, `job_list`, `job_control`, `schedule`, `duration`, `retention`, `trace`, `trace_tree`, `profile`, `changes`, `undo` |
 
 pub(crate) mod call;
 pub(crate) mod catalog;
@@ -38,6 +38,7 @@ pub(crate) mod retry_counts;
 pub(crate) mod rollback_check;
 pub(crate) mod run;
 pub(crate) mod run_options;
+pub(crate) mod schedule;
 pub(crate) mod submission;
 pub(crate) mod trace;
 pub(crate) mod trace_tree;

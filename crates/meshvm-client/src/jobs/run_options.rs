@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use meshvm_protocol::{JobDefinition, JobSource, RetryClaim};
+use meshvm_protocol::{JobDefinition, JobSource, Priority, RetryClaim};
 
 use crate::DefinitionArguments;
 use crate::Inputs;
@@ -44,6 +44,8 @@ pub struct RunOptions {
     pub is_detached: bool,
     /// The maximum number of launches per second.
     pub rate: Option<NonZeroU32>,
+    /// Becomes the priority of the job.
+    pub priority: Option<Priority>,
 }
 
 /// The arguments of `Client::start_run`.

@@ -13,7 +13,7 @@ use twox_hash::XxHash3_64;
 use self::disk_space::SpaceTracker;
 use self::outgoing::Outgoing;
 use crate::config::{Config, Identity};
-use crate::flow::{Congestion, Memory, Pool};
+use crate::flow::{Congestion, Memory, Pool, PriorityScheduler};
 use crate::io::{LogPosition, SharedFiles, Timestamp};
 use crate::metrics::{Counters, Distributions};
 use crate::routing::{Assignments, Router, Routes};
@@ -61,6 +61,7 @@ pub(crate) struct Context {
     pub router: Router,
     pub assignments: Assignments,
     pub congestion: Congestion,
+    pub priorities: PriorityScheduler,
     outgoing: Outgoing,
     random_count: u64,
     last_sequence: u64,
@@ -95,6 +96,7 @@ impl Context {
             distributions: Distributions::default(),
             assignments: Assignments::default(),
             congestion: Congestion::default(),
+            priorities: PriorityScheduler::default(),
             outgoing: Outgoing::default(),
             random_count: 0,
             last_sequence: 0,

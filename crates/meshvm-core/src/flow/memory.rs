@@ -224,9 +224,10 @@ impl Memory {
         pools.into_iter().map(|pool| &mut pool.limit).chain([&mut self.partition_limit, &mut self.start_limit])
     }
 
-    pub(crate) fn can_start_program(&self) -> bool {
+    /// Each lower priority with work may have taken the limit already.
+    pub(crate) fn can_start_program(&self, lower_priority_count: usize) -> bool {
         let pools = [&self.inbox, &self.uncommitted_stops, &self.moving_ghosts, &self.delegated_states];
-        pools.into_iter().map(Pool::used).sum::<usize>() < self.start_limit
+        pools.into_iter().map(Pool::used).sum::<usize>() < self.start_limit * (1 + lower_priority_count)
     }
 
     pub(crate) fn can_request_state(&self) -> bool {

@@ -5,6 +5,8 @@
 //! A job that keeps being preempted swaps roles with that one worker, whose job then keeps its next turn twice as long.
 //! To swap back, that job must wait for twice the duration of the run that it lost, so the shorter stop ends first.
 //!
+//! A job's time counts for less, and its wait for a turn for more, the higher its priority is.
+//!
 //! Within a job, the stops take turns: its latest run expires if another stop waits
 //! (journal/bugs/B305-overlapping-run-starves.md). That does not end a turn that the job has taken from another.
 
@@ -12,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use meshvm_protocol::JobNumber;
+use meshvm_protocol::{JobNumber, Priority};
 use rustc_hash::FxHashMap;
 
 use super::quotas::JobQuotas;
@@ -25,6 +27,9 @@ const PREEMPTION_TIME_MIN: Duration = Duration::from_millis(20);
 const PREEMPTION_COUNT_MAX: u32 = 3;
 const TURN_DURATION_MIN: Duration = Duration::from_secs(2);
 const RUN_TIMEOUT_MIN: Duration = Duration::from_millis(500);
+
+/// The ratio between the shares of two jobs whose priorities are adjacent.
+const PRIORITY_FACTOR: u32 = 32;
 
 /// Each new maximum of a stop's timeouts exceeds the sum before it, so a stop loses less than three times its duration.
 const STOP_TIMEOUT_BASE: u32 = 3;
@@ -54,7 +59,8 @@ struct Slot {
 
 #[derive(Default)]
 struct JobShare {
-    /// Of the tasks that have ended.
+    priority: Priority,
+    /// Of the tasks that have ended, weighted by `weigh_time`.
     used_time: Duration,
     /// When the job arrived, or last got the worker that is not preempted.
     turn_time: Timestamp,
@@ -70,6 +76,20 @@ struct JobShare {
     longest_duration: Duration,
 }
 
+impl JobShare {
+    fn weigh_time(&self, time: Duration) -> Duration {
+        match self.priority {
+            Priority::Low => time * PRIORITY_FACTOR,
+            Priority::Normal => time,
+            Priority::High => time / PRIORITY_FACTOR,
+        }
+    }
+
+    fn weigh_wait(&self, now: Timestamp) -> Duration {
+        (now - self.turn_time) * PRIORITY_FACTOR.pow(self.priority as u32)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct WorkerScheduler {
     slots: Vec<Slot>,
@@ -83,7 +103,18 @@ impl WorkerScheduler {
     fn get_used_time(&self, job: JobNumber, now: Timestamp) -> Duration {
         let running_time: Duration =
             self.slots.iter().filter(|slot| slot.job == job).map(|slot| now - slot.start_time).sum();
-        running_time + self.shares.get(&job).map_or(Duration::ZERO, |share| share.used_time)
+        self.shares.get(&job).map_or(running_time, |share| share.used_time + share.weigh_time(running_time))
+    }
+
+    fn get_share(&mut self, job: JobNumber, now: Timestamp) -> &mut JobShare {
+        self.shares.entry(job).or_insert(JobShare { turn_time: now, ..JobShare::default() })
+    }
+
+    pub(crate) fn set_priority(&mut self, job: JobNumber, priority: Priority, now: Timestamp) {
+        let share = self.get_share(job, now);
+        // A raised job has no debt from its earlier weight.
+        share.used_time /= PRIORITY_FACTOR.pow((priority as u32).saturating_sub(share.priority as u32));
+        share.priority = priority;
     }
 
     /// Returns which of `waiting_jobs` may start a task now. If none, a worker may be preempted for a later call.
@@ -94,12 +125,13 @@ impl WorkerScheduler {
         now: Timestamp,
     ) -> Option<JobNumber> {
         for &job in waiting_jobs {
-            self.shares.entry(job).or_insert(JobShare { turn_time: now, ..JobShare::default() });
+            self.get_share(job, now);
         }
         if self.slots.len() < worker_count && self.slots.iter().all(|slot| slot.is_preemptible) {
             let is_new_turn = |job| self.continued_turn.is_none_or(|(continued_job, _)| continued_job != job);
-            let get_rank =
-                |job: &JobNumber| (is_new_turn(*job), self.shares[job].turn_time, self.shares[job].used_time);
+            let get_rank = |job: &JobNumber| {
+                (is_new_turn(*job), std::cmp::Reverse(self.shares[job].weigh_wait(now)), self.shares[job].used_time)
+            };
             return waiting_jobs.iter().copied().min_by_key(get_rank);
         }
         let (used_time, job) = waiting_jobs.iter().map(|&job| (self.get_used_time(job, now), job)).min()?;
@@ -199,7 +231,7 @@ impl WorkerScheduler {
                 self.continued_turn = slot.turn_start.map(|turn_start| (slot.job, turn_start));
             }
             self.shares.entry(slot.job).and_modify(|share| {
-                share.used_time += now - slot.start_time;
+                share.used_time += share.weigh_time(now - slot.start_time);
                 if !slot.cancellation.load(Ordering::Relaxed) {
                     (share.preemption_count, share.lost_duration) = (0, Duration::ZERO);
                     share.longest_duration = share.longest_duration.max(now - slot.start_time);
@@ -222,6 +254,25 @@ mod tests {
     use std::collections::VecDeque;
 
     use super::*;
+
+    #[test]
+    fn high_priority_job_gets_most_workers_and_no_job_starves() {
+        let priorities =
+            [Priority::High, Priority::Normal, Priority::Normal, Priority::Normal, Priority::Normal, Priority::Low];
+        let jobs = Vec::from_iter((0..priorities.len() as u64).map(JobNumber));
+        let (mut scheduler, mut task_counts) = (WorkerScheduler::default(), [0; 6]);
+        for step in 0..5000 {
+            let [start_time, end_time] = [step, step + 1].map(|step| Timestamp(Duration::from_millis(10 * step)));
+            jobs.iter().zip(priorities).for_each(|(&job, priority)| scheduler.set_priority(job, priority, start_time));
+            let tasks = [(); 2].map(|()| {
+                let job = scheduler.choose_job(&jobs, 2, start_time).unwrap();
+                task_counts[job.0 as usize] += 1;
+                scheduler.begin_task(job, 0, start_time).0
+            });
+            tasks.into_iter().for_each(|task| scheduler.end_task(task, end_time));
+        }
+        assert!(task_counts[0] > 8000 && task_counts[5] > 0 && task_counts[1] > 10 * task_counts[5], "{task_counts:?}");
+    }
 
     #[test]
     fn repeatedly_preempted_job_takes_over_the_protection_of_an_endless_stop() {

@@ -103,7 +103,8 @@ impl Leader {
             let state = state.or_else(|| self.executor.previews.find_state(&token.transfer));
             let attempt = token.transfer.get_attempt_id();
             let blocks_others = attempt.is_atomic() || self.participant.has_claims(attempt);
-            self.custody.inbox.admit(token, state, holder, blocks_others, context);
+            let priority = shard.ledger.job_flags.get_priority(token.transfer.program.job);
+            self.custody.inbox.admit(token, state, holder, blocks_others, priority, context);
         }
     }
 

@@ -22,6 +22,7 @@ impl Node {
     pub(super) fn run_programs(&mut self, tasks: &mut Vec<StopTask>) -> Result<bool, FatalError> {
         let failover_start = self.get_failover_start().filter(|_| self.count_transfers() >= BUSY_TRANSFER_COUNT);
         let context = &mut self.context;
+        context.priorities.advance_clock(context.now);
 
         let mut leaders: Vec<_> = self.replicas.values_mut().filter_map(Replica::get_working_leader).collect();
         // Each message of a failover would wait for the stops of the other shards.
@@ -67,6 +68,11 @@ impl Node {
             let jobs = Vec::from_iter(
                 active_leaders.flat_map(|(leader, _)| leader.iter_startable_stops()).map(|stop| stop.job),
             );
+            if let Some((_, shard)) = leaders.iter().find(|(_, shard)| shard.id != ShardId::METADATA) {
+                for &job in &jobs {
+                    self.services.workers.set_priority(job, shard.ledger.job_flags.get_priority(job), context.now);
+                }
+            }
             let Some(job) = self.services.workers.choose_job(&jobs, context.config.worker_count, context.now) else {
                 for task in
                     jobs.iter().filter_map(|&job| self.services.workers.interrupt_expired_task(job, context.now))

@@ -138,6 +138,7 @@ impl Shard {
             Command::CollectLinks(links) => links.into_iter().for_each(|link| self.delete_link(link)),
             Command::CancelJob { job, closes } => self.ledger.job_flags.cancel(job, closes),
             Command::SealJob(job) => self.ledger.job_flags.seal(job),
+            Command::ScheduleJob(job, schedule) => self.ledger.job_flags.advance_schedule(job, schedule),
             Command::RecordLastJob(job) => self.ledger.last_job = self.ledger.last_job.max(job),
             Command::PurgeJob(job) => {
                 self.ledger.job_flags.record_purge(job);

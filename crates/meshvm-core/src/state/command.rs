@@ -8,7 +8,7 @@ use std::mem;
 use std::num::NonZeroU32;
 
 use bytes::Bytes;
-use meshvm_protocol::{Epoch, JobNumber, ShardId, Status, pack_quickly};
+use meshvm_protocol::{Epoch, JobNumber, JobSchedule, ShardId, Status, pack_quickly};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -124,6 +124,7 @@ pub(crate) enum Command<'a> {
         child: ProgramKey,
         writes: Slice<'a>,
     },
+    ScheduleJob(JobNumber, JobSchedule),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

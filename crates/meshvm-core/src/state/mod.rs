@@ -20,7 +20,9 @@ mod trailer;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use meshvm_protocol::{Configuration, Epoch, Incarnation, JobNumber, JobProgress, RecoveryStep, ShardId};
+use meshvm_protocol::{
+    Configuration, Epoch, Incarnation, JobNumber, JobProgress, JobSchedule, Priority, RecoveryStep, ShardId,
+};
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -119,6 +121,9 @@ pub(crate) struct JobFlags {
     /// These take no new programs. A job that is closed leaves this set.
     #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<3, _, _>")]
     sealed: RangeSet<u64>,
+    /// Those that were ever changed. A job that is closed leaves this map.
+    #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<4, _, _>")]
+    schedules: BTreeMap<JobNumber, JobSchedule>,
 }
 
 impl JobFlags {
@@ -129,6 +134,7 @@ impl JobFlags {
         if closes {
             self.closed.insert(job.0..job.0 + 1);
             self.sealed.remove(job.0..job.0 + 1);
+            self.schedules.remove(&job);
         }
     }
 
@@ -136,6 +142,16 @@ impl JobFlags {
         if !self.is_closed(job) {
             self.sealed.insert(job.0..job.0 + 1);
         }
+    }
+
+    pub(crate) fn advance_schedule(&mut self, job: JobNumber, schedule: JobSchedule) {
+        if !self.is_closed(job) {
+            self.schedules.entry(job).or_default().advance_to(schedule);
+        }
+    }
+
+    pub(crate) fn get_priority(&self, job: JobNumber) -> Priority {
+        self.schedules.get(&job).map(|schedule| schedule.priority).unwrap_or_default()
     }
 
     pub(crate) fn is_sealed(&self, job: JobNumber) -> bool {

@@ -96,6 +96,8 @@ impl JobEvent {
             | Self::Cancel { .. }
             | Self::BeginLaunch { .. }
             | Self::RecordCombineError(_)
+            | Self::Schedule(_)
+            | Self::ConfirmSchedule(_)
             | Self::Advance(JobPhase::Open | JobPhase::Cancelled) => AccessRole::Writer,
             Self::Advance(JobPhase::Deleting | JobPhase::Deleted) | Self::Expire { .. } | Self::RecordWrites(_) => {
                 AccessRole::Admin

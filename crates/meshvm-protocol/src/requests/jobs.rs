@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccessRole, CombinedValue, HistoryBlock, HistoryRequest, HistoryResponse, IdBlock, IdBlockAddress, JobDefinition,
-    JobNumber, JobProgress, Launch, LaunchSelection, ProgramResult, Receipt, RetryOrigin, TraceRequest, TraceResponse,
-    UndoMode,
+    JobNumber, JobProgress, JobSchedule, Launch, LaunchSelection, ProgramResult, Receipt, RetryOrigin, TraceRequest,
+    TraceResponse, UndoMode,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,6 +77,8 @@ pub enum JobRequest {
     StoreIdBlock(JobNumber, IdBlockAddress, IdBlock),
     /// Returns `IdBlock`, confirmed by a quorum.
     ReadIdBlock(JobNumber, IdBlockAddress),
+    /// Has no effect unless the version is higher than the shard's. Returns `JobProgress`.
+    ScheduleJob { job: JobNumber, schedule: JobSchedule },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -186,6 +188,7 @@ impl JobRequest {
             | Self::Call(_)
             | Self::RecordRetryOrigins(_)
             | Self::CancelJob { .. }
+            | Self::ScheduleJob { .. }
             | Self::CloseJob { .. } => AccessRole::Writer,
             Self::SealJob { .. } | Self::PurgeJob { .. } | Self::StoreIdBlock(..) => AccessRole::Admin,
         }

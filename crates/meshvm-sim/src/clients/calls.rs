@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use meshvm_client::{CallOptions, Client, ClientError, JobRetry};
 use meshvm_protocol::{JobSource, RequestError};
 use meshvm_serializability::calls::{CallJob, PlannedCall};
@@ -37,7 +37,8 @@ impl Context {
             };
             self.sleep_until_next_launch(scenario).await;
             self.history.borrow_mut().call_jobs.push(job.clone());
-            let lines = self.send_calls(&job, CALL_DELAY_MAX).await?;
+            let calls = async { Ok(self.send_calls(&job, CALL_DELAY_MAX).await?) };
+            let (lines, ()) = try_join(calls, self.reschedule_randomly(&job.name)).await?;
             self.check_calls(&job, &lines, true).await?;
             self.retry_expired_calls(&job).await?;
             self.delete_job(&job.name).await?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::try_join;
+use futures::future::try_join3;
 use meshvm_client::{Client, ClientError, DefinitionArguments, Inputs, JobRetry, RunOptions};
 use meshvm_protocol::{JobSource, RequestError};
 use meshvm_serializability::combining::{CombinedJob, RETRY_PARAMETERS, RUN_PARAMETERS};
@@ -78,8 +78,8 @@ impl Context {
             self.history.borrow_mut().combined_rounds.push(round.clone());
             let name = &round.job.name;
             let run = async { Ok(self.repeat_combined_run(&round).await?) };
-            let (lines, ()) =
-                try_join(run, self.cancel_randomly(name, round.is_cancelled, CANCELLATION_DELAY_MAX)).await?;
+            let cancel = self.cancel_randomly(name, round.is_cancelled, CANCELLATION_DELAY_MAX);
+            let (lines, (), ()) = try_join3(run, cancel, self.reschedule_randomly(name)).await?;
             let has_cancellation = round.is_cancelled && lines.iter().any(|line| line["status"] == "cancelled");
             if has_cancellation {
                 let has_value = lines.iter().any(|line| line.get("combined").is_some());

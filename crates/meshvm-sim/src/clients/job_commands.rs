@@ -4,16 +4,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshvm_client::{Client, ClientError};
-use meshvm_protocol::RequestError;
+use meshvm_protocol::{Priority, RequestError};
 use meshvm_serializability::undo::RecordName;
 use serde_json::Value;
 
 use super::Context;
 use super::command::{collect_lines, parse_lines};
 use super::records::Line;
+use crate::violation::require;
 use crate::{Scenario, Violation};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const RESCHEDULING_PROBABILITY: f64 = 0.6;
 const START_DELAY_MAX: Duration = Duration::from_millis(300);
 
 impl Context {
@@ -49,6 +51,24 @@ impl Context {
             let cancel = async |client: Client| client.cancel_job(job_id).await;
             self.prepare_command(format!("job cancel {job_id}")).repeat(cancel).await?;
         }
+        Ok(())
+    }
+
+    /// With some probability, changes the priority of the job soon after another client has created it.
+    pub(super) async fn reschedule_randomly(&self, job_id: &str) -> Result<(), Violation> {
+        if !self.draw_bool(RESCHEDULING_PROBABILITY) {
+            return Ok(());
+        }
+        self.wait_for_job(job_id).await?;
+        let priority = if self.draw_bool(0.5) { Priority::High } else { Priority::Low };
+        let set_priority = async |client: Client| client.set_job_priority(job_id, priority).await;
+        let status = self.prepare_command(format!("job set-priority {job_id}")).repeat(set_priority).await?;
+        require!(
+            status.priority == priority && status.is_schedule_applied,
+            CommandsKeepPromises,
+            "{status:?} lacks {priority:?}"
+        );
+        self.count_event("priority changes");
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join3;
+use futures::future::try_join4;
 use meshvm_client::{Client, ClientError, Inputs, RunOptions};
 use meshvm_protocol::{Budget, JobDefinition, Placement, RequestError, Status};
 use meshvm_serializability::trees::{SOURCE, TreeJob, check_changes};
@@ -123,7 +123,8 @@ impl Context {
             Ok(self.prepare_command(format!("run {name}")).repeat(run).await?)
         };
         let cancel = self.cancel_randomly(name, round.is_cancelled, INSPECTION_DELAY_MAX);
-        let (results, ..) = try_join3(run, cancel, self.trace_running_node(&round.job)).await?;
+        let (results, ..) =
+            try_join4(run, cancel, self.trace_running_node(&round.job), self.reschedule_randomly(name)).await?;
         self.check_tree_round(round, &results).await?;
         self.delete_job(name).await
     }

@@ -36,6 +36,7 @@ mod remote_inputs;
 mod replacements;
 mod replica_problems;
 mod requests;
+mod schedules;
 mod slow_disks;
 mod slow_nodes;
 mod snapshots;

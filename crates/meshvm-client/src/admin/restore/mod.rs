@@ -409,6 +409,7 @@ impl Client {
                             self.broadcast_request(self.map().data_shards().collect(), request).await?;
                         }
                     }
+                    JobEntry::Schedule(job, schedule) => self.send_schedule(job, schedule).await?,
                     JobEntry::Definition(job, definition) => {
                         send_to_catalog(RestoreRequest::LoadDefinition(job, definition)).await?;
                     }

@@ -178,6 +178,7 @@ impl Client {
             tracing::warn!("resuming job {}, which was interrupted", job.name);
         }
         if !job.is_abandoned() {
+            Box::pin(self.prepare_schedule(&job, options.priority)).await?;
             Box::pin(self.record_retry_origins(job.list_retry_origins())).await?;
         }
         let has_lost_retry =

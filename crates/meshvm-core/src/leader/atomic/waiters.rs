@@ -169,7 +169,7 @@ impl Participant {
                     && waiter.claims.iter().any(|access| self.locks.is_blocked(access, waiter.owner))
             })
         };
-        for id in inbox.request_states(tail.shard, is_blocked, context) {
+        for id in inbox.request_states(tail.shard, is_blocked, tail.get_job_flags(), context) {
             let waiter = self.waiters.waiters.get_mut(&id).expect("a blocked stop is a waiter");
             waiter.phase = Phase::Blocked { blocker: None, arrival: None };
             self.examine_waiter(id, inbox, tail, context);

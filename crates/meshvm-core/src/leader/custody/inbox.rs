@@ -7,16 +7,16 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 
-use meshvm_protocol::{Epoch, JobNumber, NodeId, ShardId, StopWait};
+use meshvm_protocol::{Epoch, JobNumber, NodeId, Priority, ShardId, StopWait};
 use meshvm_vm::State;
 use rustc_hash::FxHashMap;
 
 use super::arrival::{Arrival, ArrivalCause, ITEM_BYTES};
 use super::run_queue::RunQueue;
 use crate::context::Context;
-use crate::flow::Reservation;
+use crate::flow::{Rank, Reservation};
 use crate::io::{NEXT_TICK, Timestamp};
-use crate::state::Shard;
+use crate::state::{JobFlags, Shard};
 use crate::token::{AttemptId, FencingToken, ProgramKey, QueueKey, TransferId};
 use crate::wire::Body;
 
@@ -24,6 +24,10 @@ use crate::wire::Body;
 const REQUEST_TIMEOUT_FACTOR: u32 = 4;
 /// A queue may have this many times its share on request, because a state that must be rebuilt is slow to arrive.
 const REQUEST_WINDOW_FACTOR: usize = 3;
+/// What a request counts against a throttled priority, because the state may have to be rebuilt.
+const REQUEST_GAS: u64 = 40_000;
+/// One call of `request_states` skips at most this many queues of throttled jobs.
+const THROTTLED_QUEUE_COUNT_MAX: usize = 64;
 
 fn create_state_request(destination: ShardId, id: TransferId) -> Body {
     Body::StateRequest { destination, id, is_forwarded: false, committed_stop: None }
@@ -107,10 +111,19 @@ pub(crate) struct Inbox {
     blocked_bytes: FxHashMap<QueueKey, usize>,
 }
 
-/// A cancelled job ends also on a shard that is paused for lack of disk space, so that it can be deleted.
-fn may_run_job(job: JobNumber, shard: &Shard, context: &Context) -> bool {
-    context.memory.checkpoint_lag.has_quota(job)
-        && (!context.space.is_paused(shard.id) || shard.ledger.job_flags.is_cancelled(job))
+/// Returns `None` if the stops of `job` must wait. A cancelled job ends also on a shard that is paused for lack of disk space,
+/// so that it can be deleted.
+fn get_rank(job: JobNumber, shard: &Shard, context: &Context) -> Option<Rank> {
+    let flags = &shard.ledger.job_flags;
+    let may_write =
+        context.memory.checkpoint_lag.has_quota(job) && (!context.space.is_paused(shard.id) || flags.is_cancelled(job));
+    context.priorities.get_rank(flags.get_priority(job)).filter(|_| may_write)
+}
+
+/// A throttled priority leaves half of the inbox, where its stops wait long, to the higher ones.
+fn has_inbox_room(priority: Priority, requested_bytes: usize, context: &Context) -> bool {
+    let inbox = &context.memory.inbox;
+    inbox.used() + requested_bytes < inbox.limit >> u8::from(context.priorities.is_throttled(priority))
 }
 
 impl Inbox {
@@ -119,7 +132,7 @@ impl Inbox {
     }
 
     pub(crate) fn has_runnable_stops(&self, shard: &Shard, context: &Context) -> bool {
-        self.runnable.has_runnable_job(|job| may_run_job(job, shard, context))
+        self.runnable.has_runnable_job(|job| get_rank(job, shard, context).is_some())
     }
 
     pub(crate) fn count_runnable_queues(&self, job: JobNumber) -> usize {
@@ -152,7 +165,7 @@ impl Inbox {
     }
 
     pub(super) fn get_deadline(&self) -> Option<Timestamp> {
-        if self.starved.is_empty() {
+        if self.starved.is_empty() && self.runnable.is_empty() {
             self.request_deadlines.front().map(|&(deadline, _)| deadline)
         } else {
             Some(NEXT_TICK)
@@ -182,6 +195,7 @@ impl Inbox {
         state: Option<State>,
         holder: NodeId,
         blocks_others: bool,
+        priority: Priority,
         context: &mut Context,
     ) {
         let (key, state_bytes) =
@@ -191,7 +205,7 @@ impl Inbox {
         // Atomic programs have a larger share, because they hold locks while they wait.
         let used_bytes =
             if attempt.is_atomic() { ready_bytes / 2 } else { ready_bytes + self.get_blocked_bytes(key.1) };
-        let mut has_capacity = context.memory.inbox.is_below_limit() && used_bytes < context.memory.partition_limit;
+        let mut has_capacity = has_inbox_room(priority, 0, context) && used_bytes < context.memory.partition_limit;
         let mut is_known = false;
         if let Some(admission) = self.admissions.get_mut(&token.id) {
             // A custodian's probe does not displace its delegate, which has the state.
@@ -317,7 +331,8 @@ impl Inbox {
     pub(crate) fn take_next(&mut self, shard: &Shard, context: &Context) -> Option<Arrival> {
         loop {
             let mut arrival = self.runnable.take_next(
-                |job| may_run_job(job, shard, context),
+                !context.priorities.has_only_normal_work(),
+                |job| get_rank(job, shard, context),
                 |key| {
                     let Entry::Occupied(mut entry) = self.queues.entry(key) else {
                         unreachable!("runnable queues exist")
@@ -459,10 +474,12 @@ impl Inbox {
         &mut self,
         shard: ShardId,
         is_blocked: impl Fn(AttemptId) -> bool,
+        job_flags: &JobFlags,
         context: &mut Context,
     ) -> Vec<AttemptId> {
-        let (mut full_queue_count, mut blocked) = (0, Vec::new());
+        let (mut full_queue_count, mut throttled_count, mut blocked) = (0, 0, Vec::new());
         while full_queue_count < self.starved.len()
+            && throttled_count < THROTTLED_QUEUE_COUNT_MAX
             && context.memory.can_request_state()
             && let Some(key) = self.starved.pop_front()
         {
@@ -471,9 +488,14 @@ impl Inbox {
             let next_admission = queue.waiting.front().and_then(|id| self.admissions.get(id));
             let is_plain = next_admission.is_some_and(|admission| !admission.attempt.is_atomic());
             let blocked_bytes = if is_plain { blocked_bytes } else { 0 };
-            if queue.ready_bytes + blocked_bytes + queue.requested_bytes / REQUEST_WINDOW_FACTOR
+            let priority = job_flags.get_priority(key.0);
+            if context.priorities.get_rank(priority).is_none() {
+                (full_queue_count, throttled_count) = (full_queue_count + 1, throttled_count + 1);
+            } else if queue.ready_bytes + blocked_bytes + queue.requested_bytes / REQUEST_WINDOW_FACTOR
                 >= context.memory.partition_limit
                 || next_admission.is_some_and(|admission| !context.memory.can_request_state_from(admission.holder))
+                || (queue.ready_bytes + queue.requested_bytes > 0
+                    && !has_inbox_room(priority, context.memory.requested_states.used(), context))
             {
                 full_queue_count += 1;
             } else if let Some(id) = queue.waiting.pop_front() {
@@ -493,6 +515,7 @@ impl Inbox {
                     queue.requested_bytes += admission.state_bytes;
                     self.request_deadlines.push_back((deadline, id));
                     context.counters.states_requested += 1;
+                    context.priorities.charge_gas(priority, REQUEST_GAS);
                     context.send(admission.holder, create_state_request(shard, id));
                 }
             }

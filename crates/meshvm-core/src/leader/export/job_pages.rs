@@ -154,11 +154,14 @@ fn add_catalog(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failu
             if key.starts_with(&keys::encode_catalog("")) {
                 let job = decode_job(value)?;
                 let origins = job.list_retry_origins();
-                let JobRecord { name, number, phase, created_at_ms, .. } = job;
+                let JobRecord { name, number, phase, created_at_ms, schedule, .. } = job;
                 page.entries.push(JobEntry::Summary(JobSummary { name, number, phase, created_at_ms }));
                 // The retries of a job are deleted with it.
                 let is_needed = |origin: &RetryOrigin| origin.is_separate || phase != JobPhase::Deleted;
                 page.entries.extend(origins.into_iter().filter(is_needed).map(JobEntry::RetryOrigin));
+                if schedule.version > 0 && phase < JobPhase::Deleting {
+                    page.entries.push(JobEntry::Schedule(number, schedule));
+                }
             }
             let entry = CatalogEntry { key: Bytes::copy_from_slice(key), value: Bytes::copy_from_slice(value) };
             page.entries.push(JobEntry::Catalog(entry));

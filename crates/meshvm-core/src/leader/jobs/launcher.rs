@@ -213,10 +213,12 @@ impl Launcher {
                 shard.ledger.forks.get(&job).map_or((0, 0), |forks| (forks.unfinished_count, forks.count_parents()));
             let unfinished_count = progress.launched_count - progress.finished_count() + child_count;
             let running_count = unfinished_count - parked_count - backlog.count;
+            let priority = shard.ledger.job_flags.get_priority(job);
             // More programs would only join the queue of a bottleneck, and push the ghosts there out of memory.
             let has_capacity = !services.quotas.is_exceeded(job, &context.memory)
                 && running_count < compute_running_limit(progress.launched_count, &context.map)
-                && context.memory.can_start_program()
+                && !context.priorities.is_throttled(priority)
+                && context.memory.can_start_program(context.priorities.count_lower_priorities(priority))
                 && inbox.count_runnable_queues(job) < RUNNABLE_COUNT_MAX;
             let is_admitted = !is_atomic
                 || running_count == 0

@@ -123,6 +123,9 @@ impl Leader {
             JobRequest::CancelJob { job } => self.flag_job(id, job, &Command::CancelJob { job, closes: false })?,
             JobRequest::CloseJob { job } => self.flag_job(id, job, &Command::CancelJob { job, closes: true })?,
             JobRequest::SealJob { job } => self.flag_job(id, job, &Command::SealJob(job))?,
+            JobRequest::ScheduleJob { job, schedule } => {
+                self.flag_job(id, job, &Command::ScheduleJob(job, schedule))?
+            }
             JobRequest::PurgeJob { job } => {
                 self.purger.purge_job(id, job, &self.participant.locks, &mut self.tail, shard, context)?
             }

@@ -289,6 +289,7 @@ impl Tail {
         match *command {
             Command::CancelJob { job, closes } => self.job_flags.cancel(job, closes),
             Command::SealJob(job) => self.job_flags.seal(job),
+            Command::ScheduleJob(job, schedule) => self.job_flags.advance_schedule(job, schedule),
             Command::PurgeJob(job) => self.job_flags.record_purge(job),
             _ => {}
         }

@@ -26,6 +26,7 @@ export const getResultRevision = () => selection.resultRevision;
 function renderStatus(job) {
   const fields = {
     Phase: job.phase,
+    Priority: job.priority,
     History: job.history,
     Undo:
       job.undo &&

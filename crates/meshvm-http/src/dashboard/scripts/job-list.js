@@ -47,6 +47,7 @@ const formatJobDuration = (job) => (job.finished_at_ms ? formatDuration(job.fini
 const COLUMNS = [
   { heading: "Job", className: "text", createCell: (job) => createLink({ job: job.id }, job.id) },
   { heading: "State", createCell: createState },
+  { heading: "Priority", createCell: (job) => createLabel(job.priority === "normal" ? "muted" : "", job.priority) },
   { heading: "Progress", createCell: createProgressBar },
   { heading: "Finished", className: "number", createCell: formatProgress },
   { heading: "Results", className: "text", createCell: createResults },

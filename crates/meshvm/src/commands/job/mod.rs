@@ -9,8 +9,8 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use meshvm_client::{Client, JobFilter, JobQuery, ResultsArguments, Retention, RetryArguments};
-use meshvm_protocol::Status;
+use meshvm_client::{Client, JobFilter, JobQuery, ResultsArguments, Retention, RetryArguments, parse_variant};
+use meshvm_protocol::{Priority, Status};
 
 use self::reports::{DeleteReport, ListReport, ProfileReport, RetentionReport, SourceReport, StatusReport};
 use self::source_files::write_files;
@@ -26,6 +26,7 @@ Examples:
   meshvm job results nightly-0108 --output results.jsonl
   meshvm job results nightly-0108 --status failed,gas_exhausted
   meshvm job retry nightly-0108 corrected.py --output results.jsonl
+  meshvm job set-priority nightly-0108 high
   meshvm job changes nightly-0108 > changes.jsonl
   meshvm job undo nightly-0108 --dry-run
   meshvm job delete --older-than 30d";
@@ -71,6 +72,13 @@ enum Command {
         #[arg(long, short)]
         yes: bool,
     },
+    /// Sets the share of a busy cluster that a job and its retries get
+    SetPriority {
+        id: String,
+        /// high, normal or low
+        #[arg(value_parser = parse_variant::<Priority>)]
+        priority: Priority,
+    },
     /// Ends each unfinished program of a job at its next stop; plain programs keep the writes already made
     Cancel { id: String },
     /// Cancels a job and removes its inputs, results and history; its id cannot be used again. With --older-than, removes the
@@ -104,6 +112,9 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
                 return write_results(&client, &id, DataOutput::open(output.as_deref())?, &status, options).await;
             }
             Command::Cancel { id } => options.print_report(&StatusReport(client.cancel_job(&id).await?))?,
+            Command::SetPriority { id, priority } => {
+                options.print_report(&StatusReport(client.set_job_priority(&id, priority).await?))?
+            }
             Command::Retry(arguments) => return retry_job(&client, *arguments, options).await,
             Command::Profile { id } => options.print_report(&ProfileReport(client.profile_job(&id).await?))?,
             Command::Source { id, output } => match (client.get_job_source(&id).await?, output) {

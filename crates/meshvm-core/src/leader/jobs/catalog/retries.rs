@@ -29,6 +29,9 @@ impl Catalog<'_> {
         let mut job = self.get_undeleted_job(claim.job_name.clone())?;
         job.apply_event(JobEvent::Heartbeat);
         job.run_phase = job.run_phase.min(RunPhase::Detached);
+        if linked_job.is_some() {
+            retry.schedule.advance_to(job.schedule);
+        }
         if !retry.retried_numbers.contains(&job.number) {
             retry.retried_numbers.push(job.number);
         }
