@@ -200,6 +200,8 @@ def test_every_operation_matches_its_schema(api: Api, tmp_path: Path) -> None:
         if method == "get":
             api.send_request(f"GET {path.replace('{id}', 'all')}")
     assert api.send_request("PUT /v1/jobs/all/priority", {"priority": "low"})["priority"] == "low"
+    assert api.send_request("POST /v1/jobs/all/pause")["is_paused"]
+    assert not api.send_request("POST /v1/jobs/all/resume")["is_paused"]
     api.send_request("POST /v1/jobs/all/cancel")
     api.send_request("DELETE /v1/jobs/all")
     api.send_request("POST /v1/tokens", {"name": "unchecked", "role": "reader"}, 400)

@@ -73,6 +73,8 @@ def test_each_http_operation_needs_its_role(admin: Client, address: str, credent
         (reader, writer, "POST /v1/jobs/launch/undo?dry_run=false", None),
         (reader, writer, "POST /v1/call", {"job_id": "call", "source": SOURCE, "id": "a", "input": 1}),
         (reader, writer, "PUT /v1/jobs/call/priority", {"priority": "high"}),
+        (reader, writer, "POST /v1/jobs/call/pause", None),
+        (reader, writer, "POST /v1/jobs/call/resume", None),
         (reader, writer, "POST /v1/jobs/call/cancel", None),
         (writer, root, "PUT /v1/retention", {"retention_seconds": None}),
         (writer, root, "DELETE /v1/jobs?older_than=30d", None),

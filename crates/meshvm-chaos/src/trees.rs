@@ -1,5 +1,7 @@
 //! Jobs of `map_parallel` (see `meshvm_serializability::trees`).
 
+use std::time::Duration;
+
 use anyhow::Result;
 use meshvm_serializability::trees::{SOURCE, TreeJob, check_changes};
 use rand::Rng;
@@ -12,6 +14,7 @@ use crate::history::TreeRound;
 use crate::undo::{SPIN_COUNT, export_values, read_output};
 
 const ROOT_COUNT: usize = 30;
+const PAUSE_DURATION: Duration = Duration::from_secs(1);
 
 /// Runs one job, whose partitions and files start with `name`, and adds its verdict to the history.
 pub(crate) fn run_tree_round(name: &str, clients: &Clients<'_>, mut rng: SmallRng) -> Result<()> {
@@ -23,6 +26,8 @@ pub(crate) fn run_tree_round(name: &str, clients: &Clients<'_>, mut rng: SmallRn
     let command_line = format!("run {name}.py --inputs {name}.jsonl --gas {} --placement {placement}", job.gas_budget);
     // Some trees fail, which makes the exit code 1.
     let predictions: Vec<Value> = read_output(clients, &format!("{command_line} --dry-run"), 1)?;
+    read_output::<Value>(clients, &format!("{command_line} --job-id {name} --detach --json"), 0)?;
+    let pause_outcome = pause_job(name, clients)?;
     let results: Vec<Value> = read_output(clients, &format!("{command_line} --job-id {name}"), 1)?;
     let records = export_values(clients, &format!("{name}/"))?;
     let changes: Vec<Value> = read_output(clients, &format!("job changes {name}"), 0)?;
@@ -31,8 +36,24 @@ pub(crate) fn run_tree_round(name: &str, clients: &Clients<'_>, mut rng: SmallRn
     clients
         .lock_history()
         .tree_rounds
-        .push(TreeRound { program_count: job.list_nodes().len(), violation: outcome.err() });
+        .push(TreeRound { program_count: job.list_nodes().len(), violation: outcome.and(pause_outcome).err() });
     Ok(())
+}
+
+/// Pauses the job `name` for `PAUSE_DURATION`, in which it must write nothing.
+fn pause_job(name: &str, clients: &Clients<'_>) -> Result<Result<(), String>> {
+    let count_changes =
+        || read_output::<Value>(clients, &format!("job changes {name}"), 0).map(|changes| changes.len());
+    read_output::<Value>(clients, &format!("job pause {name} --json"), 0)?;
+    let earlier_count = count_changes()?;
+    std::thread::sleep(PAUSE_DURATION);
+    let count = count_changes()?;
+    read_output::<Value>(clients, &format!("job resume {name} --json"), 0)?;
+    Ok(if count == earlier_count {
+        Ok(())
+    } else {
+        Err(format!("the paused job {name} has made {} changes", count - earlier_count))
+    })
 }
 
 pub(crate) fn check_tree_rounds(rounds: &[TreeRound]) -> Verdict {

@@ -84,6 +84,7 @@ pub use jobs::run::list_launcher::{LAUNCH_CHUNK_LENGTH, LaunchSettings, ListLaun
 pub use jobs::run::node_launch::{InputCheckSummary, LAUNCH_STEP, LaunchPlan, LaunchSummary};
 pub use jobs::run::{JobRun, RunEnding, RunProgress, RunSummary};
 pub use jobs::run_options::{JobRetry, RetryOptions, RunOptions, RunPlan};
+pub use jobs::schedule::ATTEMPT_TIMEOUT;
 pub use jobs::submission::ShardListWriter;
 pub use jobs::trace::{Position, ProgramTrace, TracedStop};
 pub use jobs::trace_tree::{TracedChild, TracedFork};

@@ -108,6 +108,14 @@ pub(crate) async fn cancel_job(State(api): ApiState, id: JobId) -> Result<Json<J
     Ok(Json(api.get_client().await?.cancel_job(&id?).await?))
 }
 
+pub(crate) async fn pause_job(State(api): ApiState, id: JobId) -> Result<Json<JobStatus>, ApiError> {
+    Ok(Json(api.get_client().await?.pause_job(&id?).await?))
+}
+
+pub(crate) async fn resume_job(State(api): ApiState, id: JobId) -> Result<Json<JobStatus>, ApiError> {
+    Ok(Json(api.get_client().await?.resume_job(&id?).await?))
+}
+
 pub(crate) async fn set_priority(
     State(api): ApiState,
     id: JobId,

@@ -136,6 +136,8 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .route("/v1/jobs", get(jobs::list_jobs).post(launches::launch_job).delete(jobs::delete_old_jobs))
         .route("/v1/jobs/{id}", get(jobs::get_job_status).delete(jobs::delete_job))
         .route("/v1/jobs/{id}/cancel", post(jobs::cancel_job))
+        .route("/v1/jobs/{id}/pause", post(jobs::pause_job))
+        .route("/v1/jobs/{id}/resume", post(jobs::resume_job))
         .route("/v1/jobs/{id}/priority", put(jobs::set_priority))
         .route("/v1/jobs/{id}/retry", post(launches::retry_job))
         .route("/v1/jobs/{id}/source", get(jobs::get_job_source))

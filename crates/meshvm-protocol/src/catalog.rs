@@ -386,6 +386,12 @@ impl JobRecord {
                 self.applied_schedule_version = self.applied_schedule_version.max(version)
             }
             JobEvent::Cancel { earlier_count } => {
+                // So that a later retry runs. On the shards, the cancellation itself ends the pause.
+                if self.schedule.is_paused && earlier_count >= self.cancellation_count {
+                    self.applied_schedule_version += u64::from(self.is_schedule_applied());
+                    self.schedule =
+                        JobSchedule { version: self.schedule.version + 1, is_paused: false, ..self.schedule };
+                }
                 self.cancellation_count = self.cancellation_count.max(earlier_count.saturating_add(1));
                 self.phase = self.phase.max(JobPhase::Cancelled)
             }

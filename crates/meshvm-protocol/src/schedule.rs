@@ -18,6 +18,8 @@ pub struct JobSchedule {
     /// Counts the changes.
     pub version: u64,
     pub priority: Priority,
+    /// No plain stop runs, and no program or attempt starts.
+    pub is_paused: bool,
 }
 
 impl JobSchedule {

@@ -267,6 +267,8 @@ pub enum StopWait {
     Commit,
     /// Records of the stop are being read from the disk.
     Disk,
+    /// The job is paused, and the destination has dropped the state.
+    Resume,
 }
 
 #[cfg(test)]

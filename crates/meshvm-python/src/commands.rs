@@ -128,6 +128,12 @@ pub(crate) enum Command {
     CancelJob {
         job_id: String,
     },
+    PauseJob {
+        job_id: String,
+    },
+    ResumeJob {
+        job_id: String,
+    },
     SetPriority {
         job_id: String,
         #[arg(value_parser = parse_variant::<Priority>)]
@@ -280,6 +286,8 @@ impl Command {
                 output.send_summary(undo.get_summary()).await
             }
             Self::CancelJob { job_id } => output.send_summary(client.await?.cancel_job(&job_id).await?).await,
+            Self::PauseJob { job_id } => output.send_summary(client.await?.pause_job(&job_id).await?).await,
+            Self::ResumeJob { job_id } => output.send_summary(client.await?.resume_job(&job_id).await?).await,
             Self::SetPriority { job_id, priority } => {
                 output.send_summary(client.await?.set_job_priority(&job_id, priority).await?).await
             }

@@ -422,6 +422,14 @@ class Job:
         """Return the output of `meshvm program trace --json`."""
         return self.client._start_call("trace-program", self.id, program_id).read_summary()
 
+    def pause(self) -> None:
+        """Stop the job's programs between two stops, until `resume`. Atomic ones first end their attempts."""
+        self.client._start_call("pause-job", self.id).read_summary()
+
+    def resume(self) -> None:
+        """Continue a paused job."""
+        self.client._start_call("resume-job", self.id).read_summary()
+
     def set_priority(self, priority: Priority) -> None:
         """Set the share of a busy cluster that the job and its retries get."""
         self.client._start_call("set-priority", self.id, priority).read_summary()

@@ -17,6 +17,7 @@ Duration = str | timedelta
 Priority = Literal["high", "normal", "low"]
 JobOutcome = Literal[
     "running",
+    "paused",
     "completed",
     "failed",
     "cancelled",

@@ -19,6 +19,7 @@ pub struct JobStatus {
     pub id: String,
     pub phase: JobPhase,
     pub priority: Priority,
+    pub is_paused: bool,
     /// False while the command that has last changed the fields above is running, and if it was interrupted.
     pub is_schedule_applied: bool,
     pub history: HistoryStatus,
@@ -119,6 +120,7 @@ impl Client {
             id: job.name,
             phase: job.phase,
             priority: job.schedule.priority,
+            is_paused: job.schedule.is_paused,
             is_schedule_applied,
             history,
             undo: job.undo_counts,

@@ -29,6 +29,8 @@ const SHARD_TIMEOUT: Duration = Duration::from_secs(15);
 #[serde(rename_all = "snake_case")]
 pub enum JobOutcome {
     Running,
+    /// It has unfinished programs, which wait for `resume_job`.
+    Paused,
     /// The latest program of every id has completed.
     Completed,
     Failed,
@@ -78,8 +80,8 @@ pub struct JobList {
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct JobFilter {
-    /// Only jobs with these outcomes: running, completed, failed, cancelled, interrupted, undoing, undone,
-    /// undo_conflict, deleting, unavailable
+    /// Only jobs with these outcomes: running, paused, completed, failed, cancelled, interrupted, undoing,
+    /// undone, undo_conflict, deleting, unavailable
     #[arg(long, value_delimiter = ',', value_parser = parse_variant::<JobOutcome>)]
     pub outcome: Vec<JobOutcome>,
     /// Only jobs whose id starts with this text
@@ -196,8 +198,10 @@ impl Lister<'_> {
             }
             Err(error) => return Err(error),
         };
-        let is_finished =
-            !matches!(outcome, JobOutcome::Running | JobOutcome::Interrupted | JobOutcome::Undoing) && counts.is_some();
+        let is_finished = !matches!(
+            outcome,
+            JobOutcome::Running | JobOutcome::Paused | JobOutcome::Interrupted | JobOutcome::Undoing
+        ) && counts.is_some();
         let last_result_at_ms = counts.as_ref().and_then(|counts| counts.last_result_at_ms);
         Ok(JobListing {
             id: job.name.clone(),
@@ -247,7 +251,7 @@ impl Lister<'_> {
         } else if !(counts.is_launch_complete || is_launching || is_cancelled) {
             JobOutcome::Interrupted
         } else if is_launching || counts.has_unfinished_programs() {
-            JobOutcome::Running
+            if job.schedule.is_paused { JobOutcome::Paused } else { JobOutcome::Running }
         } else if counts.is_launch_complete && !has_failures {
             JobOutcome::Completed
         } else if is_cancelled {

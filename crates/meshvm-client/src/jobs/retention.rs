@@ -128,7 +128,7 @@ impl Client {
         let mut expired_jobs = Vec::new();
         for job in jobs.into_iter().rev() {
             let is_expired = match job.outcome {
-                JobOutcome::Running => false,
+                JobOutcome::Running | JobOutcome::Paused => false,
                 JobOutcome::Deleting => true,
                 JobOutcome::Completed if may_have_consumer(&job) => false,
                 JobOutcome::Failed | JobOutcome::Cancelled if Some(job.record.number) < last_retry => false,

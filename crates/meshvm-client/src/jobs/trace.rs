@@ -417,6 +417,7 @@ impl Search<'_> {
 
     async fn describe_wait(&self, wait: StopWait) -> Result<(&'static str, String)> {
         Ok(match wait {
+            StopWait::Resume => ("resume", "its job is paused".to_owned()),
             StopWait::Delivery => ("delivery", "it is on its way to the shard's leader".to_owned()),
             StopWait::State => ("memory", "the leader has its token and waits for room, or for its state".to_owned()),
             StopWait::Disk => ("disk", "the leader is reading the stop's records from its disk".to_owned()),

@@ -144,7 +144,7 @@ impl Leader {
     ) {
         self.custody.outbox.probe_destinations(destinations, context);
         self.payloads.restart_requests(destinations, context);
-        self.custody.outbox.probe_overdue_transfers(services, context);
+        self.custody.outbox.probe_overdue_transfers(self.tail.get_job_flags(), services, context);
     }
 
     /// Repeats the offers and the requests for states that one of `lost_nodes` may have dropped.

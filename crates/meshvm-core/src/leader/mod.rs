@@ -212,9 +212,9 @@ impl Leader {
         self.custody.inbox.count_waiting_tokens()
     }
 
-    /// The transfers that this shard has admitted or offered, and that are not acknowledged yet.
+    /// The transfers that this shard has admitted or offered, and that are neither acknowledged nor suspended.
     pub(crate) fn count_transfers(&self) -> usize {
-        self.custody.inbox.len() + self.custody.outbox.len()
+        self.custody.inbox.len() + self.custody.outbox.count_active()
     }
 
     pub(crate) fn count_blocked_stops(&self) -> u64 {
@@ -255,7 +255,13 @@ impl Leader {
         self.cut_requests.resume_reads(&mut self.tail, shard, context)?;
         self.reads.resume_reads(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;
         let has_more_joins = self.joins.join_parents(&mut self.tail, shard, context)?;
-        Ok(self.launcher.start_programs(services, shard, &mut self.custody.inbox, context)? || has_more_joins)
+        Ok(self.launcher.start_programs(
+            self.tail.get_job_flags(),
+            services,
+            shard,
+            &mut self.custody.inbox,
+            context,
+        )? || has_more_joins)
     }
 
     pub(crate) fn borrow_runner<'a>(&'a mut self, services: &'a mut LeaderServices) -> StopRunner<'a> {
@@ -364,6 +370,9 @@ impl Leader {
                 }
                 (Completion::Send(node, body), _) => context.send(node, *body),
                 (Completion::RespondWithProgress(request, job), _) => {
+                    if shard.ledger.job_flags.is_paused(job) {
+                        self.launcher.release_inputs(job);
+                    }
                     let progress =
                         JobProgress { lock_waits: self.participant.list_lock_waits(job), ..shard.read_progress(job)? };
                     context.respond(request, Response::Jobs(JobResponse::JobProgress(progress)));
@@ -425,8 +434,8 @@ impl Leader {
             self.participant.get_deadline(),
             self.executor.get_deadline(),
             self.delegation.get_deadline(&self.tail),
-            self.launcher.get_deadline(),
-            self.delay_monitor.get_deadline(&self.custody.inbox),
+            self.launcher.get_deadline(self.tail.get_job_flags()),
+            self.delay_monitor.get_deadline(&self.custody.inbox, &self.launcher),
             self.joins.get_deadline(),
             self.result_readers.get_deadline(),
             self.calls.get_deadline(),
@@ -462,7 +471,7 @@ impl Leader {
         let stop_waits = stop_waits.chain(self.executor.long_stops.iter_waits());
         self.delay_monitor.report_delays(stop_waits, &self.launcher, services, context);
         self.reads.handle_timeouts(&self.participant.locks, &self.tail, context);
-        self.custody.handle_timeouts(services, context);
+        self.custody.handle_timeouts(&self.tail, services, context);
         self.borrow_delegation_server(shard).handle_timeouts(&services.node_load, context);
         self.transfer_requests.handle_timeouts(&mut self.tail, context);
         self.collector.sweep_links(services, &mut self.tail, shard, context)?;

@@ -99,8 +99,7 @@ impl Node {
             || self.services.delegate.has_runnable_stops()
             || self.services.run_ahead.has_runnable_stops()
             || (has_runnable_stops && context.memory.can_run_stop());
-        let jobs = leaders.iter().flat_map(|(_, shard)| shard.ledger.jobs.values());
-        let count_programs = || jobs.map(|job| job.progress.launched_count - job.progress.finished_count()).sum();
+        let count_programs = || leaders.iter().map(|(_, shard)| shard.ledger.count_active_programs()).sum();
         self.services.run_ahead.record_backlog(has_backlog, count_programs, context.now);
         Ok(has_backlog)
     }

@@ -40,7 +40,7 @@ use self::sequence_set::SequenceSet;
 pub(crate) use self::start_deadlines::StartDeadline;
 pub(crate) use self::trailer::{close_trace, split_trace, strip_trace};
 use crate::store::Table;
-use crate::token::{Transfer, TransferId};
+use crate::token::{Transfer, TransferId, TransferKind};
 
 /// The applied state of one replica.
 #[derive(Clone)]
@@ -154,6 +154,18 @@ impl JobFlags {
         self.schedules.get(&job).map(|schedule| schedule.priority).unwrap_or_default()
     }
 
+    /// A cancellation ends a pause, so that the programs can end.
+    pub(crate) fn is_paused(&self, job: JobNumber) -> bool {
+        self.schedules.get(&job).is_some_and(|schedule| schedule.is_paused) && !self.is_cancelled(job)
+    }
+
+    /// Whether `transfer` waits for its job to be resumed. Results go home, and an attempt goes on so that it releases its locks.
+    pub(crate) fn suspends(&self, transfer: &Transfer) -> bool {
+        self.is_paused(transfer.program.job)
+            && transfer.is_plain()
+            && matches!(transfer.kind, TransferKind::Hop { .. } | TransferKind::Join { .. })
+    }
+
     pub(crate) fn is_sealed(&self, job: JobNumber) -> bool {
         self.sealed.contains(&job.0)
     }
@@ -200,6 +212,12 @@ impl Ledger {
         self.jobs.values().flat_map(|job| job.queued_serials.iter()).for_each(|range| serials.remove(range.clone()));
         self.forks.values().flat_map(JobForks::iter_parents).for_each(|(_, children)| serials.remove(children));
         serials
+    }
+
+    /// Counts the unfinished programs of this home, without those of paused jobs.
+    pub(crate) fn count_active_programs(&self) -> u64 {
+        let jobs = self.jobs.iter().filter(|&(&job, _)| !self.job_flags.is_paused(job));
+        jobs.map(|(_, job)| job.progress.launched_count - job.progress.finished_count()).sum()
     }
 
     pub(crate) fn has_data(&self) -> bool {

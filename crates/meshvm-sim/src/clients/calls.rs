@@ -80,6 +80,7 @@ impl Context {
     /// Repeats the calls of the cluster whose backup was restored. Each program must still run once.
     pub(super) async fn repeat_call_rounds(&self, jobs: &[CallJob]) -> Result<(), Violation> {
         for job in jobs {
+            self.resume_job(&job.name).await?;
             match self.send_calls(job, Duration::ZERO).await {
                 Err(CommandError { cause: ClientError::Refused(RequestError::JobDeleted), .. }) => continue,
                 lines => drop(lines?),

@@ -115,6 +115,7 @@ impl Context {
     /// Repeats the last commands of the cluster whose backup was restored. They must give the same values.
     pub(super) async fn repeat_combined_rounds(&self, rounds: &[CombinedRound]) -> Result<(), Violation> {
         for round in rounds {
+            self.resume_job(&round.job.name).await?;
             match self.repeat_combined_run(round).await {
                 Err(CommandError { cause: ClientError::Refused(RequestError::JobDeleted), .. }) => continue,
                 lines => drop(lines?),

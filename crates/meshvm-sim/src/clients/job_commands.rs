@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshvm_client::{Client, ClientError};
+use meshvm_client::{ATTEMPT_TIMEOUT, Client, ClientError};
 use meshvm_protocol::{Priority, RequestError};
 use meshvm_serializability::undo::RecordName;
 use serde_json::Value;
@@ -16,6 +16,8 @@ use crate::{Scenario, Violation};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RESCHEDULING_PROBABILITY: f64 = 0.6;
+const PAUSE_DELAY_MAX: Duration = Duration::from_millis(100);
+const PAUSE_DURATION_MAX: Duration = Duration::from_millis(1500);
 const START_DELAY_MAX: Duration = Duration::from_millis(300);
 
 impl Context {
@@ -54,12 +56,16 @@ impl Context {
         Ok(())
     }
 
-    /// With some probability, changes the priority of the job soon after another client has created it.
+    /// With some probability, pauses the job and changes its priority soon after another client has created it.
     pub(super) async fn reschedule_randomly(&self, job_id: &str) -> Result<(), Violation> {
         if !self.draw_bool(RESCHEDULING_PROBABILITY) {
             return Ok(());
         }
         self.wait_for_job(job_id).await?;
+        while self.draw_bool(0.6) {
+            self.sleep_randomly(PAUSE_DELAY_MAX).await;
+            self.pause_briefly(job_id).await?;
+        }
         let priority = if self.draw_bool(0.5) { Priority::High } else { Priority::Low };
         let set_priority = async |client: Client| client.set_job_priority(job_id, priority).await;
         let status = self.prepare_command(format!("job set-priority {job_id}")).repeat(set_priority).await?;
@@ -70,6 +76,37 @@ impl Context {
         );
         self.count_event("priority changes");
         Ok(())
+    }
+
+    /// The job must write nothing between the two commands.
+    async fn pause_briefly(&self, job_id: &str) -> Result<(), Violation> {
+        let pause = async |client: Client| client.pause_job(job_id).await;
+        let start_time = self.get_time();
+        let status = self.prepare_command(format!("job pause {job_id}")).repeat(pause).await?;
+        let may_have_attempts = self.get_time() - start_time >= ATTEMPT_TIMEOUT;
+        let earlier_records = self.export_values(job_id).await?;
+        self.sleep_randomly(PAUSE_DURATION_MAX).await;
+        let records = self.export_values(job_id).await?;
+        // A cancellation ends the pause, and may be overtaken by stops.
+        let get_job = async |client: Client| client.get_job(job_id).await;
+        let is_cancelled =
+            self.prepare_command(format!("job status {job_id}")).repeat(get_job).await?.cancellation_count > 0;
+        require!(
+            may_have_attempts || is_cancelled || (status.is_paused && records == earlier_records),
+            CommandsKeepPromises,
+            "after {status:?}, the records have changed from {earlier_records:?} to {records:?}"
+        );
+        self.count_event(if status.counts.running_count > 0 { "pauses of running programs" } else { "other pauses" });
+        self.resume_job(job_id).await
+    }
+
+    /// Has no effect unless the cluster has the job. A backup may have it paused.
+    pub(super) async fn resume_job(&self, job_id: &str) -> Result<(), Violation> {
+        let resume = async |client: Client| match client.resume_job(job_id).await {
+            Err(ClientError::Refused(RequestError::JobNotFound(_) | RequestError::JobDeleted)) => Ok(()),
+            status => status.map(drop),
+        };
+        Ok(self.prepare_command(format!("job resume {job_id}")).repeat(resume).await?)
     }
 
     /// Returns the records of the partitions that start with `job_id` and a slash.

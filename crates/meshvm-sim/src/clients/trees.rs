@@ -182,6 +182,7 @@ impl Context {
     /// Repeats the last commands of the cluster whose backup was restored. The trees of the backup must continue.
     pub(super) async fn repeat_tree_rounds(&self, rounds: &[TreeRound]) -> Result<(), Violation> {
         for round in rounds {
+            self.resume_job(&round.job.name).await?;
             let run = async |client: Client| round.run_job(&client).await;
             match self.prepare_command(format!("repeat of {}", round.job.name)).repeat(run).await {
                 Err(CommandError { cause: ClientError::Refused(RequestError::JobDeleted), .. }) => {}

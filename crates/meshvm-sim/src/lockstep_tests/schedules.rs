@@ -46,3 +46,56 @@ fn high_priority_job_is_hardly_slower_beside_four_others_which_continue() {
         assert!((earlier_count + 10..2000).contains(&count), "job {job} went from {earlier_count} to {count} results");
     }
 }
+
+fn build_pause(version: u64, is_paused: bool) -> JobSchedule {
+    JobSchedule { version, is_paused, ..Default::default() }
+}
+
+#[test]
+fn paused_job_sends_and_runs_nothing_also_after_a_restart() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    cluster.launch_job(1, 50, "", WALK);
+    cluster.run_for(Duration::from_millis(300), |_, _, _| true);
+    cluster.schedule_job(1, build_pause(1, true));
+    cluster.run_for(Duration::from_millis(300), |_, _, _| true);
+    let count_work =
+        |cluster: &Cluster| ["stops_committed", "tokens_probed", "inline_gas"].map(|name| cluster.sum_counter(name));
+    let earlier_counts = count_work(&cluster);
+    cluster.run_for(Duration::from_secs(3), |_, _, _| true);
+    assert_eq!(count_work(&cluster), earlier_counts);
+
+    for id in ALL_NODES {
+        cluster.start_node(id);
+        cluster.run_for(Duration::from_secs(3), |_, _, _| true);
+    }
+    assert_eq!((count_work(&cluster), cluster.count_results(1)), ([0; 3], 0));
+    cluster.schedule_job(1, build_pause(2, false));
+    cluster.run_until_result_count(50);
+    assert_eq!(earlier_counts[0] + cluster.sum_counter("stops_committed"), 50 * 20);
+}
+
+#[test]
+fn paused_jobs_hold_no_lock_claim_worker_or_room_for_launches() {
+    let mut cluster = Cluster::initialize(2, Config { backlog_max: 10, ..Config::default() });
+    let long_stop = "for _ in range(2_000_000): pass";
+    cluster.launch_job(1, 1, "@atomic", &format!("hop(data)\nput('key', 1)\nhop(home)\n{long_stop}\nhop(data)"));
+    cluster.run_until(|cluster| cluster.sum_counter("tasks_started") == 1, |_, _, _| true);
+    cluster.launch_job(2, 1, "", "hop(data)\nput('key', 2)");
+    cluster.launch_job(3, 1, "", long_stop);
+    cluster.run_until(|cluster| cluster.sum_gauge("blocked_stops") == 1, |_, _, _| true);
+    (1..=4).for_each(|job| cluster.schedule_job(job, build_pause(1, true)));
+    [15, 20].into_iter().for_each(|program_count| cluster.launch_job(4, program_count, "", "pass"));
+    cluster.run_for(Duration::from_millis(300), |_, _, _| true);
+    assert_eq!(cluster.sum_gauge("blocked_stops"), 0);
+
+    // The attempt ends, and the next job gets its lock.
+    cluster.launch_job(5, 1, "@atomic", "hop(data)\nput('key', 5)");
+    cluster.finish_programs(2);
+    cluster.run_for(Duration::from_millis(300), |_, _, _| true);
+    assert_eq!([1, 2, 3, 4, 5].map(|job| cluster.count_results(job)), [1, 0, 0, 0, 1]);
+    assert!(cluster.members.iter().all(|member| member.tasks.is_empty()));
+
+    (2..=3).for_each(|job| cluster.schedule_job(job, build_pause(2, false)));
+    cluster.call_shard(HOME, ShardRequest::Jobs(JobRequest::CancelJob { job: JobNumber(4) }));
+    cluster.finish_programs(24);
+}

@@ -78,6 +78,40 @@ fn running_programs_continue_through_two_restores_and_can_be_undone() {
 }
 
 #[test]
+fn paused_job_stays_paused_after_a_restore_and_its_call_still_expires() {
+    let (source, target) = (Bank::start_with_running_programs(), Bank::start_with_shards(2));
+    source.run_command("job set-priority walk low").assert_success();
+    source.run_command("job pause walk").assert_success();
+    source.open_gate();
+    let call = r#"call walk --id late --input {"name":"late","padding":"x"}"#;
+    let backup = std::thread::scope(|scope| {
+        let caller = scope.spawn(|| source.run_command(&format!("{call} --start-timeout 8")));
+        let has_call =
+            || Ok(source.run_command("job status walk --json").parse_json()["launched_count"] == PROGRAM_COUNT + 1);
+        wait_until("the call is stored", TIMEOUT, has_call).unwrap();
+        let backup = source.create_backup("backup");
+        assert_eq!(caller.join().unwrap().parse_json()["status"], "expired");
+        backup
+    });
+    target.test.run_client(&["restore", &backup]).assert_success();
+    assert_eq!(target.run_command(call).parse_json()["status"], "expired");
+    for bank in [&source, &target] {
+        let job = bank.run_command("job list --json").parse_json()["jobs"][0].clone();
+        assert_eq!((&job["outcome"], &job["priority"]), (&json!("paused"), &json!("low")));
+        assert_eq!(bank.read_counts(), json!([60 * PROGRAM_COUNT, 0]));
+    }
+
+    target.run_command("job resume walk").assert_success();
+    assert_eq!(target.run_command("job results walk --status completed").parse_json_lines().len(), PROGRAM_COUNT);
+    assert_eq!(target.read_counts(), json!([60 * PROGRAM_COUNT, PROGRAM_COUNT]));
+    source.run_command("job undo walk").assert_error("job cancel");
+    assert_eq!(source.run_command("job cancel walk --json").parse_json()["is_paused"], false);
+    assert_eq!(source.run_command("job results walk --status cancelled").parse_json_lines().len(), PROGRAM_COUNT);
+    source.run_command("job undo walk").assert_success();
+    assert_eq!(source.read_counts(), json!([0, 0]));
+}
+
+#[test]
 fn restored_program_is_cancelled_with_its_earlier_usage() {
     let (source, target) = (Bank::start_with_running_programs(), Bank::start_with_shards(2));
     target.test.run_client(&["restore", &source.create_backup("backup")]).assert_success();

@@ -269,8 +269,8 @@ impl Participant {
         }
     }
 
-    /// Repeats the queries, ends the waiters of cancelled jobs, and drops the states for which there is no room any more.
-    /// It searches no claims, because a blocker notifies its dependents.
+    /// Repeats the queries, ends the waiters of cancelled and paused jobs, and drops the states for which there is no room
+    /// any more. It searches no claims, because a blocker notifies its dependents.
     pub(crate) fn handle_timeouts(&mut self, inbox: &mut Inbox, tail: &Tail, context: &mut Context) {
         if context.now >= self.waiters.next_queries {
             self.waiters.next_queries = context.now + QUERY_INTERVAL;
@@ -278,7 +278,15 @@ impl Participant {
             inbox.reset_all_blocked_bytes();
             let ids: Vec<_> = self.waiters.waiters.keys().copied().collect();
             for id in ids {
-                let waiter = self.waiters.waiters.get_mut(&id).expect("no waiter is removed here");
+                let waiter = self.waiters.waiters.get_mut(&id).expect("only the current waiter is removed");
+                if tail.get_job_flags().suspends(&waiter.token.transfer) {
+                    // Its claims would block other jobs. A stop that is woken is suspended when it runs.
+                    if let Phase::Blocked { .. } = waiter.phase {
+                        inbox.remove_admission(waiter.token.id);
+                    }
+                    self.remove_waiter(id, inbox, tail, context);
+                    continue;
+                }
                 let must_end = waiter.must_end(tail.get_job_flags());
                 let Phase::Blocked { arrival, .. } = &mut waiter.phase else { continue };
                 let bytes_max = get_blocked_bytes_max(&context.memory) + waiter.token.transfer.state_bytes as usize;

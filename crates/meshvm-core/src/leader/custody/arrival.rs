@@ -7,7 +7,7 @@ use meshvm_vm::{InputPart, State};
 use crate::context::Context;
 use crate::flow::{Pool, Reservation};
 use crate::io::Timestamp;
-use crate::state::StartDeadline;
+use crate::state::{JobFlags, StartDeadline};
 use crate::token::{
     AttemptId, FencingToken, InputReference, ProgramKey, QueueKey, TransferId, TransferKind, measure_state,
 };
@@ -74,6 +74,16 @@ impl Arrival {
 
     pub(crate) fn has_missed_start_deadline(&self, context: &Context) -> bool {
         self.start_deadline.is_some_and(|deadline| deadline.has_passed(context.get_unix_time()))
+    }
+
+    /// Whether the stop must wait for its job to be resumed. A call expires during a pause too.
+    pub(crate) fn is_suspended(&self, job_flags: &JobFlags, context: &Context) -> bool {
+        match &self.cause {
+            ArrivalCause::Launch(program) => {
+                job_flags.is_paused(program.job) && !self.has_missed_start_deadline(context)
+            }
+            ArrivalCause::Transfer { token, .. } => job_flags.suspends(&token.transfer),
+        }
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {

@@ -103,6 +103,8 @@ pub(crate) struct Inbox {
     parked: FxHashMap<QueueKey, ParkedStops>,
     /// They are never reported as congested, because a state that waits at its sender reaches no delegate.
     pub delegated_queues: Vec<QueueKey>,
+    /// For the launcher, which queues them again.
+    pub suspended_launches: Vec<ProgramKey>,
     /// The queues whose `waiting` is not empty.
     starved: VecDeque<QueueId>,
     request_deadlines: VecDeque<(Timestamp, TransferId)>,
@@ -165,7 +167,7 @@ impl Inbox {
     }
 
     pub(super) fn get_deadline(&self) -> Option<Timestamp> {
-        if self.starved.is_empty() && self.runnable.is_empty() {
+        if self.starved.is_empty() && self.runnable.is_empty() && self.suspended_launches.is_empty() {
             self.request_deadlines.front().map(|&(deadline, _)| deadline)
         } else {
             Some(NEXT_TICK)
@@ -465,6 +467,14 @@ impl Inbox {
         match arrival.cause {
             ArrivalCause::Transfer { token, .. } => self.remove_admission(token.id),
             ArrivalCause::Launch(_) => self.enqueue(arrival),
+        }
+    }
+
+    /// Forgets a stop of a paused job. Its custodian offers it again once the job is resumed.
+    pub(crate) fn suspend_arrival(&mut self, arrival: Arrival) {
+        match arrival.cause {
+            ArrivalCause::Transfer { token, .. } => self.remove_admission(token.id),
+            ArrivalCause::Launch(program) => self.suspended_launches.push(program),
         }
     }
 

@@ -97,9 +97,9 @@ impl Custody {
         find_earliest([self.inbox.get_deadline(), self.outbox.get_deadline(), self.rebuilder.get_deadline()])
     }
 
-    pub(crate) fn handle_timeouts(&mut self, services: &mut LeaderServices, context: &mut Context) {
+    pub(crate) fn handle_timeouts(&mut self, tail: &Tail, services: &mut LeaderServices, context: &mut Context) {
         self.inbox.expire_requests(context.now);
-        self.outbox.probe_overdue_transfers(services, context);
+        self.outbox.probe_overdue_transfers(tail.get_job_flags(), services, context);
     }
 
     pub(crate) fn handle_failed_request(&mut self, payload: PayloadId, payloads: &mut PayloadRequests) {

@@ -15,7 +15,7 @@ use crate::flow::Reservation;
 use crate::io::{Timestamp, find_earliest};
 use crate::leader::services::LeaderServices;
 use crate::placement::{Destination, offer_state, send_state};
-use crate::state::{OutboxKey, Shard};
+use crate::state::{JobFlags, OutboxKey, Shard};
 use crate::token::{FencingToken, Transfer, TransferId, measure_state};
 use crate::wire::{Body, CommittedStop, CustodyMessage};
 
@@ -98,6 +98,8 @@ pub(crate) struct Outbox {
     node: NodeId,
     unacknowledged: FxHashMap<OutboxKey, Outbound>,
     next_scan: Timestamp,
+    /// As of the last scan.
+    suspended_count: usize,
     unlogged_acknowledgements: Vec<OutboxKey>,
     log_deadline: Timestamp,
     /// The transfers whose delegate has not delivered the requested state.
@@ -117,16 +119,17 @@ impl Outbox {
             node: context.node,
             unacknowledged,
             next_scan: context.now,
+            suspended_count: 0,
             unlogged_acknowledgements: Vec::new(),
             log_deadline: context.now,
             lost_states: Vec::new(),
         };
-        outbox.probe_overdue_transfers(services, context);
+        outbox.probe_overdue_transfers(&shard.ledger.job_flags, services, context);
         outbox
     }
 
-    pub(crate) fn len(&self) -> usize {
-        self.unacknowledged.len()
+    pub(crate) fn count_active(&self) -> usize {
+        self.unacknowledged.len().saturating_sub(self.suspended_count)
     }
 
     pub(super) fn get_deadline(&self) -> Option<Timestamp> {
@@ -282,13 +285,24 @@ impl Outbox {
     }
 
     /// Probes the transfers that have been unacknowledged for too long.
-    pub(crate) fn probe_overdue_transfers(&mut self, services: &mut LeaderServices, context: &mut Context) {
+    pub(crate) fn probe_overdue_transfers(
+        &mut self,
+        job_flags: &JobFlags,
+        services: &mut LeaderServices,
+        context: &mut Context,
+    ) {
         if context.now < self.next_scan {
             return;
         }
-        self.next_scan = context.now + SCAN_INTERVAL;
+        (self.next_scan, self.suspended_count) = (context.now + SCAN_INTERVAL, 0);
         let (mut overdue, timeout) = (Vec::new(), context.routes.get_timeout());
         for (&key, outbound) in &mut self.unacknowledged {
+            if job_flags.suspends(&outbound.transfer) {
+                // It holds no memory during the pause, and its probe is due as soon as that ends.
+                *outbound = Outbound::without_ghost(outbound.transfer, 0, context.now);
+                self.suspended_count += 1;
+                continue;
+            }
             if context.now - outbound.last_offer < timeout * outbound.probe_factor {
                 continue;
             }

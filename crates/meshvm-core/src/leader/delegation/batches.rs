@@ -79,7 +79,8 @@ impl DelegationServer<'_> {
         }
         let is_delegable = transfer.is_plain_hop()
             && !self.locks.is_in_use(transfer.queue)
-            && !self.tail.get_job_flags().is_cancelled(transfer.program.job);
+            && !self.tail.get_job_flags().is_cancelled(transfer.program.job)
+            && !self.tail.get_job_flags().is_paused(transfer.program.job);
         let Some(writes) = decode_writes(&writes).ok().filter(|_| is_delegable) else {
             return Ok(Verdict::Rejected(Rejection::Refused));
         };

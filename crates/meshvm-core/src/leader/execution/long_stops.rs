@@ -273,8 +273,8 @@ impl LongStops {
         (!self.queues.is_empty() || !self.running.is_empty()).then_some(NEXT_TICK)
     }
 
-    /// Interrupts cancelled and outdated runs, returns the stops of cancelled and resumed jobs and of expired calls to
-    /// `inbox`, and requests evicted states for which there is memory.
+    /// Interrupts cancelled, suspended and outdated runs, returns the stops that need no worker any more to `inbox`, and
+    /// requests evicted states for which there is memory.
     pub(super) fn handle_timeouts(
         &mut self,
         tail: &Tail,
@@ -285,7 +285,7 @@ impl LongStops {
     ) {
         let job_flags = tail.get_job_flags();
         if tail.watches.has_protected_keys() {
-            inbox.unpark_cancelled_stops(|job| job_flags.is_cancelled(job));
+            inbox.unpark_cancelled_stops(|job| job_flags.is_cancelled(job) || job_flags.is_paused(job));
         }
         for task in &mut self.running {
             task.exclusive_until.take_if(|time| context.now >= *time);
@@ -294,6 +294,7 @@ impl LongStops {
                 task.outdated_since.get_or_insert(context.now);
             }
             if job_flags.is_cancelled(task.stop.arrival.get_program().job)
+                || task.stop.arrival.is_suspended(job_flags, context)
                 || task.outdated_since.is_some_and(|time| context.now - time >= OUTDATED_RUN_TIMEOUT)
             {
                 task.handle.0.store(true, Ordering::Relaxed);
@@ -305,8 +306,12 @@ impl LongStops {
                 resumed.into_iter().for_each(|stop| inbox.enqueue(stop.into_arrival(context)));
                 queue.stops = long;
             }
-            let has_expired = |stop: &LongStop| !stop.has_run && stop.arrival.has_missed_start_deadline(context);
-            while let Some(stop) = queue.stops.iter().position(has_expired).and_then(|index| queue.stops.remove(index))
+            let needs_no_worker = |stop: &LongStop| {
+                stop.arrival.is_suspended(job_flags, context)
+                    || ((!stop.has_run || job_flags.is_paused(job)) && stop.arrival.has_missed_start_deadline(context))
+            };
+            while let Some(stop) =
+                queue.stops.iter().position(needs_no_worker).and_then(|index| queue.stops.remove(index))
             {
                 inbox.enqueue(stop.into_arrival(context));
             }
@@ -452,7 +457,9 @@ impl StopRunner<'_> {
         if stop.is_protected() {
             self.inbox.unpark_partition(partition);
         }
-        if self.tail.get_job_flags().is_cancelled(job) {
+        let job_flags = self.tail.get_job_flags();
+        let has_expired_in_pause = job_flags.is_paused(job) && stop.arrival.has_missed_start_deadline(context);
+        if job_flags.is_cancelled(job) || stop.arrival.is_suspended(job_flags, context) || has_expired_in_pause {
             self.inbox.enqueue(stop.into_arrival(context));
             return Ok(());
         }

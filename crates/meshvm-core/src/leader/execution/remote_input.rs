@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{INPUT_BYTES_MAX, Placement, ShardId, unpack};
+use meshvm_protocol::{INPUT_BYTES_MAX, JobNumber, Placement, ShardId, unpack};
 use meshvm_vm::{InputPart, MissingInput};
 use rustc_hash::FxHashMap;
 
@@ -46,7 +46,8 @@ struct ResidentInput {
     bytes: InputBytes,
     hash: InputHash,
     _reservation: Reservation,
-    job_reservation: Option<Reservation>,
+    /// `None` for an input that a request has cached.
+    job_reservation: Option<(JobNumber, Reservation)>,
 }
 
 /// Copies a part, so that it does not keep `input` in memory.
@@ -109,11 +110,17 @@ impl RemoteInputs {
         (!self.resident.is_empty()).then_some(self.next_sweep)
     }
 
-    /// A late request may have cached the input of a program whose result was already proposed.
+    /// A late request may have cached the input of a program whose result was already proposed. The inputs of a paused
+    /// job are read from the log again when it is resumed.
     pub(super) fn sweep_cache(&mut self, shard: &Shard, now: Timestamp) {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
-            self.resident.retain(|serial, _| !shard.ledger.finished_serials.contains(serial));
+            let (ledger, is_paused) = (&shard.ledger, |job: &JobNumber| shard.ledger.job_flags.is_paused(*job));
+            let has_paused_job = ledger.jobs.keys().any(is_paused);
+            self.resident.retain(|serial, input| {
+                !ledger.finished_serials.contains(serial)
+                    && !input.job_reservation.as_ref().map_or(has_paused_job, |(job, _)| is_paused(job))
+            });
         }
     }
 
@@ -166,7 +173,7 @@ impl RemoteInputs {
             && let Some(resident) = self.insert_input(program.serial, input, &context.memory.resident_inputs)
         {
             let job_pool = &services.quotas.get_usage(program.job).resident_inputs;
-            resident.job_reservation = Some(job_pool.reserve(mem::take(input).len()));
+            resident.job_reservation = Some((program.job, job_pool.reserve(mem::take(input).len())));
             return InputReference::AtHome(resident.hash);
         }
         InputReference::Absent
@@ -177,7 +184,7 @@ impl RemoteInputs {
     fn count_unfinished(&mut self, program: ProgramKey, shard: &Shard, now: Timestamp) -> u64 {
         let count = |job: &HomeJob| job.progress.launched_count - job.progress.finished_count();
         if now >= self.unfinished_count.1 {
-            self.unfinished_count = (shard.ledger.jobs.values().map(count).sum(), now + COUNT_INTERVAL);
+            self.unfinished_count = (shard.ledger.count_active_programs(), now + COUNT_INTERVAL);
         }
         self.unfinished_count.0.max(count(&shard.ledger.jobs[&program.job])).max(self.get_planned_count(now))
     }

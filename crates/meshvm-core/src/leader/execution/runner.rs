@@ -86,6 +86,13 @@ impl StopRunner<'_> {
         if arrival.is_result() {
             return self.handle_result(arrival, shard, context);
         }
+        if arrival.is_suspended(self.tail.get_job_flags(), context) {
+            self.participant.remove_waiter(arrival.get_attempt_id(), self.inbox, self.tail, context);
+            // The stop must see the writes that are made during the pause.
+            self.executor.cached_stops.remove_program(program);
+            self.inbox.suspend_arrival(arrival);
+            return Ok(0);
+        }
         if self.forward_restored_state(&arrival, shard, context)? {
             return Ok(0);
         }

@@ -24,9 +24,8 @@ pub(crate) struct DelayMonitor {
 }
 
 impl DelayMonitor {
-    /// The launcher has a deadline of its own.
-    pub(crate) fn get_deadline(&self, inbox: &Inbox) -> Option<Timestamp> {
-        (inbox.len() > 0).then_some(self.next_sweep)
+    pub(crate) fn get_deadline(&self, inbox: &Inbox, launcher: &Launcher) -> Option<Timestamp> {
+        (inbox.len() > 0 || launcher.iter_waits().next().is_some()).then_some(self.next_sweep)
     }
 
     /// `stop_waits` has stops that wait for their turn or for a lock, with the times since which they do.

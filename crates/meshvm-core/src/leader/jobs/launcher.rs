@@ -22,7 +22,7 @@ use crate::leader::children::read_child_start;
 use crate::leader::custody::{Arrival, ArrivalCause, Inbox};
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::DecisionCompletion;
-use crate::state::{HomeJob, Shard, StartDeadline};
+use crate::state::{HomeJob, JobFlags, Shard, StartDeadline};
 use crate::store::{LOAD_COUNT_MAX, UnpackedCommands, keys};
 use crate::token::ProgramKey;
 
@@ -96,12 +96,26 @@ impl Launcher {
         Ok(launcher)
     }
 
-    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
-        (!self.backlogs.is_empty()).then_some(NEXT_TICK)
+    pub(crate) fn get_deadline(&self, job_flags: &JobFlags) -> Option<Timestamp> {
+        let has_deadlines = !self.deadlines.is_empty() || !self.unread_deadlines.is_empty();
+        (has_deadlines || self.backlogs.keys().any(|&job| !job_flags.is_paused(job))).then_some(NEXT_TICK)
     }
 
-    pub(super) fn queued_count(&self) -> u64 {
-        self.queued_count
+    /// Returns the number of queued launches if it has reached `count_max` for `job`. Paused jobs neither count nor have a
+    /// limit, because a restore must be able to launch all their programs.
+    pub(super) fn find_excessive_count(&self, job: JobNumber, count_max: u64, job_flags: &JobFlags) -> Option<u64> {
+        if self.queued_count < count_max || job_flags.is_paused(job) {
+            return None;
+        }
+        let backlogs = self.backlogs.iter().filter(|&(&other, _)| !job_flags.is_paused(other));
+        Some(backlogs.map(|(_, backlog)| backlog.launch_count).sum()).filter(|&count| count >= count_max)
+    }
+
+    /// Leaves the cache to the jobs that are not paused.
+    pub(crate) fn release_inputs(&mut self, job: JobNumber) {
+        if let Some(backlog) = self.backlogs.get(&job) {
+            self.cached_inputs.retain(|&serial, _| !backlog.has_launch(serial));
+        }
     }
 
     /// Adds committed launches, whose serials are consecutive.
@@ -118,7 +132,7 @@ impl Launcher {
         }
         let serials = first_serial..first_serial + packed_inputs.len() as u64;
         self.enqueue_serials(job, 0, serials.clone(), context.now);
-        for (serial, input) in serials.clone().zip(packed_inputs) {
+        for (serial, input) in serials.clone().zip(packed_inputs).filter(|_| !shard.ledger.job_flags.is_paused(job)) {
             if let Some(reservation) = context.memory.launch_inputs.try_reserve(size_of::<Arrival>() + input.len()) {
                 self.cached_inputs.insert(serial, (input, reservation));
             }
@@ -198,15 +212,25 @@ impl Launcher {
     /// Moves launches to `inbox`, with the packed input as their state's input, and returns whether any moved.
     pub(crate) fn start_programs(
         &mut self,
+        job_flags: &JobFlags,
         services: &LeaderServices,
         shard: &Shard,
         inbox: &mut Inbox,
         context: &Context,
     ) -> Result<bool> {
+        for program in std::mem::take(&mut inbox.suspended_launches) {
+            let levels = shard.ledger.forks.get(&program.job).into_iter().flat_map(|forks| &forks.queued_serials);
+            let depth =
+                (1..).zip(levels).find(|(_, serials)| serials.contains(&program.serial)).map_or(0, |(depth, _)| depth);
+            let serials = program.serial..program.serial + 1;
+            self.enqueue_serials(program.job, depth, serials.clone(), context.now);
+            self.watch_deadlines(program.job, [serials], shard)?;
+        }
         let mut has_started = self.start_expired_calls(shard, inbox, context)?;
         for _ in 0..ATTEMPTS_PER_STEP {
-            let mut later_jobs = self.backlogs.range((Bound::Excluded(self.last_job), Bound::Unbounded));
-            let Some((&job, backlog)) = later_jobs.next().or(self.backlogs.first_key_value()) else { break };
+            let later_jobs = self.backlogs.range((Bound::Excluded(self.last_job), Bound::Unbounded));
+            let mut jobs = later_jobs.chain(&self.backlogs);
+            let Some((&job, backlog)) = jobs.find(|&(&job, _)| !job_flags.is_paused(job)) else { break };
             self.last_job = job;
             let HomeJob { progress, is_atomic, .. } = &shard.ledger.jobs[&job];
             let (child_count, parked_count) =

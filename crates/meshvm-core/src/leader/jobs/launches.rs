@@ -141,12 +141,14 @@ impl Launcher {
                 deadline.add_to_writes(job, &launch.program_id, &mut writes);
             }
         }
-        if !new_launches.is_empty() && self.queued_count() >= context.config.backlog_max {
-            let reason = format!("shard {} has {} launches that wait to start", shard.id, self.queued_count());
+        if !new_launches.is_empty()
+            && let Some(queued_count) = self.find_excessive_count(job, context.config.backlog_max, tail.get_job_flags())
+        {
+            let reason = format!("shard {} has {queued_count} launches that wait to start", shard.id);
             return Err(Failure::Immediate(RequestError::Busy {
                 reason,
                 retry_after_ms: BACKLOG_RETRY_DELAY.as_millis() as u32,
-                progress: Some(self.queued_count()),
+                progress: Some(queued_count),
             }));
         }
 

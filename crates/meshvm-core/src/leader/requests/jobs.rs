@@ -108,7 +108,7 @@ impl Leader {
                 self.tail.confirm_leadership(Completion::RespondWithProgress(id, job), context);
             }
             JobRequest::Trace(job, request) => {
-                let response = answer_trace_request(job, request, |id| self.describe_wait(id), shard, context)?;
+                let response = answer_trace_request(job, request, |id| self.describe_wait(job, id), shard, context)?;
                 context.respond(id, Response::Jobs(JobResponse::Trace(response)));
             }
             JobRequest::History(request) => self.handle_history_request(id, request, shard, context)?,
@@ -219,9 +219,12 @@ impl Leader {
         Ok(self.calls.add_call(WaitingCall { request, job, program_id, is_new, searched_indexes }, shard, context)?)
     }
 
-    fn describe_wait(&self, id: TransferId) -> StopWait {
+    fn describe_wait(&self, job: JobNumber, id: TransferId) -> StopWait {
         let wait = self.participant.find_lock_wait(id).map(StopWait::Lock).or_else(|| self.executor.describe_wait(id));
-        wait.unwrap_or_else(|| self.custody.inbox.describe_wait(id))
+        match wait.unwrap_or_else(|| self.custody.inbox.describe_wait(id)) {
+            StopWait::Delivery if self.tail.get_job_flags().is_paused(job) => StopWait::Resume,
+            wait => wait,
+        }
     }
 
     fn flag_job(&mut self, id: RequestId, job: JobNumber, command: &Command<'_>) -> Result<(), Failure> {

@@ -25,7 +25,7 @@ export const getResultRevision = () => selection.resultRevision;
 
 function renderStatus(job) {
   const fields = {
-    Phase: job.phase,
+    Phase: job.is_paused ? [`${job.phase}, `, createLabel("warning", "paused")] : job.phase,
     Priority: job.priority,
     History: job.history,
     Undo:

@@ -98,7 +98,7 @@ async function refreshRunningJobs(signal) {
   const jobs = [];
   let before;
   do {
-    const response = await fetchJobs({ outcome: "running", before }, signal);
+    const response = await fetchJobs({ outcome: "running,paused", before }, signal);
     jobs.push(...response.jobs);
     before = response.nextCursor;
   } while (before);

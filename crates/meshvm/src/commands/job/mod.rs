@@ -31,7 +31,7 @@ Examples:
   meshvm job undo nightly-0108 --dry-run
   meshvm job delete --older-than 30d";
 
-/// Lists, inspects, retries, cancels, undoes and deletes jobs, and reads their results
+/// Lists, inspects, pauses, retries, cancels, undoes and deletes jobs, and reads their results
 #[derive(Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
@@ -72,6 +72,10 @@ enum Command {
         #[arg(long, short)]
         yes: bool,
     },
+    /// Stops the programs of a job between two stops; atomic ones first end their attempts
+    Pause { id: String },
+    /// Continues a paused job
+    Resume { id: String },
     /// Sets the share of a busy cluster that a job and its retries get
     SetPriority {
         id: String,
@@ -112,6 +116,8 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
                 return write_results(&client, &id, DataOutput::open(output.as_deref())?, &status, options).await;
             }
             Command::Cancel { id } => options.print_report(&StatusReport(client.cancel_job(&id).await?))?,
+            Command::Pause { id } => options.print_report(&StatusReport(client.pause_job(&id).await?))?,
+            Command::Resume { id } => options.print_report(&StatusReport(client.resume_job(&id).await?))?,
             Command::SetPriority { id, priority } => {
                 options.print_report(&StatusReport(client.set_job_priority(&id, priority).await?))?
             }

@@ -57,10 +57,14 @@ impl fmt::Display for StatusReport {
         let (status, counts) = (&self.0, &self.0.counts);
         let launch_note = if counts.is_launch_complete { "" } else { " (launching is not complete)" };
         writeln!(formatter, "job       {}", status.id)?;
-        writeln!(formatter, "phase     {}", format_variant(&status.phase))?;
+        let pause_note = if status.is_paused { " (paused)" } else { "" };
+        writeln!(formatter, "phase     {}{pause_note}", format_variant(&status.phase))?;
         writeln!(formatter, "priority  {}", format_variant(&status.priority))?;
         if !status.is_schedule_applied {
-            writeln!(formatter, "warning   some shards may lack the last `job set-priority`; repeat it")?;
+            writeln!(
+                formatter,
+                "warning   some shards may lack the last `job pause`, `resume` or `set-priority`; repeat it"
+            )?;
         }
         writeln!(formatter, "history   {}", format_variant(&status.history))?;
         if let Some(undo) = status.undo {
