@@ -15,7 +15,7 @@
 //! | `url_exports` | Exports that the nodes write, for the checker of `transactions` |
 //! | `backups`, `bad_programs`, `feeds`, `repeats`, `transactions`, `undo`, `url_imports`, `writers` | The other workloads, each with its checker |
 //! | `trees` | The workload with children, which it also undoes |
-//! | `combining` | The workload with `--combine` |
+//! | `combining`, `calls` | The workloads with `--combine` and with start timeouts |
 //! | `report`, `load` | The outcome of a run, and the rounds that start the workloads |
 
 mod backups;
