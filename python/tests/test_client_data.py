@@ -46,6 +46,7 @@ class Priority(enum.IntEnum):
         ("job results", _options.ResultsOptions.__annotations__),
         ("job list", _options.ListOptions.__annotations__),
         ("job retry", _options.RetryOptions.__annotations__),
+        ("call", [*_options.CallOptions.__annotations__, "id", "input"]),
         ("scan", list(inspect.signature(Client.scan).parameters)[2:]),
     ],
 )

@@ -174,6 +174,16 @@ def test_failed_count_opens_errors_tracebacks_and_traces(page: Page, address: st
     expect(page.locator("summary")).to_have_text(["3 failed: ValueError in main, line 12", "122 completed"])
 
 
+def test_priority_and_pause_are_shown(page: Page, address: str, program: Path) -> None:
+    job = Client(address).launch(program, create_inputs(["endless"]), job_id="urgent", priority="high", gas=10**15)
+    job.pause()
+    page.goto(f"http://{address}/#job=urgent")
+    expect(page.locator("#jobs tr", has_text="urgent (high priority)")).to_contain_text("paused")
+    expect(page.locator("#job-status")).to_contain_text("open, paused")
+    expect(page.locator("#job-status")).to_contain_text("Priorityhigh")
+    job.delete()
+
+
 def test_errors_beyond_100_groups_are_counted(page: Page, address: str, program: Path) -> None:
     program.write_text("def main(text):\n" + "".join(f"    assert text != '{index}'\n" for index in range(103)))
     Client(address).launch(program, create_inputs(range(103)), job_id="diverse")

@@ -54,7 +54,7 @@ BUGS = {
         "shard.0 < u32::MAX",
     ),
     "full-disk-pauses-a-cancelled-job": plant_for_test(
-        PAUSE_TEST, "leader/custody/inbox.rs", "|| shard.ledger.job_flags.is_cancelled(job)"
+        PAUSE_TEST, "leader/custody/inbox.rs", "|| flags.is_cancelled(job)"
     ),
     "follower-appends-to-a-full-disk": plant_for_test(
         CATCH_UP_TEST, "raft/group.rs", "|| !context.has_disk_room(", "|| false && !context.has_disk_room("

@@ -196,6 +196,6 @@ BUGS = {
         test_name="stop_runs_again_after_its_last_request_for_an_input_part_times_out",
     ),
     "input-cache-never-swept": plant(
-        "leader/execution/remote_input.rs", "!shard.ledger.finished_serials.contains(serial)", "true"
+        "leader/execution/remote_input.rs", "!ledger.finished_serials.contains(serial)", "true"
     ),
 }

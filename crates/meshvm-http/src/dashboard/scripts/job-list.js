@@ -29,6 +29,10 @@ let pageCursors = [];
 /** By the id of a running job: its `rate`, its first `lockWait`, and the `checkTime` of that. */
 let activities = new Map();
 
+function createName({ id, priority }) {
+  return [createLink({ job: id }, id), priority !== "normal" && createLabel("muted", ` (${priority} priority)`)];
+}
+
 function createState({ outcome, unknown_count }) {
   const isAbandoned = unknown_count > 0 && ["failed", "interrupted"].includes(outcome);
   const state = isAbandoned ? "abandoned" : outcome;
@@ -45,9 +49,8 @@ function createResults(job) {
 const formatJobDuration = (job) => (job.finished_at_ms ? formatDuration(job.finished_at_ms - job.created_at_ms) : "–");
 
 const COLUMNS = [
-  { heading: "Job", className: "text", createCell: (job) => createLink({ job: job.id }, job.id) },
+  { heading: "Job", className: "text", createCell: createName },
   { heading: "State", createCell: createState },
-  { heading: "Priority", createCell: (job) => createLabel(job.priority === "normal" ? "muted" : "", job.priority) },
   { heading: "Progress", createCell: createProgressBar },
   { heading: "Finished", className: "number", createCell: formatProgress },
   { heading: "Results", className: "text", createCell: createResults },
