@@ -18,7 +18,7 @@
 //! [`LateBatchModel`] checks the batches of a killed import, and [`DelayedConfirmationModel`] the messages of a lost history.
 //! [`WriterFenceModel`] checks the fencing tokens of imports, and [`RunningCutModel`] the running programs of a backup.
 //! [`InstallationModel`] checks the installation of record files, and [`UpgradeModel`] a rolling upgrade.
-//! [`forks`] checks the children of `map_parallel`.
+//! [`forks`] checks the children of `map_parallel`, and [`RangeMoveModel`] the move of a hash range to another shard.
 //! [`pins`] and [`stalled_witness`] check designs for restarts beside a dead node.
 
 mod atomic;
@@ -35,6 +35,7 @@ mod moves;
 mod moving_salvage;
 pub mod pins;
 mod properties;
+mod range_move;
 mod reachability;
 mod read_cache;
 mod recovery;
@@ -66,6 +67,10 @@ pub use moves::{MOVE_TOLERATES_ITS_HOST, MoveDefect, MoveModel, REJOIN_KEEPS_COM
 pub use moving_salvage::{MovingSalvageDefect, MovingSalvageModel, QUORUM_SALVAGES_REPORTED_STOPS};
 pub use properties::{
     EACH_STOP_COMMITS_ONCE, GHOSTS_ARE_REBUILDABLE, RESULT_IS_REPORTED_ONCE, STATE_MATCHES_UNINTERRUPTED_RUN,
+};
+pub use range_move::{
+    FENCED_WRITER_STORES_NOTHING, HOP_RUNS_ONCE, OWNER_HAS_ALL_WRITES, OWNER_HAS_HISTORY, RANGE_HAS_ONE_OWNER,
+    RangeMoveAction, RangeMoveDefect, RangeMoveModel, RangeMoveState,
 };
 pub use reachability::{find_stuck_state, search_stuck_state};
 pub use read_cache::{CUTS_ARE_CONSISTENT, READ_IS_COMMITTED, READ_IS_FRESH, ReadCacheDefect, ReadCacheModel};

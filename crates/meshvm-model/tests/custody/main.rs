@@ -6,6 +6,7 @@ mod founding;
 mod installation;
 mod late_batch;
 mod log_tail;
+mod range_move;
 mod read_cache;
 mod running_cut;
 mod salvage;
