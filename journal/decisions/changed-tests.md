@@ -258,3 +258,7 @@ By reading only. All were accepted.
 ## Cuts and retries after a recovery
 
 `replaced_process_that_returns_stops_and_says_why` also asserts the sync of the directory. The test of a lost retry of an earlier format shares its setup with a new one. Tests that send `Open` name an incarnation.
+
+## Balancing by weights
+
+The simulator's check `is_balanced` compared replica counts. It now requires that no replica could move to a node that is lighter by more than the replica's weight. Without large shards that is the same condition.

@@ -37,4 +37,4 @@ moves each way.
 
 On 64 machines the handovers caused 3 to 12 elections per job, and [delegates](delegates.md) relieve the same node. Without either,
 skewed `main` took 8.3 s there; with only the balancer 4.7 to 6.6 s, and with only delegates 6.0 s, in separate series. Jobs that get
-no delegates (`--placement move`, atomic programs, writes within one host) lose the gain above. Release 0.1.0 has the code.
+no delegates (`--placement move`, atomic programs, writes within one host) lose the gain above. Release 0.1.0 has the code. A [much slower balancer](balancing.md) has replaced it.

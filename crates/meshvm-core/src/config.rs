@@ -72,6 +72,16 @@ pub struct Config {
     pub compresses_transfers: bool,
     /// The newest cluster version that the node supports. The simulator raises it to mix two releases.
     pub installed_version: u32,
+    pub balancing: BalancingConfig,
+}
+
+/// When a shard counts as large or hot (see `membership::weights`).
+#[derive(Clone, Copy, Debug)]
+pub struct BalancingConfig {
+    pub sample_interval: Duration,
+    /// The stops per `sample_interval` below which no shard is hot.
+    pub hot_stop_count_min: u64,
+    pub large_shard_bytes_min: u64,
 }
 
 impl Default for Config {
@@ -104,6 +114,11 @@ impl Default for Config {
             spans_hosts: false,
             compresses_transfers: true,
             installed_version: meshvm_protocol::INSTALLED_CLUSTER_VERSION,
+            balancing: BalancingConfig {
+                sample_interval: Duration::from_secs(5),
+                hot_stop_count_min: 10_000,
+                large_shard_bytes_min: 16 << 20,
+            },
         }
     }
 }

@@ -47,7 +47,7 @@ mod store;
 mod token;
 mod wire;
 
-pub use self::config::{Config, Identity};
+pub use self::config::{BalancingConfig, Config, Identity};
 pub use self::error::{FatalError, Supersession};
 pub use self::flow::{CHECKPOINT_STALL_TIMEOUT, MEMORY_PRESSURE_PERCENT};
 pub use self::io::{

@@ -231,6 +231,8 @@ define_counters! {
     configurations_proposed,
     /// Versions of the cluster map that this node has proposed.
     maps_proposed,
+    /// Those of them that have changed the weight of a large or hot shard.
+    weight_changes,
     /// Replicas that were deleted after a move.
     replicas_deleted,
     /// Client requests that were refused with a retry hint.

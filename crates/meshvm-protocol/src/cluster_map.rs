@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::{ClusterId, JobNumber, NodeId, ReplicaSet, ShardId, TokenTable};
+use crate::{ClusterId, JobNumber, NodeId, ReplicaSet, ShardId, ShardWeight, TokenTable};
 
 pub const REPLICA_COUNT: usize = 3;
 const DEFAULT_SHARDS_PER_NODE: u32 = 4;
@@ -64,6 +64,9 @@ pub struct ClusterMap {
     /// The cluster version that `cluster upgrade` has activated, or 0.
     #[serde(default, deserialize_with = "crate::format::deserialize_since::<4, _, _>")]
     pub activated_version: u32,
+    /// Of the shards that are far larger or busier than the others.
+    #[serde(default, deserialize_with = "crate::format::deserialize_since::<4, _, _>")]
+    pub weights: BTreeMap<ShardId, ShardWeight>,
 }
 
 pub(crate) fn hash_partition(partition: &str) -> u64 {
@@ -104,6 +107,7 @@ impl ClusterMap {
             tokens: TokenTable::default(),
             founding: None,
             activated_version: 0,
+            weights: BTreeMap::new(),
             members,
         })
     }
@@ -155,6 +159,10 @@ impl ClusterMap {
     /// `shard` must exist.
     pub fn get_replica_set_mut(&mut self, shard: ShardId) -> &mut ReplicaSet {
         &mut self.replicas[shard.0 as usize]
+    }
+
+    pub fn get_weight(&self, shard: ShardId) -> ShardWeight {
+        self.weights.get(&shard).copied().unwrap_or_default()
     }
 
     /// The shards of which `node` has a replica or should get one.

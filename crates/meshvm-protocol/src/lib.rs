@@ -95,7 +95,7 @@ pub use recovery::{
     ShardOverride,
 };
 pub use recovery_procedure::{RecoveryError, RecoveryPlan, RecoveryTransport, Survivor};
-pub use replica_set::{Configuration, Joiner, ReplicaSet};
+pub use replica_set::{Configuration, Joiner, ReplicaSet, ShardWeight};
 pub use requests::{
     BATCH_BYTES, Call, CatalogRequest, CatalogResponse, ClusterRequest, ClusterResponse, FORWARDED_PAGE_BYTES,
     HistoryId, ImagePage, JobRequest, JobResponse, MembershipChange, OPEN_IMPORT_COUNT_MAX, OperationRequest,

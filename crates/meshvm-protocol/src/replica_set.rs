@@ -95,3 +95,18 @@ impl ReplicaSet {
         self.iter_nodes().any(|other| other == node)
     }
 }
+
+/// For how many typical shards a shard counts when replicas and leaders are balanced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardWeight {
+    /// By its bytes.
+    pub replica: u16,
+    /// By its stops.
+    pub leader: u16,
+}
+
+impl Default for ShardWeight {
+    fn default() -> Self {
+        Self { replica: 1, leader: 1 }
+    }
+}

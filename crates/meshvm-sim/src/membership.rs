@@ -117,9 +117,17 @@ impl Simulation<'_> {
     }
 }
 
+/// Whether no node could pass a replica to a lighter one. Without large shards, the replica counts differ by at most 1.
 fn is_balanced(map: &ClusterMap, nodes: &[NodeId]) -> bool {
-    let counts = || nodes.iter().map(|&node| map.iter_shards_of(node).count());
-    counts().max() <= counts().min().map(|count| count + 1)
+    let get_weight = |shard| u32::from(map.get_weight(shard).replica);
+    let weights =
+        Vec::from_iter(nodes.iter().map(|&node| (node, map.iter_shards_of(node).map(get_weight).sum::<u32>())));
+    weights.iter().all(|&(node, weight)| {
+        weights.iter().all(|&(other, other_weight)| {
+            let mut shards = map.iter_shards_of(node).filter(|&shard| !map.get_replica_set(shard).has_node(other));
+            shards.all(|shard| weight <= other_weight + get_weight(shard))
+        })
+    })
 }
 
 /// Whether each shard is in as many failure domains as `nodes` permit.

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use meshvm_core::Config;
+use meshvm_core::{BalancingConfig, Config};
 use meshvm_protocol::{Budget, NodeId, Placement, ShardId};
 use meshvm_serializability::Workload;
 use rand::distr::{Alphanumeric, SampleString};
@@ -158,6 +158,13 @@ impl Scenario {
         }
         if seed % 31 < 10 {
             generator.add_full_disks(&mut scenario);
+        }
+        if seed % 41 < 14 {
+            scenario.config.balancing = BalancingConfig {
+                sample_interval: Duration::from_millis(100),
+                hot_stop_count_min: 8,
+                large_shard_bytes_min: 600,
+            };
         }
         if (13..25).contains(&(seed % 37)) {
             generator.add_upgrade(&mut scenario);

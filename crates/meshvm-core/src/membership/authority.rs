@@ -11,6 +11,7 @@ use meshvm_protocol::{
 
 use super::capacity::{Capacity, SpaceSurvey};
 use super::outages::OutageDetector;
+use super::weights::WeightChanges;
 use super::{encode_map, placement, versions};
 use crate::context::Context;
 use crate::error::create_progress_error;
@@ -38,6 +39,7 @@ pub(crate) struct Authority {
     pub(super) outage_detector: OutageDetector,
     next_path_probe: Timestamp,
     pub(super) survey: SpaceSurvey,
+    pub(super) weight_changes: WeightChanges,
     /// Those that must replace a replica, for which no node has room.
     pub shards_without_space: Vec<ShardId>,
 }
@@ -98,6 +100,7 @@ impl Authority {
         self.configurations.clear();
         self.failure_domains.clear();
         self.liveness.clear();
+        self.weight_changes.clear_changes();
     }
 
     fn propose_successor(&mut self, mut map: ClusterMap, replica: &mut Replica, context: &mut Context) {
@@ -105,6 +108,7 @@ impl Authority {
         map.founding = context.founding;
         tracing::info!(version = map.version, move_count = map.count_moves(), "proposing a cluster map");
         context.counters.maps_proposed += 1;
+        context.counters.weight_changes += u64::from(map.weights != context.map.weights);
         self.proposal = (replica.group.epoch(), map.version);
         replica.group.propose(ControlEntry::Map(encode_map(&map)).encode());
     }
@@ -132,6 +136,11 @@ impl Authority {
             return self.clear_reports();
         };
         self.probe_cut_paths(context);
+        if self.weight_changes.is_size_sample_due(context)
+            && let Some(capacity) = self.survey.poll_capacity(context)
+        {
+            self.weight_changes.sample_sizes(capacity, context);
+        }
         let mut silent_nodes = self.outage_detector.list_outage_nodes(&context.map);
         silent_nodes.extend(self.outage_detector.stall_times.keys());
         let faults = placement::Faults { silent_nodes, cut_paths: self.outage_detector.cut_paths.clone() };
@@ -142,10 +151,13 @@ impl Authority {
             self.planned_version = Some(context.map.version);
         }
         let is_plan_current = self.planned_version == Some(context.map.version);
-        if (is_plan_current && self.liveness.is_empty()) || !self.can_propose(replica, context) {
+        if (is_plan_current && self.liveness.is_empty() && self.weight_changes.is_empty())
+            || !self.can_propose(replica, context)
+        {
             return;
         }
         let mut map = context.map.clone();
+        self.weight_changes.apply_changes(&mut map);
         for &(shard, configuration) in &self.configurations {
             let published = &mut map.get_replica_set_mut(shard).configuration;
             if configuration.version > published.version {

@@ -1,4 +1,5 @@
-//! The free bytes of the nodes and the sizes of the shards. The metadata shard asks for them only while it plans copies.
+//! The free bytes of the nodes and the sizes of the shards. The metadata shard asks for them only while it plans copies,
+//! or while a shard is large.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +21,8 @@ const SURVEY_LIFETIME: Duration = Duration::from_secs(3);
 pub(super) struct Capacity {
     reports: BTreeMap<NodeId, SpaceReport>,
     shard_sizes: BTreeMap<ShardId, u64>,
+    /// Of the smallest complete replica, which has the fewest replaced records.
+    file_sizes: BTreeMap<ShardId, u64>,
 }
 
 impl Capacity {
@@ -27,8 +30,16 @@ impl Capacity {
         for (&shard, replica) in &report.replicas {
             let size = self.shard_sizes.entry(shard).or_default();
             *size = replica.byte_count.max(*size);
+            if replica.is_complete {
+                let size = self.file_sizes.entry(shard).or_insert(u64::MAX);
+                *size = replica.file_bytes.min(*size);
+            }
         }
         self.reports.insert(node, report);
+    }
+
+    pub(super) fn get_file_bytes(&self, shard: ShardId) -> Option<u64> {
+        self.file_sizes.get(&shard).copied()
     }
 
     /// The bytes of `shard` that `node` lacked when it measured its disk.
@@ -71,19 +82,22 @@ impl SpaceSurvey {
     }
 }
 
+pub(super) fn measure_file_bytes(table: &Table, context: &Context) -> u64 {
+    let files = context.disk.tables.store.record_files.iter_table_files(table.id);
+    files.map(|file| file.get_reference().byte_count).sum()
+}
+
 /// The store does not know each table's share of the keys that are not records. They spread evenly over the shards.
 pub(super) fn create_report(replicas: &mut BTreeMap<ShardId, Replica>, context: &Context) -> Option<SpaceReport> {
-    let measure_table = |table: &mut Table| {
-        let files = context.disk.tables.store.record_files.iter_table_files(table.id);
-        files.map(|file| file.get_reference().byte_count).sum::<u64>() + table.active_bytes() as u64
-    };
+    let measure_table = |table: &mut Table| measure_file_bytes(table, context) + table.active_bytes() as u64;
     let other_key_bytes = context.space.other_key_bytes / replicas.len().max(1) as u64;
     let replicas = replicas.iter_mut().map(|(&shard, replica)| {
         let is_complete = replica.group.get_effective_configuration().has_voter(context.node)
             && replica.shard.applied.index > 0
             && !replica.snapshots.is_downloading();
         let table_bytes = replica.iter_tables().map(measure_table).max().unwrap_or(0);
-        (shard, ReplicaSize { byte_count: table_bytes + u64::from(is_complete) * other_key_bytes, is_complete })
+        let byte_count = table_bytes + u64::from(is_complete) * other_key_bytes;
+        (shard, ReplicaSize { byte_count, file_bytes: measure_file_bytes(&replica.shard.table, context), is_complete })
     });
     Some(SpaceReport { space: context.estimate_disk_space()?.get_remaining_space(), replicas: replicas.collect() })
 }

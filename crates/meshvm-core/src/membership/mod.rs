@@ -9,6 +9,7 @@ mod capacity;
 mod outages;
 mod placement;
 mod versions;
+mod weights;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -49,6 +50,7 @@ struct Silence {
 #[derive(Default)]
 pub(crate) struct Membership {
     pub authority: Authority,
+    sampler: weights::ShardSampler,
     /// The current map, once it has been needed.
     encoded_map: Option<EncodedMap>,
     /// The nodes that got the current map recently, and when.
@@ -102,17 +104,36 @@ impl Membership {
                 }
             }
             MembershipMessage::Space(report) => self.authority.survey.capacity.record_report(sender, report),
+            MembershipMessage::Outliers { leader_weights, has_large_shard } => {
+                if self.redirect_unless_author(sender, replicas, raft_services, context) {
+                    self.authority.weight_changes.record_outliers(leader_weights, has_large_shard);
+                }
+            }
             MembershipMessage::ReportRequest => self.is_report_requested = true,
             MembershipMessage::Report(report) => {
                 self.compare_versions(sender, report.map_version, context);
-                match replicas.get(&ShardId::METADATA) {
-                    Some(replica) if replica.leader.is_some() => self.authority.record_report(sender, report, context),
-                    Some(replica) => context.send(sender, replica.create_redirect(raft_services, context)),
-                    None => self.redirect_sender(sender, ShardId::METADATA, context),
+                if self.redirect_unless_author(sender, replicas, raft_services, context) {
+                    self.authority.record_report(sender, report, context);
                 }
             }
         }
         Ok(())
+    }
+
+    /// Returns whether this node leads the metadata shard.
+    fn redirect_unless_author(
+        &mut self,
+        sender: NodeId,
+        replicas: &Replicas,
+        raft_services: &RaftServices,
+        context: &mut Context,
+    ) -> bool {
+        match replicas.get(&ShardId::METADATA) {
+            Some(replica) if replica.leader.is_some() => return true,
+            Some(replica) => context.send(sender, replica.create_redirect(raft_services, context)),
+            None => self.redirect_sender(sender, ShardId::METADATA, context),
+        }
+        false
     }
 
     /// Sends the map to `peer` if its `version` is older. A peer with a later one does the same when it hears this
@@ -207,6 +228,7 @@ impl Membership {
         self.authority.tick(replicas.get_mut(&ShardId::METADATA), context);
         self.watch_peers(interval, replicas, raft_services, context);
         self.send_report(interval, replicas, context);
+        self.sampler.tick(replicas, context);
         self.is_outdated |= self.announcement.0 > context.map.version && now < self.announcement.1;
         if self.is_outdated || now >= *self.next_poll.get_or_insert(now + MAP_POLL_INTERVAL) {
             self.next_poll = None;
@@ -356,9 +378,9 @@ fn map_of_format_version_1_is_decoded() {
         ["a", "b", "c"].map(|name| meshvm_protocol::Member { address: name.into(), failure_domain: name.into() });
     let map = ClusterMap::new(Default::default(), members.into(), None).unwrap();
     let data = encode(&map);
-    let fields = [encode(&map.tokens), encode(&map.founding), encode(&map.activated_version)];
+    let fields = [encode(&map.tokens), encode(&map.founding), encode(&(map.activated_version, &map.weights))];
     for later_fields in (0..fields.len()).map(|index| fields[index..].concat()) {
         assert_eq!(decode_map(data.strip_suffix(&later_fields[..]).unwrap()).unwrap(), map);
     }
-    assert!(decode_map(&data[..data.len() - 3]).is_err());
+    assert!(decode_map(&data[..data.len() - 4]).is_err());
 }

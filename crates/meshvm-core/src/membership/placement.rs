@@ -1,8 +1,8 @@
 //! Chooses the target nodes of each shard: a pure function of the cluster map and the nodes' disk space.
 //!
 //! Every step lowers one of these, and raises none before it: the replicas on nodes that are dead or draining, the
-//! replicas that share a failure domain, and the sums of the squares of the nodes' replica counts and leader counts.
-//! So the placement converges and cannot flap. Measured load plays no part.
+//! replicas that share a failure domain, and the sums of the squares of the nodes' replica weights and leader weights.
+//! So the placement converges, and then changes only if the members or the weights in the map do (see `weights`).
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,8 +18,8 @@ const BALANCED_NODE_COUNT_MAX: usize = 32;
 
 #[derive(Default)]
 struct Load {
-    replica_count: usize,
-    leader_count: usize,
+    replica_weight: usize,
+    leader_weight: usize,
     incoming_count: usize,
     /// What the node has yet to copy.
     missing_bytes: u64,
@@ -121,12 +121,13 @@ impl<'a> MovePlanner<'a> {
     /// Adds the shard to the loads of its targets, or with a `sign` of -1 subtracts it.
     fn count_shard(&mut self, shard: ShardId, sign: isize) {
         let replicas = self.map.get_replica_set(shard);
-        let add = |count: &mut usize, is_counted| *count = count.saturating_add_signed(sign * isize::from(is_counted));
+        let weight = self.map.get_weight(shard);
+        let add = |sum: &mut usize, value: u16| *sum = sum.saturating_add_signed(sign * value as isize);
         for (index, node) in replicas.target.into_iter().enumerate() {
             let Some(load) = self.loads.get_mut(&node) else { continue };
-            add(&mut load.replica_count, true);
-            add(&mut load.leader_count, index == 0);
-            add(&mut load.incoming_count, !replicas.configuration.voters.contains(&node));
+            add(&mut load.replica_weight, weight.replica);
+            add(&mut load.leader_weight, if index == 0 { weight.leader } else { 0 });
+            add(&mut load.incoming_count, u16::from(!replicas.configuration.voters.contains(&node)));
             let missing_bytes = self.capacity.get_missing_bytes(node, shard) as i64;
             load.missing_bytes = load.missing_bytes.saturating_add_signed(sign as i64 * missing_bytes);
             load.peers.extend(replicas.target);
@@ -211,7 +212,7 @@ impl<'a> MovePlanner<'a> {
                 let target = self.substitute_node(shard, old, new);
                 let needs_copy = !replicas.configuration.has_member(new);
                 let is_busy = needs_copy && load.incoming_count >= INCOMING_COUNT_MAX;
-                let cost = (needs_copy, load.replica_count, self.count_new_peers(new, target));
+                let cost = (needs_copy, load.replica_weight, self.count_new_peers(new, target));
                 (self.count_conflicts(target), is_busy, cost, target)
             })
             .min();
@@ -225,11 +226,11 @@ impl<'a> MovePlanner<'a> {
     }
 
     fn balance_replicas(&mut self) {
-        let count_max = self.loads.values().map(|load| load.replica_count).max().unwrap_or(0);
+        let weight_max = self.loads.values().map(|load| load.replica_weight).max().unwrap_or(0);
         let mut nodes: Vec<_> = (self.loads.iter())
-            .filter(|(_, load)| load.replica_count + 2 <= count_max && load.incoming_count < INCOMING_COUNT_MAX)
+            .filter(|(_, load)| load.replica_weight + 2 <= weight_max && load.incoming_count < INCOMING_COUNT_MAX)
             .filter(|(node, _)| !self.faults.silent_nodes.contains(node))
-            .map(|(&node, load)| (load.replica_count, node))
+            .map(|(&node, load)| (load.replica_weight, node))
             .collect();
         nodes.sort_unstable();
         for (_, node) in nodes.into_iter().take(BALANCED_NODE_COUNT_MAX) {
@@ -241,9 +242,9 @@ impl<'a> MovePlanner<'a> {
         }
     }
 
-    /// Takes a replica from a node that has at least two more, preferring shards whose nodes are peers already.
+    /// Takes a replica from a node that then still weighs more than `node` does now. Prefers light shards, then those whose nodes are peers already.
     fn choose_move_to(&self, node: NodeId) -> Option<(ShardId, [NodeId; REPLICA_COUNT])> {
-        let own_count = self.loads[&node].replica_count;
+        let own_weight = self.loads[&node].replica_weight;
         let shards = self.map.all_shards().map(|shard| (shard, self.map.get_replica_set(shard)));
         let movable_shards = shards.filter(|&(shard, replicas)| {
             !replicas.is_moving()
@@ -253,11 +254,13 @@ impl<'a> MovePlanner<'a> {
         });
         let options = movable_shards.flat_map(|(shard, replicas)| {
             replicas.target.into_iter().filter_map(move |old| {
-                let old_count = self.loads[&old].replica_count;
+                let old_weight = self.loads[&old].replica_weight;
+                let shard_weight = usize::from(self.map.get_weight(shard).replica);
                 let target = self.substitute_node(shard, old, node);
-                let is_better =
-                    old_count >= own_count + 2 && self.count_conflicts(target) <= self.count_conflicts(replicas.target);
-                is_better.then(|| (Reverse(old_count), self.count_new_peers(node, target), shard, target))
+                let is_better = old_weight > own_weight + shard_weight
+                    && self.count_conflicts(target) <= self.count_conflicts(replicas.target);
+                is_better
+                    .then(|| (Reverse(old_weight), (shard_weight, self.count_new_peers(node, target)), shard, target))
             })
         });
         options.min().map(|(_, _, shard, target)| (shard, target))
@@ -266,9 +269,10 @@ impl<'a> MovePlanner<'a> {
     fn balance_leader(&mut self, shard: ShardId) {
         let replicas = *self.map.get_replica_set(shard);
         let mut target = replicas.target;
-        let get_count = |index: usize| self.loads.get(&target[index]).map_or(usize::MAX, |load| load.leader_count);
-        let best_index = (1..REPLICA_COUNT).min_by_key(|&index| get_count(index)).expect("a shard has followers");
-        if !replicas.is_moving() && get_count(0).saturating_sub(get_count(best_index)) >= 2 {
+        let get_weight = |index: usize| self.loads.get(&target[index]).map_or(usize::MAX, |load| load.leader_weight);
+        let best_index = (1..REPLICA_COUNT).min_by_key(|&index| get_weight(index)).expect("a shard has followers");
+        let shard_weight = usize::from(self.map.get_weight(shard).leader);
+        if !replicas.is_moving() && get_weight(0).saturating_sub(get_weight(best_index)) > shard_weight {
             target.swap(0, best_index);
             self.set_target(shard, target);
         }
@@ -280,7 +284,7 @@ impl<'a> MovePlanner<'a> {
 
 #[cfg(test)]
 mod tests {
-    use meshvm_protocol::{ClusterId, Configuration, Member};
+    use meshvm_protocol::{ClusterId, Configuration, Member, ShardWeight};
 
     use super::*;
 
@@ -356,6 +360,31 @@ mod tests {
             complete_moves(&mut map);
             assert_eq!(measure_nodes(&map, |node| map.iter_shards_of(node).count()), (1, 2), "{host_count} hosts");
         }
+    }
+
+    #[test]
+    fn large_shard_stays_and_the_other_replicas_leave_its_nodes() {
+        let mut map = build_map(3, 5);
+        let nodes = map.get_replica_set(ShardId(7)).target;
+        map.weights.insert(ShardId(7), ShardWeight { replica: 50, leader: 1 });
+        let old_count: usize = nodes.iter().map(|&node| map.iter_shards_of(node).count()).sum();
+        assert!(complete_moves(&mut map) <= old_count);
+        assert_eq!(
+            (nodes.map(|node| map.iter_shards_of(node).collect::<Vec<_>>()), count_domains_min(&map)),
+            ([(); 3].map(|_| vec![ShardId(7)]), 3)
+        );
+        map.weights.clear();
+        complete_moves(&mut map);
+        assert_eq!(measure_nodes(&map, |node| map.iter_shards_of(node).count()), (12, 13));
+    }
+
+    #[test]
+    fn hot_shard_stays_and_the_other_leaders_leave_its_node() {
+        let mut map = build_map(8, 1);
+        let node = map.get_replicas(ShardId(7))[0];
+        map.weights.insert(ShardId(7), ShardWeight { replica: 1, leader: 10 });
+        assert_eq!(complete_moves(&mut map), 0);
+        assert_eq!(Vec::from_iter(map.all_shards().filter(|&shard| map.get_replicas(shard)[0] == node)), [ShardId(7)]);
     }
 
     #[test]

@@ -28,6 +28,8 @@ pub(crate) struct SpaceReport {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaSize {
     pub byte_count: u64,
+    /// The part that is in record files.
+    pub file_bytes: u64,
     /// Otherwise the node is still copying the shard.
     pub is_complete: bool,
 }

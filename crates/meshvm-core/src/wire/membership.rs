@@ -25,6 +25,11 @@ pub(crate) enum MembershipMessage {
     /// From the metadata shard's leader, before it plans copies.
     SpaceRequest,
     Space(SpaceReport),
+    /// Tells the metadata shard the new weights of shards that the sender leads, and whether one of those may be large.
+    Outliers {
+        leader_weights: Vec<(ShardId, u16)>,
+        has_large_shard: bool,
+    },
 }
 
 /// For the leader of the metadata shard. It also shows that its sender is alive.

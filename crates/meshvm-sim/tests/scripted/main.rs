@@ -1,6 +1,7 @@
 //! Failures that users have reported of similar systems. Every run passes through all checkers; the assertions here
 //! add that the run reached the situation in question.
 
+mod balancing;
 mod contention;
 mod delegates;
 mod disk_loss;
