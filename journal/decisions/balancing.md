@@ -30,5 +30,4 @@ Consecutive jobs that keep one shard above 2,000 stops per second and 8 times th
 The case above, with the debug build on a busy machine, one run: the three nodes of the large shard keep 1 replica each, and the other twelve have 12. The stores have 69 to 85 MiB and 15 to 20 MiB.
 The largest is still 5.0 times the median, because that is the large shard alone.
 
-In the simulator (`cargo test -p meshvm-sim --test scripted balancing`), an even load and a hot set that alternates faster than the dwell time change no map. One that alternates more slowly changes
-two weights in six phases. The gain of moving leaders was not measured again; the first balancer gained 7 to 19%.
+In the simulator (`cargo test -p meshvm-sim --test scripted balancing`), an even load and a hot set that alternates faster than the dwell time change no map. One that alternates more slowly causes as many changes in six phases as in two. The gain of moving leaders was not measured again; the first balancer gained 7 to 19%.

@@ -7,7 +7,7 @@ use meshvm_sim::{ProgramInput, Scenario};
 
 use crate::{build_scenario, check_scenarios, get_time};
 
-const LOAD_DURATION_MS: u32 = 10_000;
+const LOAD_DURATION_MS: u32 = 9600;
 const PARTITION_COUNT: u32 = 200;
 
 /// `get_partitions` returns the first partition and the partition count of the program that starts at a time.
@@ -42,10 +42,12 @@ fn hot_set_that_moves_quickly_moves_no_leader() {
     }
 }
 
+/// Each weight rises once, and may fall after the load has ended.
 #[test]
-fn hot_set_that_alternates_slowly_moves_leaders_once_for_each_shard() {
-    let (weight_change_count, map_count) = count_map_changes(|time_ms| (time_ms / 1600 % 2, 1));
-    assert_eq!(weight_change_count, 2);
-    // A later step of the plan may even out the nodes that have taken the leaders.
-    assert!(map_count <= 6, "{map_count} maps");
+fn hot_set_that_alternates_slowly_costs_no_more_than_its_last_two_phases() {
+    let get_hot_partition = |time_ms| (time_ms / 1600 % 2, 1);
+    let expected =
+        count_map_changes(|time_ms| if time_ms < 6400 { (0, PARTITION_COUNT) } else { get_hot_partition(time_ms) });
+    assert!((2..=4).contains(&expected.0), "{expected:?}");
+    assert_eq!(count_map_changes(get_hot_partition), expected);
 }
