@@ -1,5 +1,5 @@
 //! A model of an audit that proceeds although a shard is stalled, because one of its nodes is missing after a power cut.
-//! The product does not do that yet. journal/decisions/stalled-witnesses.md numbers the rules, and lists what the model omits.
+//! journal/decisions/stalled-witnesses.md numbers the rules, and lists what the model omits.
 //!
 //! The audited shard and an optional intact one are atomic ledgers, as in [`crate::ConfirmationModel`]. The stalled shard has
 //! a log on each replica. The audit compares each transfer by itself, so the model has one, between any two of the shards.
@@ -10,6 +10,10 @@ use stateright::{Model, Property};
 pub const EVIDENCE_PREVENTS_CONFIRMATION: &str = "a shard that was rolled back is not confirmed against evidence";
 pub const CONTRADICTED_SHARD_EXCHANGES_NOTHING: &str =
     "a shard exchanges no transfer with a witness that has committed evidence of its rollback";
+pub const WATERMARKS_STALL_THE_SHARD: &str =
+    "a shard does not serve once a node that has logged its lost position has answered";
+pub const LOST_TRANSFER_DOES_NOT_RUN: &str =
+    "the stalled shard does not serve with a transfer that its source has lost";
 pub const CURRENT_SHARD_IS_NOT_CONTRADICTED: &str = "a shard that has lost nothing is not contradicted";
 
 const REPLICA_COUNT: usize = 4;
@@ -40,13 +44,23 @@ pub enum StalledWitnessDefect {
     NoBarrier,
     /// Rule 5.
     CountsAsIntactWitness,
-    /// Rule 6: the audited shard exchanges transfers with the witness before its leader has answered.
+    /// Rule 6: the audit ends with the confirmation.
     NoDeferredComparison,
+    /// Rule 6: offers pass between the two shards before that comparison.
+    OffersPass,
     /// Rule 6: the deferred comparison uses the ledger of its own time.
     ComparesCurrentLedger,
     /// Rule 7: the deferred request does not fence the messages of earlier epochs.
     NoFence,
-    /// Only a leader answers, as in the product.
+    /// Rule 8: the deferred comparison ignores watermarks.
+    NoSecondWatermarkCheck,
+    /// Rule 8: the audited shard's nodes supersede their watermarks before that comparison.
+    EarlySupersession,
+    /// Rule 9: a replica's answer counts before it has compared its disk with the watermarks of a round.
+    NoOwnVerdict,
+    /// Rule 10: the audited shard reports itself as consistent to the stalled shard before it has heard its leader.
+    ConsistentWhileDeferring,
+    /// Only a leader answers.
     OnlyLeaderAnswers,
 }
 
@@ -74,7 +88,9 @@ pub enum DiskCondition {
     Blank,
     /// A recognized copy, or a disk that the evidence of a peer shows to be old.
     Old,
-    /// Its last group commit is incomplete.
+    /// The old machine of a replica that was replaced. Only the watermarks of answering nodes show that.
+    Replaced,
+    /// Its last group commit is incomplete. It counts, because every power cut under load leaves such disks.
     Uncertain,
     /// Rolled back in place with the disks of the audited shard. No node can tell.
     SilentlyOld,
@@ -82,8 +98,19 @@ pub enum DiskCondition {
 
 impl DiskCondition {
     fn appears_intact(self) -> bool {
-        matches!(self, Self::Intact | Self::SilentlyOld)
+        matches!(self, Self::Intact | Self::Replaced | Self::Uncertain | Self::SilentlyOld)
     }
+
+    fn may_lose_entries_silently(self) -> bool {
+        matches!(self, Self::Uncertain | Self::SilentlyOld)
+    }
+}
+
+/// The node that has logged a position which the audited shard's disks have lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum WatermarkHolder {
+    AnsweringNode,
+    MissingNode,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,6 +126,8 @@ struct Replica {
     /// The last one in the log: 1 is the joint configuration, and 2 the final one. 3 means that the final one is committed.
     configuration: u8,
     condition: DiskCondition,
+    /// It has compared its disk with the watermarks of a round. Only a replaced one takes a separate step for that.
+    has_verdict: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -136,6 +165,11 @@ pub struct StalledWitnessCluster {
     phase: Phase,
     /// `Some` while the shard is stalled.
     missing_replica: Option<usize>,
+    /// The stalled shard has resumed, and waits for its own audit.
+    is_stalled_shard_marked: bool,
+    watermark_holder: Option<WatermarkHolder>,
+    /// The audited shard's nodes have announced that they have caught up, which voids that watermark.
+    is_watermark_superseded: bool,
     /// The audited shard has a blank disk.
     has_lost_disk: bool,
     /// The entries of the audited shard's lost history whose offer or acknowledgement may still arrive.
@@ -162,15 +196,21 @@ pub enum StalledWitnessAction {
         missing_replica: usize,
         lost_facts: Option<Facts>,
         has_lost_disk: bool,
+        watermark_holder: Option<WatermarkHolder>,
     },
     /// Empties the log, or drops only its last fact or its configurations.
     DamageDisk(usize, DiskCondition, DiskLoss),
+    /// The replica compares its disk with the watermarks of the answering nodes.
+    CheckDisk(usize),
     AskReplica(usize),
     AskIntactShard,
     AskLeader,
     Confirm,
     /// The missing node returns, or the operator accepts the other disks. The shard keeps the commits that any disk has.
     ResumeStalledShard,
+    /// The stalled shard's own audit hears that the audited one is consistent.
+    ConfirmStalledShard,
+    SupersedeWatermarks,
 }
 
 impl StalledWitnessAction {
@@ -179,7 +219,7 @@ impl StalledWitnessAction {
     }
 
     pub fn is_audit_step_or_return(&self) -> bool {
-        self.is_audit_step() || matches!(self, Self::AskLeader | Self::ResumeStalledShard)
+        self.is_audit_step() || matches!(self, Self::AskLeader | Self::ResumeStalledShard | Self::ConfirmStalledShard)
     }
 }
 
@@ -198,7 +238,7 @@ impl StalledWitnessCluster {
     }
 
     pub fn has_finished_audit(&self) -> bool {
-        matches!(self.phase, Phase::BeforePowerCut | Phase::Serving)
+        matches!(self.phase, Phase::BeforePowerCut | Phase::Serving) && !self.is_stalled_shard_marked
     }
 
     pub fn has_missing_node(&self) -> bool {
@@ -242,18 +282,23 @@ impl StalledWitnessCluster {
     }
 
     /// Whether the message that justifies `fact` can arrive. By invariant 1, it follows a commit at its sender.
-    fn may_log(&self, fact: Facts) -> bool {
+    /// With `is_zombie`, the stalled shard's last leader was only paused, and logs what it receives.
+    fn may_log(&self, fact: Facts, is_zombie: bool, may_pass_offers: bool) -> bool {
         let (owner, cause) = (self.get_owner(fact), fact >> 1);
         let is_serving = |shard| match shard {
             WitnessShard::Audited => self.is_confirmed(),
-            WitnessShard::Stalled => self.missing_replica.is_none(),
+            WitnessShard::Stalled => !self.is_stalled_shard_marked,
             WitnessShard::Intact => true,
         };
-        let is_blocked = matches!(self.phase, Phase::Deferring(_)) && !self.transfer.contains(&WitnessShard::Intact);
+        let is_blocked = matches!(self.phase, Phase::Deferring(_))
+            && !self.transfer.contains(&WitnessShard::Intact)
+            && !may_pass_offers;
         let sender = self.get_owner(cause);
-        let is_sent = self.get_ledger(sender) & cause != 0 && is_serving(sender) && !is_blocked;
+        // What the stalled shard has sent before the power cut may arrive at any time.
+        let may_arrive = is_serving(sender) || sender == WitnessShard::Stalled;
+        let is_sent = self.get_ledger(sender) & cause != 0 && may_arrive && !is_blocked;
         let has_sent = fact != ACKNOWLEDGED || self.get_ledger(owner) & SENT != 0;
-        is_serving(owner) && has_sent && (fact == SENT || is_sent || self.delayed_facts & cause != 0)
+        (is_serving(owner) || is_zombie) && has_sent && (fact == SENT || is_sent || self.delayed_facts & cause != 0)
     }
 
     /// Whether the audited shard was rolled back, and the contract says that it must not be confirmed now.
@@ -261,7 +306,7 @@ impl StalledWitnessCluster {
         use WitnessShard::*;
         let Some((ledgers, lost_facts)) = self.lost_history else { return false };
         let [audited, stalled, intact] = ledgers;
-        let has_silently_old_disk = self.replicas.iter().any(|disk| disk.condition == DiskCondition::SilentlyOld);
+        let has_silently_old_disk = self.replicas.iter().any(|disk| disk.condition.may_lose_entries_silently());
         let surviving_facts = self.merge_logs();
         let is_sole_witness = self.has_lost_disk && !has_intact_shard;
         let known_facts = if has_silently_old_disk && !is_sole_witness { 0 } else { stalled & surviving_facts };
@@ -288,7 +333,7 @@ impl StalledWitnessModel {
         REPLICA_COUNT - usize::from(!self.has_move())
     }
 
-    /// Rules 1, 2 and 4.
+    /// Rules 1, 2, 4 and 9.
     fn ask_replica(&self, cluster: &mut StalledWitnessCluster, index: usize) -> Option<()> {
         use StalledWitnessDefect::*;
         let (Phase::Auditing(mut audit), replica) = (cluster.phase, cluster.replicas[index]) else { return None };
@@ -297,7 +342,7 @@ impl StalledWitnessModel {
             cluster.phase = Phase::Contradicted;
             return Some(());
         }
-        let is_trusted = replica.condition.appears_intact();
+        let is_trusted = replica.condition.appears_intact() && (replica.has_verdict || self.has_defect(NoOwnVerdict));
         ((is_trusted || self.has_defect(DiskCounts(replica.condition))) && !self.has_defect(OnlyLeaderAnswers))
             .then_some(())?;
         let counterpart = cluster.get_counterpart(WitnessShard::Stalled);
@@ -319,7 +364,10 @@ impl StalledWitnessModel {
             Phase::Deferring(logged_ledger) => (logged_ledger, Phase::Serving),
             _ => return None,
         };
-        let is_contradicted = cluster.contradicts(WitnessShard::Stalled, evidence, compared_ledger);
+        let lacks_watermark = cluster.watermark_holder.is_some()
+            && !cluster.is_watermark_superseded
+            && !(next_phase == Phase::Serving && self.has_defect(NoSecondWatermarkCheck));
+        let is_contradicted = lacks_watermark || cluster.contradicts(WitnessShard::Stalled, evidence, compared_ledger);
         let is_fenced = next_phase != Phase::Serving || !self.has_defect(NoFence);
         if is_fenced && cluster.transfer.contains(&WitnessShard::Stalled) {
             cluster.delayed_facts = 0;
@@ -340,7 +388,10 @@ impl StalledWitnessModel {
         };
         let has_replica_answers = audit.has_consistent_replica
             && (voters & !audit.senders).count_ones() <= 1 + u32::from(self.has_defect(OneAnswer));
-        let has_known_damage = cluster.replicas.iter().any(|replica| !replica.condition.appears_intact());
+        let has_known_damage = cluster
+            .replicas
+            .iter()
+            .any(|replica| !matches!(replica.condition, DiskCondition::Intact | DiskCondition::SilentlyOld));
         let has_intact_witness = audit.has_intact_answer
             || (audit.has_leader_answer && !has_known_damage)
             || self.has_defect(CountsAsIntactWitness);
@@ -348,6 +399,10 @@ impl StalledWitnessModel {
             && audit.has_intact_answer == self.has_intact_shard
             && (has_intact_witness || !cluster.has_lost_disk);
         is_complete.then_some(())?;
+        if cluster.watermark_holder == Some(WatermarkHolder::AnsweringNode) {
+            cluster.phase = Phase::Contradicted;
+            return Some(());
+        }
         cluster.has_confirmed_against_evidence = cluster.has_binding_evidence(self.has_intact_shard);
         cluster.phase = match audit.has_leader_answer || self.has_defect(NoDeferredComparison) {
             true => Phase::Serving,
@@ -359,18 +414,22 @@ impl StalledWitnessModel {
     fn list_log_actions(&self, cluster: &StalledWitnessCluster, actions: &mut Vec<StalledWitnessAction>) {
         use StalledWitnessAction::*;
         let is_before_cut = cluster.phase == Phase::BeforePowerCut;
+        let may_log =
+            |fact, is_zombie| cluster.may_log(fact, is_zombie, self.has_defect(StalledWitnessDefect::OffersPass));
         for fact in [SENT, CONSUMED, ACKNOWLEDGED] {
             let owner = cluster.get_owner(fact);
             if owner != WitnessShard::Stalled || !is_before_cut {
                 // The next leader of the stalled shard may commit what any of its disks has.
                 let is_logged = cluster.merge_logs() & fact != 0;
                 let is_inherited = is_logged && cluster.missing_replica.is_none();
-                actions.extend((cluster.may_log(fact) || is_inherited).then_some(Commit(fact)));
+                actions.extend((may_log(fact, false) || is_inherited).then_some(Commit(fact)));
+                let zombie = cluster.missing_replica.filter(|_| owner == WitnessShard::Stalled && may_log(fact, true));
+                actions.extend(zombie.map(|replica| Log { replica, fact }));
                 continue;
             }
             actions.extend(cluster.is_quorum(|replica| replica.logged & fact != 0).then_some(Commit(fact)));
             for replica in 0..self.count_replicas() {
-                actions.extend(cluster.may_log(fact).then_some(Log { replica, fact }));
+                actions.extend(may_log(fact, false).then_some(Log { replica, fact }));
             }
         }
         if is_before_cut {
@@ -392,11 +451,14 @@ impl Model for StalledWitnessModel {
         let create_cluster = |transfer| StalledWitnessCluster {
             transfer,
             ledgers: [0; 3],
-            replicas: Default::default(),
+            replicas: [Replica { has_verdict: true, ..Replica::default() }; REPLICA_COUNT],
             configuration: 0,
             may_damage_disks: false,
             phase: Phase::BeforePowerCut,
             missing_replica: None,
+            is_stalled_shard_marked: false,
+            watermark_holder: None,
+            is_watermark_superseded: false,
             has_lost_disk: false,
             delayed_facts: 0,
             lost_history: None,
@@ -415,20 +477,37 @@ impl Model for StalledWitnessModel {
             // Replicas are interchangeable unless they move.
             for missing_replica in (1..self.count_replicas()).filter(|&index| self.has_move() || index == 2) {
                 for lost_facts in [None, Some(0), Some(ledger & ACKNOWLEDGED), Some(ledger)] {
-                    let cut_power = |has_lost_disk| CutPower { missing_replica, lost_facts, has_lost_disk };
-                    actions.push(cut_power(false));
-                    actions.extend((self.damaged_disk_count_max > 0).then(|| cut_power(true)));
+                    let cut_power = |has_lost_disk, watermark_holder| CutPower {
+                        missing_replica,
+                        lost_facts,
+                        has_lost_disk,
+                        watermark_holder,
+                    };
+                    actions.push(cut_power(false, None));
+                    actions.extend((self.damaged_disk_count_max > 0).then(|| cut_power(true, None)));
+                    // A watermark matters only if no transfer is evidence.
+                    let holders = [WatermarkHolder::AnsweringNode, WatermarkHolder::MissingNode];
+                    let holders = holders.into_iter().filter(|_| lost_facts == Some(0));
+                    actions.extend(holders.map(|holder| cut_power(false, Some(holder))));
                 }
             }
             return;
         }
         actions.extend(self.has_intact_shard.then_some(AskIntactShard));
         actions.push(Confirm);
-        let Some(missing_replica) = cluster.missing_replica else { return actions.push(AskLeader) };
+        actions.extend(cluster.watermark_holder.map(|_| SupersedeWatermarks));
+        let Some(missing_replica) = cluster.missing_replica else {
+            return actions.extend([AskLeader, ConfirmStalledShard]);
+        };
         actions.push(ResumeStalledShard);
-        actions.extend((0..self.count_replicas()).filter(|&index| index != missing_replica).map(AskReplica));
+        actions.extend(
+            (0..self.count_replicas())
+                .filter(|&index| index != missing_replica)
+                .flat_map(|index| [CheckDisk(index), AskReplica(index)]),
+        );
         if cluster.may_damage_disks && cluster.count_damaged_disks() < self.damaged_disk_count_max {
-            let conditions = [Blank, Old, Uncertain].into_iter().chain(cluster.lost_history.map(|_| SilentlyOld));
+            let conditions =
+                [Blank, Old, Replaced, Uncertain].into_iter().chain(cluster.lost_history.map(|_| SilentlyOld));
             for condition in conditions {
                 let replicas = (0..self.count_replicas()).filter(|&index| cluster.replicas[index].condition == Intact);
                 let losses = [DiskLoss::Everything, DiskLoss::LastFact, DiskLoss::Configurations];
@@ -462,7 +541,8 @@ impl Model for StalledWitnessModel {
                 replica.logged |= previous.get_ledger(Stalled);
             }
             AdvanceMove => cluster.configuration += 1,
-            CutPower { missing_replica, lost_facts, has_lost_disk } => {
+            CutPower { missing_replica, lost_facts, has_lost_disk, watermark_holder } => {
+                (cluster.is_stalled_shard_marked, cluster.watermark_holder) = (true, watermark_holder);
                 (cluster.missing_replica, cluster.has_lost_disk) = (Some(missing_replica), has_lost_disk);
                 cluster.phase = Phase::Auditing(Audit::default());
                 cluster.lost_history = lost_facts.map(|facts| (previous.ledgers, facts));
@@ -477,7 +557,13 @@ impl Model for StalledWitnessModel {
                     DiskLoss::LastFact => (logged & !(1 << logged.checked_ilog2()?), configuration),
                     DiskLoss::Configurations => (logged, 0),
                 };
-                cluster.replicas[index] = Replica { logged, configuration, condition };
+                cluster.replicas[index] =
+                    Replica { logged, configuration, condition, has_verdict: condition != DiskCondition::Replaced };
+            }
+            CheckDisk(index) => {
+                let replica = &mut cluster.replicas[index];
+                (replica.condition == DiskCondition::Replaced).then_some(())?;
+                (replica.condition, replica.has_verdict) = (DiskCondition::Old, true);
             }
             AskReplica(index) => self.ask_replica(&mut cluster, index)?,
             AskIntactShard => {
@@ -493,6 +579,20 @@ impl Model for StalledWitnessModel {
             }
             AskLeader => self.ask_leader(&mut cluster)?,
             Confirm => self.confirm_shard(&mut cluster)?,
+            ConfirmStalledShard => {
+                let is_consistent = match previous.phase {
+                    Phase::Auditing(audit) => audit.has_leader_answer,
+                    Phase::Deferring(_) => self.has_defect(StalledWitnessDefect::ConsistentWhileDeferring),
+                    phase => phase == Phase::Serving,
+                };
+                is_consistent.then_some(())?;
+                cluster.is_stalled_shard_marked = false;
+            }
+            SupersedeWatermarks => {
+                let is_early = self.has_defect(StalledWitnessDefect::EarlySupersession) && previous.is_confirmed();
+                (previous.phase == Phase::Serving || is_early).then_some(())?;
+                cluster.is_watermark_superseded = true;
+            }
             ResumeStalledShard => {
                 cluster.missing_replica = None;
                 cluster.ledgers[Stalled as usize] &= previous.merge_logs();
@@ -520,6 +620,14 @@ impl Model for StalledWitnessModel {
             }),
             Property::always(CONTRADICTED_SHARD_EXCHANGES_NOTHING, |_, cluster: &Cluster| {
                 cluster.phase != Phase::Serving || !has_stalled_evidence(cluster)
+            }),
+            Property::always(WATERMARKS_STALL_THE_SHARD, |_, cluster: &Cluster| match cluster.watermark_holder {
+                Some(WatermarkHolder::AnsweringNode) => !cluster.is_confirmed(),
+                Some(WatermarkHolder::MissingNode) => cluster.phase != Phase::Serving,
+                None => true,
+            }),
+            Property::always(LOST_TRANSFER_DOES_NOT_RUN, |_, cluster: &Cluster| {
+                cluster.is_stalled_shard_marked || !has_stalled_evidence(cluster)
             }),
             Property::always(CURRENT_SHARD_IS_NOT_CONTRADICTED, |_, cluster: &Cluster| {
                 cluster.phase != Phase::Contradicted || cluster.lost_history.is_some()

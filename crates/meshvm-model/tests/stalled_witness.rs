@@ -2,8 +2,9 @@
 
 use meshvm_model::search_stuck_state;
 use meshvm_model::stalled_witness::{
-    CONTRADICTED_SHARD_EXCHANGES_NOTHING, DiskCondition, EVIDENCE_PREVENTS_CONFIRMATION, StalledWitnessAction,
-    StalledWitnessCluster, StalledWitnessDefect, StalledWitnessModel,
+    CONTRADICTED_SHARD_EXCHANGES_NOTHING, CURRENT_SHARD_IS_NOT_CONTRADICTED, DiskCondition,
+    EVIDENCE_PREVENTS_CONFIRMATION, LOST_TRANSFER_DOES_NOT_RUN, StalledWitnessAction, StalledWitnessCluster,
+    StalledWitnessDefect, StalledWitnessModel, WATERMARKS_STALL_THE_SHARD,
 };
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -35,12 +36,23 @@ fn rollback_is_detected_within_larger_bounds() {
 #[test]
 fn each_rule_is_needed() {
     use StalledWitnessDefect::*;
-    let early_defects = [DiskCondition::Blank, DiskCondition::Old, DiskCondition::Uncertain].map(DiskCounts);
-    let early_defects =
-        early_defects.into_iter().chain([OnlyAppliedEntries, OneAnswer, IgnoresMove, NoBarrier, CountsAsIntactWitness]);
+    let early_defects = [DiskCondition::Blank, DiskCondition::Old].map(DiskCounts);
+    let early_defects = early_defects.into_iter().chain([
+        OnlyAppliedEntries,
+        OneAnswer,
+        IgnoresMove,
+        NoBarrier,
+        CountsAsIntactWitness,
+        NoOwnVerdict,
+    ]);
     let late_defects = [NoDeferredComparison, ComparesCurrentLedger, NoFence];
     for (defect, property) in (early_defects.map(|defect| (defect, EVIDENCE_PREVENTS_CONFIRMATION)))
         .chain(late_defects.map(|defect| (defect, CONTRADICTED_SHARD_EXCHANGES_NOTHING)))
+        .chain([NoSecondWatermarkCheck, EarlySupersession].map(|defect| (defect, WATERMARKS_STALL_THE_SHARD)))
+        .chain([
+            (OffersPass, CURRENT_SHARD_IS_NOT_CONTRADICTED),
+            (ConsistentWhileDeferring, LOST_TRANSFER_DOES_NOT_RUN),
+        ])
     {
         let model = match defect {
             IgnoresMove => StalledWitnessModel { configuration_max: 2, ..MOVING_MODEL },
@@ -51,13 +63,6 @@ fn each_rule_is_needed() {
         let checker = checker.finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
         println!("{defect:?}: {:?}", checker.assert_any_discovery(property).into_actions());
     }
-}
-
-#[test]
-fn deferred_comparison_also_detects_what_an_uncertain_disk_has_lost() {
-    let defect = Some(StalledWitnessDefect::DiskCounts(DiskCondition::Uncertain));
-    let checker = StalledWitnessModel { defect, ..TWO_SHARD_MODEL }.checker().spawn_dfs().join();
-    checker.assert_no_discovery(CONTRADICTED_SHARD_EXCHANGES_NOTHING);
 }
 
 #[test]
