@@ -262,3 +262,10 @@ By reading only. All were accepted.
 ## Balancing by weights
 
 The simulator's check `is_balanced` compared replica counts. It now requires that no replica could move to a node that is lighter by more than the replica's weight. Without large shards that is the same condition.
+
+## A power cut with a missing node
+
+The simulator's check of rollbacks required that no disk at all contradicts a shard that serves. For a shard that serves beside a stalled one, it now leaves out the nodes that the stalled replicas wait for and those that are down, paused or cut off, which is the contract of the manual.
+A commit that only those nodes have counts as lost: in unrestricted seeds 78, 247 and 286, two disks went back to before a move, and only isolated nodes had any trace of it.
+Everything else is checked as before. Eight of 37 consecutive seeds have such a power cut, and all seeds vary the delay of the stalled replicas. `promises_hold_under_every_kind_of_fault` has another round, which changes the order of its faults.
+The model's test `deferred_comparison_also_detects_what_an_uncertain_disk_has_lost` is deleted, because uncertain logs now count in every search.

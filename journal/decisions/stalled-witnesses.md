@@ -1,6 +1,6 @@
 # An audit beside a stalled shard
 
-**State: modelled, not built.** The model is `meshvm-model/src/stalled_witness.rs`. A [review](#review) has added rules 8 to 10, which are not modelled yet.
+The model is `meshvm-model/src/stalled_witness.rs`, and the code `meshvm-core/src/recovery/stall.rs`. A [review](#review) added rules 8 to 10, and the search for [a simpler design](#what-was-built) changed how rules 2 and 6 to 8 are met.
 
 ## Problem
 
@@ -16,7 +16,7 @@ X is the audited shard, and W a shard whose leader has not answered the round. E
 
 1. **Evidence.** A replica of W reports the consumed and acknowledged sequence numbers of its applied ledger and of every later entry in its log, committed or not. By invariant 1, each
    follows a commit in X. A contradiction from any disk counts, whatever its condition.
-2. **Which answers count for W.** Only those of disks that are not blank, not known to be old, not a copy and not uncertain.
+2. **Which answers count for W.** Only those of disks that are not blank, not known to be old and not a copy. An uncertain log counts.
 3. **How many.** Take the latest committed configuration that these answers name, and every later one in their logs. All voters of these configurations
    but at most one must have answered. That is two of three, and three of four in a joint configuration.
 4. **Barrier.** Each such replica runs step 1 of the audit for W, with its whole log in place of the ledger, and reports whether it has heard every other shard without a contradiction.
@@ -27,38 +27,64 @@ X is the audited shard, and W a shard whose leader has not answered the round. E
    answered, with a second voter of its epoch as today, X compares its answer with the **logged** sequence number and with its consumed ranges, which cannot have changed. It then logs either that W is off the list, or a regression.
 7. **Fence.** That later request carries X's epoch and fences earlier ones, like the first. The fence of the first request is only in the memory of the nodes that answered it.
 
-The metadata shard's numbers need the same treatment as the sequence number: log `last_job` and the map version with the confirmation. The model does not have them.
+Rules 8 to 10 are in the [review](#review).
 
 ## Contract
 
 If a disk of W was rolled back in place together with those of X, the only evidence may be on the missing node. The running nodes are then in exactly the state of an ordinary
-power cut, so no rule can both serve and wait. X serves its old state until W has a leader, and then stalls before any transfer passes between them. Today it would
+power cut, so no rule can both serve and wait. X serves its old state until W has a leader, and then stalls before any transfer passes between them. If only leaders answered, it would
 not have served. The model reaches this state, and also the one in which the evidence is an uncommitted entry or a delayed offer.
 
-Rule 2 has a price: a real power cut under load leaves uncertain tails, and one on either disk of W keeps all shards waiting for the operator. A version in which uncertain disks count
-keeps the second property below, and loses the first.
+Rule 2 first excluded uncertain logs. But a real power cut under load leaves those, and one on either disk of W would keep all shards waiting for the operator. If such a disk has really
+damaged the evidence, only the missing node has it, which is the case above. So they count.
 
 ## Properties
 
-1. X is not confirmed after a rollback if an intact shard has evidence against it, or against a rollback of all of W's disks; if W has committed evidence that some disk still has, and none of its disks is silently old;
+1. X is not confirmed after a rollback if an intact shard has evidence against it, or against a rollback of all of W's disks; if W has committed evidence that some disk still has, and none of its disks is silently old or uncertain;
    or if X has a blank disk, W is the only other shard and any of its disks has committed evidence.
 2. X exchanges no transfer with W while W has committed evidence against it, whenever W commits that.
 3. A shard that has lost nothing is never contradicted.
-4. With intact disks, X is confirmed without the missing node from every reachable state, and finishes the comparison once W resumes. With today's rule the first of these has a stuck state.
+4. With intact disks, X is confirmed without the missing node from every reachable state, and finishes the comparison once W resumes. If only leaders answer, the first of these has a stuck state.
+5. X does not serve once a node with a watermark that its disks lack has answered, before or after its confirmation.
+6. W does not serve with a transfer that X has lost.
 
 ## Refuted versions
 
 | Version | Counterexample |
 |---|---|
 | Applied entries only (rule 1) | W consumes X's transfer on the missing node and on one other, which has not applied it. |
-| A blank, old or uncertain disk counts (rule 2) | The same commit, and that other disk has lost it. |
+| A blank or old disk counts (rule 2) | The same commit, and that other disk has lost it. |
 | One answer (rule 3) | The same commit, and the third replica answers. |
 | Two voters of the map's configuration (rule 3; **first design**) | W moves from {0, 1, 2} to {0, 1, 3}, and commits on 0 and 3. Replicas 1 and 2 answer. |
 | No barrier (rule 4; **first design**) | X and W are rolled back together. Only W's rollback has evidence, in an intact shard. X serves. |
 | W is an intact witness (rule 5) | X has a blank and an old disk. W's evidence is on that old disk's node and on the missing one. |
 | X's audit ends at its confirmation (rule 6; **first design**) | X loses a transfer. W resumes, and consumes the delayed offer, or commits it from the missing disk. X reuses the number, and W would drop that transfer as a duplicate. No disk of W is damaged. |
 | The later comparison uses X's current ledger (rule 6) | X has reused the number for a program that waits in its outbox, which hides the loss. |
+| Offers pass (rule 6) | Nothing is lost. W's leader was only paused, logs a new offer, and is elected again. That looks like the evidence of a lost transfer. |
 | No later fence (rule 7) | W consumes the delayed offer after its leader's answer. |
+| No second check of the watermarks, or X's nodes supersede theirs before it (rule 8) | Only the missing node has seen the lost position. |
+| An answer counts without a verdict on its disk (rule 9) | A replaced machine answers for W without the commit. |
+| X is consistent while it defers (rule 10) | W commits the delayed offer of a lost transfer, and serves. |
+
+## What was built
+
+| Option | Verdict |
+|---|---|
+| No deferred comparison. W's own audit already keeps it from serving. | Refuted. X has reused the sequence number by then. |
+| X skips sequence numbers instead of holding its offers | Rejected. A gap counts as acknowledged in X's evidence, so the ledger would have to keep every gap. A new offer to a paused leader would also hide the lost one. |
+| X stays marked while it serves | Rejected. `cluster recover` relies on an unconfirmed shard having served nothing since its mark. |
+| A serving leader runs the deferred comparison | Rejected. It needs its own way to stall X for two old disks, for a contradiction of W, and for a missed recovery. |
+| **X marks itself again when W has a leader** | Chosen. The ordinary audit then is the deferred comparison, the fence and the second check of the watermarks. X pauses for that audit. |
+| W's replicas report a summary of their logs | Rejected. It would repeat the effect of every command. |
+| **They apply their logs to a copy of the shard, and join their nodes' rounds** | Chosen. The code of a leader's comparison then gives rules 1, 4 and 9. |
+
+The replicas wait 5 s before they answer, so that an ordinary start hears all nodes first. No promise depends on that time.
+
+The metadata shard's last job and map version are compared with their current values, not with logged ones. A paused leader of W can log the launch of a new job, which would then be a false alarm, and only `cluster recover` ends that.
+The number of a lost job is [not reused](job-identity.md#a-lost-jobs-number-b450) either way.
+
+In one run of a development build with 18 nodes under two jobs, of which 17 returned, 61 of 73 shards served without an operator, where none had. `cluster accept-disks --without-node 18` brought back
+the other 12 in 0.9 s, and all 25,000 writes were correct.
 
 ## Bounds
 
@@ -66,21 +92,21 @@ One transfer, in either direction between any two shards, and one power cut. X i
 
 | Intact shard | Move of W | Damaged disks of W | States | In CI |
 |---|---|---|---|---|
-| no | none | 1 | 18,127 | yes |
-| yes | none | 1 | 80,802 | yes |
-| no | up to the joint configuration | 0 | 98,533 | yes |
-| yes | none | 3 | 532,620 | no |
-| no | whole | 0 | 1,077,847 | no |
-| yes | up to the joint configuration | 1 | 7,229,106 | no |
+| no | none | 1 | 41,502 | yes |
+| yes | none | 1 | 191,752 | yes |
+| no | up to the joint configuration | 0 | 192,969 | yes |
+| yes | none | 3 | 2,081,092 | no |
+| no | whole | 0 | 2,113,548 | no |
+| yes | up to the joint configuration | 1 | 18,495,804 | no |
 
-The whole move with a damaged disk had not ended after 5 minutes.
+The whole move with a damaged disk was not searched.
 
 The first version of the model took copies of all disks and tracked the applied entries. It had 5.1 million states for the second row, and passed too.
 
 ## Review
 
-**Verdict: rules 1 to 7 hold for what the model has, but do not build them alone.** All six searches pass through their tests. The model knew which disks were silently old when it chose an intact witness. It no longer does, which changes
-no result. But it has no watermarks, knows each disk's condition at once, and has one transfer. Each of these hides a wrong answer that today's audit prevents. They come from reading, not from a search.
+**Verdict: rules 1 to 7 held for what the model had, but were not enough.** The model knew which disks were silently old when it chose an intact witness. It no longer does, which changes
+no result. But it had no watermarks, knew each disk's condition at once, and has one transfer. Each of these hid a wrong answer. They came from reading, and the search now finds them without their rules.
 
 | Schedule | Rule |
 |---|---|
@@ -90,13 +116,14 @@ no result. But it has no watermarks, knows each disk's condition at once, and ha
 
 Rule 10 needs W to be marked, as after a power cut. So a replica's answer may count under rule 2 only if it has restarted beside another replica of W, or W has its mark.
 
-The section "Contract" is therefore incomplete. Until M returns, X may serve reads without confirmed writes of which only M has evidence. And if the lost transfer had already run beyond W, with evidence only on M, the program runs twice. Today both wait for M.
-No rule can avoid that and still serve without M. It widens the rollbacks that are silent, so the manual must say so, or the operator must opt in.
+The section "Contract" is therefore incomplete. Until M returns, X may serve reads without confirmed writes of which only M has evidence. And if the lost transfer had already run beyond W, with evidence only on M, the program runs twice. Before this design, both waited for M.
+No rule can avoid that and still serve without M. It widens the rollbacks that are silent, so the manual says so.
 
 ## What the model omits
 
 - Raft within W: a log is a set, and any replicas may have an uncommitted entry. With several transfers, rule 4 needs one replica that has all commits. Of two voters, the one with the later log does.
 - The comparison of W's replicas in rule 4 is one step. It needs only step 1 of the other shards, so two stalled shards cannot wait for each other; the model has one stalled shard.
-- A second power cut or a recovery while W is on the list. The list is replicated state, so a second confirmation must keep the lower sequence number.
-- Programs that read W through caches or delegates, atomic programs, cuts, and the metadata shard. Every message that W's leader acts on needs the block of rule 6.
+- A second power cut or a recovery while W is on the list. The list is replicated state, and a second confirmation keeps the lower sequence number, which a lockstep test checks.
+- Programs that read W through caches or delegates, atomic programs, cuts, and the metadata shard. The simulator has those.
+- How watermarks spread, which `WatermarkModel` covers. Here one node has one or not, and a replaced machine is exposed by an answering node.
 - How a disk is recognized as old or uncertain, and the rejoin of X, which `RejoinModel` covers.

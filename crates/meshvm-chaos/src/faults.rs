@@ -47,6 +47,8 @@ pub enum FaultKind {
     ClusterKill,
     /// The same, and tear the log's segment header on one node and on each other with probability one half
     PowerCut,
+    /// Kill all nodes, and restart all but one until the shards without it serve; then restart it, or first run `cluster accept-disks`
+    PowerCutWithoutNode,
     /// SIGTERM one node, then restart it
     Restart,
     /// Restart one node while another is dead, and end the stall with `cluster accept-disks --without-node`
@@ -125,7 +127,11 @@ impl<'a> Injector<'a> {
         if has_old_copy
             || matches!(
                 kind,
-                FaultKind::Wipe | FaultKind::RestartBesideDead | FaultKind::RestartWhilePinned | FaultKind::PowerCut
+                FaultKind::Wipe
+                    | FaultKind::RestartBesideDead
+                    | FaultKind::RestartWhilePinned
+                    | FaultKind::PowerCut
+                    | FaultKind::PowerCutWithoutNode
             )
         {
             // A second loss of data before the first is repaired exceeds what three replicas cover.
@@ -244,6 +250,19 @@ impl<'a> Injector<'a> {
                 cluster.kill()?;
                 peers().filter(|_| self.rng.random()).chain([target]).try_for_each(tear_segment_header)?;
                 self.restart_nodes(cluster.nodes(), duration)
+            }
+            FaultKind::PowerCutWithoutNode => {
+                cluster.kill()?;
+                self.restart_nodes(peers(), duration)?;
+                let result = wait_until("the shards that have all their disks serve", self.recovery_timeout, || {
+                    let shards = cluster.get_health().shards;
+                    Ok(shards.iter().all(|shard| shard.leader.is_some() || shard.replicas.contains(&node)))
+                });
+                thread::sleep(duration);
+                let accepts_disks = self.rng.random();
+                let result =
+                    result.and_then(|()| if accepts_disks { self.run_accept_disks(Some(node)) } else { Ok(()) });
+                result.and(self.restart_nodes([target], Duration::ZERO))
             }
             FaultKind::ClientKill | FaultKind::ClientPause | FaultKind::ClientDuplicate | FaultKind::BadPrograms => {
                 unreachable!("clients inject their own faults")

@@ -53,6 +53,8 @@ pub struct Config {
     pub rebuild_timeout: Duration,
     /// The silence of a voter after which the other two pin themselves to each other (see `raft::pins`).
     pub pin_delay: Duration,
+    /// How long two restarted replicas wait for the third before they answer audits for their shard (see `recovery::stall`).
+    pub stall_delay: Duration,
     /// What the node asks the cluster map to list for it. With `None`, the map keeps its value.
     pub failure_domain: Option<String>,
     /// The share of a core that a hot partition should take on each of its delegates (journal/decisions/delegates.md).
@@ -106,6 +108,7 @@ impl Default for Config {
             clock_origin: Duration::ZERO,
             rebuild_timeout: Duration::from_secs(60),
             pin_delay: Duration::from_secs(2),
+            stall_delay: Duration::from_secs(5),
             failure_domain: None,
             delegate_core_share: 0.3,
             delegates_writes_within_host: false,

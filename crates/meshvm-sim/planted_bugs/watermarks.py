@@ -39,7 +39,7 @@ BUGS = {
         "drop((end_position, position))",
     ),
     "supersession-before-confirmation": plant_for_test(
-        OUTLAST_TEST, "node/watermarks.rs", "&& !replica.group.get_mark().is_unconfirmed()", ""
+        OUTLAST_TEST, "node/watermarks.rs", "&& replica.group.has_applied_confirmation()", ""
     ),
     "supersession-after-one-shard": plant_for_test(
         "shard_that_is_accepted_does_not_erase_the_evidence_for_another",

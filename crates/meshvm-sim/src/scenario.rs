@@ -108,6 +108,8 @@ impl Scenario {
                 worker_count: 2 + (seed / 9 % 3) as usize,
                 pin_delay: [Duration::ZERO, Duration::from_millis(700), Config::default().pin_delay]
                     [(seed / 2 % 3) as usize],
+                stall_delay: [Duration::ZERO, Duration::from_millis(700), Config::default().stall_delay]
+                    [(seed / 5 % 3) as usize],
                 ..generator.draw_config()
             },
             network: generator.draw_network(),
@@ -168,6 +170,9 @@ impl Scenario {
         }
         if (13..25).contains(&(seed % 37)) {
             generator.add_upgrade(&mut scenario);
+        }
+        if (20..28).contains(&(seed % 37)) {
+            generator.add_power_cut_without_node(&mut scenario);
         }
         scenario
     }
@@ -436,6 +441,26 @@ impl Generator {
             time += downtime + self.draw_duration(200_000..=2_000_000);
         }
         scenario.heal_time = scenario.heal_time.max(time);
+    }
+
+    /// Cuts the power of all nodes while programs run. One returns much later, or was only paused and still leads its shards.
+    /// In an unrestricted run, the disks of the others may go back.
+    fn add_power_cut_without_node(&mut self, scenario: &mut Scenario) {
+        use FaultKind::{CorruptLog, Crash, Pause, RollBackDisk};
+        let (missing_node, cut_time) = (self.draw_node(scenario), self.draw_launch_time(scenario));
+        let time = cut_time.max(Duration::from_secs(1)) + self.draw_duration(1_000..=500_000);
+        let absence = scenario.config.stall_delay + self.draw_duration(2_000_000..=8_000_000);
+        let loss_probability = if scenario.mode == Mode::Unrestricted { self.0.random() } else { 0.0 };
+        for node in (1..=scenario.node_count).map(NodeId) {
+            let loss_kind = [CorruptLog, RollBackDisk][self.0.random_range(0..2)];
+            let (kind, duration) = match node == missing_node {
+                true => ([Crash, Pause][self.0.random_range(0..2)], absence),
+                false if self.0.random_bool(loss_probability) => (loss_kind, self.draw_duration(1_000..=300_000)),
+                false => (Crash, self.draw_duration(1_000..=300_000)),
+            };
+            scenario.faults.push(Fault { time, target: Target::Node(node), kind, duration });
+        }
+        scenario.heal_time = scenario.heal_time.max(time + absence);
     }
 
     /// Makes a few stops per second hot, and lets the programs of the first job start together and run for long enough.

@@ -107,6 +107,12 @@ fn nothing_runs_twice_beyond_the_promise() {
 }
 
 #[test]
+fn some_seeds_serve_beside_the_shards_of_a_missing_node() {
+    let mut seeds = (0..200).filter(|seed| (20..28).contains(&(seed % 37)));
+    assert!(seeds.any(|seed| run_seed(seed, Mode::WithinPromise).counters["shards_confirmed_provisionally"] > 0));
+}
+
+#[test]
 fn some_seeds_lose_a_retry_that_has_written() {
     assert!((0..200).any(|seed| run_seed(seed, Mode::BeyondPromise).counters.contains_key("jobs with a lost retry")));
 }

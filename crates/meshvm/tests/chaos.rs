@@ -7,7 +7,7 @@ use serde_json::Value;
 #[test]
 fn promises_hold_under_every_kind_of_fault() {
     let output = Command::new(env!("CARGO_BIN_EXE_meshvm"))
-        .args(["chaos", "--programs=1000", "--nodes=4", "--rounds=17", "--seed=1", "--json"])
+        .args(["chaos", "--programs=1000", "--nodes=4", "--rounds=18", "--seed=1", "--json"])
         .env_remove("MESHVM_ADDRESS")
         .output()
         .unwrap();
@@ -26,6 +26,7 @@ fn promises_hold_under_every_kind_of_fault() {
         "rollback-beside-restart",
         "cluster-kill",
         "power-cut",
+        "power-cut-without-node",
         "restart",
         "restart-beside-dead",
         "restart-while-pinned",

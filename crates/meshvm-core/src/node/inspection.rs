@@ -1,6 +1,6 @@
 //! What the simulator reads to decide whether any disk has evidence of a rollback. A real node uses none of it.
 
-use meshvm_protocol::{Epoch, ShardId};
+use meshvm_protocol::{Epoch, NodeId, ShardId};
 
 use super::Node;
 use crate::error::FatalError;
@@ -13,10 +13,21 @@ impl Node {
         })
     }
 
+    /// For each replica that answers for a stalled shard: that shard, and the nodes that it waits for.
+    pub fn iter_stalls(&self) -> impl Iterator<Item = (ShardId, Vec<NodeId>)> {
+        let replicas = self.replicas.values().filter(|replica| replica.get_stall().is_some());
+        replicas.map(|replica| (replica.shard.id, replica.group.list_awaited_nodes(&self.context)))
+    }
+
+    /// The shards without whose leaders the replica of `shard` was confirmed.
+    pub fn list_deferred_comparisons(&self, shard: ShardId) -> Vec<ShardId> {
+        self.replicas[&shard].shard.ledger.deferred_comparisons.keys().copied().collect()
+    }
+
     /// Describes anything that `witness` has applied, and that this node's replica of `shard` does not account for.
     pub fn find_contradiction(&self, shard: ShardId, witness: &Self) -> Result<Option<String>, FatalError> {
         let evidence: Vec<_> =
-            witness.replicas.values().map(|replica| replica.collect_evidence(&[shard], false)).collect();
+            witness.replicas.values().map(|replica| replica.collect_evidence(&[shard], &[])).collect();
         self.replicas[&shard].find_contradiction(&evidence, witness.context.map.version)
     }
 

@@ -16,7 +16,9 @@ impl Node {
         let is_current = |replica: &Replica| {
             replica.group.has_caught_up(context)
                 && replica.durability == Durability::Durable
-                && !replica.group.get_mark().is_unconfirmed()
+                && replica.group.has_applied_confirmation()
+                // The missing node may have watermarks.
+                && replica.shard.ledger.deferred_comparisons.is_empty()
         };
         // An old map may lack some of the node's replicas.
         let has_caught_up = self.replicas.values().all(is_current) && !self.membership.has_seen_later_map(context);

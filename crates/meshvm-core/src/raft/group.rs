@@ -74,6 +74,8 @@ pub(crate) struct Group {
     pub(super) learned_floor: Option<EntryId>,
     pub(super) mark: Mark,
     pub(super) saved_mark: Mark,
+    /// The leader's commit index when it last changed `mark`.
+    pub(super) confirmation_index: u64,
     /// See [`Vote::replicated_index`].
     pub(super) replicated_index: u64,
     /// The value of `replicated_index` that is in the vote, and when it may follow next.
@@ -124,6 +126,7 @@ impl Group {
             learned_floor: saved_vote.and_then(|vote| vote.floor),
             mark: Mark::default(),
             saved_mark: Mark::default(),
+            confirmation_index: 0,
             replicated_index: saved_vote.map_or(0, |vote| vote.replicated_index),
             logged_replication: (saved_vote.map_or(0, |vote| vote.replicated_index), context.now),
             rejoin: Some(Rejoin::new(nonce, context.disk.log.0.borrow().has_uncertain_tail())),
@@ -242,14 +245,15 @@ impl Group {
             _ if self.rejoin.is_some() => {}
             GroupMessage::Raft(message, mark) => {
                 context.merge_processes(&message.processes);
-                self.receive_mark(mark, (message.kind == RaftKind::Append).then_some(message.epoch));
+                let leader = (message.kind == RaftKind::Append).then_some((message.epoch, message.committed_index));
+                self.receive_mark(mark, leader);
                 if self.is_granted_vote(&message) {
                     self.mark.retain_unconfirmed(mark);
                 }
                 self.step(sender, message, raft_services, context);
             }
             GroupMessage::Heartbeat { epoch, committed, replicated_index, mark } => {
-                self.receive_mark(mark, committed.map(|_| epoch));
+                self.receive_mark(mark, committed.map(|committed| (epoch, committed.index)));
                 self.replicated_index = self.replicated_index.max(replicated_index);
                 self.handle_heartbeat(sender, epoch, committed, raft_services, context);
             }

@@ -25,14 +25,27 @@ impl Group {
         self
     }
 
-    /// `leader_epoch` is the epoch that the sender of `mark` leads, if its message shows that.
-    pub(super) fn receive_mark(&mut self, mark: Mark, leader_epoch: Option<Epoch>) {
-        if leader_epoch.is_some_and(|epoch| epoch >= self.epoch()) {
+    /// `leader` has the epoch that the sender of `mark` leads and its commit index, if its message shows that.
+    pub(super) fn receive_mark(&mut self, mark: Mark, leader: Option<(Epoch, u64)>) {
+        if let Some((_, committed_index)) = leader.filter(|&(epoch, _)| epoch >= self.epoch()) {
+            if self.mark != mark {
+                self.confirmation_index = self.confirmation_index.max(committed_index);
+            }
             self.mark.merge(mark);
             self.mark.retain_unconfirmed(mark);
         } else {
             self.mark.merge_without_confirming(mark);
         }
+    }
+
+    /// Whether the shard is confirmed, and this replica has applied the entries that precede the confirmation.
+    pub(crate) fn has_applied_confirmation(&self) -> bool {
+        !self.mark.is_unconfirmed() && self.entries().applied_index() >= self.confirmation_index
+    }
+
+    /// Makes the shard wait for another audit. The replica must lead.
+    pub(crate) fn raise_mark(&mut self) {
+        self.mark.raise_generation(false);
     }
 
     /// The replica must be a caught-up leader. The confirmation reaches each disk before any later entry does.

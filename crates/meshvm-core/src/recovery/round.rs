@@ -1,5 +1,6 @@
-//! Collects an answer from the current leader of every shard.
+//! Collects an answer from the current leader of every shard, or from the replicas of a stalled one.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshvm_protocol::{Epoch, Incarnation, NodeId, ShardId};
@@ -7,7 +8,7 @@ use meshvm_protocol::{Epoch, Incarnation, NodeId, ShardId};
 use super::rollback_check::RollbackCheck;
 use crate::context::Context;
 use crate::io::Timestamp;
-use crate::wire::{Evidence, LeaderEvidence, Mark};
+use crate::wire::{Evidence, LeaderEvidence, Mark, StallEvidence};
 
 /// Bounds the requests in flight, and the retries per routing timeout while shards are stalled.
 const REQUEST_COUNT_MAX: usize = 32;
@@ -17,6 +18,7 @@ struct Answer {
     epoch: Option<Epoch>,
     mark: Mark,
     leader: Option<LeaderEvidence>,
+    stall: Option<StallEvidence>,
     known_leader: Option<NodeId>,
 }
 
@@ -27,7 +29,8 @@ struct Witness {
 }
 
 impl Witness {
-    fn add_answer(&mut self, sender: NodeId, &Evidence { epoch, mark, mut leader, known_leader, .. }: &Evidence) {
+    fn add_answer(&mut self, sender: NodeId, evidence: &Evidence) {
+        let &Evidence { epoch, mark, mut leader, known_leader, .. } = evidence;
         // Only the entries that the leader had at its first answer can be from before the round.
         if let Some(leader) = &mut leader
             && let Some(Answer { leader: Some(first), .. }) =
@@ -35,13 +38,28 @@ impl Witness {
         {
             leader.last_index = leader.last_index.min(first.last_index);
         }
-        self.answers.insert(sender, Answer { epoch, mark, leader, known_leader });
+        self.answers.insert(sender, Answer { epoch, mark, leader, stall: evidence.stall.clone(), known_leader });
     }
 
     /// The leaders and the voters that the answers name.
     fn iter_named_nodes(&self) -> impl Iterator<Item = NodeId> {
         let voters = self.answers.values().filter_map(|answer| answer.leader).flat_map(|leader| leader.voters);
-        voters.chain(self.answers.values().filter_map(|answer| answer.known_leader))
+        let stalled_voters = self.iter_stalls().flat_map(|stall| stall.voters.iter().copied());
+        voters.chain(self.answers.values().filter_map(|answer| answer.known_leader)).chain(stalled_voters)
+    }
+
+    fn iter_stalls(&self) -> impl Iterator<Item = &StallEvidence> {
+        self.answers.values().filter_map(|answer| answer.stall.as_ref())
+    }
+
+    /// Once a quorum of replicas that wait for a missing node has answered, returns the shard's incarnation and whether it is
+    /// consistent. One of them has every commit, and another that is contradicted may merely lag.
+    fn judge_stalled_quorum(&self) -> Option<(Incarnation, bool)> {
+        let get_stall = |node| self.answers.get(node)?.stall.as_ref();
+        let stalls: Vec<_> = self.iter_stalls().find_map(|stall| stall.voters.iter().map(get_stall).collect())?;
+        let is_current = stalls.iter().all(|stall| stall.is_current);
+        let is_consistent = stalls.iter().any(|stall| stall.is_consistent);
+        Some((stalls.iter().map(|stall| stall.incarnation).max()?, is_current && is_consistent))
     }
 
     /// A leader counts once another voter has answered in its epoch, which shows that it was not deposed, and not
@@ -62,8 +80,10 @@ impl Witness {
 
 pub(super) struct Round {
     pub nonce: u64,
-    /// The shards whose current leader has not answered.
+    /// The shards for which neither the current leader nor a stalled quorum has answered.
     uncompared_shards: BTreeSet<ShardId>,
+    /// Those for which only a stalled quorum has.
+    pub leaderless_shards: BTreeSet<ShardId>,
     /// The shards that are not known to be consistent themselves. They include `uncompared_shards`.
     unverified_shards: BTreeSet<ShardId>,
     witnesses: BTreeMap<ShardId, Witness>,
@@ -85,6 +105,7 @@ impl Round {
         Self {
             nonce,
             uncompared_shards: context.map.all_shards().collect(),
+            leaderless_shards: BTreeSet::new(),
             unverified_shards: context.map.all_shards().collect(),
             witnesses: BTreeMap::new(),
             has_intact_witness: false,
@@ -104,31 +125,52 @@ impl Round {
         if self.is_compared() { &self.unverified_shards } else { &self.uncompared_shards }
     }
 
+    /// A stalled shard that has a leader again waits until this round has heard that.
+    fn list_polled_shards(&self) -> Cow<'_, BTreeSet<ShardId>> {
+        match self.leaderless_shards.is_empty() {
+            true => Cow::Borrowed(self.get_awaited_shards()),
+            false => Cow::Owned(self.get_awaited_shards() | &self.leaderless_shards),
+        }
+    }
+
     /// `evidence` must have been compared with the audited shards.
     pub(super) fn add_evidence(&mut self, sender: NodeId, evidence: &Evidence) {
         let shard = evidence.witness;
-        if !self.unverified_shards.contains(&shard) {
+        let lacks_leader = self.uncompared_shards.contains(&shard) || self.leaderless_shards.contains(&shard);
+        if !self.unverified_shards.contains(&shard) && !lacks_leader {
             return;
         }
         let witness = self.witnesses.entry(shard).or_default();
         witness.add_answer(sender, evidence);
-        let Some((leader, mark)) = witness.find_current_leader() else { return };
-        self.last_incarnation = self.last_incarnation.max(leader.incarnation);
-        self.has_intact_witness |= shard != ShardId::METADATA && !mark.has_unconfirmed_loss();
+        let (incarnation, is_consistent) = if let Some((leader, mark)) = witness.find_current_leader() {
+            self.has_intact_witness |= shard != ShardId::METADATA && !mark.has_unconfirmed_loss();
+            self.leaderless_shards.remove(&shard);
+            (leader.incarnation, leader.is_consistent)
+        } else if let Some(verdict) = witness.judge_stalled_quorum() {
+            self.leaderless_shards.extend(lacks_leader.then_some(shard));
+            verdict
+        } else {
+            return;
+        };
+        self.last_incarnation = self.last_incarnation.max(incarnation);
         if self.uncompared_shards.remove(&shard) && self.is_compared() {
             self.requests.clear();
         }
-        if leader.is_consistent {
-            self.unverified_shards.remove(&shard);
+        if !is_consistent {
+            self.unverified_shards.insert(shard);
+            return;
+        }
+        self.unverified_shards.remove(&shard);
+        if !self.leaderless_shards.contains(&shard) {
             self.witnesses.remove(&shard);
         }
     }
 
     /// Follows a response that omits some replicas of `sender`. Only a new pass over them waits for the timeout.
     pub(super) fn advance_cursor(&mut self, sender: NodeId, first_witness: ShardId, next_witness: ShardId) {
-        let awaited = self.get_awaited_shards();
+        let awaited = self.list_polled_shards();
         if self.cursors.get(&sender) == Some(&first_witness)
-            && let Some(&cursor) = awaited.range(next_witness..).next().or(awaited.first())
+            && let Some(cursor) = awaited.range(next_witness..).next().or(awaited.first()).copied()
         {
             self.cursors.insert(sender, cursor);
             if cursor > first_witness {
@@ -141,7 +183,7 @@ impl Round {
     /// others' evidence.
     pub(super) fn poll_recipients(&mut self, context: &Context) -> Vec<(NodeId, ShardId)> {
         let mut requests = std::mem::take(&mut self.requests);
-        let (awaited, mut next_shard, mut recipients) = (self.get_awaited_shards(), self.next_shard, Vec::new());
+        let (awaited, mut next_shard, mut recipients) = (self.list_polled_shards(), self.next_shard, Vec::new());
         requests.retain(|_, (shard, retry_time)| awaited.contains(shard) && context.now < *retry_time);
         for &shard in awaited.range(self.next_shard..).chain(awaited.range(..self.next_shard)) {
             next_shard = shard;
@@ -177,16 +219,34 @@ mod tests {
                 incarnation: Incarnation(0),
                 is_consistent: true,
             });
-            (NodeId(node), Answer { epoch: epoch.map(Epoch), mark: Mark::default(), leader, known_leader: None })
+            let (mark, stall, known_leader) = Default::default();
+            (NodeId(node), Answer { epoch: epoch.map(Epoch), mark, leader, stall, known_leader })
         });
         Witness { answers: answers.collect() }.find_current_leader().map(|(leader, _)| leader.applied_index)
     }
 
     #[test]
+    fn stalled_shard_is_consistent_if_all_of_a_quorum_are_current_and_one_is_not_contradicted() {
+        let judge_answers = |flags: &[(bool, bool)]| {
+            let answers = (1..).zip(flags).map(|(node, &(is_current, is_consistent))| {
+                let (voters, incarnation) = ([1, 2].map(NodeId).into(), Incarnation(0));
+                let stall = Some(StallEvidence { voters, incarnation, is_current, is_consistent });
+                let (epoch, mark, leader, known_leader) = Default::default();
+                (NodeId(node), Answer { epoch, mark, leader, stall, known_leader })
+            });
+            Witness { answers: answers.collect() }.judge_stalled_quorum().map(|(_, is_consistent)| is_consistent)
+        };
+        assert_eq!(judge_answers(&[(true, true)]), None);
+        assert_eq!(judge_answers(&[(true, true), (true, false)]), Some(true));
+        assert_eq!(judge_answers(&[(true, false), (true, false)]), Some(false));
+        assert_eq!(judge_answers(&[(true, true), (false, true)]), Some(false));
+    }
+
+    #[test]
     fn leader_that_only_a_follower_names_is_asked() {
-        let (epoch, mark, last_job, exchanges) = Default::default();
+        let (epoch, mark, leader, stall, last_job, exchanges) = Default::default();
         let known_leader = Some(NodeId(7));
-        let evidence = Evidence { witness: ShardId(1), epoch, mark, leader: None, known_leader, last_job, exchanges };
+        let evidence = Evidence { witness: ShardId(1), epoch, mark, leader, stall, known_leader, last_job, exchanges };
         let mut witness = Witness::default();
         witness.add_answer(NodeId(2), &evidence);
         assert_eq!(Vec::from_iter(witness.iter_named_nodes()), [NodeId(7)]);

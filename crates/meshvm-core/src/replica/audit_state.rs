@@ -1,24 +1,37 @@
 //! Whether a replica may serve, or waits for the audit of its shard (see `recovery`).
 
-use meshvm_protocol::{AuditState, ClusterResponse, Epoch, JobNumber, Receipt, RequestError, Response};
+use std::collections::BTreeSet;
+
+use meshvm_protocol::{
+    AuditState, ClusterResponse, Epoch, JobNumber, NodeId, Receipt, RequestError, Response, ShardId,
+};
 
 use super::Replica;
 use crate::context::Context;
 use crate::error::create_busy_error;
 use crate::raft::RaftServices;
-use crate::state::ControlEntry;
+use crate::state::{ControlEntry, Ledger};
 
 /// Bounds the work of one request. A client has one receipt per epoch.
 const RECEIPT_COUNT_MAX: usize = 1024;
 
 /// A leader's part in its node's round.
-#[derive(Clone, Copy)]
 pub(crate) struct Audit {
     pub epoch: Epoch,
     pub generation: u32,
-    /// Step 1 is complete.
-    pub is_compared: bool,
+    /// Once step 1 is complete, the shards for which only their stalled replicas have answered.
+    pub leaderless_shards: Option<BTreeSet<ShardId>>,
     pub state: AuditState,
+}
+
+/// The part of a replica that answers for a stalled shard (see `recovery::stall`).
+pub(crate) struct Stall {
+    pub voters: BTreeSet<NodeId>,
+    /// These two include the whole log.
+    pub ledger: Ledger,
+    pub last_job: JobNumber,
+    pub is_current: bool,
+    pub is_contradicted: bool,
 }
 
 impl Replica {
@@ -27,9 +40,14 @@ impl Replica {
     }
 
     /// Returns `None` unless the replica has been waiting, in one epoch and generation, since the round began.
-    pub(crate) fn get_audit(&self) -> Option<Audit> {
+    pub(crate) fn get_audit(&self) -> Option<&Audit> {
         let key = (self.group.epoch(), self.group.get_mark().generation);
-        self.audit.filter(|audit| self.needs_audit() && (audit.epoch, audit.generation) == key)
+        self.audit.as_ref().filter(|audit| self.needs_audit() && (audit.epoch, audit.generation) == key)
+    }
+
+    /// The log does not change during a rejoin.
+    pub(crate) fn get_stall(&self) -> Option<&Stall> {
+        self.stall.as_deref().filter(|_| self.group.is_rejoining())
     }
 
     pub(crate) fn get_audit_state(&self) -> Option<AuditState> {

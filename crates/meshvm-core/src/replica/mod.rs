@@ -5,7 +5,7 @@ mod elected_leader;
 
 use meshvm_protocol::{AuditState, NodeId, ReplicaRole, ReplicaStatus, RequestError, ShardId, ShardRequest};
 
-pub(crate) use self::audit_state::Audit;
+pub(crate) use self::audit_state::{Audit, Stall};
 use self::elected_leader::ElectedLeader;
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
@@ -36,6 +36,9 @@ pub(crate) struct Replica {
     pub snapshots: Snapshots,
     pub durability: Durability,
     pub audit: Option<Audit>,
+    /// Since when the replica could answer for a stalled shard.
+    pub stall_start: Option<Timestamp>,
+    pub stall: Option<Box<Stall>>,
 }
 
 impl Replica {
@@ -48,6 +51,8 @@ impl Replica {
             snapshots: Snapshots::default(),
             durability: Durability::Durable,
             audit: None,
+            stall_start: None,
+            stall: None,
         };
         replica.learn_applied_configuration();
         replica

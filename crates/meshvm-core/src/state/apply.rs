@@ -62,6 +62,7 @@ impl Shard {
                 ControlEntry::Map(map) => self.ledger.map = Some(map),
                 ControlEntry::Recovery(incarnation, step) => self.apply_recovery_step(incarnation, step)?,
                 ControlEntry::Regression => self.ledger.has_regressed = true,
+                ControlEntry::DeferComparisons(shards) => self.ledger.defer_comparisons(shards),
             }
             return Ok(outcomes);
         }

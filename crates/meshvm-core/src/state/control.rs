@@ -1,7 +1,9 @@
 //! Raft entries that change the membership or the incarnation instead of carrying commands.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use meshvm_protocol::{Configuration, Incarnation, RecoveryStep};
+use meshvm_protocol::{Configuration, Incarnation, RecoveryStep, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode};
@@ -18,6 +20,8 @@ pub(crate) enum ControlEntry {
     Recovery(Incarnation, RecoveryStep),
     /// See `audit`.
     Regression,
+    /// Replaces the keys of `Ledger::deferred_comparisons`.
+    DeferComparisons(BTreeSet<ShardId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The evidence that a shard has lost entries (see `audit`), and the effect of a recovery on a shard (see
 //! `meshvm_protocol::RecoveryPlan`).
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use meshvm_protocol::{Incarnation, JobNumber, RecoveryStep, ShardId};
@@ -33,7 +34,17 @@ impl Ledger {
 
     /// Whether the shard knows nothing of a transfer that `destination` has consumed.
     pub(crate) fn has_lost_outbound(&self, destination: ShardId, sequence: u64) -> bool {
-        sequence >= self.outbox.get_next_sequence(destination).max(self.incarnation.get_first_number())
+        sequence >= self.get_offered_end(destination).max(self.incarnation.get_first_number())
+    }
+
+    /// The transfers that wait for a deferred comparison may have taken the numbers of lost ones.
+    fn get_offered_end(&self, destination: ShardId) -> u64 {
+        let deferred_end = self.deferred_comparisons.get(&destination).copied();
+        deferred_end.unwrap_or_else(|| self.outbox.get_next_sequence(destination))
+    }
+
+    pub(super) fn defer_comparisons(&mut self, shards: BTreeSet<ShardId>) {
+        self.deferred_comparisons = shards.into_iter().map(|shard| (shard, self.get_offered_end(shard))).collect();
     }
 
     /// Whether the shard knows nothing of a transfer that it has acknowledged to `source`.
@@ -66,6 +77,7 @@ impl Shard {
     fn abandon_programs(&mut self, incarnation: Incarnation) -> Result<()> {
         self.abandon_forks();
         let ledger = &mut self.ledger;
+        ledger.deferred_comparisons.clear();
         ledger.outbox.unacknowledged.retain(|_, transfer| matches!(transfer.kind, TransferKind::Decision { .. }));
         for job in ledger.jobs.values_mut() {
             (job.progress.queued_count, job.queued_serials) = Default::default();

@@ -93,6 +93,9 @@ pub(crate) struct Ledger {
     epoch_changes: VecDeque<(EntryId, Epoch)>,
     #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<4, _, _>")]
     pub forks: BTreeMap<JobNumber, JobForks>,
+    /// For each shard whose leader an audit has not heard, the next sequence number at that time. No offer passes between them.
+    #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<4, _, _>")]
+    pub deferred_comparisons: BTreeMap<ShardId, u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -1,5 +1,7 @@
 //! What nodes answer to an audit (see `recovery`).
 
+use std::collections::BTreeSet;
+
 use meshvm_protocol::{Epoch, Incarnation, JobNumber, NodeId, REPLICA_COUNT, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +26,8 @@ impl AuditResponse {
     }
 }
 
-/// What one replica has applied. Any replica can contradict a shard, but only a leader can confirm one.
+/// What one replica has applied or, with `stall`, logged. Any replica can contradict a shard, but only a leader or a stalled
+/// quorum can confirm one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Evidence {
     pub witness: ShardId,
@@ -32,6 +35,7 @@ pub(crate) struct Evidence {
     pub epoch: Option<Epoch>,
     pub mark: Mark,
     pub leader: Option<LeaderEvidence>,
+    pub stall: Option<StallEvidence>,
     /// The leader that the replica follows, which the map may lack.
     pub known_leader: Option<NodeId>,
     pub last_job: JobNumber,
@@ -46,7 +50,20 @@ pub(crate) struct LeaderEvidence {
     pub applied_index: u64,
     pub last_index: u64,
     pub incarnation: Incarnation,
-    /// The shard is not marked, or it has been compared with every other shard.
+    /// The shard is not marked, or it has been compared with every other shard. In either case it has heard the leader of each
+    /// shard that the asking node leads.
+    pub is_consistent: bool,
+}
+
+/// From a replica that answers for a shard without a leader (see `recovery::stall`).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StallEvidence {
+    /// A quorum of each configuration that the shard may have. All of them must answer.
+    pub voters: BTreeSet<NodeId>,
+    pub incarnation: Incarnation,
+    /// The replica's own round has heard every shard, and its disk has all watermarks of those answers.
+    pub is_current: bool,
+    /// No answer of that round contradicts its log.
     pub is_consistent: bool,
 }
 

@@ -142,8 +142,8 @@ pub(crate) enum Body {
     AuditRequest {
         nonce: u64,
         shards: Vec<ShardId>,
-        /// In which the sender leads `shards`.
-        epochs: Vec<Epoch>,
+        /// In which the sender leads `shards`, or `None` for its replica of a stalled shard.
+        epochs: Vec<Option<Epoch>>,
         first_witness: ShardId,
     },
     AuditResponse(AuditResponse),

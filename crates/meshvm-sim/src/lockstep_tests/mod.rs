@@ -21,6 +21,7 @@ mod lost_histories;
 mod lost_jobs;
 mod lost_states;
 mod marks;
+mod missing_nodes;
 mod moves;
 mod operations;
 mod overlapping_runs;

@@ -61,7 +61,11 @@ impl Cluster {
 }
 
 pub(super) fn start_four_nodes() -> Cluster {
-    let mut cluster = Cluster { data_shard_count: 4, other_founders: vec![build_member(4)], ..Cluster::default() };
+    start_four_nodes_with_shards(4)
+}
+
+pub(super) fn start_four_nodes_with_shards(data_shard_count: u32) -> Cluster {
+    let mut cluster = Cluster { data_shard_count, other_founders: vec![build_member(4)], ..Cluster::default() };
     for id in FOUR_NODES {
         cluster.start_node(id);
         let request = Request::Initialize { boot_id: cluster.start_count, founding: FoundingId(1) };

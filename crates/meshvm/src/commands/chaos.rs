@@ -35,7 +35,7 @@ pub(crate) struct Arguments {
     #[arg(long, allow_hyphen_values = true, value_name = "OPTION")]
     node_option: Vec<String>,
     /// Number of rounds of launches; each takes at least 2 s
-    #[arg(long, default_value = "17", value_name = "N")]
+    #[arg(long, default_value = "18", value_name = "N")]
     rounds: NonZeroUsize,
     /// Determines the inputs and the sequence of faults
     #[arg(long, default_value_t = 1, value_name = "S")]

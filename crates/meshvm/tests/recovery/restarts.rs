@@ -61,6 +61,26 @@ fn operator_ends_the_stall_that_ok_to_stop_predicts() {
     assert_eq!(count_records(test)["job"], WRITE_COUNT);
 }
 
+#[test]
+fn shards_with_all_their_disks_serve_after_a_power_cut_and_one_command_resumes_the_others() {
+    let test = &start_with_arguments(6, 6, &["--rebuild-timeout=86400"]);
+    write_inputs(test, "job");
+    test.run_client(&["run", "count.py", "--inputs=inputs.jsonl", "--job-id=job", "--detach"]).assert_success();
+    test.cluster.kill().unwrap();
+    (1..=5).for_each(|id| assert!(test.cluster.start_node(NodeId(id)).unwrap()));
+    test.wait_for_health("exactly the shards without node 6 serve", |health| {
+        health.shards.iter().all(|shard| shard.leader.is_some() != shard.replicas.contains(&NodeId(6)))
+    });
+    let status = test.run_client(&["cluster", "status"]);
+    assert!(status.stdout.contains("meshvm cluster accept-disks --without-node 6"), "{status:?}");
+
+    test.run_client(&["cluster", "accept-disks", "--without-node=6"]).assert_success();
+    assert_eq!(run_job(test, "job").assert_success().parse_json_lines().len(), PROGRAM_COUNT);
+    assert_eq!(sum_counter(test, "shards_accepted"), 0);
+    test.cluster.start(TIMEOUT).unwrap();
+    assert_eq!(count_records(test)["job"], WRITE_COUNT);
+}
+
 /// Kills node 3 of three, and waits until the others have pinned both shards.
 fn start_pinned_cluster() -> TestCluster {
     let test = start_with_options(ClusterOptions { shard_count: Some(1), zone_count: 3, ..ClusterOptions::new(3) });
