@@ -75,8 +75,7 @@ def main() -> None:
     rename_release()
     # An example enables the features of the tests, so the dependencies are those of `--all-targets`.
     targets = ["--workspace", "--bin=meshvm-next", "--example=frame_throughput"]
-    settings = ["debug=false", "incremental=false", "opt-level=0", "package.meshvm-vm.opt-level=1"]
-    profile = [f"--config=profile.dev.{setting}" for setting in settings]
+    profile = ["--config=profile.dev.debug=false", "--config=profile.dev.incremental=false"]
     command = ["cargo", "build", "--offline", f"--target-dir={TARGET_DIRECTORY}", *targets, *profile]
     subprocess.run(command, cwd=WORKSPACE, check=True)
 

@@ -47,7 +47,23 @@ With the changes to the relays alone, 150 nodes took 459, 1,736 and 1,377 ms. A 
 - A detour through the third zone first returned to the grid, which led it back into the cut. That job took 3.3 s. The node in the third zone is now the last relay, and a relay reports a lost channel.
 - The client's early detour first made the recovery from a complete partition slower, because the follower's connection was in TCP's backoff too. It is now tried only at a node's first silence, and replaces silent connections meanwhile.
 
+## Load or cause
+
+Later runs, again with debug builds beside other work, also sampled the nodes' CPU time and their wait for a CPU. All answers were correct.
+
+| Scenario | Load average | Result | Longest call; in the baseline |
+|---|---|---|---|
+| A zone of 18 nodes is stopped, nine rounds | 95 to 187 | Median 0.47 | 3.5 s; 1.8 s |
+| The same | 227 to 146 | Median 0.93 | 5.1 s; 2.7 s |
+| The same with 12 nodes, which use no relays | From 146 | Median 0.49 | 3.1 s; 1.1 s |
+| Two zones are cut off from each other: the first 5 s; the next 20 s | 106 | 0.77; 0.87 | 1.8 s; 0.7 s |
+| A zone is away for 2 s of every 6 s | 106 | 0.59 | 4.2 s; 0.7 s |
+| The same two faults | 104 to about 290 | 0.11, 0.21; 0.31 | 38 s, 17 s; 8.7 s |
+
+The 18 nodes got 1.4 to 3.5 cores, while 10 to 21 of their threads waited for one. The kernel shares the machine by threads, so a stopped zone also took away about a quarter of the cluster's CPU time. The control without relays is as slow
+as the first run. So these runs show neither a remaining cause nor that the targets are met.
+
 ## Open
 
-While a zone is away for 2 s of every 6 s, single calls took 5 to 12.7 s. Calls to the nodes of that zone must wait 2 s. The rest was not traced. The probable cause is a client's data connection in TCP's
-backoff while its control connection answers: the client takes that for a large request, and waits up to 10 s.
+While a zone is away for 2 s of every 6 s, calls to the nodes of that zone must wait 2 s, and TCP's next retransmission comes after 3 s. Calls of up to 12.7 s were not traced. Their probable cause is
+[fixed](../bugs/B980-silent-client-connections.md).

@@ -38,3 +38,6 @@ The list of types does not see a handwritten encoding, such as a key or a block 
 
 A script edits a copy of the source, so the released binary has no code for the test. The copy has another package version and executable name, and so shares the compiled dependencies of the debug build.
 A `cfg` flag would have left the test's message in the source, and a target directory of its own would have compiled all dependencies again.
+
+On a machine with a load average of about 95, that build took 20 CPU-minutes, and the chaos run 10. CI starts the build while it waits for the installation checks. Without optimization the build took 4 CPU-minutes, but
+the thread of the operations overflowed its stack of 2 MiB, and with a larger stack a smaller chaos run had not finished after 13 CPU-minutes.
