@@ -59,9 +59,10 @@ Later runs, again with debug builds beside other work, also sampled the nodes' C
 | Two zones are cut off from each other: the first 5 s; the next 20 s | 106 | 0.77; 0.87 | 1.8 s; 0.7 s |
 | A zone is away for 2 s of every 6 s | 106 | 0.59 | 4.2 s; 0.7 s |
 | The same two faults | 104 to about 290 | 0.11, 0.21; 0.31 | 38 s, 17 s; 8.7 s |
+| The same two faults, after B980 | 56 to 64 | 1.01, 1.20; 0.59 | 1.7 s, 3.8 s; 0.8 s |
 
 The 18 nodes got 1.4 to 3.5 cores, while 10 to 21 of their threads waited for one. The kernel shares the machine by threads, so a stopped zone also took away about a quarter of the cluster's CPU time. The control without relays is as slow
-as the first run. So these runs show neither a remaining cause nor that the targets are met.
+as the first run. So these runs show neither a remaining cause nor that the targets are met. The last run failed its bar with 0.35 under packet loss, but had only 0.51 in the fault-free phase after that; the first had 0.75 and 0.72.
 
 ## Open
 

@@ -114,16 +114,25 @@ async fn detour_ends_when_its_node_accepts_connections_but_answers_no_request() 
 #[tokio::test]
 async fn detour_through_a_paused_replica_ends_before_the_attempt_times_out() {
     let cluster = MockCluster::start().await;
-    // Shorter than the attempt timeout.
-    let client = connect_with_timeout(&cluster, Duration::from_secs(9)).await;
+    // The direct attempt takes 3 s, and the attempt timeout would add 10 s.
+    let client = connect_with_timeout(&cluster, Duration::from_secs(12)).await;
     launch_program(&client, "a").await.unwrap();
-    cluster.lock_state().node_cut_off_from_client = Some(NodeId(1));
-    launch_program(&client, "a").await.unwrap();
-    let first_replica = cluster.lock_state().forwarding_node;
-    cluster.lock_state().pauses_handshakes = true;
-    cluster.lock_state().paused_node = first_replica;
-    assert_eq!(launch_program(&client, "a").await.unwrap(), 0);
-    assert_ne!(cluster.lock_state().forwarding_node, first_replica);
+    {
+        // Without probes, the detour begins only after the leader has counted as disconnected.
+        let mut state = cluster.lock_state();
+        (state.node_cut_off_from_client, state.drops_probes) = (Some(NodeId(1)), true);
+        (state.commit_delay, state.pauses_handshakes) = (Duration::MAX, true);
+    }
+    let pause_forwarding_node = async {
+        while cluster.lock_state().forwarding_node.is_none() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let state = &mut *cluster.lock_state();
+        (state.paused_node, state.node_cut_off_from_client) = (state.forwarding_node, None);
+        state.commit_delay = Duration::ZERO;
+    };
+    let (new_count, ()) = tokio::join!(launch_program(&client, "a"), pause_forwarding_node);
+    assert_eq!(new_count.unwrap(), 0);
 }
 
 #[tokio::test]
