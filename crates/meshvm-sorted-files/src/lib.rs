@@ -29,6 +29,7 @@ mod merge;
 #[cfg(test)]
 mod mutation_tests;
 mod options;
+mod record_counter;
 mod run;
 mod run_cursor;
 mod run_writer;
@@ -47,6 +48,7 @@ pub use self::installation::MemoryRunWriter;
 pub use self::keys::KEY_BYTES_MAX;
 pub use self::merge::{MergeStep, Merger};
 pub use self::options::Options;
+pub use self::record_counter::RecordCounter;
 pub use self::run::Run;
 pub use self::run_writer::RunWriter;
 pub use self::transfer::IncomingFile;

@@ -4,8 +4,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use meshvm_client::write_record_line;
-use meshvm_protocol::{PARTITION_BYTES_MAX, RecordCursor, RecordQuery, ShardId};
+use meshvm_formats::write_json_record;
+use meshvm_protocol::{CutScope, PARTITION_BYTES_MAX, ShardId};
 use meshvm_workload::{
     DatasetDigests, DatasetOptions, DatasetPart, Generator, MANIFEST_COUNT_MAX, ParcelTotals, RecordDigest,
 };
@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::blocking::run_blocking;
-use crate::coordinator::Coordinator;
+use crate::coordinator::{Coordinator, StoredCut};
 use crate::error::{Error, Result};
+use crate::pinned_shard::{RecordSink, ShardCut};
 use crate::task::{Task, TaskContext};
 
 /// The number of records in a block of generated lines, and the limit for a partition.
@@ -66,26 +67,40 @@ fn list_blocks(dataset: &DatasetOptions, range: Range<usize>) -> impl Iterator<I
     range.clone().step_by(block_length).map(move |start| start..range.end.min(start + block_length))
 }
 
-fn digest_lines(lines: &[u8]) -> RecordDigest {
-    String::from_utf8_lossy(lines).lines().map(RecordDigest::from_line).sum()
-}
-
 pub(super) async fn coordinate(coordinator: &Coordinator) -> Result<DatasetDigests> {
-    let (dataset, map) = (coordinator.parse_plan()?, coordinator.client.map());
-    let ranges = divide_manifests(&dataset, map.data_shard_count() as usize)?;
-    let tasks = map.data_shards().zip(ranges).map(|(shard, partitions)| DigestShard { shard, partitions });
+    let dataset = coordinator.parse_plan()?;
+    let digest_cut = async |coordinator: &Coordinator, cut: &StoredCut| {
+        let ranges = divide_manifests(&dataset, cut.shards.len())?;
+        let tasks = cut.shards.iter().zip(ranges).map(|(&cut, partitions)| DigestShard { cut, partitions });
+        coordinator.run_tasks("digest", tasks.collect()).await
+    };
     let mut sum = DatasetDigests::default();
-    for DatasetDigests { stored, generated, totals } in coordinator.run_tasks("digest", tasks.collect()).await? {
+    for DatasetDigests { stored, generated, totals } in coordinator.run_with_cut(CutScope::Records, digest_cut).await? {
         (sum.stored, sum.generated) = (sum.stored + stored, sum.generated + generated);
         sum.totals.merge(totals);
     }
     Ok(sum)
 }
 
-/// Computes the digest of the dataset's current records on `shard`, and that of some generated partitions.
+#[derive(Default)]
+struct DigestSink {
+    line: Vec<u8>,
+    digest: RecordDigest,
+}
+
+impl RecordSink for DigestSink {
+    fn add_record(&mut self, partition: &str, key: &str, document: &[u8]) -> Result<()> {
+        self.line.clear();
+        write_json_record(partition, key, document, &mut self.line).map_err(Error::permanent)?;
+        self.digest = self.digest + RecordDigest::from_line(self.line.trim_ascii_end());
+        Ok(())
+    }
+}
+
+/// Computes the digest of the dataset's records in `cut`, and that of some generated partitions.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct DigestShard {
-    shard: ShardId,
+    cut: ShardCut,
     partitions: Range<usize>,
 }
 
@@ -95,31 +110,18 @@ impl Task for DigestShard {
     type Output = DatasetDigests;
 
     fn get_shard(&self) -> Option<ShardId> {
-        Some(self.shard)
+        Some(self.cut.shard)
     }
 
     async fn run(self, context: &TaskContext) -> Result<Self::Output> {
         let (dataset, mut digests) = (context.parse_plan::<DatasetPart>()?.options, DatasetDigests::default());
-        let mut query =
-            Some(RecordQuery { partition_filter: dataset.partition_prefix.clone(), ..RecordQuery::default() });
-        while let Some(current) = query.take() {
-            let (records, has_more) = context.client.read_records(self.shard, current.clone()).await?;
-            let last =
-                records.last().map(|last| RecordCursor { partition: last.partition.clone(), key: last.key.clone() });
-            query = has_more.then_some(RecordQuery { start_after: last, ..current });
-            context.add_progress(records.len() as u64, 0);
-            let digest_records = move || {
-                let mut lines = Vec::new();
-                records.iter().try_for_each(|record| write_record_line(record, &mut lines))?;
-                Ok(digest_lines(&lines))
-            };
-            digests.stored = digests.stored + run_blocking(digest_records).await?;
-        }
+        let (shard, prefix) = (context.pin_shard(self.cut).await?, &dataset.partition_prefix);
+        digests.stored = shard.read_records(context, prefix, DigestSink::default(), async |_| Ok(())).await?.digest;
         let generator = Arc::new(create_generator(&dataset)?);
         for block in list_blocks(&dataset, self.partitions) {
             let generator = generator.clone();
             let digest_block = move || {
-                let digest = digest_lines(generator.format_manifests(block.clone()).as_bytes());
+                let digest = generator.format_manifests(block.clone()).lines().map(RecordDigest::from_line).sum();
                 Ok((digest, ParcelTotals::compute(&generator, block)))
             };
             let (digest, totals) = run_blocking(digest_block).await?;

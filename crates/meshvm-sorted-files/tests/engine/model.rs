@@ -86,6 +86,9 @@ impl Workload {
         let actual = collect_records(shard.set.scan_range(&first_key, Some(&end_key), ReadMode::Blocking), usize::MAX)?;
         let expected = shard.model.range(first_key..).take_while(|(key, _)| **key < end_key);
         assert!(actual.iter().map(|(key, value)| (key, value)).eq(expected));
+        let mut counter = meshvm_sorted_files::RecordCounter::new(&shard.set);
+        let record_count = std::iter::repeat_with(|| counter.run_step(7)).find_map(Result::transpose);
+        assert_eq!(record_count.transpose()?, Some(shard.model.len() as u64));
         Ok(())
     }
 

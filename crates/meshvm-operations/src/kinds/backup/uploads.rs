@@ -5,20 +5,22 @@ use std::sync::Arc;
 
 use meshvm_client::{BackupBlock, JobPart, JobTally, compress_job_block};
 use meshvm_protocol::{CutId, NodeId, ShardId};
-use meshvm_sorted_files::{MemoryRunWriter, Options, SortedFile};
+use meshvm_sorted_files::{FileSet, MemoryRunWriter, Options, ReadMode, RecordCounter, SortedFile};
 use serde::{Deserialize, Serialize};
 
 use super::point::{Runs, StoredFile, name_job_file};
 use crate::blocking::run_blocking;
 use crate::context::OperationContext;
 use crate::error::Result;
-use crate::pinned_shard::{PinnedShard, RecordSink, ShardCut};
+use crate::pinned_shard::{PinnedShard, ShardCut};
 use crate::task::{Task, TaskContext};
 
 /// A file of jobs ends after this many bytes.
 const JOB_FILE_BYTES: usize = 8 << 20;
 /// A file, its copy in a request, and the pages that wait for it.
 const UPLOAD_MEMORY_BYTES: usize = 48 << 20;
+/// Each entry can decode one block.
+const COUNT_STEP_LENGTH: usize = 2048;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Uploader {
@@ -54,14 +56,7 @@ impl Uploader {
 
     async fn upload_record_file(&self, file: Arc<SortedFile>, context: &TaskContext) -> Result<StoredFile> {
         let content_name = file.get_reference().get_name();
-        let read_content = async {
-            match run_blocking(move || Ok(file.read_content())).await? {
-                Err(damage @ meshvm_sorted_files::Error::Damaged { .. }) => {
-                    Err(context.node.report_damage(damage.to_string()).await)
-                }
-                content => Ok(content?),
-            }
-        };
+        let read_content = read_files(context, move || file.read_content());
         let stored = self.upload_file(content_name, read_content, context).await?;
         context.add_progress(0, stored.byte_count);
         Ok(stored)
@@ -137,38 +132,59 @@ pub(crate) struct UploadedRecords {
     pub(super) record_count: u64,
 }
 
-struct RecordCounter(u64);
+/// Runs `read` on another thread, and reports a damaged file to the node.
+async fn read_files<T: Send + 'static>(
+    context: &OperationContext,
+    read: impl FnOnce() -> meshvm_sorted_files::Result<T> + Send + 'static,
+) -> Result<T> {
+    match run_blocking(move || Ok(read())).await? {
+        Err(damage @ meshvm_sorted_files::Error::Damaged { .. }) => {
+            Err(context.node.report_damage(damage.to_string()).await)
+        }
+        output => Ok(output?),
+    }
+}
 
-impl RecordSink for RecordCounter {
-    fn add_record(&mut self, _: &str, _: &str, _: &[u8]) -> Result<()> {
-        self.0 += 1;
-        Ok(())
+async fn count_records(files: &FileSet, context: &OperationContext) -> Result<u64> {
+    let mut counter = RecordCounter::new(files);
+    loop {
+        let record_count;
+        (record_count, counter) =
+            read_files(context, move || Ok((counter.run_step(COUNT_STEP_LENGTH)?, counter))).await?;
+        if let Some(record_count) = record_count {
+            return Ok(record_count);
+        }
     }
 }
 
 impl UploadRecords {
-    async fn upload_images(&self, shard: &mut PinnedShard, context: &TaskContext) -> Result<Vec<StoredFile>> {
+    /// Also returns how many more records the cut has than the pinned files.
+    async fn upload_images(&self, shard: &mut PinnedShard, context: &TaskContext) -> Result<(Vec<StoredFile>, i64)> {
         let (mut next_writer, mut files) = (Some(MemoryRunWriter::new(Options::default(), true)), Vec::new());
+        let mut count_change = 0;
         while let Some(mut writer) = next_writer {
-            let (images, finished_files);
-            images = shard.read_images().await?;
-            (next_writer, finished_files) = run_blocking(move || {
+            let (images, pinned_files) = (shard.read_images().await?, shard.files.clone());
+            let finished_files;
+            (next_writer, finished_files, count_change) = read_files(context, move || {
                 let mut contents = Vec::new();
                 for (key, document) in images.iter().flatten() {
                     contents.extend(writer.push(key, document)?);
+                    let is_stored = pinned_files.get(key, ReadMode::Blocking)?.is_some();
+                    count_change += i64::from(!document.is_empty()) - i64::from(is_stored);
                 }
                 let next_writer = match images {
                     Some(_) => Some(writer),
                     None => writer.finish().map(|content| contents.extend(content)).map(|()| None)?,
                 };
-                Ok((next_writer, contents.into_iter().map(SortedFile::open_copy).collect::<Result<Vec<_>, _>>()?))
+                let files = contents.into_iter().map(SortedFile::open_copy).collect::<Result<Vec<_>, _>>()?;
+                Ok((next_writer, files, count_change))
             })
             .await?;
             for file in finished_files {
                 files.push(self.uploader.upload_record_file(file, context).await?);
             }
         }
-        Ok(files)
+        Ok((files, count_change))
     }
 }
 
@@ -187,13 +203,9 @@ impl Task for UploadRecords {
 
     async fn run(self, context: &TaskContext) -> Result<UploadedRecords> {
         let mut shard = context.pin_shard(self.cut).await?;
-        let image_files = self.upload_images(&mut shard, context).await?;
-        let record_count = if shard.files.get_delta_count() == 0 && image_files.is_empty() {
-            context.add_progress(shard.files.count_puts(), 0);
-            shard.files.count_puts()
-        } else {
-            context.pin_shard(self.cut).await?.read_records(context, "", RecordCounter(0), async |_| Ok(())).await?.0
-        };
+        let (image_files, count_change) = self.upload_images(&mut shard, context).await?;
+        let record_count = count_records(&shard.files, context).await?.saturating_add_signed(count_change);
+        context.add_progress(record_count, 0);
         let mut runs = Runs::new();
         for run in shard.files.iter_runs() {
             let mut files = Vec::new();
