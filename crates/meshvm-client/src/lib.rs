@@ -61,7 +61,7 @@ pub use arguments::{
     RunCommandArguments, ScanArguments, add_url_checks,
 };
 pub use connection::batching::IMPORT_BATCH_LENGTH_MAX;
-pub use connection::{Client, ClientOptions, NodeStatusReader, query_node_status};
+pub use connection::{Client, ClientOptions, NodeStatusReader, SortedImportSizes, query_node_status};
 pub use environment::{Environment, run_in_environment};
 pub use error::{ClientError, OverlapReason, Result};
 pub use feeds::management::{FeedDeletion, FeedList, FeedListing, supervise_feeds};
@@ -102,6 +102,9 @@ pub use operations::import::{ImportPlan, UrlImportSummary};
 pub use operations::locations::{Location, LocationList};
 pub use operations::status::{OperationList, OperationPhase, OperationStatus, StepProgress};
 pub use records::import::{ImportProgress, ImportQuota, ImportSummary, RECORD_SHAPE, SourceCheck};
-pub use records::installation::Installation;
+pub use records::installation::{Installation, is_delta};
+pub use records::sorting::entries::{Entry, encode_entry};
+pub use records::sorting::scratch::{BlockFile, BlockReference, ScratchDirectory, ScratchError, unpack_block};
+pub use records::sorting::sorter::{SortedEntries, Sorter};
 pub use records::write_record_line;
 pub use task_stream::TaskStream;

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use meshvm_client::{Client, ClientOptions};
+use meshvm_client::{Client, ClientOptions, ScratchDirectory};
 use meshvm_protocol::{CUT_TIMEOUT_MAX, GenerationId, INSTALLED_FILE_BYTES, NodeId, Operation};
 use meshvm_sorted_files::Options;
 use serde::de::DeserializeOwned;
@@ -15,7 +15,7 @@ use tokio::sync::{OnceCell, RwLock};
 use crate::error::{Error, Result};
 use crate::lease::{ChangeLock, Lease};
 use crate::local_node::LocalNode;
-use crate::scratch::{ScratchDirectory, Staging};
+use crate::scratch::Staging;
 use crate::store::{Store, StoreProvider};
 
 /// The delay before work that has failed is repeated.

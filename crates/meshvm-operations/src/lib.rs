@@ -36,6 +36,6 @@ mod worker;
 pub use meshvm_client::ClientOptions;
 
 pub use self::context::{ImportSizes, WorkerOptions};
-pub use self::scratch::ScratchDirectory;
 pub use self::store::{EnvironmentStores, StoreProvider};
 pub use self::worker::run_worker;
+pub use meshvm_client::ScratchDirectory;

@@ -7,6 +7,8 @@ use crate::Record;
 
 /// The size at which the files of an installation end. One log entry carries each.
 pub const INSTALLED_FILE_BYTES: usize = 4 << 20;
+/// A leader checks the records of an `ImportFile` in one step.
+pub const IMPORTED_FILE_RECORD_COUNT_MAX: usize = 1 << 16;
 /// The first byte of the key of each record, in a shard's table and in record files.
 pub const RECORD_KEY_SPACE: u8 = 1;
 

@@ -71,8 +71,8 @@ pub use history::{
 };
 pub use ids::{ClusterId, Epoch, JobNumber, NodeId, ShardId};
 pub use installation::{
-    INSTALLED_FILE_BYTES, InstallationPart, InstallationStatus, PartContent, RECORD_KEY_SPACE, append_record_key,
-    decode_record_key,
+    IMPORTED_FILE_RECORD_COUNT_MAX, INSTALLED_FILE_BYTES, InstallationPart, InstallationStatus, PartContent,
+    RECORD_KEY_SPACE, append_record_key, decode_record_key,
 };
 pub use job::{
     INPUT_BYTES_MAX, JobDefinition, JobProgress, LOCK_WAIT_COUNT_MAX, Launch, LockWait, NAME_BYTES_MAX, Placement,

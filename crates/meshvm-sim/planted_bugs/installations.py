@@ -70,7 +70,9 @@ BUGS = {
         "write_next_index(part.installation_id, u64::MAX, &mut writes);",
         "",
     ),
-    "equal-keys-ignore-their-split": plant_in_import("entries.rs", "(self.key, self.split_index)", "(self.key, 0)"),
+    "equal-keys-ignore-their-split": Bug(
+        (Edit("records/sorting/entries.rs", "(self.key, self.split_index)", "(self.key, 0)", "meshvm-client"),)
+    ),
     "import-skips-a-lost-split": plant_in_import(
         "shard_rows.rs",
         "= first_page else { return Ok(Err(self.list_missing_splits(index, context))) };",

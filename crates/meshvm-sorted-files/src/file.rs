@@ -169,6 +169,12 @@ impl SortedFile {
         self.range_blocks.get(position).is_some_and(|&index| (index as usize) < blocks.end)
     }
 
+    /// Whether the footer names no tombstone, and lists its large blocks in order.
+    pub(crate) fn has_plain_footer(&self) -> bool {
+        let is_ordered = self.large_blocks.is_sorted_by(|left, right| left.0 < right.0);
+        is_ordered && self.tombstone_count == 0 && self.range_blocks.is_empty()
+    }
+
     pub(crate) fn has_large_values(&self) -> bool {
         !self.large_blocks.is_empty()
     }

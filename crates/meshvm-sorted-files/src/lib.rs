@@ -34,6 +34,7 @@ mod run;
 mod run_cursor;
 mod run_writer;
 mod transfer;
+mod untrusted;
 
 pub use self::block::{Block, Record, RecordRef, VALUE_BYTES_MAX};
 pub use self::cursor::Cursor;

@@ -130,3 +130,60 @@ fn mutated_file_with_a_dictionary_causes_no_panic() {
     let footer = check_mutations(Options::default(), 3500, 300);
     assert!(!footer.dictionary.is_empty());
 }
+
+#[test]
+fn file_that_passes_the_check_of_its_blocks_is_read_consistently() {
+    let mut writer = crate::MemoryRunWriter::new(Options { file_bytes: 1 << 20, ..Options::create_small() }, true);
+    for index in 0..40 {
+        assert!(
+            writer
+                .push(&create_key(index), &vec![index as u8; if index % 9 == 2 { 900 } else { 20 }])
+                .unwrap()
+                .is_none()
+        );
+    }
+    let original = writer.finish().unwrap().unwrap();
+    let footer_length = decode_footer_length(original.last_chunk().unwrap()).unwrap();
+    let (original_blocks, original_footer) = original.split_at(original.len() - footer_length);
+    let original_file = crate::SortedFile::from_bytes(original.clone()).unwrap();
+    let (mut accepted_count, mut refused_count) = (0, 0);
+    for seed in 0..20_000 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (mut bytes, mut footer) = (original_blocks.to_vec(), Footer::decode(original_footer).unwrap());
+        if seed % 2 == 0 {
+            let index = random.random_range(0..footer.block_lengths.len());
+            let range = original_file.index.get_byte_range(index..index + 1);
+            let (mut uncompressed, mut block) = (decompress_block(&bytes[range.clone()], None).unwrap(), vec![0]);
+            mutate_bytes(&mut uncompressed, &mut random);
+            write_varint(&mut block, uncompressed.len());
+            block.extend(uncompressed);
+            footer.block_lengths[index] = block.len() as u32;
+            footer.block_hashes[index] = XxHash3_64::oneshot(&block).to_le_bytes();
+            footer.filter.clear();
+            bytes.splice(range, block);
+        }
+        let mut footer = postcard::to_stdvec(&footer).unwrap();
+        if seed % 2 == 1 {
+            let index = random.random_range(0..footer.len());
+            footer[index] ^= 1 << random.random_range(0..8);
+        }
+        bytes.extend(append_trailer(footer));
+        let Ok(file) = crate::SortedFile::from_bytes(bytes) else { continue };
+        let Ok(blocks) = file.iter_checked_blocks().collect::<Result<Vec<_>>>() else {
+            refused_count += 1;
+            continue;
+        };
+        accepted_count += 1;
+        let (set, records) = (FileSet::default().add_file(file), blocks.iter().flat_map(|block| block.iter_records()));
+        let records = Vec::from_iter(records);
+        assert!(records.is_sorted_by(|left, right| left.0 < right.0) && set.count_puts() == records.len() as u64);
+        let mut cursor = set.scan(&[], &[], ReadMode::Background);
+        for (key, value) in records {
+            assert_eq!(cursor.read_next().unwrap().map(|record| record.get_key()), Some(key), "seed {seed}");
+            assert_eq!(set.get(key, ReadMode::Background).unwrap().unwrap().get_value(), value, "seed {seed}");
+            let mut partition = set.scan(&key[..key.len().min(7)], key, ReadMode::Background);
+            assert_eq!(partition.read_next().unwrap().map(|record| record.get_key()), Some(key), "seed {seed}");
+        }
+    }
+    assert!(accepted_count > 1000 && refused_count > 1000, "{accepted_count} accepted, {refused_count} refused");
+}

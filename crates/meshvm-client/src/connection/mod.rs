@@ -55,6 +55,22 @@ pub struct ClientOptions {
     /// The nodes that forward the requests of large runs; 0 connects to every node. By default 20 in a cluster of at
     /// least 80 hosts, and else 0.
     pub gateway_count: Option<usize>,
+    pub sorted_import: SortedImportSizes,
+}
+
+/// When and how an import sorts its rows into record files.
+#[derive(Clone, Copy, Debug)]
+pub struct SortedImportSizes {
+    /// Of all input files. A stream has the size 0.
+    pub input_bytes_min: u64,
+    /// The rows that are read before any of them is stored.
+    pub run_bytes_max: u64,
+    /// Of each sorter.
+    pub sort_buffer_bytes: usize,
+    /// The uncompressed records of one file, which its leader checks in one step.
+    pub part_bytes: usize,
+    /// Fewer uncompressed bytes are sent as batches.
+    pub file_bytes_min: usize,
 }
 
 impl Default for ClientOptions {
@@ -67,6 +83,13 @@ impl Default for ClientOptions {
             unacknowledged_bytes_max: 256 << 20,
             cut_timeout: Duration::from_secs(30),
             gateway_count: None,
+            sorted_import: SortedImportSizes {
+                input_bytes_min: 64 << 20,
+                run_bytes_max: 16 << 30,
+                sort_buffer_bytes: 16 << 20,
+                part_bytes: 8 << 20,
+                file_bytes_min: 256 << 10,
+            },
         }
     }
 }

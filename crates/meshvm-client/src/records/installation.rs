@@ -23,7 +23,12 @@ pub struct Installation {
     status: InstallationStatus,
 }
 
-fn convert_file_error(error: meshvm_sorted_files::Error) -> ClientError {
+/// Whether files with `row_count` records get filters, because they stay a delta beside a shard's `stored_record_count`.
+pub fn is_delta(row_count: u64, stored_record_count: u64) -> bool {
+    row_count < stored_record_count / 4
+}
+
+pub(super) fn convert_file_error(error: meshvm_sorted_files::Error) -> ClientError {
     ClientError::InvalidArgument(error.to_string())
 }
 

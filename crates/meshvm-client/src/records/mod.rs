@@ -3,6 +3,7 @@
 pub(crate) mod cut;
 pub(crate) mod import;
 pub(crate) mod installation;
+pub(crate) mod sorting;
 
 use futures_util::future::join_all;
 use meshvm_formats::write_json_record;

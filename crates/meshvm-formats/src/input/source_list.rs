@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use super::Source;
 use super::directories::{DirectoryListing, convert_path_error, may_have_rows};
 use super::export_manifest::verify_checksum;
+use super::{Content, Source};
 use crate::{FormatError, Result};
 
 /// Sources in the order of their paths. A regular file is opened only when it is read.
@@ -60,6 +60,16 @@ impl SourceList {
             file => file,
         };
         Self { members: self.members.into_iter().map(add_check).collect() }
+    }
+
+    /// Returns the size of all sources, or `None` unless all are regular files.
+    pub fn measure_files(&self) -> Option<u64> {
+        let measure_member = |member: &Member| match member {
+            Member::Open(source) if let Content::File(_, length) = source.content => Some(length),
+            Member::Open(_) => None,
+            Member::RegularFile { length, .. } => Some(*length),
+        };
+        self.members.iter().map(measure_member).sum()
     }
 
     pub fn has_several_sources(&self) -> bool {

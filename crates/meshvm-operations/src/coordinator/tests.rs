@@ -152,7 +152,7 @@ impl MockCluster {
             ClientOptions::default(),
             0,
             stores,
-            crate::ScratchDirectory::create_unlimited(meshvm_protocol::NodeId(1)),
+            crate::ScratchDirectory::create_unlimited(),
         );
         let worker = WorkerContext::new(options, LocalNode { id: node, send_call: Rc::new(drop) });
         let (client, id) =

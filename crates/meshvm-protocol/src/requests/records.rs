@@ -47,6 +47,11 @@ pub enum RecordRequest {
     OpenFencedImport { nonce: u64, token: WriterEpoch },
     /// Returns `Installed`. It needs the admin role, because the shard does not check each record of a file.
     Install(InstallationPart),
+    /// Replaces the `Import`s with the indexes `batches` by a record file with their records. Returns `BatchImported` or
+    /// `FileDeclined`. After the latter, the client sends those batches, which have no effect if a copy of this request had one.
+    ImportFile { import_id: u128, batches: std::ops::Range<u64>, known_index: u64, content: Bytes },
+    /// Returns `RecordCount` at once.
+    EstimateRecordCount,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,6 +81,9 @@ pub enum RecordResponse {
     /// The leader does not have the records for `ConfirmBatch`, so the client sends them again.
     BatchMissing,
     Installed(InstallationStatus),
+    FileDeclined,
+    /// Of the entries in the record files of the leader.
+    RecordCount(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,6 +145,8 @@ impl RecordRequest {
             | Self::Import { .. }
             | Self::Merge { .. }
             | Self::ConfirmBatch { .. }
+            | Self::ImportFile { .. }
+            | Self::EstimateRecordCount
             | Self::CloseImport { .. } => AccessRole::Writer,
         }
     }
@@ -147,6 +157,7 @@ impl RecordRequest {
                 records.iter().map(Record::estimate_bytes).sum()
             }
             Self::Install(part) => part.content.estimate_bytes(),
+            Self::ImportFile { content, .. } => content.len(),
             _ => 0,
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{Either, LocalBoxFuture, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use meshvm_client::{Client, ClientError, ClientOptions, TaskStream};
+use meshvm_client::{Client, ClientError, ClientOptions, SortedImportSizes, TaskStream};
 use meshvm_protocol::{
     CutRequest, HistoryRequest, JobRequest, OperationRequest, Request, RequestError, Response, ShardId, ShardRequest,
 };
@@ -136,6 +136,19 @@ fn find_shard_request(request: &mut Request) -> Option<(ShardId, &mut ShardReque
 }
 
 impl Context {
+    /// Half of these commands sort their rows, however few.
+    pub(super) fn prepare_import(&self, name: impl Into<String>) -> Command<'_> {
+        let (mut command, random) = (self.prepare_command(name), &mut self.get_scheduler().random);
+        command.options.sorted_import = SortedImportSizes {
+            input_bytes_min: if random.random() { 0 } else { u64::MAX },
+            run_bytes_max: 1 << random.random_range(8..20),
+            sort_buffer_bytes: 1 << random.random_range(6..16),
+            part_bytes: 1 << random.random_range(6..16),
+            file_bytes_min: 0,
+        };
+        command
+    }
+
     pub(super) fn prepare_command(&self, name: impl Into<String>) -> Command<'_> {
         let options = ClientOptions {
             request_timeout: REQUEST_TIMEOUT,

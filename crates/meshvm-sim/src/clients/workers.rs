@@ -44,7 +44,7 @@ impl Context {
             address: build_member(node.0).address,
             client_options: command.options.clone(),
             memory_bytes,
-            scratch_directory: meshvm_operations::ScratchDirectory::create_unlimited(node),
+            scratch_directory: meshvm_operations::ScratchDirectory::create_unlimited(),
             import_sizes,
             stores: Arc::new(self.object_store.clone()),
         };

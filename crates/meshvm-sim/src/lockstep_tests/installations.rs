@@ -168,12 +168,10 @@ fn late_import_batch_does_not_overwrite_a_file() {
     assert!(matches!(response, Response::Records(RecordResponse::BatchOutdated { .. })), "{response:?}");
 }
 
-#[test]
-fn file_has_no_effect_beside_a_lock_or_an_open_cut() {
-    let mut cluster = Cluster::initialize(2, Config::default());
+fn check_beside_lock_and_open_cut(cluster: &mut Cluster, check: impl Fn(&mut Cluster)) {
     cluster.launch_job(1, 1, "@atomic", "hop(data)\nget('a')\nhop(home)\nfor _ in range(2_000_000): pass");
     cluster.run_until(|cluster| cluster.sum_counter("tasks_started") == 1, |_, _, _| true);
-    assert_eq!(cluster.install_file(1, "a", 1), 0);
+    check(cluster);
     cluster.finish_programs(1);
     cluster.run_for(Duration::from_millis(300), |_, _, _| true);
 
@@ -181,8 +179,14 @@ fn file_has_no_effect_beside_a_lock_or_an_open_cut() {
     let wrap_cut = |request| ShardRequest::Operations(OperationRequest::Cut(CutId(1), request));
     cluster.call_shard(DATA_SHARD, wrap_cut(CutRequest::Open(settings, CutScope::Records, Default::default())));
     cluster.call_shard(DATA_SHARD, wrap_cut(CutRequest::Start));
-    assert_eq!(cluster.install_file(1, "a", 1), 0);
+    check(cluster);
     cluster.call_shard(DATA_SHARD, wrap_cut(CutRequest::Close));
+}
+
+#[test]
+fn file_has_no_effect_beside_a_lock_or_an_open_cut() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    check_beside_lock_and_open_cut(&mut cluster, |cluster| assert_eq!(cluster.install_file(1, "a", 1), 0));
     assert_eq!(cluster.install_file(1, "a", 1), 1);
 }
 
@@ -237,6 +241,109 @@ fn damaged_file_or_that_of_another_shard_is_refused() {
     for (shard, bytes) in [flip_byte(3), flip_byte(bytes.len() - 1), (ShardId(2), bytes.clone())] {
         let response = cluster.call_shard(shard, wrap_part(1, 0, PartContent::File(bytes)));
         assert!(matches!(response, Response::Error(RequestError::Invalid(_))), "{response:?}");
+    }
+    assert_eq!(cluster.describe_records(), "");
+}
+
+impl Cluster {
+    fn open_file_import(&mut self) -> u128 {
+        match self.call_shard(DATA_SHARD, ShardRequest::Records(RecordRequest::OpenImport { nonce: 0 })) {
+            Response::Records(RecordResponse::ImportOpened { import_id }) => import_id,
+            response => panic!("OpenImport returned {response:?}"),
+        }
+    }
+
+    /// Sends a client's file for the first two batches of its import, and returns whether the shard has taken it.
+    #[track_caller]
+    fn import_file(&mut self, import_id: u128, keys: &str, value: i64) -> bool {
+        let PartContent::File(content) = self.build_file(keys, value) else { unreachable!() };
+        let request = RecordRequest::ImportFile { import_id, batches: 0..2, known_index: 0, content };
+        match self.call_shard(DATA_SHARD, ShardRequest::Records(request)) {
+            Response::Records(RecordResponse::BatchImported { .. }) => true,
+            Response::Records(RecordResponse::FileDeclined) => false,
+            response => panic!("ImportFile returned {response:?}"),
+        }
+    }
+
+    fn import_late_batch(&mut self, import_id: u128, batch_index: u64, key: &str) -> Response {
+        let records = vec![build_record(&self.find_partition(DATA_SHARD), key, 1)];
+        let batch = RecordRequest::Import { import_id, batch_index, known_index: 0, records };
+        self.call_shard(DATA_SHARD, ShardRequest::Records(batch))
+    }
+}
+
+#[test]
+fn client_file_and_its_batches_are_applied_once_together() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let import_id = cluster.open_file_import();
+    assert!(cluster.import_file(import_id, "ab", 1));
+    cluster.run_stop("put('a', 2)\nput('b', 2)");
+    for (batch_index, key) in [(0, "a"), (1, "b")] {
+        let response = cluster.import_late_batch(import_id, batch_index, key);
+        assert!(matches!(response, Response::Records(RecordResponse::BatchImported { .. })), "{response:?}");
+    }
+    let import_id = cluster.open_file_import();
+    cluster.import_late_batch(import_id, 0, "c");
+    assert!(!cluster.import_file(import_id, "cd", 3));
+    let import_id = cluster.open_file_import();
+    cluster.call_shard(DATA_SHARD, ShardRequest::Records(RecordRequest::CloseImport { import_id }));
+    assert!(!cluster.import_file(import_id, "e", 3));
+    cluster.assert_durable_records("a2b2c1");
+}
+
+#[test]
+fn file_of_a_dead_client_does_not_overwrite_a_later_write() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let import_id = cluster.open_file_import();
+    cluster.run_stop("put('b', 2)");
+    assert!(!cluster.import_file(import_id, "abc", 1));
+    assert!(cluster.import_file(import_id, "ac", 1));
+    assert_eq!(cluster.describe_records(), "a1b2c1");
+}
+
+#[test]
+fn client_file_is_declined_beside_a_lock_an_open_cut_or_a_protected_batch() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let import_id = cluster.open_file_import();
+    check_beside_lock_and_open_cut(&mut cluster, |cluster| assert!(!cluster.import_file(import_id, "a", 1)));
+
+    let other_id = cluster.open_file_import();
+    cluster.run_stop("put('z', 2)");
+    let response = cluster.import_late_batch(other_id, 0, "z");
+    assert!(matches!(response, Response::Records(RecordResponse::BatchOutdated { .. })), "{response:?}");
+    assert!(!cluster.import_file(import_id, "a", 1));
+    cluster.call_shard(DATA_SHARD, ShardRequest::Records(RecordRequest::CloseImport { import_id: other_id }));
+    assert!(cluster.import_file(import_id, "a", 1));
+}
+
+#[test]
+fn client_file_with_an_invalid_record_is_refused() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let (import_id, document) = (cluster.open_file_import(), encode_document(&1));
+    let encode_key = |shard, key: &str| {
+        let mut table_key = Vec::new();
+        append_record_key(&cluster.find_partition(shard), key, &mut table_key);
+        table_key
+    };
+    let too_many_records = (0..=1 << 16).map(|index| (encode_key(DATA_SHARD, &index.to_string()), &document[..]));
+    let valid_record = (encode_key(DATA_SHARD, ""), &document[..]);
+    for (mut records, expected_text) in [
+        (vec![(encode_key(ShardId(2), "a"), &document[..])], "shard"),
+        (vec![(encode_key(DATA_SHARD, "a"), &[0xc1][..])], "malformed"),
+        (vec![(vec![2, 0, 0], &document[..])], "no records"),
+        (too_many_records.collect(), "more than 65536"),
+    ] {
+        records.push(valid_record.clone());
+        records.sort();
+        let mut writer = MemoryRunWriter::new(Options::default(), false);
+        records.iter().for_each(|(key, value)| assert!(writer.push(key, value).unwrap().is_none()));
+        let content = writer.finish().unwrap().unwrap().into();
+        let request = RecordRequest::ImportFile { import_id, batches: 0..1, known_index: 0, content };
+        let response = cluster.call_shard(DATA_SHARD, ShardRequest::Records(request));
+        assert!(
+            matches!(&response, Response::Error(error) if error.to_string().contains(expected_text)),
+            "{response:?}"
+        );
     }
     assert_eq!(cluster.describe_records(), "");
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Args;
+use indicatif::HumanCount;
 use meshvm_client::{
     ClientError, FileOptions, ImportCommandArguments, ImportInput, ImportProgress, ImportSummary, OperationStatus,
     SourceList, UrlImportSummary,
@@ -105,7 +106,13 @@ fn import_paths(paths: &[PathBuf], file_options: FileOptions, options: &GlobalOp
             }
             tokio::select! {
                 outcome = &mut import => return Ok(outcome?),
-                _ = ticks.tick() => progress_bar.set_position(progress.record_count()),
+                _ = ticks.tick() => {
+                    progress_bar.set_position(progress.record_count());
+                    progress_bar.set_message(match progress.count_sorted_rows() {
+                        0 => String::new(),
+                        count => format!(", and {} more read and sorted", HumanCount(count)),
+                    });
+                }
             }
         }
     })?;

@@ -3,6 +3,7 @@
 mod compaction;
 mod imports;
 mod merge;
+mod sorted_imports;
 #[path = "../support/mod.rs"]
 mod support;
 mod writers;

@@ -4,6 +4,7 @@ mod duplicates;
 mod pending_block;
 mod quota;
 mod session;
+mod sorted_runs;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::Either;
 use meshvm_formats::{ChunkStream, Conversion, FileOptions, RowShape, Source, SourceList, THREAD_COUNT_MAX};
 use meshvm_protocol::{BackupId, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, ShardId, WriterEpoch};
 use serde::Serialize;
@@ -21,6 +23,7 @@ use self::duplicates::{DuplicateCounter, hash_name};
 use self::pending_block::PendingBlock;
 pub use self::quota::ImportQuota;
 use self::session::{FenceGuard, ImportSession};
+use self::sorted_runs::{SortedRuns, choose_run_bytes, select_sorter};
 use crate::connection::batching::{Group, ShardQueues, group_by_shard};
 use crate::connection::window::Window;
 use crate::{Client, ClientError, Result};
@@ -43,6 +46,8 @@ pub type SourceCheck = oneshot::Sender<()>;
 #[derive(Clone, Default)]
 pub struct ImportProgress {
     record_count: Arc<AtomicU64>,
+    /// The rows of a sorted import that are read.
+    sorted_row_count: Arc<AtomicU64>,
     stop_signal: watch::Sender<bool>,
     source_checks: Option<mpsc::UnboundedSender<SourceCheck>>,
     quota: Option<Arc<ImportQuota>>,
@@ -71,14 +76,27 @@ impl ImportProgress {
         self.record_count.load(Relaxed)
     }
 
-    /// Makes the import store the rows that it has read, and then return an error.
+    /// The rows of a sorted import that are read and not stored yet.
+    pub fn count_sorted_rows(&self) -> u64 {
+        self.sorted_row_count.load(Relaxed).saturating_sub(self.record_count())
+    }
+
+    /// Makes the import store the rows that it has read, and then return an error. A sorted import drops them instead,
+    /// unless it has begun to store them.
     pub fn request_stop(&self) {
         self.stop_signal.send_replace(true);
     }
 
     async fn wait_for_stop_timeout(&self) {
         let _ = self.stop_signal.subscribe().wait_for(|&is_stopped| is_stopped).await;
-        tokio::time::sleep(STOP_TIMEOUT).await;
+        loop {
+            let record_count = self.record_count();
+            tokio::time::sleep(STOP_TIMEOUT).await;
+            // The rows of a sorted run are not stored in the order of their lines, so it goes on while it makes progress.
+            if self.count_sorted_rows() == 0 || self.record_count() == record_count {
+                return;
+            }
+        }
     }
 }
 
@@ -176,8 +194,14 @@ impl Client {
         let create_window = || Window::new(self.map().members.len(), self.map().count_hosts(), bytes_max);
         let window =
             progress.quota.as_ref().map_or_else(create_window, |quota| quota.window.get_or_init(create_window).clone());
-        let mut queues =
-            ShardQueues::new(&window, |shard, queue| session.clone().import_shard(shard, queue, options.is_merge));
+        let may_sort = !options.is_merge && progress.quota.is_none() && progress.source_checks.is_none();
+        let run_bytes_max = may_sort.then(|| choose_run_bytes(self, sources.measure_files().unwrap_or(0))).flatten();
+        let runs = run_bytes_max.map(|run_bytes_max| SortedRuns::new(self, session, &window, run_bytes_max));
+        let create_task = |shard, queue| match &runs {
+            Some(runs) => Either::Left(runs.clone().sort_and_store(queue)),
+            None => Either::Right(session.clone().import_shard(shard, queue, options.is_merge)),
+        };
+        let (mut queues, mut run_bytes, mut run_start_count) = (ShardQueues::new(&window, create_task), 0, 0);
         let (mut record_count, mut outcome, has_several_sources) = (0, Ok(()), sources.has_several_sources());
         let mut sources = sources.read_ahead(|source| self.parse_records(source, options, progress));
         for source_index in 0.. {
@@ -212,19 +236,32 @@ impl Client {
                     PendingBlock::new(groups, permit, quota).push_groups(&mut queues).await?;
                 } else {
                     for group in groups.into_iter().filter(|group| !skipped_shards.contains(&group.shard)) {
-                        queues.push_group(group).await?;
+                        let shard = if runs.is_some() { select_sorter(group.shard) } else { group.shard };
+                        run_bytes += group.byte_count as u64;
+                        queues.push_group(Group { shard, ..group }).await?;
                     }
                 }
                 record_count += name_hashes.len() as u64;
                 for (line_index, name_hash) in name_hashes.into_iter().filter(|_| !options.is_merge) {
                     duplicates.add_row(name_hash, chunk.first_line_number + line_index, file_name.as_deref());
                 }
+                if let Some(runs) = &runs {
+                    progress.sorted_row_count.store(record_count, Relaxed);
+                    if run_bytes >= runs.run_bytes_max {
+                        runs.store_run(std::mem::replace(&mut queues, ShardQueues::new(&window, create_task))).await?;
+                        (run_bytes, run_start_count) = (0, record_count);
+                    }
+                }
             };
             if outcome.is_err() {
                 break;
             }
         }
-        queues.finish().await?;
+        match &runs {
+            Some(_) if matches!(outcome, Err(ClientError::ImportInterrupted)) => record_count = run_start_count,
+            Some(runs) => runs.store_run(queues).await?,
+            None => queues.finish().await?,
+        }
         Ok(outcome
             .map(|()| record_count)
             .map_err(|cause| ClientError::PartialImport { record_count, cause: Box::new(cause) }))

@@ -1,13 +1,15 @@
 //! The part of an import that talks to the shards: numbered batches, and the fence that ends them.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures_util::StreamExt;
+use bytes::Bytes;
 use futures_util::future::{join, join_all, try_join};
-use futures_util::stream::FuturesOrdered;
+use futures_util::stream::{self, FuturesOrdered};
+use futures_util::{Stream, StreamExt};
 use meshvm_protocol::{
     BackupId, ClusterRequest, ClusterResponse, OperationRequest, Receipt, Record, RecordRequest, RecordResponse,
     RequestError, Response, RestoreRequest, ShardId, ShardRequest, WriterEpoch,
@@ -19,6 +21,7 @@ use tokio::time::Instant;
 use super::ImportProgress;
 use crate::connection::Stopwatch;
 use crate::connection::batching::{Batch, BatchReceiver, IMPORT_BATCH_LENGTH_MAX, PIPELINE_DEPTH};
+use crate::connection::window::Permit;
 use crate::environment::Random;
 use crate::{Client, ClientError, Result};
 
@@ -35,6 +38,27 @@ struct OpenImport {
     unacknowledged_batch_count: usize,
     /// That of the last acknowledged batch. A shard that has lost a batch accepts no later one.
     receipt: Receipt,
+}
+
+/// What the task of one shard knows of its import there.
+struct ShardImport {
+    shard: ShardId,
+    import_id: u128,
+    /// That of the next batch.
+    batch_index: u64,
+    /// The applied index in the shard's last response.
+    last_index: u64,
+    last_receipt: Receipt,
+}
+
+/// Records of one shard, in key order.
+pub(super) struct SortedPart {
+    /// Has the same records as `batches`, which are sent only if the shard declines it.
+    pub(super) file: Option<Bytes>,
+    pub(super) batches: Box<dyn ExactSizeIterator<Item = Vec<Record>> + Send>,
+    pub(super) row_count: u64,
+    /// The rows among those that a later row has replaced.
+    pub(super) replaced_row_count: u64,
 }
 
 #[derive(Clone)]
@@ -95,8 +119,39 @@ impl ImportSession {
     }
 
     pub(super) async fn import_shard(self, shard: ShardId, queue: BatchReceiver<Record>, is_merge: bool) -> Result<()> {
-        let outcome = self.send_batches(shard, queue, is_merge).await;
-        // A shard does not remember why it has closed an import.
+        let batches = stream::unfold(queue.limit_batch_length(IMPORT_BATCH_LENGTH_MAX), async |mut queue| {
+            queue.receive_batch().await.map(|batch| ((batch.items, Some(batch.permit)), queue))
+        });
+        let send_rows = async {
+            let mut import = self.open_import(shard).await?;
+            self.send_batches(&mut import, batches, is_merge).await?;
+            self.close_import(import).await
+        };
+        self.explain_closure(shard, send_rows.await).await
+    }
+
+    pub(super) async fn import_parts(self, shard: ShardId, mut queue: BatchReceiver<SortedPart>) -> Result<()> {
+        let send_rows = async {
+            let mut import = self.open_import(shard).await?;
+            while let Some(Batch { items, permit: _permit }) = queue.receive_batch().await {
+                for SortedPart { file, batches, row_count, replaced_row_count } in items {
+                    let uncounted_row_count = if self.send_file(&mut import, file, batches.len() as u64).await? {
+                        row_count
+                    } else {
+                        let batches = stream::iter(batches.zip(std::iter::repeat_with(|| None)));
+                        self.send_batches(&mut import, batches, false).await?;
+                        replaced_row_count
+                    };
+                    self.progress.record_count.fetch_add(uncounted_row_count, Relaxed);
+                }
+            }
+            self.close_import(import).await
+        };
+        self.explain_closure(shard, send_rows.await).await
+    }
+
+    /// A shard does not remember why it has closed an import.
+    async fn explain_closure(&self, shard: ShardId, outcome: Result<()>) -> Result<()> {
         if let (Err(ClientError::Refused(RequestError::ImportClosed(_))), Some(token)) = (&outcome, self.token.clone())
         {
             self.client.send_request(shard, ShardRequest::Records(RecordRequest::FenceWriter(token))).await?;
@@ -104,8 +159,8 @@ impl ImportSession {
         outcome
     }
 
-    async fn send_batches(&self, shard: ShardId, queue: BatchReceiver<Record>, is_merge: bool) -> Result<()> {
-        let (client, mut queue) = (&self.client, queue.limit_batch_length(IMPORT_BATCH_LENGTH_MAX));
+    async fn open_import(&self, shard: ShardId) -> Result<ShardImport> {
+        let client = &self.client;
         let nonce = Random.random();
         let request = match self.restored_backup {
             Some(backup) => {
@@ -120,19 +175,50 @@ impl ImportSession {
         else {
             return Err(ClientError::unexpected_response("the id of an import"));
         };
-        let record_state = |unacknowledged_batch_count, receipt| {
-            let import = OpenImport { import_id, unacknowledged_batch_count, receipt };
-            self.update_imports(|imports| imports.insert(shard, import))
-        };
-        let (last_index, progress) = (&AtomicU64::new(0), &self.progress);
+        Ok(ShardImport { shard, import_id, batch_index: 0, last_index: 0, last_receipt: Receipt::default() })
+    }
+
+    fn record_state(&self, import: &ShardImport, unacknowledged_batch_count: usize) -> Result<()> {
+        let state =
+            OpenImport { import_id: import.import_id, unacknowledged_batch_count, receipt: import.last_receipt };
+        self.update_imports(|imports| imports.insert(import.shard, state))
+    }
+
+    /// Returns whether the shard has taken `file` for the next `batch_count` batches.
+    async fn send_file(&self, import: &mut ShardImport, file: Option<Bytes>, batch_count: u64) -> Result<bool> {
+        let Some(content) = file else { return Ok(false) };
+        let (import_id, known_index) = (import.import_id, import.last_index);
+        let batches = import.batch_index..import.batch_index + batch_count;
+        self.record_state(import, 1)?;
+        let request = RecordRequest::ImportFile { import_id, batches, known_index, content };
+        match self.client.send_request(import.shard, ShardRequest::Records(request)).await? {
+            Response::Records(RecordResponse::FileDeclined) => Ok(false),
+            Response::Records(RecordResponse::BatchImported { applied_index, receipt }) => {
+                import.last_index = applied_index;
+                (import.batch_index, import.last_receipt) = (import.batch_index + batch_count, receipt);
+                self.record_state(import, 0).map(|()| true)
+            }
+            _ => Err(ClientError::unexpected_response("the outcome of an imported file")),
+        }
+    }
+
+    /// Returns when all of `batches` are stored.
+    async fn send_batches(
+        &self,
+        import: &mut ShardImport,
+        batches: impl Stream<Item = (Vec<Record>, Option<Permit>)>,
+        is_merge: bool,
+    ) -> Result<()> {
+        let (client, mut batches, shard, import_id) = (&self.client, pin!(batches), import.shard, import.import_id);
+        let (last_index, progress) = (&AtomicU64::new(import.last_index), &self.progress);
         let outdated_index = &OutdatedIndex::default();
-        let send_batch = |batch_index: u64, batch: Batch<Record>| async move {
+        let send_batch = |batch_index: u64, (batch, permit): (Vec<Record>, Option<Permit>)| async move {
             let mut is_retained = false;
             let (started_at, mut refusal_count, timeout) = (Instant::now(), 0, client.options().request_timeout);
             loop {
                 // The retries of this batch would delay the confirmation of its predecessor on a slow link.
                 outdated_index.wait_until(|index| index.is_none_or(|index| index >= batch_index)).await;
-                let (known_index, records) = (last_index.load(Relaxed), batch.items.clone());
+                let (known_index, records) = (last_index.load(Relaxed), batch.clone());
                 // The batch claims that its source has outlived `known_index`.
                 progress.check_source().await?;
                 let request = match is_merge {
@@ -168,8 +254,8 @@ impl ImportSession {
                     Response::Records(RecordResponse::BatchImported { applied_index, receipt }) => {
                         last_index.store(applied_index, Relaxed);
                         outdated_index.update(|index| index.filter(|&index| index != batch_index));
-                        drop(batch.permit);
-                        return Ok((batch.items.len() as u64, receipt));
+                        drop(permit);
+                        return Ok((batch.len() as u64, receipt));
                     }
                     _ => return Err(ClientError::unexpected_response("the outcome of an import batch")),
                 }
@@ -177,29 +263,34 @@ impl ImportSession {
         };
         // In order, because a later batch fails only for waiting on the first.
         let mut requests = FuturesOrdered::new();
-        let (mut batch_index, mut last_receipt) = (0, Receipt::default());
         let mut is_queue_open = true;
         loop {
             tokio::select! {
                 biased;
-                batch = queue.receive_batch(), if is_queue_open && requests.len() < PIPELINE_DEPTH => match batch {
+                batch = batches.next(), if is_queue_open && requests.len() < PIPELINE_DEPTH => match batch {
                     Some(batch) => {
-                        record_state(requests.len() + 1, last_receipt)?;
-                        requests.push_back(send_batch(batch_index, batch));
-                        batch_index += 1;
+                        self.record_state(import, requests.len() + 1)?;
+                        requests.push_back(send_batch(import.batch_index, batch));
+                        import.batch_index += 1;
                     }
                     None => is_queue_open = false,
                 },
                 Some(outcome) = requests.next() => {
                     let (record_count, receipt) = outcome?;
                     self.progress.record_count.fetch_add(record_count, Relaxed);
-                    last_receipt = receipt;
-                    record_state(requests.len(), last_receipt)?;
+                    import.last_receipt = receipt;
+                    self.record_state(import, requests.len())?;
                 }
-                error = self.wait_for_loss(shard, last_receipt), if !requests.is_empty() => return Err(error),
+                error = self.wait_for_loss(shard, import.last_receipt), if !requests.is_empty() => return Err(error),
                 else => break,
             }
         }
+        import.last_index = last_index.load(Relaxed);
+        Ok(())
+    }
+
+    async fn close_import(&self, ShardImport { shard, import_id, last_receipt, .. }: ShardImport) -> Result<()> {
+        let client = &self.client;
         // Every record is stored, unless the cluster or a batch is lost. After another failure, later imports displace this one.
         let close = client.send_request(shard, ShardRequest::Records(RecordRequest::CloseImport { import_id }));
         if let Err(

@@ -87,7 +87,7 @@ impl ImportBatch {
         if self.is_installation {
             return installations::read_next_index(self.import_id as u64, tail, shard).map(Some);
         }
-        tail.read(shard).get_inline(&keys::encode_import(self.import_id))?.map(decode).transpose()
+        read_next_batch_index(self.import_id, tail, shard)
     }
 
     /// Whether the batch is due, and may overwrite a write that its client has not outlived.
@@ -546,6 +546,11 @@ impl Imports {
     }
 }
 
+/// Returns `None` unless the import is open.
+pub(super) fn read_next_batch_index(import_id: u128, tail: &Tail, shard: &Shard) -> Result<Option<u64>> {
+    tail.read(shard).get_inline(&keys::encode_import(import_id))?.map(decode).transpose()
+}
+
 fn find_protected_record<'a>(batch: &'a ImportBatch, tail: &Tail, applied_index: u64) -> Option<&'a Record> {
     let start_index = tail.watches.imports.get_start_index(batch.get_version(applied_index));
     let is_protected = |record: &&Record| {
@@ -579,16 +584,23 @@ fn describe_lock(Record { partition, key, .. }: &Record) -> String {
 
 fn check_records(records: &[Record], shard: ShardId, context: &Context) -> Result<(), Failure> {
     check_length("the import batch", records.iter().map(measure_record).sum(), REQUEST_BYTES_MAX)?;
-    for Record { partition, key, value } in records {
-        check_length("a partition name", partition.len(), PARTITION_BYTES_MAX)?;
-        check_length("a record key", key.len(), KEY_BYTES_MAX)?;
-        check_length("a record value", value.len(), RECORD_BYTES_MAX)?;
-        check_shard(partition, context.map.locate_partition(partition), shard)?;
-        meshvm_document::validate(value).map_err(|error| {
-            create_invalid_failure(format!("the value of key {key:?} of partition {partition:?} is malformed: {error}"))
-        })?;
-    }
-    Ok(())
+    records.iter().try_for_each(|Record { partition, key, value }| check_record(partition, key, value, shard, context))
+}
+
+pub(super) fn check_record(
+    partition: &str,
+    key: &str,
+    value: &[u8],
+    shard: ShardId,
+    context: &Context,
+) -> Result<(), Failure> {
+    check_length("a partition name", partition.len(), PARTITION_BYTES_MAX)?;
+    check_length("a record key", key.len(), KEY_BYTES_MAX)?;
+    check_length("a record value", value.len(), RECORD_BYTES_MAX)?;
+    check_shard(partition, context.map.locate_partition(partition), shard)?;
+    meshvm_document::validate(value).map_err(|error| {
+        create_invalid_failure(format!("the value of key {key:?} of partition {partition:?} is malformed: {error}"))
+    })
 }
 
 pub(crate) fn open_import(

@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::io::RequestId;
 use crate::leader::Leader;
 use crate::leader::failure::Failure;
-use crate::leader::records::{ImportBatch, open_import};
+use crate::leader::records::{ImportBatch, ImportedFile, import_file, open_import};
 use crate::leader::tail::{StoredRestore, refuse_during_restore};
 use crate::state::Shard;
 
@@ -16,11 +16,13 @@ pub(super) fn get_admission(request: &RecordRequest) -> Admission {
         RecordRequest::OpenImport { .. }
         | RecordRequest::CloseImport { .. }
         | RecordRequest::FenceWriter(_)
+        | RecordRequest::EstimateRecordCount
         | RecordRequest::OpenFencedImport { .. } => Admission::default(),
         RecordRequest::Import { .. }
         | RecordRequest::Merge { .. }
         | RecordRequest::ConfirmBatch { .. }
         | RecordRequest::Install(_)
+        | RecordRequest::ImportFile { .. }
         | RecordRequest::ReadRecords(_) => Admission::DATA_ACCESS,
     }
 }
@@ -45,6 +47,7 @@ impl Leader {
         if let RecordRequest::Import { import_id, .. }
         | RecordRequest::Merge { import_id, .. }
         | RecordRequest::ConfirmBatch { import_id, .. }
+        | RecordRequest::ImportFile { import_id, .. }
         | RecordRequest::CloseImport { import_id } = request
         {
             refuse_recovered_import(import_id, shard)?;
@@ -98,6 +101,14 @@ impl Leader {
             RecordRequest::Install(part) => {
                 refuse_during_restore(&self.tail.read(shard), StoredRestore::is_loading)?;
                 self.imports.install_part(id, part, &mut self.participant.locks, &mut self.tail, shard, context)?
+            }
+            RecordRequest::ImportFile { import_id, batches, known_index, content } => {
+                let file = ImportedFile { request: id, import_id, batches, known_index, content };
+                import_file(file, &self.participant.locks, &mut self.tail, shard, context)?
+            }
+            RecordRequest::EstimateRecordCount => {
+                let record_count = shard.table.get_record_files().count_puts();
+                context.respond(id, Response::Records(RecordResponse::RecordCount(record_count)))
             }
             RecordRequest::ReadRecords(query) => {
                 self.reads.handle_read(id, query, &mut self.participant.locks, &mut self.tail, shard, context)?

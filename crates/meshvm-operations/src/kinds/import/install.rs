@@ -1,19 +1,15 @@
 //! The second phase of an import: a task reads the runs of one shard from all nodes, sorts them, and installs the result.
 
 use bytes::Bytes;
-use meshvm_client::IMPORT_BATCH_LENGTH_MAX;
+use meshvm_client::{IMPORT_BATCH_LENGTH_MAX, SortedEntries, is_delta};
 use meshvm_protocol::{BATCH_BYTES, Record, decode_record_key};
 use meshvm_sorted_files::MemoryRunWriter;
 use serde::{Deserialize, Serialize};
 
 use super::shard_rows::{MissingSplits, ShardRows};
-use super::sorter::SortedEntries;
 use crate::blocking::run_blocking;
 use crate::error::{Error, Result};
 use crate::task::{Task, TaskContext};
-
-/// Files get filters if they have less than this part of their shard's records, since they then stay a delta.
-const DELTA_DIVISOR: u64 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct InstallShard {
@@ -43,10 +39,10 @@ impl Task for InstallShard {
             return Ok(Ok(InstalledShard { record_count: 0, replaced_row_count: 0 }));
         }
         let mut installation = context.client.open_installation(self.rows.shard, context.operation.nonce).await?;
-        let is_delta = row_count < installation.get_status().stored_record_count / DELTA_DIVISOR;
+        let is_delta = is_delta(row_count, installation.get_status().stored_record_count);
         let has_files = !self.is_merge && sorter.byte_count >= sizes.installed_bytes_min;
         let mut parts = PartBuilder {
-            entries: run_blocking(move || sorter.finish()).await?,
+            entries: run_blocking(move || Ok(sorter.finish()?)).await?,
             writer: has_files.then(|| MemoryRunWriter::new(sizes.get_file_options(), is_delta)),
             keeps_duplicates: self.is_merge,
             row_count: 0,

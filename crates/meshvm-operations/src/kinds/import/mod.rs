@@ -1,12 +1,10 @@
 //! `import URL`. Tasks parse splits of the input and stage the rows on their nodes. Once all are valid, one task per shard
 //! sorts its rows and installs them. See `docs/architecture/imports.md`.
 
-mod entries;
 mod install;
 mod objects;
 mod parse;
 mod shard_rows;
-mod sorter;
 mod splits;
 mod stager;
 
@@ -23,7 +21,6 @@ pub(super) use self::parse::ParseSplit;
 use self::parse::ParsedSplit;
 use self::shard_rows::SplitCopy;
 pub(super) use self::shard_rows::{MissingSplits, ShardRows};
-pub(super) use self::sorter::SortedEntries;
 use self::splits::{Boundary, divide_dataset, divide_objects};
 use super::datasets::parse_dataset;
 use crate::coordinator::Coordinator;

@@ -192,13 +192,13 @@ impl ObjectReader<'_> {
     /// Returns a file that has each byte of `ranges` at its offset from `origin`.
     async fn download_ranges(&self, ranges: impl Iterator<Item = Range<u64>>, origin: u64) -> Result<File> {
         let directory = self.context.scratch_directory.clone();
-        let file = Arc::new(run_blocking(move || directory.create_file()).await?);
+        let file = Arc::new(run_blocking(move || Ok(directory.create_file()?)).await?);
         for range in ranges {
             for start in range.clone().step_by(DOWNLOAD_BYTES as usize) {
                 let part = start..range.end.min(start + DOWNLOAD_BYTES);
                 let (bytes, file) = (self.context.get_store()?.read_range(self.object, part).await?, file.clone());
                 let directory = self.context.scratch_directory.clone();
-                run_blocking(move || directory.write_bytes(&file, &bytes, start - origin)).await?;
+                run_blocking(move || Ok(directory.write_bytes(&file, &bytes, start - origin)?)).await?;
             }
         }
         reopen_file(&file)

@@ -4,17 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use meshvm_client::{Sorter, unpack_block};
 use meshvm_protocol::{
     NodeId, OperationResponse, Request, RequestError, Response, RunPage, RunPageId, ShardId, TaskRequest, TaskStatus,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::sorter::Sorter;
 use crate::blocking::run_blocking;
 use crate::context::RETRY_DELAY;
 use crate::error::Result;
-use crate::scratch::unpack_block;
 use crate::task::TaskContext;
 
 /// The number of splits whose first pages are requested ahead.
@@ -41,7 +40,7 @@ impl ShardRows {
     pub(crate) const MEMORY_BYTES: usize = 32 << 20;
 
     pub(crate) async fn collect_runs(&self, context: &TaskContext) -> Result<Result<Sorter, MissingSplits>> {
-        let mut sorter = Sorter::new(context.scratch_directory.clone(), context.import_sizes);
+        let mut sorter = Sorter::new(context.scratch_directory.clone(), context.import_sizes.sort_buffer_bytes);
         // The tasks start at different splits, so that they do not all read from one node.
         let (split_count, shard_count) = (self.splits.len(), context.client.map().data_shard_count() as usize);
         let indexes =
@@ -55,7 +54,8 @@ impl ShardRows {
                 let RunPage { blocks, has_more } = page;
                 next_block += blocks.len() as u32;
                 sorter = run_blocking(move || {
-                    blocks.iter().try_for_each(|block| sorter.push_block(&unpack_block(block)?)).map(|()| sorter)
+                    blocks.iter().try_for_each(|block| sorter.push_block(&unpack_block(block)?))?;
+                    Ok(sorter)
                 })
                 .await?;
                 if !has_more {

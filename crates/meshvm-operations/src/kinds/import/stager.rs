@@ -2,15 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use meshvm_client::{INPUT_SHAPE, RECORD_SHAPE};
+use meshvm_client::{BlockFile, INPUT_SHAPE, RECORD_SHAPE, encode_entry};
 use meshvm_formats::{FileOptions, FormatError, RowShape, Source};
 use meshvm_protocol::ShardId;
 
-use super::entries::encode_entry;
 use crate::blocking::run_blocking;
 use crate::context::ImportSizes;
 use crate::error::Result;
-use crate::scratch::{BlockFile, StagedSplit};
+use crate::scratch::StagedSplit;
 use crate::task::TaskContext;
 
 /// Each thread holds a few megabytes.
@@ -79,7 +78,7 @@ impl<'a> Stager<'a> {
         let buffers = ShardBuffers {
             sizes: context.import_sizes,
             split: StagedSplit {
-                file: run_blocking(move || BlockFile::create(&directory, true)).await?,
+                file: run_blocking(move || Ok(BlockFile::create(&directory, true)?)).await?,
                 runs: BTreeMap::new(),
             },
             buffers: vec![Vec::new(); context.client.map().all_shards().count()],
@@ -141,7 +140,7 @@ impl<'a> Stager<'a> {
 
     /// Returns the id under which this node has the rows.
     pub(super) async fn finish(mut self) -> Result<u64> {
-        self.update_buffers(|buffers| buffers.write_buffers().and_then(|()| buffers.split.file.finish())).await?;
+        self.update_buffers(|buffers| buffers.write_buffers().and_then(|()| Ok(buffers.split.file.finish()?))).await?;
         Ok(self.context.staging.insert_split(self.buffers.expect("the update has succeeded").split))
     }
 }

@@ -4,7 +4,7 @@
 use futures_util::stream;
 use meshvm_client::{
     ClientError, InputCheckSummary, LAUNCH_CHUNK_LENGTH, LAUNCH_STEP, ListLauncher, NewCounts, ShardListWriter,
-    hash_program_id,
+    SortedEntries, hash_program_id,
 };
 use meshvm_protocol::{BATCH_BYTES, JobNumber, Launch, ShardId, ShardIdList, decode_record_key};
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use super::parts::{OpenSubmission, TASK_COUNT_PER_NODE};
 use crate::blocking::run_blocking;
 use crate::coordinator::Coordinator;
 use crate::error::{Error, Result};
-use crate::kinds::import::{MissingSplits, ShardRows, SortedEntries, StagedRows};
+use crate::kinds::import::{MissingSplits, ShardRows, StagedRows};
 use crate::task::{Task, TaskContext};
 
 pub(crate) async fn check_inputs(coordinator: &Coordinator) -> Result<InputCheckSummary> {
@@ -111,7 +111,7 @@ impl Task for CheckRows {
         };
         let mut writer = self.job.map(|job| ShardListWriter::new(&context.client, job, self.rows.shard));
         let mut checked = CheckedRows { row_count: sorter.entry_count, id_hash: 0, list: None };
-        let mut entries = run_blocking(move || sorter.finish()).await?;
+        let mut entries = run_blocking(move || Ok(sorter.finish()?)).await?;
         while entries.peek_entry().is_some() {
             let ids;
             (ids, entries) = read_chunk(entries, |id, _| id).await?;
@@ -151,7 +151,7 @@ impl Task for LaunchRows {
         };
         // A failure of the scratch files keeps its kind, so that the task is repeated.
         let read_error = std::cell::Cell::new(None);
-        let chunks = stream::try_unfold(run_blocking(move || sorter.finish()).await?, async |entries| {
+        let chunks = stream::try_unfold(run_blocking(move || Ok(sorter.finish()?)).await?, async |entries| {
             let (chunk, entries) = read_chunk(entries, Launch::new).await.map_err(|error| {
                 let message = error.to_string();
                 read_error.set(Some(error));

@@ -1,4 +1,4 @@
-//! A stable external sort of the rows of one shard.
+//! A stable external sort of rows.
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
@@ -7,9 +7,7 @@ use std::collections::binary_heap::PeekMut;
 use bytes::{Buf, Bytes};
 
 use super::entries::Entry;
-use crate::context::ImportSizes;
-use crate::error::Result;
-use crate::scratch::{BlockFile, BlockReference, ScratchDirectory, unpack_block};
+use super::scratch::{BlockFile, BlockReference, Result, ScratchDirectory, unpack_block};
 
 /// This many runs of one level become a run of the next, which bounds the memory of a merge.
 const FAN_IN: usize = 64;
@@ -44,9 +42,9 @@ impl RunBuilder {
     }
 }
 
-pub(crate) struct Sorter {
+pub struct Sorter {
     directory: ScratchDirectory,
-    sizes: ImportSizes,
+    buffer_bytes: usize,
     buffer: Vec<u8>,
     /// Of the entries in `buffer`.
     offsets: Vec<u32>,
@@ -57,18 +55,18 @@ pub(crate) struct Sorter {
 }
 
 impl Sorter {
-    pub(super) fn new(directory: ScratchDirectory, sizes: ImportSizes) -> Self {
+    pub fn new(directory: ScratchDirectory, buffer_bytes: usize) -> Self {
         let (buffer, offsets, runs) = Default::default();
-        Self { directory, sizes, buffer, offsets, runs, entry_count: 0, byte_count: 0 }
+        Self { directory, buffer_bytes, buffer, offsets, runs, entry_count: 0, byte_count: 0 }
     }
 
     /// `block` has whole entries.
-    pub(super) fn push_block(&mut self, block: &[u8]) -> Result<()> {
-        if !self.buffer.is_empty() && self.buffer.len() + block.len() > self.sizes.sort_buffer_bytes {
+    pub fn push_block(&mut self, block: &[u8]) -> Result<()> {
+        if !self.buffer.is_empty() && self.buffer.len() + block.len() > self.buffer_bytes {
             self.spill_buffer()?;
         }
         let mut offset = self.buffer.len();
-        self.buffer.reserve_exact(self.sizes.sort_buffer_bytes.saturating_sub(offset));
+        self.buffer.reserve_exact(self.buffer_bytes.saturating_sub(offset));
         self.buffer.extend_from_slice(block);
         while offset < self.buffer.len() {
             self.offsets.push(offset as u32);
@@ -80,8 +78,7 @@ impl Sorter {
     }
 
     fn create_builder(&self) -> Result<RunBuilder> {
-        let (file, block_bytes) =
-            (BlockFile::create(&self.directory, false)?, self.sizes.sort_buffer_bytes / 4 / FAN_IN);
+        let (file, block_bytes) = (BlockFile::create(&self.directory, false)?, self.buffer_bytes / 4 / FAN_IN);
         Ok(RunBuilder { file, blocks: Vec::new(), block: Vec::new(), block_bytes: block_bytes.max(1) })
     }
 
@@ -106,7 +103,7 @@ impl Sorter {
         Ok(())
     }
 
-    pub(crate) fn finish(mut self) -> Result<SortedEntries> {
+    pub fn finish(mut self) -> Result<SortedEntries> {
         if !self.buffer.is_empty() {
             self.spill_buffer()?;
         }
@@ -156,7 +153,7 @@ impl PartialEq for RunCursor {
 
 impl Eq for RunCursor {}
 
-pub(crate) struct SortedEntries(BinaryHeap<RunCursor>);
+pub struct SortedEntries(BinaryHeap<RunCursor>);
 
 impl SortedEntries {
     fn merge_runs(runs: Vec<SortedRun>) -> Result<Self> {
@@ -170,11 +167,11 @@ impl SortedEntries {
         Ok(Self(cursors))
     }
 
-    pub(crate) fn peek_entry(&self) -> Option<Entry<'_>> {
+    pub fn peek_entry(&self) -> Option<Entry<'_>> {
         self.0.peek().map(|cursor| Entry::decode(&cursor.entries))
     }
 
-    pub(crate) fn skip_entry(&mut self) -> Result<()> {
+    pub fn skip_entry(&mut self) -> Result<()> {
         let Some(mut cursor) = self.0.peek_mut() else { return Ok(()) };
         let length = Entry::decode(&cursor.entries).bytes.len();
         cursor.entries.advance(length);
@@ -188,9 +185,7 @@ impl SortedEntries {
 
 #[test]
 fn equal_keys_stay_in_file_order_through_several_levels_of_runs() {
-    let sizes = ImportSizes { sort_buffer_bytes: 45, ..ImportSizes::new(1 << 20) };
-    let (mut sorter, mut expected) =
-        (Sorter::new(ScratchDirectory::create_unlimited(meshvm_protocol::NodeId(1)), sizes), Vec::new());
+    let (mut sorter, mut expected) = (Sorter::new(ScratchDirectory::create_unlimited(), 45), Vec::new());
     for (split_index, row_index) in [2, 0, 1].into_iter().flat_map(|split| (0..5000_u32).map(move |row| (split, row))) {
         let key = (row_index * 7919 % 1000).to_string();
         let entry = super::entries::encode_entry("p", &key, &row_index.to_be_bytes(), split_index);
