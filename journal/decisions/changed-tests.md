@@ -269,3 +269,11 @@ The simulator's check of rollbacks required that no disk at all contradicts a sh
 A commit that only those nodes have counts as lost: in unrestricted seeds 78, 247 and 286, two disks went back to before a move, and only isolated nodes had any trace of it.
 Everything else is checked as before. Eight of 37 consecutive seeds have such a power cut, and all seeds vary the delay of the stalled replicas. `promises_hold_under_every_kind_of_fault` has another round, which changes the order of its faults.
 The model's test `deferred_comparison_also_detects_what_an_uncertain_disk_has_lost` is deleted, because uncertain logs now count in every search.
+
+## The check of `bench full-size`, and sorted imports
+
+| Test | Change |
+|---|---|
+| `verify_sparsely` in `meshvm-workload` | It passes the range of a job's inputs instead of their file, and compares digests with `compute_digest_change`. The corruptions and the expected messages are the same. |
+| `file_has_no_effect_beside_a_lock_or_an_open_cut` | Its steps moved into a function that the test of a client's file shares. |
+| The simulator's imports | Half of them are sorted, which moves the schedules of all seeds. |

@@ -37,6 +37,9 @@ No stop changes a field that decides a route. So each result is now traced on it
 The old replay also refuted tickets that form a cycle with the programs' orders, so a topological sort keeps that. A test exchanges each pair of consecutive tickets, and requires the same verdict from both checks.
 The digest needs only the corrected parcels of a touched partition, and the whole check runs while the nodes compute theirs.
 
+For 21,000 results on 22.5 million records, the check took 7.0 s of CPU time on a loaded machine. So a million should take 8 cores about 42 s, beside the digest.
+The digest of the stored records now reads pinned files, like an export, and not pages from the core. That took it from 78 to 38 s of CPU time for 22.5 million records.
+
 ## Bulk operations, and work beside the jobs
 
 | Question | Choice | Rejected |
@@ -45,6 +48,22 @@ The digest needs only the corrected parcels of a touched partition, and the whol
 | The rows beside the jobs | New partitions, whose names lie between the others. The nodes generate them for the digest. | Changes of existing parcels, which would make the routes depend on the timing. |
 | Making merges run | Four small deltas, and a fifth with 12% of the records and their generated values. That makes a merge into the base due, and with five deltas a busy node does not postpone it. | The imported rows alone: 50 per second and node fill no memtable. Smaller checkpoints, which change the job and cause only merges of small deltas. `cluster compact`, whose merges are not paced. |
 | Showing merges | The counter `record_merge_microseconds`. | The merged bytes alone, which count when a whole shard is finished. |
+
+### Results on three nodes
+
+Each node has 7.5 million records of its own and 22.5 million with replicas, as at full size. These are single runs of a build without link-time optimization, with a `file://` location, at load averages of 90 to 280.
+So only CPU times count. On the 400 machines, the digest took 1.8 times the CPU time that it took here.
+
+| Operation | CPU time per node | Client | Bytes per node | Target on one core |
+|---|---|---|---|---|
+| Export to Parquet | 26 s | 0.07 s | 357 MB | 60 s |
+| Import of those files | 67 s | 0.10 s | | 180 s |
+| Backup; the next one | 6.2 s; 5.1 s | 0.05 s; 0.04 s | 205 MB; 1.1 MB | 30 s; 10 s |
+| The same, [without a scan for the count](url-backups.md#counting-the-records) | BACKUP | | | |
+| Restore | 16 s, and 23 s in a second run with deltas | 0.05 s | | 60 s |
+| Combined sweep, launched by the client | 136 s | 7.9 s | | 90 s |
+
+With `--with-merges --with-import`, all three nodes merged during all 20 jobs, and no election occurred.
 
 ## Limits
 

@@ -49,3 +49,11 @@ Scaled to 7.5 million records that is 0.8, 5.8 and 14 CPU-seconds per node. No r
 
 Results and history are still read through each shard's leader in every backup, and a file of jobs is shared only if all its bytes are equal. So the time of a backup grows with the retained jobs.
 `restore --overwrite` onto a cluster with jobs compares those on one node.
+
+## Counting the records
+
+The manifest has the exact record count, which a restore compares with what it has installed. A shard with any delta or before-image was scanned for it. With 7.5 million records per node, that was nearly all of the 5.1 s of CPU time
+of a backup that uploaded 1.1 MB, and the target for that backup is 10 s on slower machines.
+
+The count now starts from the base's footers, and each entry of the deltas and each image corrects it, so only the blocks that have changed are decoded. [The full-size benchmark](full-size-benchmark.md#results-on-three-nodes) has the times.
+A count that each write maintains would need a read for every write, and omitting the count would drop the restore's check.
