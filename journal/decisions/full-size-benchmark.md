@@ -59,7 +59,7 @@ So only CPU times count. On the 400 machines, the digest took 1.8 times the CPU 
 | Export to Parquet | 26 s | 0.07 s | 357 MB | 60 s |
 | Import of those files | 67 s | 0.10 s | | 180 s |
 | Backup; the next one | 6.2 s; 5.1 s | 0.05 s; 0.04 s | 205 MB; 1.1 MB | 30 s; 10 s |
-| The same, [without a scan for the count](url-backups.md#counting-the-records) | BACKUP | | | |
+| The same, [without a scan for the count](url-backups.md#counting-the-records) | 0.7 s; 0.4 s | | | |
 | Restore | 16 s, and 23 s in a second run with deltas | 0.05 s | | 60 s |
 | Combined sweep, launched by the client | 136 s | 7.9 s | | 90 s |
 
