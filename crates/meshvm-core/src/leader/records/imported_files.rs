@@ -62,7 +62,7 @@ fn propose_if_possible(
     }
     let file = SortedFile::from_bytes(content.clone()).map_err(|error| create_invalid_failure(error.to_string()))?;
     let keys = check_file(&file, shard.id, context)?;
-    if !tail.watches.imports.is_current(version, keys.into_iter()) {
+    if !tail.watches.imports.is_current(version, keys.into_iter()) || tail.exceeds_feed_limit(&file)? {
         return Ok(false);
     }
 
