@@ -4,6 +4,7 @@ from . import Bug, Edit, plant
 
 PAGES = "leader/feeds/pages.rs"
 TESTS = "lockstep_tests::feeds::"
+RETENTION_TEST = "retention_ignores_a_jump_of_the_clock_and_then_refuses_the_snapshot_and_the_history"
 
 
 def plant_for_test(path: str, old: str, new: str, test_name: str) -> Bug:
@@ -12,12 +13,15 @@ def plant_for_test(path: str, old: str, new: str, test_name: str) -> Bug:
 
 BUGS = {
     "feed-repeats-writes-of-snapshot": plant(PAGES, "_ if write.clock < first_clock => None,", ""),
-    "feed-accepts-expired-snapshot": plant(
+    "feed-accepts-expired-snapshot": plant_for_test(
         PAGES,
         "phase: SnapshotPhase::Stored { .. }, block_count,",
         "phase: SnapshotPhase::Stored { .. } | SnapshotPhase::Expired, block_count,",
+        RETENTION_TEST,
     ),
-    "feed-clock-counts-jumps": plant("leader/tail/feeds.rs", ".min(Self::STEP_MAX)", ".max(Self::STEP_MAX * 0)"),
+    "feed-clock-counts-jumps": plant_for_test(
+        "leader/tail/feeds.rs", ".min(Self::STEP_MAX)", ".max(Self::STEP_MAX * 0)", RETENTION_TEST
+    ),
     "purge-ignores-feeds": plant("leader/history/purge.rs", "if is_in_feed ||", "if (is_in_feed && false) ||"),
     "feed-omits-corrections": plant_for_test(
         PAGES,

@@ -151,3 +151,35 @@ fn cursor_is_refused_after_all_disks_went_back_in_time() {
     let response = cluster.call_feed(FeedRequest::Open { feed: FEED, position: Some(positions[0]) });
     assert!(matches!(response, Response::Error(RequestError::FeedCursorExpired(_))), "{response:?}");
 }
+
+#[test]
+fn retention_ignores_a_jump_of_the_clock_and_then_refuses_the_snapshot_and_the_history() {
+    let mut cluster = Cluster::elect_first_leader();
+    let install = |cluster: &mut Cluster, version, cut| {
+        let mut request = build_installation(version, true, cut);
+        if let FeedRequest::InstallTable(table) = &mut request {
+            table.feeds[0].definition.retention = Duration::from_secs(8);
+        }
+        cluster.call_feed(request);
+    };
+    install(&mut cluster, 1, None);
+    let settings = CutSettings { clock: 1, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
+    for request in [CutRequest::Open(settings, CutScope::Records, Default::default()), CutRequest::Start] {
+        cluster.call_shard(DATA_SHARD, ShardRequest::Operations(OperationRequest::Cut(CUT, request)));
+    }
+    install(&mut cluster, 2, Some(CUT));
+    cluster.run_for(Duration::from_millis(300), |_, _, _| true);
+    let start = cluster.read_feed().1;
+    cluster.import_record("partition", "key", 1);
+
+    cluster.now += Duration::from_secs(3600);
+    cluster.run_for(Duration::from_secs(3), |_, _, _| true);
+    let (changes, end) = cluster.read_feed();
+    assert_eq!(changes, [(ChangeSource::Import, json!(1))]);
+
+    (0..4).for_each(|_| cluster.run_for(Duration::from_secs(3), |_, _, _| true));
+    for (position, is_expired) in [(None, true), (Some(start), true), (Some(end), false)] {
+        let response = cluster.call_feed(FeedRequest::Open { feed: FEED, position });
+        assert_eq!(matches!(response, Response::Error(RequestError::FeedCursorExpired(_))), is_expired, "{response:?}");
+    }
+}
