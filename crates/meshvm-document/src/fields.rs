@@ -5,36 +5,20 @@ use rapidhash::v3::{DEFAULT_RAPID_SECRETS, rapidhash_v3_micro_inline};
 use crate::reader::FIXED_LENGTHS;
 use crate::{Item, Reader, are_bytes_equal, read_item, read_map};
 
-pub const KEY_OFFSET_COUNT: usize = 16;
-
-/// What a cache keeps beside a document, so that a scan need not read all of it. All zeros is valid for any document.
+/// The offsets of the first keys of a map, followed by zeros. All zeros is valid for any document.
 ///
-/// It starts with the offsets of the first keys of a map, followed by zeros. [`locate_field`] finds each of these keys too.
-/// Only a walk over all earlier entries can tell a key from a value that has the same bytes. With these offsets, that
-/// walk is needed once per document instead of once per search.
-///
-/// It ends with [`hash_bytes`] of the document, so it must be replaced whenever any byte of the document changes.
-pub type DocumentIndex = [u8; KEY_OFFSET_COUNT + size_of::<u64>()];
+/// [`locate_field`] finds each of these keys too. Only a walk over all earlier entries can tell a key from a value that has
+/// the same bytes. With these offsets, that walk is needed once per document instead of once per search.
+pub type KeyOffsets = [u8; 16];
 
 /// The offsets are zeros if `document` is not a map.
-pub fn build_document_index(document: &[u8]) -> DocumentIndex {
-    let mut document_index = DocumentIndex::default();
-    let (offsets, hash) = document_index.split_at_mut(KEY_OFFSET_COUNT);
-    hash.copy_from_slice(&hash_bytes(document).to_le_bytes());
+pub fn find_key_offsets(document: &[u8]) -> KeyOffsets {
+    let mut offsets = KeyOffsets::default();
     let mut slots = offsets.iter_mut();
     find_entry(document, |offset, _| {
         slots.next().zip(u8::try_from(offset).ok()).map(|(slot, offset)| *slot = offset).is_none()
     });
-    document_index
-}
-
-/// Returns the offsets, and the hash of the document unless that is unknown.
-#[inline(always)]
-pub fn split_document_index(document_index: &DocumentIndex) -> (&[u8; KEY_OFFSET_COUNT], Option<u64>) {
-    let ([offsets @ .., _, _, _, _, _, _, _, _], Some(hash)) = (document_index, document_index.last_chunk()) else {
-        unreachable!("DocumentIndex is longer than a hash")
-    };
-    (offsets, Some(u64::from_le_bytes(*hash)).filter(|hash| *hash != 0))
+    offsets
 }
 
 /// The states of programs store the results, so this function is part of their format.

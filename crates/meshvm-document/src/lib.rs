@@ -26,10 +26,7 @@ mod validate;
 mod writer;
 
 pub use error::DocumentError;
-pub use fields::{
-    DocumentIndex, KEY_OFFSET_COUNT, build_document_index, hash_bytes, locate_field, measure_with_wide_ints,
-    split_document_index,
-};
+pub use fields::{KeyOffsets, find_key_offsets, hash_bytes, locate_field, measure_with_wide_ints};
 pub use from_json::{encode_json, encode_json_fields, encode_json_scalar_fields};
 pub use merge::merge_maps;
 pub use reader::{

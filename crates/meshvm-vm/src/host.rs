@@ -1,14 +1,14 @@
 //! The interface through which a stop accesses the records of its partition.
 
 use std::collections::BTreeMap;
-use std::ops::{Bound, ControlFlow};
+use std::ops::{Bound, ControlFlow, Range};
 
-use meshvm_document::{DocumentIndex, hash_bytes, split_document_index};
+use meshvm_document::KeyOffsets;
 
 use crate::fault::Result;
 use crate::heap::Heap;
-use crate::objects::RecordWriter;
-use crate::read_set::combine_hashes;
+use crate::objects::{RecordBuffer, RecordWriter};
+use crate::read_set::compute_digest;
 use crate::value::Value;
 
 /// The maximum length of a partition name, in UTF-8 bytes.
@@ -64,26 +64,47 @@ impl<'a> RecordVisitor<'a> {
 
     /// Takes the UTF-8 key and the encoded value of the next record.
     pub fn visit_record(&mut self, key: &[u8], value: &[u8]) -> ControlFlow<()> {
-        self.visit_indexed_record(key, value, &DocumentIndex::default())
+        self.visit_indexed_record((key, value), (&KeyOffsets::default(), None))
     }
 
-    /// Like [`Self::visit_record`], for a host that keeps `build_document_index(value)`. Fields are then found sooner, and
-    /// `value` is not hashed again, with the same results and gas.
+    /// [`Self::visit_record`] for the records of `buffer` with `indexes`, with the same results and gas. Breaks with the index of
+    /// the last record on which the scan depends.
+    pub fn visit_buffer(&mut self, buffer: &RecordBuffer, mut indexes: Range<usize>) -> ControlFlow<usize> {
+        let end = self.end_before.map_or(indexes.end, |end| buffer.search_keys(indexes.clone(), |key| key < end));
+        debug_assert!(indexes.clone().all(|index| {
+            let (key, value) = buffer.get_record(index);
+            buffer.get_index(index).1.is_none_or(|digest| digest == compute_digest(key, value))
+        }));
+        loop {
+            if let Destination::Program { writer, records, limit } = &mut self.destination {
+                let earlier_count = records.len();
+                let end = indexes.start + (end - indexes.start).min(*limit - earlier_count);
+                match writer.copy_records(buffer, indexes.start..end, records) {
+                    Ok(sum) => self.digest = self.digest.map(|digest| digest.wrapping_add(sum)),
+                    Err(fault) => {
+                        self.result = Err(fault);
+                        return ControlFlow::Break(end - 1);
+                    }
+                }
+                indexes.start += records.len() - earlier_count;
+                if records.len() == *limit {
+                    return ControlFlow::Break(indexes.start - 1);
+                }
+            }
+            let Some(index) = indexes.next() else { return ControlFlow::Continue(()) };
+            self.visit_indexed_record(buffer.get_record(index), buffer.get_index(index)).map_break(|()| index)?;
+        }
+    }
+
     #[inline(always)]
-    pub fn visit_indexed_record(
+    fn visit_indexed_record(
         &mut self,
-        key: &[u8],
-        value: &[u8],
-        document_index: &DocumentIndex,
+        (key, value): (&[u8], &[u8]),
+        (key_offsets, record_digest): (&KeyOffsets, Option<u64>),
     ) -> ControlFlow<()> {
         if self.is_past_end(key) {
             return ControlFlow::Break(());
         }
-        let (key_offsets, value_hash) = split_document_index(document_index);
-        debug_assert!(
-            value_hash.is_none_or(|hash| hash == hash_bytes(value)),
-            "document_index belongs to another value"
-        );
         let has_room = match &mut self.destination {
             Destination::Program { writer, records, limit } => {
                 writer.write_record(key, value, key_offsets).map(|record| {
@@ -96,8 +117,7 @@ impl<'a> RecordVisitor<'a> {
             }
         };
         if let Some(digest) = &mut self.digest {
-            *digest =
-                digest.wrapping_add(combine_hashes(hash_bytes(key), value_hash.unwrap_or_else(|| hash_bytes(value))));
+            *digest = digest.wrapping_add(record_digest.unwrap_or_else(|| compute_digest(key, value)));
         }
         match has_room {
             Ok(true) => return ControlFlow::Continue(()),
@@ -164,5 +184,29 @@ impl Host for BTreeMap<String, Vec<u8>> {
 
     fn delete(&mut self, key: &str) {
         self.remove(key);
+    }
+}
+
+/// A partition as a node caches it.
+impl Host for RecordBuffer {
+    fn get(&mut self, key: &str, visit: &mut dyn FnMut(&[u8])) {
+        if let Ok(index) = self.find_key(key.as_bytes()) {
+            visit(self.get_record(index).1);
+        }
+    }
+
+    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visitor: &mut RecordVisitor<'_>) {
+        let is_before = |key: &[u8]| key < prefix.as_bytes() || start_after.is_some_and(|last| key <= last.as_bytes());
+        let start = self.search_keys(0..self.count_records(), is_before);
+        let end = self.search_keys(start..self.count_records(), |key| key.starts_with(prefix.as_bytes()));
+        _ = visitor.visit_buffer(self, start..end);
+    }
+
+    fn put(&mut self, key: &str, value: &[u8]) {
+        self.write_record(key.as_bytes(), Some(value));
+    }
+
+    fn delete(&mut self, key: &str) {
+        self.write_record(key.as_bytes(), None);
     }
 }

@@ -34,6 +34,7 @@ pub use input::{InputPart, InputSource, MissingInput};
 pub use library::find_unsupported_pattern_feature;
 pub use machine::{Fork, Join, Machine, StateError, Summary, append_snapshot, read_output, read_summary, unpack_image};
 pub use module::{LoadError, Module};
+pub use objects::RecordBuffer;
 pub use outcome::{AttemptSummary, Budget, Outcome, ProgramError, State, Status, Step, TracebackFrame, Usage};
 pub use registry::{
     CHILD_ERROR_ATTRIBUTES, attribute_names, builtin_names, is_attribute, is_builtin, is_exception_class,

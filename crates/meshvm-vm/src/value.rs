@@ -261,6 +261,12 @@ impl Value {
         Self(self.0 & !((1 << 37) - (1 << 9)) | (offset as u64) << 10)
     }
 
+    /// The same reference to a span that has moved up by `byte_count`.
+    #[inline]
+    pub(crate) fn add_span_offset(self, byte_count: usize) -> Self {
+        Self(self.0 + ((byte_count as u64) << 10))
+    }
+
     /// The kind and length of a reference, or the high bits of any other word.
     #[inline]
     pub(crate) fn get_similarity_key(self) -> u64 {

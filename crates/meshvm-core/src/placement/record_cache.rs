@@ -60,7 +60,8 @@ pub(super) struct RecordCache {
 
 impl RecordCache {
     pub(super) fn new(partition: &str) -> Self {
-        Self { prefix: keys::encode_record(partition, ""), ..Self::default() }
+        let prefix = keys::encode_record(partition, "");
+        Self { records: PartitionCopy::new(&prefix), prefix, ..Self::default() }
     }
 
     pub(super) fn get_version(&self) -> CopyVersion {
@@ -143,7 +144,8 @@ impl RecordCache {
     }
 
     fn clear_records(&mut self) {
-        (self.records, self.recent_records, self.sequences, self.retained_bytes) = Default::default();
+        self.records = PartitionCopy::new(&self.prefix);
+        (self.recent_records, self.sequences, self.retained_bytes) = Default::default();
     }
 
     pub(super) fn apply_update(&mut self, update: &CopyUpdate) {
@@ -208,7 +210,7 @@ impl RecordCache {
         }
         let needed_ranges = list_needed_ranges();
         needed_ranges.gaps(&get_whole_range()).for_each(|gap| self.sequences.remove(gap));
-        let mut records = PartitionCopy::default();
+        let mut records = PartitionCopy::new(&self.prefix);
         let scan = self.read_records(None).scan(&self.prefix, &self.prefix, |key, value| {
             if needed_ranges.contains(&Key::from_slice(&key[self.prefix.len()..])) {
                 records.write(key, Some(value.expect_inline()));

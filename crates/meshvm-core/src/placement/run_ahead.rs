@@ -137,7 +137,7 @@ impl RunAhead {
             return Ok(());
         };
         let Some(records) = records.and_then(|records| unpack(&records, RECORD_BYTES_MAX).ok()) else { return Ok(()) };
-        let (mut copy, mut key) = (PartitionCopy::default(), prefix.clone());
+        let (mut copy, mut key) = (PartitionCopy::new(&prefix), prefix.clone());
         visit_writes(&records, |suffix, value| {
             key.truncate(prefix.len());
             key.extend_from_slice(suffix);

@@ -2,12 +2,11 @@
 
 use std::ops::ControlFlow;
 
-use meshvm_document::DocumentIndex;
 use meshvm_vm::{Host, KEY_BYTES_MAX, RecordVisitor};
 
 use super::panics::enter_vm;
 use crate::error::{FatalError, Result};
-use crate::store::{GapCache, KeyRange, Memtable, TableReader, get_key_range, get_prefix_range, keys};
+use crate::store::{GapCache, Key, KeyRange, Memtable, TableReader, get_key_range, get_prefix_range, keys};
 
 pub(super) struct StopHost<'a, 'r> {
     pub reader: TableReader<'r>,
@@ -22,6 +21,16 @@ pub(super) struct StopHost<'a, 'r> {
     pub failure: Option<FatalError>,
 }
 
+/// Returns the prefix and the first key of a scan of the table, unless no key can have `key_prefix`.
+#[inline]
+fn encode_scan(partition_prefix: &[u8], key_prefix: &str, start_after: Option<&str>) -> Option<(Key, Key)> {
+    // No key is longer than the limit, so a longer bound selects the same keys as its beginning does.
+    let start_after =
+        start_after.map(|key| keys::extend(partition_prefix, &key.as_bytes()[..key.len().min(KEY_BYTES_MAX)]));
+    let first_key = start_after.map(|key| keys::get_successor(&key)).unwrap_or_default();
+    (key_prefix.len() <= KEY_BYTES_MAX).then(|| (keys::extend(partition_prefix, key_prefix.as_bytes()), first_key))
+}
+
 /// Visits the records of a partition by record key, for any lengths of `key_prefix` and `start_after`.
 #[inline]
 pub(crate) fn scan_partition(
@@ -29,23 +38,14 @@ pub(crate) fn scan_partition(
     partition_prefix: &[u8],
     key_prefix: &str,
     start_after: Option<&str>,
-    mut visit: impl FnMut(&[u8], &[u8], &DocumentIndex) -> ControlFlow<()>,
+    mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
 ) -> Result<()> {
-    if key_prefix.len() > KEY_BYTES_MAX {
-        return Ok(());
-    }
-    // No key is longer than the limit, so a longer bound selects the same keys as its beginning does.
-    let start_after =
-        start_after.map(|key| keys::extend(partition_prefix, &key.as_bytes()[..key.len().min(KEY_BYTES_MAX)]));
-    let first_key = start_after.map(|key| keys::get_successor(&key)).unwrap_or_default();
-    let prefix = keys::extend(partition_prefix, key_prefix.as_bytes());
-    let Some(mut records) = reader.iter_copy(&prefix, &first_key) else {
-        return reader.scan(&prefix, &first_key, |key, value| {
-            Ok(visit(&key[partition_prefix.len()..], value.expect_inline(), &DocumentIndex::default()))
-        });
+    let Some((prefix, first_key)) = encode_scan(partition_prefix, key_prefix, start_after) else { return Ok(()) };
+    let Some((buffer, indexes)) = reader.select_copied_records(partition_prefix, &prefix, &first_key) else {
+        return reader
+            .scan(&prefix, &first_key, |key, value| Ok(visit(&key[partition_prefix.len()..], value.expect_inline())));
     };
-    let _ = records
-        .try_for_each(|(key, value, document_index)| visit(&key[partition_prefix.len()..], value, document_index));
+    _ = indexes.map(|index| buffer.get_record(index)).try_for_each(|(key, value)| visit(key, value));
     Ok(())
 }
 
@@ -71,17 +71,21 @@ impl Host for StopHost<'_, '_> {
     fn scan(&mut self, prefix: &str, start_after: Option<&str>, visitor: &mut RecordVisitor<'_>) {
         let reader = self.reader.overlay([&*self.writes]).with_gap_cache(self.gaps);
         let mut range = self.reads.as_ref().map(|_| get_prefix_range(prefix.as_bytes()));
-        let visit = |key: &[u8], value: &[u8], document_index: &DocumentIndex| {
-            self.scanned_bytes += key.len() + value.len();
-            let flow = enter_vm(|| visitor.visit_indexed_record(key, value, document_index));
-            if flow.is_break()
-                && let Some(range) = &mut range
-            {
-                range.end = keys::get_successor(key);
+        let mut end_range =
+            |last_key: &[u8]| range.iter_mut().for_each(|range| range.end = keys::get_successor(last_key));
+        if let Some((table_prefix, first_key)) = encode_scan(self.partition_prefix, prefix, start_after)
+            && let Some((buffer, mut indexes)) =
+                reader.select_copied_records(self.partition_prefix, &table_prefix, &first_key)
+        {
+            if let ControlFlow::Break(last_index) = enter_vm(|| visitor.visit_buffer(buffer, indexes.clone())) {
+                indexes.end = last_index + 1;
+                end_range(buffer.get_record(last_index).0);
             }
-            flow
-        };
-        if let Err(error) = scan_partition(&reader, self.partition_prefix, prefix, start_after, visit) {
+            self.scanned_bytes += buffer.measure_records(indexes);
+        } else if let Err(error) = scan_partition(&reader, self.partition_prefix, prefix, start_after, |key, value| {
+            self.scanned_bytes += key.len() + value.len();
+            enter_vm(|| visitor.visit_record(key, value)).map_break(|()| end_range(key))
+        }) {
             self.failure = Some(error);
         }
         if let (Some(reads), Some(range)) = (&mut self.reads, range) {

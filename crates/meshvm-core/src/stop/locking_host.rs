@@ -174,7 +174,7 @@ impl Host for LockingHost<'_, '_> {
         let has_adds = footprints.iter().flatten().any(|footprint| !footprint.adds.is_empty());
         let (writes, mut last) = (&*self.records.writes, None);
         let reader = self.records.reader.overlay([writes]).with_gap_cache(self.records.gaps);
-        let result = super::scan_partition(&reader, partition_prefix, prefix, start_after, |key, document, _| {
+        let result = super::scan_partition(&reader, partition_prefix, prefix, start_after, |key, document| {
             let table_key = (has_adds && !visitor.is_past_end(key)).then(|| keys::extend(partition_prefix, key));
             let committed_key = table_key.filter(|table_key| writes.get(table_key).is_none());
             let sum = committed_key.and_then(|table_key| apply_adds(footprints, &table_key, document));

@@ -20,6 +20,7 @@ const CACHE_BYTES_MAX: usize = 32 << 20;
 /// All records within `range`.
 pub struct RecordPage {
     pub(super) range: Range<Key>,
+    /// With an empty prefix.
     pub(super) records: PartitionCopy,
 }
 
@@ -44,7 +45,7 @@ impl RecordPage {
         if layers.iter().any(|layer| layer.iter_from(start).next().is_some_and(|(key, _)| key < &end[..])) {
             let records = std::mem::take(&mut self.records);
             let prefix = keys::get_partition_prefix(start).expect("a page starts at a record key");
-            for (key, value, _) in records.iter(prefix, start) {
+            for (key, value) in records.iter(prefix, start) {
                 if layers.iter().all(|layer| layer.get(key).is_none()) {
                     self.records.push_record(key, value);
                 }
@@ -104,11 +105,7 @@ impl<'a> PageCache<'a> {
         let end = keys::get_prefix_end(prefix);
         std::iter::from_fn(move || {
             let page = if next_key < end { self.get_page(&next_key, layers)? } else { return None };
-            Some(
-                page.records
-                    .iter(prefix, &std::mem::replace(&mut next_key, page.range.end.clone()))
-                    .map(|(key, value, _)| (key, value)),
-            )
+            Some(page.records.iter(prefix, &std::mem::replace(&mut next_key, page.range.end.clone())))
         })
         .flatten()
     }

@@ -3,31 +3,29 @@
 //! A scan through the memtables and the store misses the CPU cache several times per record. A scan of a copy reads
 //! consecutive memory. Leaders and delegates cache copies.
 
-use std::hint::black_box;
 use std::ops::{ControlFlow, Range};
 
-use meshvm_document::{DocumentIndex, build_document_index};
-use smallvec::SmallVec;
+use meshvm_vm::RecordBuffer;
 
-use super::TableReader;
+use super::stored_table::EntryCursor;
+use super::{Key, TableReader};
 use crate::error::Result;
 
-type KeyLength = u16;
-const HEADER_BYTES: usize = size_of::<DocumentIndex>() + size_of::<KeyLength>();
-const CACHE_LINE_BYTES: usize = 64;
 const PREFETCH_BYTES_MAX: usize = 16 << 10;
 
-/// A table key, its value, and the index that `RecordVisitor::visit_indexed_record` takes.
-pub(crate) type IndexedRecord<'a> = (&'a [u8], &'a [u8], &'a DocumentIndex);
-
+/// The default has an empty prefix, and so stores whole table keys.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct PartitionCopy {
-    /// In key order: the value's `DocumentIndex` or zeros, the length of the table key, the key, the value.
-    records: Vec<u8>,
-    ends: SmallVec<[u32; 20]>,
+    /// Every table key starts with it, and `records` have the rest.
+    prefix: Key,
+    records: RecordBuffer,
 }
 
 impl PartitionCopy {
+    pub(crate) fn new(prefix: &[u8]) -> Self {
+        Self { prefix: Key::from_slice(prefix), records: RecordBuffer::default() }
+    }
+
     /// Copies the keys with `prefix`, unless they take more than `bytes_max`. `scratch` is any reusable copy.
     pub(crate) fn read(
         reader: &TableReader<'_>,
@@ -36,133 +34,116 @@ impl PartitionCopy {
         scratch: &mut Self,
     ) -> Result<Option<Self>> {
         scratch.records.clear();
-        scratch.ends.clear();
         let mut fits = true;
         reader.scan(prefix, prefix, |key, value| {
             let value = value.expect_inline();
-            fits = scratch.records.len() + key.len() + value.len() <= bytes_max;
+            fits = scratch.len() + key.len() + value.len() <= bytes_max;
             if !fits {
                 return Ok(ControlFlow::Break(()));
             }
-            scratch.push_indexed_record(key, value, &build_document_index(value));
+            scratch.records.push_record(&key[prefix.len()..], value, true);
             Ok(ControlFlow::Continue(()))
         })?;
-        Ok(fits.then(|| {
-            // The slack lets a few values grow in place.
-            let mut records = Vec::with_capacity(scratch.records.len() + scratch.records.len() / 16);
-            records.extend_from_slice(&scratch.records);
-            Self { records, ends: SmallVec::from_slice(&scratch.ends) }
-        }))
+        Ok(fits.then(|| Self { prefix: Key::from_slice(prefix), records: scratch.records.clone_with_slack() }))
     }
 
     /// For a record that is read once. `key` must follow all others.
     pub(super) fn push_record(&mut self, key: &[u8], value: &[u8]) {
-        self.push_indexed_record(key, value, &DocumentIndex::default());
+        self.records.push_record(self.strip_prefix(key), value, false);
     }
 
-    fn push_indexed_record(&mut self, key: &[u8], value: &[u8], document_index: &DocumentIndex) {
-        self.records.extend_from_slice(document_index);
-        self.records.extend_from_slice(&(key.len() as KeyLength).to_le_bytes());
-        self.records.extend_from_slice(key);
-        self.records.extend_from_slice(value);
-        self.ends.push(self.records.len() as u32);
+    fn strip_prefix<'a>(&self, key: &'a [u8]) -> &'a [u8] {
+        key.strip_prefix(&self.prefix[..]).expect("a key of a PartitionCopy starts with its prefix")
     }
 
     pub(crate) fn len(&self) -> usize {
-        self.records.len()
+        self.records.measure_records(0..self.records.count_records())
     }
 
-    /// Loads up to `byte_count` bytes into the CPU cache. These loads overlap, unlike those of a search or a decoder.
+    /// See [`RecordBuffer::prefetch_records`].
     pub(crate) fn prefetch_records(&self, byte_count: usize) {
-        let records = &self.records[..byte_count.min(self.records.len()).min(PREFETCH_BYTES_MAX)];
-        black_box(records.iter().step_by(CACHE_LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
+        self.records.prefetch_records(byte_count.min(PREFETCH_BYTES_MAX));
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.records.capacity() + size_of_val(&self.ends[..])
+        size_of::<Self>() + self.records.memory_bytes()
+    }
+
+    /// Returns the index of the first key that is not less than `first_key`.
+    fn find_index(&self, first_key: &[u8]) -> usize {
+        match first_key.strip_prefix(&self.prefix[..]) {
+            Some(suffix) => self.records.find_key(suffix).unwrap_or_else(|index| index),
+            None if first_key < &self.prefix[..] => 0,
+            None => self.records.count_records(),
+        }
+    }
+
+    /// Returns the indexes of the keys with `prefix` from `first_key` on, which must not be less than `prefix`.
+    fn find_indexes(&self, prefix: &[u8], first_key: &[u8]) -> Range<usize> {
+        let (start, count) = (self.find_index(first_key), self.records.count_records());
+        start..match prefix.strip_prefix(&self.prefix[..]) {
+            Some(suffix) => self.records.search_keys(start..count, |key| key.starts_with(suffix)),
+            None if self.prefix.starts_with(prefix) => count,
+            None => start,
+        }
     }
 
     /// Deletes the keys from `start` up to, but without, `end`.
     pub(crate) fn remove_range(&mut self, start: &[u8], end: &[u8]) {
-        let first_index = self.search(0, |key| key < start);
-        let end_index = self.search(first_index, |key| key < end);
-        if first_index < end_index {
-            let removed_bytes = self.records.drain(self.get_start(first_index)..self.get_start(end_index)).len();
-            self.ends.drain(first_index..end_index);
-            self.ends[first_index..].iter_mut().for_each(|end| *end -= removed_bytes as u32);
-        }
-    }
-
-    fn get_start(&self, index: usize) -> usize {
-        index.checked_sub(1).map_or(0, |previous| self.ends[previous] as usize)
-    }
-
-    fn get_range(&self, index: usize) -> Range<usize> {
-        self.get_start(index)..self.ends[index] as usize
-    }
-
-    #[inline]
-    fn get_record(&self, index: usize) -> IndexedRecord<'_> {
-        let (header, rest) =
-            self.records[self.get_range(index)].split_first_chunk::<HEADER_BYTES>().expect("a record has a header");
-        let [document_index @ .., low, high] = header;
-        let (key, value) = rest.split_at(KeyLength::from_le_bytes([*low, *high]).into());
-        (key, value, document_index)
-    }
-
-    /// Returns the first index from `start` on whose key fails `is_before`.
-    fn search(&self, start: usize, is_before: impl Fn(&[u8]) -> bool) -> usize {
-        let mut range = start..self.ends.len();
-        while !range.is_empty() {
-            let middle = range.start.midpoint(range.end);
-            range = if is_before(self.get_record(middle).0) { middle + 1..range.end } else { range.start..middle };
-        }
-        range.start
-    }
-
-    fn find(&self, key: &[u8]) -> (usize, bool) {
-        let index = self.search(0, |other| other < key);
-        (index, index < self.ends.len() && self.get_record(index).0 == key)
+        let first_index = self.find_index(start);
+        self.records.remove_records(first_index..self.find_index(end).max(first_index));
     }
 
     pub(super) fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        let (index, exists) = self.find(key);
-        exists.then(|| self.get_record(index).1)
+        let index = self.records.find_key(key.strip_prefix(&self.prefix[..])?).ok()?;
+        Some(self.records.get_record(index).1)
     }
 
-    /// Iterates over the keys with `prefix` from `first_key` on, which must not be less than `prefix`.
+    /// Like [`Self::iter`], if the keys of the buffer are the record keys of the partition with `partition_prefix`.
+    pub(super) fn select_records(
+        &self,
+        partition_prefix: &[u8],
+        prefix: &[u8],
+        first_key: &[u8],
+    ) -> Option<(&RecordBuffer, Range<usize>)> {
+        (self.prefix[..] == *partition_prefix).then(|| (&self.records, self.find_indexes(prefix, first_key)))
+    }
+
+    /// Iterates over the keys with `prefix` from `first_key` on, which must not be less than `prefix`. It yields them without
+    /// the prefix of the copy.
     pub(super) fn iter<'a>(
         &'a self,
         prefix: &[u8],
         first_key: &[u8],
-    ) -> impl Iterator<Item = IndexedRecord<'a>> + use<'a> {
-        let start = self.search(0, |key| key < first_key);
-        (start..self.search(start, |key| key.starts_with(prefix))).map(|index| self.get_record(index))
+    ) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
+        self.find_indexes(prefix, first_key).map(|index| self.records.get_record(index))
+    }
+
+    /// Like [`Self::iter`], with whole table keys.
+    pub(super) fn create_cursor(&self, prefix: &[u8], first_key: &[u8]) -> impl EntryCursor + use<'_> {
+        CopyCursor { copy: self, indexes: self.find_indexes(prefix, first_key), key: self.prefix.clone() }
     }
 
     /// Puts `value`, or deletes the key if there is none.
     pub(crate) fn write(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let (index, exists) = self.find(key);
-        let start = self.get_start(index);
-        let old_end = if exists { self.ends.remove(index) as usize } else { start };
-        let new_end = start + value.map_or(0, |value| HEADER_BYTES + key.len() + value.len());
-        if new_end != old_end {
-            let old_length = self.records.len();
-            let new_length = old_length + new_end - old_end;
-            self.records.resize(old_length.max(new_length), 0);
-            self.records.copy_within(old_end..old_length, new_end);
-            self.records.truncate(new_length);
-            self.ends[index..].iter_mut().for_each(|end| *end = *end + new_end as u32 - old_end as u32);
-        }
-        if let Some(value) = value {
-            let (header, rest) = self.records[start..new_end].split_at_mut(HEADER_BYTES);
-            let (document_index, key_length) = header.split_at_mut(size_of::<DocumentIndex>());
-            document_index.copy_from_slice(&build_document_index(value));
-            key_length.copy_from_slice(&(key.len() as KeyLength).to_le_bytes());
-            rest[..key.len()].copy_from_slice(key);
-            rest[key.len()..].copy_from_slice(value);
-            self.ends.insert(index, new_end as u32);
-        }
+        self.records.write_record(self.strip_prefix(key), value);
+    }
+}
+
+struct CopyCursor<'a> {
+    copy: &'a PartitionCopy,
+    indexes: Range<usize>,
+    key: Key,
+}
+
+impl EntryCursor for CopyCursor<'_> {
+    #[inline]
+    fn read_next(&mut self) -> Result<Option<(&[u8], &[u8])>> {
+        let Some(index) = self.indexes.next() else { return Ok(None) };
+        let (suffix, value) = self.copy.records.get_record(index);
+        self.key.truncate(self.copy.prefix.len());
+        self.key.extend_from_slice(suffix);
+        Ok(Some((&self.key, value)))
     }
 }
 
@@ -187,8 +168,10 @@ mod tests {
             writes in vec((vec(0..3u8, 1..4), option::of(vec(any::<u8>(), 0..20))), 0..90),
             prefix in vec(0..3u8, 0..3),
             first_key in vec(0..3u8, 0..4),
+            copy_prefix in vec(0..3u8, 0..3),
         ) {
-            let (mut copy, mut layers) = (PartitionCopy::default(), [Memtable::default(), Memtable::default()]);
+            let writes = Vec::from_iter(writes.into_iter().map(|(key, value)| ([&copy_prefix[..], &key].concat(), value)));
+            let (mut copy, mut layers) = (PartitionCopy::new(&copy_prefix), [Memtable::default(), Memtable::default()]);
             let mut expected = BTreeMap::new();
             for (index, (key, value)) in writes.iter().enumerate() {
                 match index.checked_sub(50) {

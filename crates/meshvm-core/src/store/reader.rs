@@ -1,15 +1,15 @@
 //! Reads that merge layers of memtables over the store, or over a copy of one partition.
 
-use std::ops::{ControlFlow, Deref};
+use std::ops::{ControlFlow, Deref, Range};
 use std::sync::Arc;
 
 use meshvm_sorted_files::{Record, SortedFile};
+use meshvm_vm::RecordBuffer;
 use smallvec::SmallVec;
 
 use super::gaps::{GapFinder, Jump, LayerGaps};
 use super::installed_files::{find_hidden_records, iter_overlapping_keys};
 use super::pages::PageCache;
-use super::partition_copy::IndexedRecord;
 use super::stored_table::{EntryCursor, StoredTable, create_cursor};
 use super::{GapCache, Memtable, PartitionCopy, ValueRef, keys};
 use crate::error::Result;
@@ -150,16 +150,18 @@ impl<'a> TableReader<'a> {
         Ok(has_key)
     }
 
-    /// What [`Self::scan`] would visit, if that is a part of a copy in which no layer has a key.
-    pub(crate) fn iter_copy(
+    /// What [`Self::scan`] would visit, if that is a part of a copy of the partition with `partition_prefix`, and no layer has a
+    /// key in it.
+    pub(crate) fn select_copied_records(
         &self,
+        partition_prefix: &[u8],
         prefix: &[u8],
         first_key: &[u8],
-    ) -> Option<impl Iterator<Item = IndexedRecord<'a>> + use<'a>> {
+    ) -> Option<(&'a RecordBuffer, Range<usize>)> {
         let (Base::Copy(copy), first_key) = (self.base, first_key.max(prefix)) else { return None };
         let has_key =
             |layer: &&Memtable| layer.iter_from(first_key).next().is_some_and(|(key, _)| key.starts_with(prefix));
-        (!self.layers.iter().any(has_key)).then(|| copy.iter(prefix, first_key))
+        (!self.layers.iter().any(has_key)).then(|| copy.select_records(partition_prefix, prefix, first_key))?
     }
 
     /// Visits, in order, the keys that start with `prefix` and are not less than `first_key`. They must be either all
@@ -206,14 +208,8 @@ impl<'a> TableReader<'a> {
                     )?
                 }
                 Base::Copy(copy) => {
-                    let mut records = copy.iter(prefix, base_key).map(|(key, value, _)| (key, value));
-                    self.merge(
-                        prefix,
-                        get_first_key,
-                        create_cursor(|| Ok(records.next())),
-                        &mut gap_finder,
-                        &mut visit,
-                    )?
+                    let cursor = copy.create_cursor(prefix, base_key);
+                    self.merge(prefix, get_first_key, cursor, &mut gap_finder, &mut visit)?
                 }
             };
             if next_jump.is_none() {

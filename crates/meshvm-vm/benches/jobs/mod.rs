@@ -1,21 +1,18 @@
 //! Times jobs as a node runs them: programs take turns, each stop is at a random partition, and the records are random.
 
-mod partition;
-
 use std::collections::VecDeque;
 use std::hash::Hasher;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use meshvm_vm::{Budget, Host, Machine, Module, Step, read_summary};
+use meshvm_vm::{Budget, Host, Machine, Module, RecordBuffer, Step, read_summary};
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use twox_hash::XxHash3_64;
 
-use self::partition::CachedPartition;
 use crate::support::{format_result, load_module, new_reconcile_request, parse_json};
 
 const STOP_COUNT: usize = 23;
@@ -98,8 +95,8 @@ impl Job {
     }
 
     /// The records of `workload/generate.py`.
-    fn generate_partition(&self, random: &mut StdRng) -> CachedPartition {
-        let mut partition = CachedPartition::default();
+    fn generate_partition(&self, random: &mut StdRng) -> RecordBuffer {
+        let mut partition = RecordBuffer::default();
         for index in 0..self.record_count {
             let first_field = match self.record_shape {
                 RecordShape::Flat => String::new(),
@@ -137,7 +134,7 @@ struct Totals {
 fn run_programs(
     module: &Arc<Module>,
     inputs: &[Bytes],
-    partitions: &mut [CachedPartition],
+    partitions: &mut [RecordBuffer],
     totals: &mut Totals,
 ) -> Duration {
     let (mut machine, mut states, mut inputs) = (Machine::new(), VecDeque::new(), inputs.iter());

@@ -1,6 +1,6 @@
 //! The functions that access the records of the current partition, and `print`.
 
-use meshvm_document::measure_with_wide_ints;
+use meshvm_document::{KeyOffsets, measure_with_wide_ints};
 
 use super::conflicts::{Write, prepare_write, record_write};
 use super::counter::add_to_counter;
@@ -11,7 +11,7 @@ use crate::host::{DIGEST_GAS, Host, KEY_BYTES_MAX, RECORD_BYTES_MAX, RecordVisit
 use crate::library;
 use crate::limits::{OUTPUT_BYTES_MAX, STOP_PARTITION_NAME_BYTES_MAX, STOP_WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use crate::native::Arguments;
-use crate::objects::{FieldOffsets, RecordWriter};
+use crate::objects::RecordWriter;
 use crate::read_set::{KeyRange, ReadSet, compute_digest};
 use crate::value::{Kind, Value};
 
@@ -165,7 +165,7 @@ fn decode_record(
     let mut record = None;
     read(stop, &mut |document| {
         record =
-            Some(RecordWriter::new(heap).write_record(stop.key_buffer.as_bytes(), document, &FieldOffsets::default()));
+            Some(RecordWriter::new(heap).write_record(stop.key_buffer.as_bytes(), document, &KeyOffsets::default()));
     });
     record.map(|pair| heap.read_fields(pair?).map(|[_, value]| value)).transpose()
 }

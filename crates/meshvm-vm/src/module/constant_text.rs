@@ -2,8 +2,10 @@
 
 use std::sync::atomic::{AtomicU8, Ordering};
 
+use meshvm_document::KeyOffsets;
+
 use crate::bytecode::Constant;
-use crate::objects::{FieldOffsets, INDEXED_BYTES};
+use crate::objects::INDEXED_BYTES;
 
 #[derive(Debug, Default)]
 pub(crate) struct ConstantText {
@@ -40,7 +42,7 @@ impl ConstantText {
 
     /// The offset of the value of this key in the map that `bytes` start with, if `key_offsets` has the key.
     #[inline(always)]
-    pub(crate) fn locate_value(&self, key_offsets: &FieldOffsets, bytes: &[u8; INDEXED_BYTES]) -> Option<usize> {
+    pub(crate) fn locate_value(&self, key_offsets: &KeyOffsets, bytes: &[u8; INDEXED_BYTES]) -> Option<usize> {
         let mut offset = key_offsets[usize::from(self.key_index.load(Ordering::Relaxed)) % key_offsets.len()];
         if !self.is_key_at(bytes, offset) {
             offset = self.search_keys(key_offsets, bytes)?;
@@ -55,7 +57,7 @@ impl ConstantText {
     }
 
     #[cold]
-    fn search_keys(&self, key_offsets: &FieldOffsets, bytes: &[u8; INDEXED_BYTES]) -> Option<u8> {
+    fn search_keys(&self, key_offsets: &KeyOffsets, bytes: &[u8; INDEXED_BYTES]) -> Option<u8> {
         let index =
             key_offsets.iter().take_while(|offset| **offset != 0).position(|offset| self.is_key_at(bytes, *offset))?;
         self.key_index.store(index as u8, Ordering::Relaxed);

@@ -12,6 +12,7 @@ mod list;
 mod number;
 mod range;
 mod record;
+mod record_buffer;
 mod text;
 mod types;
 
@@ -28,5 +29,6 @@ pub(crate) use iterator::{GENERATOR_FINISHED, GENERATOR_HEADER_LENGTH, GENERATOR
 pub(crate) use meshvm_document::are_bytes_equal;
 pub(crate) use number::Number;
 pub(crate) use range::IntRange;
-pub(crate) use record::{FieldOffsets, INDEXED_BYTES, RecordWriter};
+pub(crate) use record::{INDEXED_BYTES, RecordWriter};
+pub use record_buffer::RecordBuffer;
 pub(crate) use types::{get_kind_name, is_set_like, is_type};

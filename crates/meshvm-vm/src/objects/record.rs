@@ -4,24 +4,80 @@
 //! if it is a list or a dict. The source is the offsets of the document's keys, which are zero unless the host has them,
 //! the document, the key, and the length of the key. The key and the strs of the value are spans of it.
 
-use meshvm_document::KEY_OFFSET_COUNT;
+use std::ops::Range;
 
+use meshvm_document::KeyOffsets;
+
+use super::RecordBuffer;
 use crate::fault::Result;
 use crate::heap::{HEAP_WORDS_MAX, Heap, WORD_BYTES, new_memory_error};
 use crate::value::{Block, Kind, Span, Value};
 
-/// The part of `meshvm_document::DocumentIndex` that the heap keeps.
-pub(crate) type FieldOffsets = [u8; KEY_OFFSET_COUNT];
-
 const KEY_LENGTH_BYTES: usize = size_of::<u16>();
-const DOCUMENT_START: usize = size_of::<FieldOffsets>();
-/// Covers every key that `FieldOffsets` can point to, and the first bytes of its value.
+const DOCUMENT_START: usize = size_of::<KeyOffsets>();
+/// Covers every key that `KeyOffsets` can point to, and the first bytes of its value.
 pub(crate) const INDEXED_BYTES: usize = 256 + 40;
-const OBJECT_WORDS: usize = 5;
+pub(super) const OBJECT_WORDS: usize = 5;
 /// The cost of a record besides its bytes.
 const RECORD_GAS: usize = 5;
 /// The heap grows by at most this many words more than a record needs, so that they are still in the CPU cache when used.
 const GROWTH_WORDS_MAX: usize = 192;
+
+/// The length of a record's source in words.
+#[inline(always)]
+pub(super) fn measure_source(key: &[u8], document: &[u8]) -> usize {
+    (DOCUMENT_START + document.len() + key.len() + KEY_LENGTH_BYTES).div_ceil(WORD_BYTES)
+}
+
+/// Whether `document` is a dict with fewer than 16 keys, which is what the objects of [`fill_record`] describe.
+#[inline(always)]
+pub(super) fn is_small_dict(document: &[u8]) -> bool {
+    matches!(document, [0x80..=0x8f, ..])
+}
+
+/// Writes a record into `words`, which are zero and have the heap offset `offset`. Returns its objects: the key, the dict,
+/// and the dict's length, document and source.
+#[inline(always)]
+pub(super) fn fill_record<'a>(
+    words: &'a mut [Value],
+    offset: usize,
+    (key, document): (&[u8], &[u8]),
+    key_offsets: &KeyOffsets,
+) -> &'a mut [Value; OBJECT_WORDS] {
+    let (source_words, objects) = words.split_last_chunk_mut().expect("a record ends with its objects");
+    let key_start = DOCUMENT_START + document.len();
+    let length = key_start + key.len() + KEY_LENGTH_BYTES;
+    let source = Span { offset: offset * WORD_BYTES, length, is_in_input: false, is_known_ascii: false };
+    let encoding = Span { offset: source.offset + DOCUMENT_START, length: document.len(), ..source };
+    *objects = [
+        Value::from_span(Kind::Str, Span { offset: source.offset + key_start, length: key.len(), ..source }),
+        get_dict(offset + source_words.len()),
+        Value::from_usize(usize::from(document.first().unwrap_or(&0) & 0x0f)),
+        Value::from_span(Kind::Document, encoding),
+        Value::from_span(Kind::RecordSource, source),
+    ];
+    let bytes = &mut bytemuck::cast_slice_mut(source_words)[..length];
+    bytes[..DOCUMENT_START].copy_from_slice(key_offsets);
+    bytes[length - KEY_LENGTH_BYTES..].copy_from_slice(&(key.len() as u16).to_le_bytes());
+    copy_short_bytes(&mut bytes[key_start..length - KEY_LENGTH_BYTES], key);
+    bytes[DOCUMENT_START..key_start].copy_from_slice(document);
+    objects
+}
+
+#[inline(always)]
+fn get_tuple(tuple_offset: usize) -> Value {
+    Value::from_block(Kind::Tuple, Block { offset: tuple_offset, length: 2 })
+}
+
+#[inline(always)]
+fn get_dict(tuple_offset: usize) -> Value {
+    Value::from_block(Kind::Dict, Block { offset: tuple_offset + 2, length: 3 })
+}
+
+#[inline(always)]
+fn compute_record_gas(source_words: usize) -> usize {
+    RECORD_GAS + source_words / 2
+}
 
 /// Extends the heap for several records at a time, and removes the unused words when it is dropped.
 pub(crate) struct RecordWriter<'a> {
@@ -38,38 +94,52 @@ impl<'a> RecordWriter<'a> {
 
     /// Returns the tuple of the key and the value.
     #[inline(always)]
-    pub(crate) fn write_record(&mut self, key: &[u8], document: &[u8], key_offsets: &FieldOffsets) -> Result<Value> {
-        let key_start = DOCUMENT_START + document.len();
-        let length = key_start + key.len() + KEY_LENGTH_BYTES;
-        let source_words = (length - 1) / WORD_BYTES + 1;
-        self.heap.charge(RECORD_GAS + source_words / 2)?;
+    pub(crate) fn write_record(&mut self, key: &[u8], document: &[u8], key_offsets: &KeyOffsets) -> Result<Value> {
+        let source_words = measure_source(key, document);
+        self.heap.charge(compute_record_gas(source_words))?;
         let (offset, tuple_offset) = (self.end, self.end + source_words);
         self.end = tuple_offset + OBJECT_WORDS;
         if self.end > self.heap.words.len() {
             self.extend_heap()?;
         }
-        let source = Span { offset: offset * WORD_BYTES, length, is_in_input: false, is_known_ascii: false };
-        let encoding = Span { offset: source.offset + DOCUMENT_START, length: document.len(), ..source };
-        let key_span = Span { offset: source.offset + key_start, length: key.len(), ..source };
-        let etag = Value::from_span(Kind::RecordSource, source);
-        let (source_words, objects) = self.heap.words[offset..self.end].split_at_mut(source_words);
-        objects.copy_from_slice(&[
-            Value::from_span(Kind::Str, key_span),
-            Value::from_block(Kind::Dict, Block { offset: tuple_offset + 2, length: 3 }),
-            Value::from_usize(usize::from(document.first().unwrap_or(&0) & 0x0f)),
-            Value::from_span(Kind::Document, encoding),
-            etag,
-        ]);
-        let bytes = &mut bytemuck::cast_slice_mut(source_words)[..length];
-        bytes[..DOCUMENT_START].copy_from_slice(key_offsets);
-        bytes[length - KEY_LENGTH_BYTES..].copy_from_slice(&(key.len() as u16).to_le_bytes());
-        copy_short_bytes(&mut bytes[key_start..length - KEY_LENGTH_BYTES], key);
-        bytes[DOCUMENT_START..key_start].copy_from_slice(document);
-        // The objects above are those of a dict with fewer than 16 keys.
-        if !matches!(document, [0x80..=0x8f, ..]) {
-            self.decode_value(tuple_offset, Value::from_span(Kind::Document, encoding), etag)?;
+        let [.., encoding, etag] =
+            *fill_record(&mut self.heap.words[offset..self.end], offset, (key, document), key_offsets);
+        if !is_small_dict(document) {
+            self.decode_value(tuple_offset, encoding, etag)?;
         }
-        Ok(Value::from_block(Kind::Tuple, Block { offset: tuple_offset, length: 2 }))
+        Ok(get_tuple(tuple_offset))
+    }
+
+    /// [`Self::write_record`] for the small dicts with which `indexes` start, with one copy for all. Appends their tuples to
+    /// `tuples`, and returns the sum of their digests. Near the limit of the heap it writes none.
+    pub(crate) fn copy_records(
+        &mut self,
+        buffer: &RecordBuffer,
+        indexes: Range<usize>,
+        tuples: &mut Vec<Value>,
+    ) -> Result<u64> {
+        let (source, lengths) = buffer.get_small_dicts(indexes);
+        if source.is_empty() || self.end + source.len() > HEAP_WORDS_MAX {
+            return Ok(0);
+        }
+        self.heap.charge(lengths.clone().map(|length| compute_record_gas(length - OBJECT_WORDS)).sum())?;
+        self.heap.words.truncate(self.end);
+        self.heap.words.extend_from_slice(source);
+        let (words, mut end, mut digest_sum) = (&mut self.heap.words[..], self.end, 0_u64);
+        tuples.extend(lengths.map(|length| {
+            let (start_byte, tuple_offset) = (end * WORD_BYTES, end + length - OBJECT_WORDS);
+            end += length;
+            let [key, digest, _, document, source] = &mut words[tuple_offset..end] else {
+                unreachable!("a record has OBJECT_WORDS objects")
+            };
+            digest_sum = digest_sum.wrapping_add(bytemuck::cast(std::mem::replace(digest, get_dict(tuple_offset))));
+            for span in [key, document, source] {
+                *span = span.add_span_offset(start_byte);
+            }
+            get_tuple(tuple_offset)
+        }));
+        self.end = self.heap.words.len();
+        Ok(digest_sum)
     }
 
     #[cold]
@@ -119,11 +189,7 @@ pub(super) fn split_source(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 impl Heap {
     /// The offsets and the first bytes of `document`, if that is still within the `RecordSource` `etag`.
     #[inline(always)]
-    pub(crate) fn read_key_offsets(
-        &self,
-        document: Value,
-        etag: Value,
-    ) -> Option<(&FieldOffsets, &[u8; INDEXED_BYTES])> {
+    pub(crate) fn read_key_offsets(&self, document: Value, etag: Value) -> Option<(&KeyOffsets, &[u8; INDEXED_BYTES])> {
         let start = etag.to_span().offset;
         let expected =
             Span { offset: start + DOCUMENT_START, is_in_input: false, is_known_ascii: false, ..document.to_span() };

@@ -55,15 +55,12 @@ impl Read {
 }
 
 /// The digest of one record. That of a missing record is zero, and that of a range is the wrapping sum of its records'.
+///
+/// With a sum or XOR instead of the product, a range would keep its digest, always or too often, when two records exchange
+/// their values. States store the results, so this function is part of their format.
+#[inline]
 pub(crate) fn compute_digest(key: &[u8], document: &[u8]) -> u64 {
-    combine_hashes(hash_bytes(key), hash_bytes(document))
-}
-
-/// The digest of a record. With a sum or XOR instead of the product, a range would keep its digest, always or too often,
-/// when two records exchange their values. States store the results, so this function is part of their format.
-#[inline(always)]
-pub(crate) fn combine_hashes(key_hash: u64, document_hash: u64) -> u64 {
-    let product = u128::from(key_hash) * u128::from(document_hash);
+    let product = u128::from(hash_bytes(key)) * u128::from(hash_bytes(document));
     (product >> u64::BITS) as u64 ^ product as u64
 }
 

@@ -1,7 +1,4 @@
-use std::ops::ControlFlow;
-
-use meshvm_document::build_document_index;
-use meshvm_vm::{Host, Outcome, RecordVisitor, State, Step};
+use meshvm_vm::{Host, Outcome, RecordBuffer, State, Step};
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -39,28 +36,10 @@ const VALUES: [&str; 14] = [
     r#""a str of more than thirty-one bytes, which has a longer header""#,
 ];
 
-/// A partition that keeps the offsets of its records' keys.
-struct IndexedPartition(Partition);
-
-impl Host for IndexedPartition {
-    fn get(&mut self, key: &str, visit: &mut dyn FnMut(&[u8])) {
-        Host::get(&mut self.0, key, visit);
-    }
-
-    fn scan(&mut self, _: &str, _: Option<&str>, visitor: &mut RecordVisitor<'_>) {
-        let flow = (self.0.iter()).try_for_each(|(key, value)| {
-            visitor.visit_indexed_record(key.as_bytes(), value, &build_document_index(value))
-        });
-        assert_eq!(flow, ControlFlow::Continue(()));
-    }
-
-    fn put(&mut self, key: &str, value: &[u8]) {
-        self.0.put(key, value);
-    }
-
-    fn delete(&mut self, key: &str) {
-        self.0.delete(key);
-    }
+fn create_buffer(partition: &Partition) -> RecordBuffer {
+    let mut buffer = RecordBuffer::default();
+    partition.iter().for_each(|(key, value)| buffer.push_record(key.as_bytes(), value, true));
+    buffer
 }
 
 fn run_on_host(runner: &mut Runner, host: &mut dyn Host) -> (Outcome, Vec<State>) {
@@ -114,7 +93,7 @@ fn key_offsets_change_neither_results_nor_gas_nor_images() {
         let expected = parse_json(&format!("[[{}]]", columns.map(|column| column.join(",")).join("],[")));
         let (outcome, states) = run_on_host(&mut runner, &mut partition);
         assert_eq!(outcome.value.as_deref(), Some(&expected[..]), "seed {seed}: {}", format_result(&outcome));
-        assert_eq!(run_on_host(&mut runner, &mut IndexedPartition(partition)), (outcome, states), "seed {seed}");
+        assert_eq!(run_on_host(&mut runner, &mut create_buffer(&partition)), (outcome, states), "seed {seed}");
     }
 }
 
@@ -148,9 +127,41 @@ fn cached_hashes_give_the_same_read_set_as_computed_ones() {
     let mut runner = Runner::new(SCAN_THEN_PUT);
     for seed in 0..40 {
         let mut partition = generate_partition(&mut StdRng::seed_from_u64(seed));
-        let (outcome, states) = run_on_host(&mut runner, &mut IndexedPartition(partition.clone()));
+        let (outcome, states) = run_on_host(&mut runner, &mut create_buffer(&partition));
         assert_eq!(format_result(&outcome), "null", "seed {seed}");
         assert_eq!(run_on_host(&mut runner, &mut partition), (outcome, states), "seed {seed}");
+    }
+}
+
+#[test]
+fn buffer_gives_the_same_results_gas_and_images_for_any_bounds_writes_and_budget() {
+    for seed in 0..300 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut partition = generate_partition(&mut rng);
+        // Runs of small dicts, which a buffer copies at once, between other values.
+        for index in 0..rng.random_range(0..60) {
+            let json = format!(r#"{{"id": {index}, "value": {}}}"#, VALUES.choose(&mut rng).unwrap());
+            partition.insert(format!("{}{index:02}", rng.random_range(0..3)), parse_json(&json).into());
+        }
+        let mut source = "from meshvm import delete, hop, put, scan\ndef main(request):\n    scans = []\n".to_owned();
+        for _ in 0..4 {
+            let [start, end, key] = [(); 3].map(|()| format!("'{}'", rng.random_range(0..300)));
+            let [start, end, limit] = [start, end, rng.random_range(0..30).to_string()]
+                .map(|argument| if rng.random() { argument } else { "None".to_owned() });
+            let (prefix, value) = (["", "", "1", "20"].choose(&mut rng).unwrap(), "x".repeat(rng.random_range(0..20)));
+            source += &format!(
+                "    hop('a')\n    put({key}, {{'text': '{value}'}})\n    delete({start} or '1')\n    \
+                 scans.append(scan('{prefix}', start_after={start}, end_before={end}, limit={limit}))\n"
+            );
+        }
+        let mut runner = Runner::new(&(source + "    return scans"));
+        let gas_used = run_on_host(&mut runner, &mut partition.clone()).0.usage.gas_used;
+        for gas in [gas_used, rng.random_range(0..gas_used)] {
+            runner.budget.gas = gas;
+            let expected = run_on_host(&mut runner, &mut partition.clone());
+            assert_eq!(expected.0.value.is_some(), gas == gas_used, "seed {seed}: {}", format_result(&expected.0));
+            assert_eq!(run_on_host(&mut runner, &mut create_buffer(&partition)), expected, "seed {seed}");
+        }
     }
 }
 
@@ -163,7 +174,7 @@ fn records_that_exchange_their_values_change_the_digest_of_their_range() {
         let mut values = partition.values_mut().skip(seed as usize % 19);
         std::mem::swap(values.next().unwrap(), values.next_back().unwrap());
         runner.machine.resume(&runner.module, runner.budget, &states[1]).unwrap();
-        let Step::Finished(outcome) = runner.machine.run(&mut IndexedPartition(partition), u64::MAX) else {
+        let Step::Finished(outcome) = runner.machine.run(&mut create_buffer(&partition), u64::MAX) else {
             panic!("seed {seed}: the last stop has not finished");
         };
         assert!(format_result(&outcome).starts_with("ConflictError"), "seed {seed}: {}", format_result(&outcome));

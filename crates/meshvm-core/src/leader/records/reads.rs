@@ -301,13 +301,9 @@ fn read_page(query: &RecordQuery, reader: &TableReader<'_>) -> Result<Page> {
     };
     if let Some(partition) = &query.partition {
         let start_after = query.start_after.as_ref().map(|cursor| cursor.key.as_str());
-        scan_partition(
-            reader,
-            &keys::encode_record(partition, ""),
-            &query.key_prefix,
-            start_after,
-            |key, value, _| add_record(partition, &String::from_utf8_lossy(key), value),
-        )?;
+        scan_partition(reader, &keys::encode_record(partition, ""), &query.key_prefix, start_after, |key, value| {
+            add_record(partition, &String::from_utf8_lossy(key), value)
+        })?;
     } else if let Some(prefix) = &query.partition_prefix {
         let start_after = query.start_after.as_ref().map(|cursor| cursor.partition.as_str());
         (records, has_more) = list_partitions(reader, prefix, start_after, query.limit)?;
