@@ -17,7 +17,7 @@ pub use cluster::{
     ClusterOptions, LocalCluster, LocalNode, STARTUP_TIMEOUT, bind_probe, choose_node_count, find_private_addresses,
 };
 pub use failure_domains::FailureDomainHealth;
-pub use files::replace_file;
+pub use files::{flush_file_system, replace_file};
 pub use health::{ClusterHealth, NodeHealth, ShardHealth};
 pub use initializer::{Initializer, InitializerProgress};
 pub use machine::Machine;

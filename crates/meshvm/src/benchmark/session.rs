@@ -5,7 +5,9 @@ use std::process::Command;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use meshvm_admin::{ClusterOptions, LocalCluster, Machine, TemporaryScope, choose_node_count, wait_until};
+use meshvm_admin::{
+    ClusterOptions, LocalCluster, Machine, TemporaryScope, choose_node_count, flush_file_system, wait_until,
+};
 use meshvm_client::Client;
 use meshvm_protocol::{NodeId, ShardId};
 use meshvm_workload::{Dataset, DatasetOptions, RECONCILE_SOURCE, Shape, Verdict, generate_dataset, verify_run};
@@ -19,6 +21,8 @@ use crate::text::format_variant;
 
 const DATASET_OPTIONS_FILE: &str = "options.json";
 const BALANCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A smaller job takes less time than the flush that would protect it.
+const FLUSHING_PROGRAM_COUNT_MIN: usize = 10_000;
 
 pub(super) struct Session<Cluster = LocalCluster> {
     pub(super) cluster: Cluster,
@@ -122,6 +126,11 @@ impl<Cluster: Target> Session<Cluster> {
         }
         let (dataset, seed) = match files {
             DataFiles::Generated(options) => {
+                // While the kernel writes back the files of a build, a sync takes 100 times as long (journal/decisions/first-run.md).
+                if options.program_count >= FLUSHING_PROGRAM_COUNT_MIN {
+                    eprintln!("flushing earlier writes to the disk");
+                    flush_file_system(scope.directory())?;
+                }
                 prepare_dataset(options, settings.data_directory.as_deref().unwrap_or(scope.directory()))?
             }
             DataFiles::Omitted { seed } => (Dataset::in_directory(scope.directory()), seed),
