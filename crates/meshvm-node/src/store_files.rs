@@ -12,7 +12,7 @@ use meshvm_storage::{DataDirectory, Store, StoreSnapshot, StoreWriter};
 use rustix::process::{Resource, getrlimit};
 
 /// The cache of decoded blocks has this fraction of the memory budget.
-const BLOCK_CACHE_DIVISOR: usize = 32;
+const BLOCK_CACHE_DIVISOR: usize = 16;
 /// Record files keep at most this fraction of the permitted descriptors: half of what the listener reserves for files.
 const DESCRIPTOR_DIVISOR: u64 = 8;
 

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -16,10 +17,12 @@ pub(crate) type BlockId = (u128, usize);
 
 const SLOT_BYTES: usize = 128;
 const SMALL_QUEUE_DIVISOR: usize = 32;
+const SMALL_QUEUE_BYTES_MAX: usize = 256 << 10;
 /// A block that would take a larger part of the cache is not cached.
 const BLOCK_SIZE_DIVISOR: usize = 4;
-/// About the number of blocks in the default cache.
-const FINGERPRINT_COUNT: usize = 2048;
+/// There are about twice as many fingerprints as the cache has room for blocks of the default size.
+const BYTES_PER_FINGERPRINT: usize = 2 << 10;
+const FINGERPRINT_COUNTS: RangeInclusive<usize> = 2 << 10..=256 << 10;
 
 #[derive(Default)]
 struct Queue {
@@ -33,14 +36,15 @@ pub(crate) struct BlockCache {
     small_queue: Queue,
     large_queue: Queue,
     /// A direct-mapped table of the blocks that have been inserted recently.
-    fingerprints: [u32; FINGERPRINT_COUNT],
+    fingerprints: Box<[u32]>,
     bytes_max: usize,
 }
 
 impl BlockCache {
     pub(crate) fn new(bytes_max: usize) -> Self {
         let (blocks, small_queue, large_queue) = Default::default();
-        Self { blocks, small_queue, large_queue, fingerprints: [0; _], bytes_max }
+        let count = (bytes_max / BYTES_PER_FINGERPRINT).clamp(*FINGERPRINT_COUNTS.start(), *FINGERPRINT_COUNTS.end());
+        Self { blocks, small_queue, large_queue, fingerprints: vec![0; count].into(), bytes_max }
     }
 
     pub(crate) fn get_heap_bytes(&self) -> usize {
@@ -56,10 +60,12 @@ impl BlockCache {
         if block_bytes > self.bytes_max / BLOCK_SIZE_DIVISOR || self.blocks.contains_key(&id) {
             return;
         }
-        let (hash, small_bytes_max) = (FxBuildHasher.hash_one(id), self.bytes_max / SMALL_QUEUE_DIVISOR);
+        let (hash, small_bytes_max) =
+            (FxBuildHasher.hash_one(id), SMALL_QUEUE_BYTES_MAX.min(self.bytes_max / SMALL_QUEUE_DIVISOR));
         let fingerprint = (hash >> 32) as u32;
         let is_repeated =
-            std::mem::replace(&mut self.fingerprints[hash as usize % FINGERPRINT_COUNT], fingerprint) == fingerprint;
+            std::mem::replace(&mut self.fingerprints[hash as usize % self.fingerprints.len()], fingerprint)
+                == fingerprint;
         let (queue, bytes_max) = if is_repeated || block_bytes > small_bytes_max {
             (&mut self.large_queue, self.bytes_max - small_bytes_max)
         } else {
