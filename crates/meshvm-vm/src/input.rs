@@ -75,7 +75,17 @@ pub trait InputSource: Debug + Send {
 
 /// A list that grows while earlier items are borrowed.
 #[derive(Debug, Default)]
-struct SuppliedParts(OnceCell<Option<Box<(InputPart, Self)>>>);
+pub(crate) struct SuppliedParts(OnceCell<Option<Box<(InputPart, Self)>>>);
+
+impl Iterator for SuppliedParts {
+    type Item = InputPart;
+
+    fn next(&mut self) -> Option<InputPart> {
+        let part;
+        (part, *self) = *self.0.take()??;
+        Some(part)
+    }
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Input {
@@ -86,7 +96,7 @@ pub(crate) struct Input {
     parts: Vec<(InputPart, Cell<bool>)>,
     source: Option<Box<dyn InputSource>>,
     /// From `source`. They are not passed on.
-    supplied_parts: SuppliedParts,
+    pub supplied_parts: SuppliedParts,
     missing_bounds: Cell<Option<(usize, usize)>>,
     /// Serves the reads that `parts` cannot, which `observed_ranges` then covers.
     observed: Bytes,

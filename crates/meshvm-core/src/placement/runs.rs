@@ -51,8 +51,10 @@ fn run_stop(
     let Some(job) = runtime.modules.get(holding.token.transfer.program.job) else {
         return Ok((RunOutcome::Unsuitable, 0));
     };
-    let CopyRun { outcome, gas, reads } =
+    let CopyRun { outcome, gas, reads, shared_parts } =
         run_on_copy(&job, (&holding.state, &holding.token.transfer), cache, earlier_writes, runtime, context)?;
+    holding.reservation.grow(shared_parts.iter().map(|part| part.bytes.len()).sum());
+    holding.state.input_parts.extend(shared_parts);
     holding.reads = ReadSet::default();
     let Some(reads) = ReadSet::try_reserve(reads, context) else { return Ok((RunOutcome::Unsuitable, gas)) };
     holding.reads = reads;
@@ -134,7 +136,7 @@ impl PartitionRunner<'_> {
             let Some(holding) = holding else { continue };
             if needs_copy && cache.get_coverage(&[]) == Coverage::Missing {
                 self.enqueue_stop(key, Phase::AwaitingRecords, context);
-            } else if needs_trial(holding, cache, self.runtime) {
+            } else if needs_trial(holding, cache, self.runtime, context) {
                 let (outcome, gas) = run_stop(holding, cache, None, self.runtime, context)?;
                 *self.gas += STOP_OVERHEAD_GAS + gas;
                 context.counters.trial_runs += 1;
@@ -204,6 +206,7 @@ impl PartitionRunner<'_> {
             && let Some(job) = self.runtime.modules.get(token.transfer.program.job)
         {
             job.input_request_count.set(holding.input_request_count);
+            job.lacks_input_parts.set(holding.state.input_parts.is_empty());
         }
         let mut encoded_writes = Vec::with_capacity(writes.memory_bytes());
         encode_writes(writes, &mut encoded_writes);
@@ -225,10 +228,13 @@ fn has_remote_input(holding: &Holding) -> bool {
 
 /// On a whole copy, a stop can only lack parts of its input, and probably as many as the job's last stop did.
 /// A program's first stop has not yet kept the parts that all its stops read.
-fn needs_trial(holding: &Holding, cache: &RecordCache, runtime: &mut Runtime) -> bool {
+fn needs_trial(holding: &Holding, cache: &RecordCache, runtime: &mut Runtime, context: &Context) -> bool {
     let mut get_expected_count = || {
         let job = runtime.modules.get(holding.token.transfer.program.job);
-        job.map_or(0, |job| job.input_request_count.get()).max(1)
+        // A stop that does miss a part of a shared input reads it without failing.
+        let is_trial_useless =
+            context.shared_files.is_some() && job.as_ref().is_some_and(|job| job.lacks_input_parts.get());
+        if is_trial_useless { 0 } else { job.map_or(0, |job| job.input_request_count.get()).max(1) }
     };
     cache.is_partial()
         || has_remote_input(holding)

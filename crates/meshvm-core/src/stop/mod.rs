@@ -19,7 +19,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use meshvm_protocol::{INPUT_BYTES_MAX, Usage, unpack};
-use meshvm_vm::{Host, Interruption, Machine, MissingInput, State, Step, read_summary};
+use meshvm_vm::{Host, InputPart, Interruption, Machine, MissingInput, State, Step, read_summary};
 
 pub(crate) use self::attempt::Attempt;
 use self::host::StopHost;
@@ -187,6 +187,11 @@ impl RunningStop {
         if let Some(slot) = InputSlot::find(program, input, context) {
             self.machine.set_input_source(Box::new(slot));
         }
+    }
+
+    /// Returns the parts that the stop has read in that way.
+    pub(crate) fn take_shared_parts(&mut self) -> impl Iterator<Item = InputPart> + use<> {
+        self.machine.take_supplied_parts()
     }
 
     /// Lets a resumed stop read a few parts of its whole `input`, which `take_input_reads` then returns.

@@ -44,6 +44,8 @@ pub(crate) struct LoadedJob {
     pub scanned_bytes: Rc<Cell<usize>>,
     /// How many parts of its input the job's last delegated stop on this node requested.
     pub input_request_count: Rc<Cell<usize>>,
+    /// Whether that stop has had no part, because it has read all of its input or none.
+    pub lacks_input_parts: Rc<Cell<bool>>,
     pub prediction_score: PredictionScore,
     pub inline_slice: Rc<InlineSlice>,
     pub max_attempts: Option<NonZeroU32>,
@@ -129,6 +131,7 @@ impl ModuleCache {
             placement: definition.placement,
             scanned_bytes: Rc::default(),
             input_request_count: Rc::default(),
+            lacks_input_parts: Rc::default(),
             prediction_score: PredictionScore::default(),
             inline_slice: Rc::default(),
             max_attempts: definition.max_attempts,

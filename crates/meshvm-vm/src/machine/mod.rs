@@ -32,7 +32,7 @@ use crate::builtins::Stop;
 use crate::collector::{Collector, CopyOptions};
 use crate::fault::{Fault, Result, new_fatal};
 use crate::heap::{HEAP_WORDS_MAX, Heap, WORD_BYTES};
-use crate::input::{Input, InputSource, MissingInput};
+use crate::input::{Input, InputPart, InputSource, MissingInput, SuppliedParts};
 use crate::limits::INPUT_BYTES_MAX;
 use crate::module::Module;
 use crate::packing::Packer;
@@ -59,6 +59,7 @@ const IDLE_BYTES_MAX: usize = 2 << 20;
 pub struct Machine {
     missing_input: Option<MissingInput>,
     input_reads: Vec<Range<usize>>,
+    supplied_parts: SuppliedParts,
     /// As of the end of the last stop.
     final_usage: Usage,
     /// Kept between stops, so that the next stop of the same module does not touch the shared reference count.
@@ -161,6 +162,11 @@ impl Machine {
         self.interpreter.heap.input.set_source(source);
     }
 
+    /// Returns the parts that the stop that has ended has read from that source.
+    pub fn take_supplied_parts(&mut self) -> impl Iterator<Item = InputPart> + use<> {
+        std::mem::take(&mut self.supplied_parts)
+    }
+
     /// After [`Machine::resume_with_parts`], lets the stop read a few kilobytes of its whole `input`.
     pub fn observe_input(&mut self, input: Bytes) {
         self.interpreter.heap.input.observe(input);
@@ -204,7 +210,8 @@ impl Machine {
     fn end_stop(&mut self) {
         self.final_usage = self.interpreter.get_usage();
         self.interpreter.frames.clear();
-        self.input_reads = std::mem::take(&mut self.interpreter.heap.input).take_observed_ranges();
+        let mut input = std::mem::take(&mut self.interpreter.heap.input);
+        (self.input_reads, self.supplied_parts) = (input.take_observed_ranges(), input.supplied_parts);
         self.interpreter.packer.reset();
         self.release_heap();
         if self.memory_bytes() > IDLE_BYTES_MAX {

@@ -133,7 +133,7 @@ impl StopRunner<'_> {
             return self.wait_for_refresh(key, arrival, progress, ReadSet::default(), shard, context);
         }
         let ArrivalCause::Transfer { token, .. } = &arrival.cause else { unreachable!("stop 0 has no partition") };
-        let CopyRun { outcome, gas, reads } =
+        let CopyRun { outcome, gas, reads, .. } =
             cache.run_stop(job, (&arrival.state, &token.transfer), &mut self.services.runtime, context)?;
         let further_gas = match outcome {
             RunOutcome::MissingInput(missing) => {
