@@ -300,7 +300,19 @@ impl Value {
     /// Whether this is a span or a block.
     #[inline]
     pub(crate) fn is_reference(self) -> bool {
-        self.0 & 3 == 3 && self.0 as u8 >= Kind::Str.get_tag()
+        Self::is_reference_tag(self.0 as u8)
+    }
+
+    /// Whether a value whose low byte is `tag` is a span or a block.
+    #[inline]
+    pub(crate) const fn is_reference_tag(tag: u8) -> bool {
+        tag & 3 == 3 && tag >= Kind::Str.get_tag()
+    }
+
+    /// Whether each of `values` is an immediate int or float.
+    #[inline]
+    pub(crate) fn are_immediate_numbers<const N: usize>(values: &[Self; N]) -> bool {
+        values.iter().fold(0, |bits, value| bits | value.0 & value.0 >> 1) & 1 == 0
     }
 
     #[inline]

@@ -19,6 +19,7 @@ use crate::value::{Block, Kind, Span, Value};
 
 /// The longest span that counts against [`CopyOptions::short_input_bytes`].
 const SHORT_INPUT_SPAN_BYTES_MAX: usize = 64;
+const NUMBER_CHUNK_LENGTH: usize = 16;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct CopyOptions {
@@ -122,7 +123,8 @@ impl Collector {
 
     fn scan_pending_blocks(&mut self, heap: &Heap) -> Result<()> {
         while let Some(block) = self.pending_blocks.pop_front() {
-            for index in block.to_range() {
+            let start = if block.length < NUMBER_CHUNK_LENGTH { block.offset } else { self.skip_numbers(block) };
+            for index in start..block.offset + block.length {
                 let value = self.survivors[index];
                 if value.is_reference() {
                     self.survivors[index] = self.forward(heap, value)?;
@@ -130,6 +132,14 @@ impl Collector {
             }
         }
         Ok(())
+    }
+
+    /// Returns the index after the whole chunks of immediate numbers with which `block` of the survivors starts.
+    #[inline(never)]
+    fn skip_numbers(&self, block: Block) -> usize {
+        let chunks = self.survivors[block.to_range()].as_chunks::<NUMBER_CHUNK_LENGTH>().0;
+        block.offset
+            + NUMBER_CHUNK_LENGTH * chunks.iter().take_while(|chunk| Value::are_immediate_numbers(chunk)).count()
     }
 
     #[inline]

@@ -35,7 +35,10 @@ pub(crate) fn is_character_start(byte: u8) -> bool {
 fn scan_for_character(utf8: &[u8], mut position: usize) -> usize {
     let mut start = 0;
     for word in utf8.as_chunks::<8>().0 {
-        let Some(rest) = position.checked_sub(count_chunk_characters(word)) else { break };
+        let word_bits = u64::from_le_bytes(*word);
+        let start_bits = (!word_bits >> 7 | word_bits >> 6) & 0x0101_0101_0101_0101;
+        let character_count = (start_bits.wrapping_mul(0x0101_0101_0101_0101) >> 56) as usize;
+        let Some(rest) = position.checked_sub(character_count) else { break };
         (start, position) = (start + word.len(), rest);
     }
     (start..utf8.len()).filter(|offset| is_character_start(utf8[*offset])).nth(position).unwrap_or(utf8.len())

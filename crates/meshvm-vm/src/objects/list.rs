@@ -48,7 +48,7 @@ impl Heap {
     }
 
     /// The items of a tuple or of a decoded list; `None` for any other value.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn try_get_item_block(&self, sequence: Value) -> Option<Block> {
         if sequence.has_tag(Kind::List) {
             let [length, storage] = self.try_read_fields(sequence)?;
@@ -71,14 +71,25 @@ impl Heap {
     }
 
     /// Appends `item` if `list` is a decoded list with spare capacity.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn try_append_item(&mut self, list: Value, item: Value) -> Option<()> {
         let [length, storage] = self.try_read_fields(list)?;
         let (length, capacity) = (length.to_usize(), storage.to_block());
         if !list.has_tag(Kind::List) || !storage.has_tag(Kind::Storage) || length >= capacity.length {
             return None;
         }
-        self.store(capacity.offset + length, item).ok()?;
+        let (item_offset, length_offset) = (capacity.offset + length, list.to_block().offset + LENGTH_FIELD);
+        if item_offset.min(length_offset) < self.nursery_start {
+            return self.append_to_old_list(list, item_offset, length, item);
+        }
+        *self.words.get_mut(item_offset)? = item;
+        self.words[length_offset] = Value::from_usize(length + 1);
+        Some(())
+    }
+
+    #[inline(never)]
+    fn append_to_old_list(&mut self, list: Value, item_offset: usize, length: usize, item: Value) -> Option<()> {
+        self.store(item_offset, item).ok()?;
         self.store_field(list, LENGTH_FIELD, Value::from_usize(length + 1)).ok()
     }
 

@@ -11,8 +11,6 @@ mod word_codes;
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use self::segment::{SegmentEncoder, apply_segment};
 use crate::value::Value;
@@ -136,34 +134,33 @@ impl Packer {
     }
 }
 
-/// [`append_serialized`], without a call if `value` takes one byte.
+/// Appends the encoding that postcard has for `value`, without its buffer and its calls.
 #[inline(always)]
-pub(crate) fn append_varint(value: u64, output: &mut Vec<u8>) {
-    if value < 0x80 { output.push(value as u8) } else { append_serialized(&value, output) }
+pub(crate) fn append_varint(mut value: u64, output: &mut Vec<u8>) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
 }
 
-/// [`take_serialized`], without a call if the value takes one or two bytes.
+/// Inverts [`append_varint`]. Up to eight bytes are decoded without a loop.
 #[inline(always)]
 pub(crate) fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
     let value;
     (value, *bytes) = match **bytes {
         [low @ ..0x80, ref rest @ ..] => (low.into(), rest),
         [low, high @ ..0x80, ref rest @ ..] => (u64::from(high) << 7 | u64::from(low & 0x7f), rest),
+        _ if let Some(word) = bytes.first_chunk().copied().map(u64::from_le_bytes)
+            && let last_bytes @ 1.. = !word & 0x8080_8080_8080_8080 =>
+        {
+            let word = word & (last_bytes ^ (last_bytes - 1));
+            let pairs = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
+            let quads = pairs & 0x0000_3fff_0000_3fff | (pairs & 0x3fff_0000_3fff_0000) >> 2;
+            (quads & 0x0fff_ffff | quads >> 32 << 28, &bytes[last_bytes.trailing_zeros() as usize / 8 + 1..])
+        }
         _ => postcard::take_from_bytes(bytes).ok()?,
     };
-    Some(value)
-}
-
-#[inline]
-fn append_serialized(value: &impl Serialize, output: &mut Vec<u8>) {
-    let mut buffer = [0; 32];
-    output.extend_from_slice(postcard::to_slice(value, &mut buffer).expect("a header has at most 32 bytes"));
-}
-
-#[inline(always)]
-fn take_serialized<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
-    let value;
-    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
     Some(value)
 }
 
@@ -178,17 +175,21 @@ mod tests {
 
     #[test]
     fn varints_are_those_of_postcard() {
+        let check_decoding = |bytes: &[u8]| {
+            let mut rest = bytes;
+            assert_eq!(take_varint(&mut rest).map(|value| (value, rest)), postcard::take_from_bytes(bytes).ok());
+        };
         for prefix in 0..=u16::MAX {
             let [low, high] = prefix.to_le_bytes();
-            for length in 0..=3 {
-                let bytes = &[low, high, 1][..length];
-                let (mut rest, mut expected_rest) = (bytes, bytes);
-                assert_eq!((take_varint(&mut rest), rest), (take_serialized(&mut expected_rest), expected_rest));
+            (0..=3).for_each(|length| check_decoding(&[low, high, 1][..length]));
+            let long_value = u64::from(prefix).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (prefix % 64);
+            for value in [prefix.into(), long_value] {
+                let mut output = Vec::new();
+                append_varint(value, &mut output);
+                assert_eq!(output, postcard::to_stdvec(&value).unwrap());
+                output.extend_from_slice(&[low; 8]);
+                check_decoding(&output);
             }
-            let (mut output, mut expected_output) = (Vec::new(), Vec::new());
-            append_varint(prefix.into(), &mut output);
-            append_serialized(&u64::from(prefix), &mut expected_output);
-            assert_eq!(output, expected_output);
         }
     }
 }

@@ -3,9 +3,7 @@
 //! A table is its shape, and then a [`Column`] and its operands for each word of a row. Most columns are constant or
 //! grow at a constant rate, and have no operands. Decoding a word takes about a quarter of the instructions of a code.
 
-use serde::{Deserialize, Serialize};
-
-use super::{append_serialized, take_serialized};
+use super::{append_varint, take_varint};
 use crate::value::Value;
 
 const COLUMN_COUNT_MAX: usize = 32;
@@ -20,21 +18,21 @@ const OUTLIER_BITS: u32 = 16;
 const SAMPLE_LENGTH: usize = 6;
 const DICTIONARY_LENGTH_MAX: usize = 32;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(super) struct Shape {
     column_count: u8,
     row_count: u8,
 }
 
 /// Each operand has `width` bytes, and stands for `minimum + (operand << shift)`.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 struct Scale {
     minimum: i64,
     shift: u8,
     width: u8,
 }
 
-#[derive(Serialize, Deserialize)]
+/// Encoded as the index of its variant and then its fields. Those of 64 bits are varints, and `minimum` is zigzag-encoded.
 enum Column {
     Words(Scale),
     /// The operands are the differences between the consecutive words after `first`.
@@ -46,6 +44,39 @@ enum Column {
     Dictionary(u8),
 }
 
+impl Column {
+    #[inline(always)]
+    fn append_to(self, output: &mut Vec<u8>) {
+        let Scale { minimum, shift, width } = match self {
+            Self::Words(scale) => {
+                output.push(0);
+                scale
+            }
+            Self::Differences { first, scale } => {
+                output.push(1);
+                append_varint(first, output);
+                scale
+            }
+            Self::Dictionary(length) => return output.extend_from_slice(&[2, length]),
+        };
+        append_varint((minimum << 1 ^ minimum >> 63) as u64, output);
+        output.extend_from_slice(&[shift, width]);
+    }
+
+    #[inline(always)]
+    fn take(bytes: &mut &[u8]) -> Option<Self> {
+        let first = match bytes.split_off_first()? {
+            0 => None,
+            1 => Some(take_varint(bytes)?),
+            2 => return Some(Self::Dictionary(*bytes.split_off_first()?)),
+            _ => return None,
+        };
+        let (zigzag, [shift, width]) = (take_varint(bytes)?, *bytes.split_off(..2)?.first_chunk()?);
+        let scale = Scale { minimum: (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64), shift, width };
+        Some(first.map_or(Self::Words(scale), |first| Self::Differences { first, scale }))
+    }
+}
+
 /// The class of a word that is neither a reference to a non-empty object nor `WIDE`. That of a reference is its tag.
 const NARROW: u8 = 0;
 /// Text, hashes and most floats.
@@ -53,8 +84,15 @@ const WIDE: u8 = 1;
 
 #[inline(always)]
 fn classify(word: u64) -> u8 {
-    let is_reference = bytemuck::cast::<u64, Value>(word).is_reference() & (word >> 32 != 0);
-    let narrow_class = if is_reference { word as u8 } else { NARROW };
+    static CLASSES_BY_TAG: [u8; 256] = {
+        let (mut classes, mut tag) = ([NARROW; 256], 0);
+        while tag < classes.len() {
+            classes[tag] = if Value::is_reference_tag(tag as u8) { tag as u8 } else { NARROW };
+            tag += 1;
+        }
+        classes
+    };
+    let narrow_class = CLASSES_BY_TAG[usize::from(if word >> 32 != 0 { word as u8 } else { 0 })];
     if word.wrapping_add(1 << 55) >> 56 == 0 { narrow_class } else { WIDE }
 }
 
@@ -71,7 +109,9 @@ impl Shape {
         let column_count = (1..=COLUMN_COUNT_MAX.min(words.len() / ROW_COUNT_MIN))
             .find(|&column_count| classify(words[column_count]) == class && is_period(words, column_count))?;
         let rows = words.chunks_exact(column_count).take(ROW_COUNT_MAX);
-        let mut row_count = rows.take_while(|row| classify(row[0]) == class).count();
+        // The class depends only on these bits, which most rows share.
+        let mask = if words[0] >> 32 == 0 { u64::MAX << 32 } else { u64::MAX << 32 | 0xff };
+        let mut row_count = rows.take_while(|row| (row[0] ^ words[0]) & mask == 0 || classify(row[0]) == class).count();
         // A row at either end may belong to other objects, or be unused capacity.
         let get_row = |index: usize| &words[index * column_count..][..column_count];
         let measure_step = |index: usize| measure_difference(get_row(index), get_row(index + 1));
@@ -147,13 +187,11 @@ impl Scale {
         let (padded, exact) = (*operands, operands.split_off(..words.len() * width)?);
         let mut scale = |operand: u64| convert(operand.wrapping_mul(factor).wrapping_add_signed(self.minimum));
         match width {
-            0 => words.for_each(|word| *word = scale(0)),
-            1 => words.zip(exact).for_each(|(word, operand)| *word = scale((*operand).into())),
-            2 => words
-                .zip(exact.as_chunks().0)
-                .for_each(|(word, bytes)| *word = scale(u16::from_le_bytes(*bytes).into())),
+            0 => fill_words(words, std::iter::repeat(0), scale),
+            1 => fill_words(words, exact.iter().map(|operand| (*operand).into()), scale),
+            2 => fill_words(words, exact.as_chunks().0.iter().map(|bytes| u16::from_le_bytes(*bytes).into()), scale),
             8 if self.minimum == 0 && factor == 1 => {
-                words.zip(exact.as_chunks().0).for_each(|(word, bytes)| *word = convert(u64::from_le_bytes(*bytes)))
+                fill_words(words, exact.as_chunks().0.iter().copied().map(u64::from_le_bytes), convert)
             }
             _ => {
                 let mask = u64::MAX >> 64_usize.checked_sub(8 * width)?;
@@ -166,10 +204,22 @@ impl Scale {
     }
 }
 
+/// Unlike `for_each`, this loop is always inlined, so the state of `convert` stays in registers.
+#[inline(always)]
+fn fill_words<'a>(
+    words: impl Iterator<Item = &'a mut u64>,
+    operands: impl Iterator<Item = u64>,
+    mut convert: impl FnMut(u64) -> u64,
+) {
+    for (word, operand) in words.zip(operands) {
+        *word = convert(operand);
+    }
+}
+
 /// Appends the table of `shape` that `words` start with.
 #[inline(never)]
 pub(super) fn encode_table(shape: Shape, words: &[u64], output: &mut Vec<u8>) {
-    append_serialized(&shape, output);
+    output.extend_from_slice(&[shape.column_count, shape.row_count]);
     let (column_count, row_count) = (usize::from(shape.column_count), usize::from(shape.row_count));
     if column_count == 1 {
         return encode_column(&words[..row_count], output);
@@ -191,10 +241,10 @@ fn encode_column(words: &[u64], output: &mut Vec<u8>) {
         return;
     }
     if let Some(scale) = difference_scale {
-        append_serialized(&Column::Differences { first: words[0], scale }, output);
+        Column::Differences { first: words[0], scale }.append_to(output);
         scale.append_operands(differences, output);
     } else {
-        append_serialized(&Column::Words(scale), output);
+        Column::Words(scale).append_to(output);
         scale.append_operands(words.iter().copied(), output);
     }
 }
@@ -206,11 +256,14 @@ fn try_append_dictionary(words: &[u64], byte_count: usize, output: &mut Vec<u8>)
         return false;
     }
     let (mut dictionary, mut length, mut indexes) = ([0; DICTIONARY_LENGTH_MAX], 0, [0; ROW_COUNT_MAX]);
-    let mut indexes_by_hash = [0_u8; 256];
+    let mut indexes_by_hash = [u8::MAX; 256];
     for (word, index) in words.iter().zip(&mut indexes) {
         let cached_index = &mut indexes_by_hash[super::hash_word(*word, u8::BITS)];
-        if length == 0 || dictionary[usize::from(*cached_index)] != *word {
-            let position = dictionary[..length].iter().position(|other| other == word).unwrap_or(length);
+        let cached_word = dictionary.get(usize::from(*cached_index));
+        if cached_word != Some(word) {
+            // The first word with a hash is not in the dictionary.
+            let position = cached_word.and_then(|_| dictionary[..length].iter().position(|other| other == word));
+            let position = position.unwrap_or(length);
             if position == length_max {
                 return false;
             }
@@ -218,7 +271,7 @@ fn try_append_dictionary(words: &[u64], byte_count: usize, output: &mut Vec<u8>)
         }
         *index = *cached_index;
     }
-    append_serialized(&Column::Dictionary(length as u8), output);
+    Column::Dictionary(length as u8).append_to(output);
     output.extend_from_slice(bytemuck::cast_slice(&dictionary[..length]));
     output.extend_from_slice(&indexes[..words.len()]);
     true
@@ -227,7 +280,8 @@ fn try_append_dictionary(words: &[u64], byte_count: usize, output: &mut Vec<u8>)
 /// Decodes the table at the start of `operands` into the start of `words`, and returns its number of words.
 #[inline(never)]
 pub(super) fn decode_table(operands: &mut &[u8], words: &mut [u64]) -> Option<usize> {
-    let shape: Shape = take_serialized(operands)?;
+    let [column_count, row_count] = *operands.split_off(..2)?.first_chunk()?;
+    let shape = Shape { column_count, row_count };
     let (words, column_count) = (words.get_mut(..shape.count_words())?, usize::from(shape.column_count));
     if column_count == 1 {
         // Consecutive words, such as those of a str or of a list of numbers, are decoded with vector instructions.
@@ -242,7 +296,7 @@ pub(super) fn decode_table(operands: &mut &[u8], words: &mut [u64]) -> Option<us
 
 #[inline(always)]
 fn decode_column<'a>(operands: &mut &[u8], mut column: impl ExactSizeIterator<Item = &'a mut u64>) -> Option<()> {
-    match take_serialized(operands)? {
+    match Column::take(operands)? {
         Column::Words(scale) => scale.decode_operands(operands, column, |word| word)?,
         Column::Differences { mut first, scale } => {
             *column.next()? = first;

@@ -140,6 +140,12 @@ fn strip_whitespace(heap: &Heap, text: Value, sides: &[Side]) -> Result<Value> {
         }
         _ => false,
     };
+    // Most strs start and end with a visible ASCII character.
+    if bytes.first().zip(bytes.last()).is_some_and(|(first, last)| first.is_ascii_graphic() && last.is_ascii_graphic())
+    {
+        heap.charge(4)?;
+        return heap.slice_text(text, 0..bytes.len());
+    }
     let count_bytes = |items: &mut dyn Iterator<Item = &[u8]>| {
         items.take_while(|item| is_whitespace(item)).map(<[u8]>::len).sum::<usize>()
     };
