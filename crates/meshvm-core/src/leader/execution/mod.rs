@@ -9,6 +9,7 @@ mod previews;
 mod remote_input;
 mod restored_states;
 mod runner;
+mod visit_counts;
 
 use meshvm_protocol::StopWait;
 
@@ -19,6 +20,7 @@ use self::module_waits::ModuleWaits;
 use self::previews::Previews;
 pub(crate) use self::remote_input::{RemoteInputs, read_input_part};
 pub(crate) use self::runner::StopRunner;
+use self::visit_counts::VisitCounts;
 use super::custody::{Arrival, Inbox};
 use super::services::LeaderServices;
 use super::tail::Tail;
@@ -37,6 +39,7 @@ pub(crate) struct Executor {
     pub previews: Previews,
     remote_inputs: RemoteInputs,
     cached_stops: CachedStops,
+    visit_counts: VisitCounts,
 }
 
 impl Executor {

@@ -143,7 +143,9 @@ impl StopRunner<'_> {
         let is_contended = self.participant.locks.index_partition(arrival.get_queue_key())?;
         let needs_tracker = is_at_partition && (is_contended || attempt.is_some());
         let mut tracker = needs_tracker.then(|| create_tracker(&arrival, attempt.as_ref(), is_contended));
-        let scanned_bytes = if is_at_partition { job.scanned_bytes.get() } else { 0 };
+        let mut record_visit =
+            || self.executor.visit_counts.record_visit(arrival.get_queue_key(), job.scanned_bytes.get());
+        let scanned_bytes = if is_at_partition { record_visit() } else { 0 };
         let mut run_slice = || {
             let reader = self.tail.read_partition(&stop.partition_prefix, scanned_bytes, shard, context)?;
             stop.run_slice(reader, tracker.as_mut().map(|tracker| (&self.participant.locks, tracker)), context)
