@@ -267,6 +267,12 @@ impl Value {
         Self(self.0 + ((byte_count as u64) << 10))
     }
 
+    /// The same reference to a span whose length lacks the bits of `mask`.
+    #[inline]
+    pub(crate) fn clear_length_bits(self, mask: usize) -> Self {
+        Self(self.0 & !((mask as u64) << 37))
+    }
+
     /// The kind and length of a reference, or the high bits of any other word.
     #[inline]
     pub(crate) fn get_similarity_key(self) -> u64 {

@@ -184,8 +184,7 @@ impl Heap {
     #[inline(always)]
     pub(crate) fn find_named_field(&self, dict: Value, key: Value, name: &ConstantText) -> Option<Field> {
         let [_, storage, etag] = self.try_read_fields(dict)?;
-        if let Some((key_offsets, bytes)) = self.read_key_offsets(storage, etag)
-            && storage.to_span().length <= SEARCH_BYTES_MAX
+        if let Some((key_offsets, bytes)) = self.read_key_offsets(storage, etag, SEARCH_BYTES_MAX)
             && let Some(offset) = name.locate_value(key_offsets, bytes)
         {
             return self.read_field(bytes, offset, storage);

@@ -187,13 +187,19 @@ pub(super) fn split_source(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 }
 
 impl Heap {
-    /// The offsets and the first bytes of `document`, if that is still within the `RecordSource` `etag`.
+    /// The offsets and the first bytes of `document`, if that is shorter than `length_limit`, a power of two, and is still within
+    /// the `RecordSource` `etag`.
     #[inline(always)]
-    pub(crate) fn read_key_offsets(&self, document: Value, etag: Value) -> Option<(&KeyOffsets, &[u8; INDEXED_BYTES])> {
+    pub(crate) fn read_key_offsets(
+        &self,
+        document: Value,
+        etag: Value,
+        length_limit: usize,
+    ) -> Option<(&KeyOffsets, &[u8; INDEXED_BYTES])> {
         let start = etag.to_span().offset;
-        let expected =
-            Span { offset: start + DOCUMENT_START, is_in_input: false, is_known_ascii: false, ..document.to_span() };
-        (etag.has_tag(Kind::RecordSource) && document == Value::from_span(Kind::Document, expected)).then_some(())?;
+        let expected = Span { offset: start + DOCUMENT_START, length: 0, is_in_input: false, is_known_ascii: false };
+        let is_expected = document.clear_length_bits(length_limit - 1) == Value::from_span(Kind::Document, expected);
+        (etag.has_tag(Kind::RecordSource) && is_expected).then_some(())?;
         let (key_offsets, bytes) =
             self.get_heap_bytes().get(start..start + DOCUMENT_START + INDEXED_BYTES)?.split_first_chunk()?;
         Some((key_offsets, bytes.first_chunk()?))

@@ -34,9 +34,17 @@ impl Segments {
     /// Assigns `range` to the scan `index`, which follows all that have been inserted.
     fn insert(&mut self, heap: &Heap, KeyRange { start, end, .. }: &KeyRange, index: usize) -> Result<()> {
         heap.charge(2 * TREE_GAS)?;
-        if self.single.is_none() && self.tree.is_empty() {
-            self.single = Some((start.clone(), (end.clone(), index)));
-            return Ok(());
+        match &mut self.single {
+            None if self.tree.is_empty() => {
+                self.single = Some((Bound::from_slice(start), (Bound::from_slice(end), index)));
+                return Ok(());
+            }
+            // A program that returns to a partition usually repeats its scan.
+            Some((other_start, (other_end, other_index))) if other_start == start && other_end == end => {
+                *other_index = index;
+                return Ok(());
+            }
+            _ => {}
         }
         self.tree.extend(self.single.take());
         let mut remainder = None;
