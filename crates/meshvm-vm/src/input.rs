@@ -279,6 +279,8 @@ mod tests {
         assert!(input.build_state(Bytes::new(), 2).input_parts.is_empty());
         assert_eq!(input.get(100..101), None);
         assert_eq!(input.get_missing(), Some(MissingInput { range: 100..101, input_length: 1000 }));
+        let input = Input::from_parts(1000, &Vec::from_iter(input.supplied_parts));
+        assert_eq!([0, 500, 99, 550].map(|offset| input.get(offset..offset + 1).map(|bytes| bytes[0])), bytes);
     }
 
     #[test]

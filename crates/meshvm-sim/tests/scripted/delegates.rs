@@ -76,6 +76,16 @@ fn large_hot_partition_is_granted_by_keys_and_ranges() {
 }
 
 #[test]
+fn delegates_within_one_host_read_shared_inputs_instead_of_requesting_them() {
+    let mut scenario = Scenario { node_count: 8, data_shard_count: 8, shares_inputs: true, ..build_hot_scenario([]) };
+    (scenario.config.spans_hosts, scenario.config.delegates_writes_within_host) = (false, true);
+    iter_programs(&mut scenario).for_each(|program| program.padding = "0123456".repeat(3000));
+    let counters = check_completion(scenario, &["trial_runs"]);
+    assert!(counters["fetched_stops_committed"] > u64::from(PROGRAM_COUNT * STOP_COUNT) / 2, "{counters:?}");
+    assert!(2 * counters["input_parts_requested"] < counters["fetched_stops_committed"], "{counters:?}");
+}
+
+#[test]
 fn read_mostly_partition_is_cached_where_the_states_are() {
     let counters = check_completion(make_read_mostly(build_hot_scenario([])), &[]);
     assert!(counters["cached_stops_proposed"] > u64::from(PROGRAM_COUNT * STOP_COUNT) * 9 / 10, "{counters:?}");
