@@ -93,3 +93,24 @@ scanned record pays for hashing its key only while no collection has computed it
   when garbage is collected, and gas depends on that in a few operations, so gas would change.
 
 Commit `ae7eb790` has the bound of 24 MB. It is in the history without its change, because it can alter the gas of a program that reads over 8 MB at once.
+
+## Second pass: one copy per scan
+
+A profile of `bench scan` gave the host's loop and its copies 16 µs per stop, or 64 ns per record, which was more than the interpreter's 14 µs.
+
+| Option | Decision |
+|---|---|
+| A tighter loop over the same cache | About 95 instructions per record by estimate, and each record still waits for its own cache misses. |
+| Records that stay in the host's buffer | Still rejected, as above. |
+| **The cache has the layout of the heap** | Built. `RecordBuffer` keeps each record's source and its five objects, with offsets relative to the record, and the digest in the slot of the dict. |
+
+A scan charges the gas of a run of small dicts, copies the run at once, and adds the record's offset to three of its words. Any other value takes the former path, so the heap has the same words
+either way. Keys no longer repeat the partition's name, so a record of `main` takes about 16 bytes more in the cache, and one with a short key and value up to 35 more.
+
+| | Before | After |
+|---|---|---|
+| Instructions per stop without `memcpy` and `memset`: `scan-256`; `read-mostly`; `range-scans`; `main` | 206,754; 207,368; 224,558; 55,840 | 159,918; 171,605; 198,757; 53,286 |
+| `scan --nodes 4 --programs 4000`, one simultaneous pair without LTO: the samples of `scan()`, µs per stop | 28.7 | 9.9 |
+| The same: the nodes' CPU time per stop | 192.5 | 165.9 |
+
+The pair also has the other changes of [this pass](one-machine.md), and the missing LTO favors it: with LTO, `scan()` took only 16.4 µs before. What remains is the copy of 60 KB that are not in the CPU cache.
