@@ -35,6 +35,7 @@ Instructions are from callgrind on the VM's benchmark, without `memcpy` and `mem
 ## What failed
 
 - Skipping numbers in every block of the collector cost `small-objects` 3,000 instructions, so only blocks of 16 words or more try it.
+- The first version of the cache by visits made a cold stop wait for the blocks of a copy that it did not need: ten loads instead of two. A copy is now made only from resident blocks. The pair above had the first version.
 - Without postcard's calls, the compiler stopped inlining the `for_each` loops of `decode_table`, which cost more than the headers had. They are plain loops now.
 
 ## Not built, by the profile

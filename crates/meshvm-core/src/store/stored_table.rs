@@ -20,12 +20,21 @@ pub(super) struct StoredTable {
     pub records: FileSet,
     read_mode: Cell<ReadMode>,
     last_load: Cell<Option<LoadSequence>>,
+    /// Present within `call_if_resident`: whether a read has failed.
+    has_missed: Cell<Option<bool>>,
 }
 
 impl StoredTable {
     pub(super) fn new(id: TableId, store: &StoreState) -> Self {
         let records = store.record_files.tables.get(&id).map(|files| files.set.clone()).unwrap_or_default();
-        Self { id, view: store.view.clone(), records, read_mode: ReadMode::Blocking.into(), last_load: None.into() }
+        Self {
+            id,
+            view: store.view.clone(),
+            records,
+            read_mode: ReadMode::Blocking.into(),
+            last_load: None.into(),
+            has_missed: None.into(),
+        }
     }
 
     /// Within `read`, a read of records that are not resident fails, and starts the load that this returns.
@@ -36,10 +45,21 @@ impl StoredTable {
         self.last_load.take().map_or(Ok(result), Err)
     }
 
+    /// Like [`Self::call_without_blocking`], but starts no load.
+    pub(super) fn call_if_resident<T>(&self, read: impl FnOnce() -> T) -> Option<T> {
+        self.has_missed.set(Some(false));
+        let result = self.call_without_blocking(read).ok();
+        let has_missed = self.has_missed.take() == Some(true);
+        result.filter(|_| !has_missed)
+    }
+
     #[cold]
     fn handle_error(&self, error: Error) -> FatalError {
         let Error::NotResident(ranges) = error else { return error.into() };
-        self.last_load.set(Some(self.view.load_file_ranges(ranges)));
+        match self.has_missed.get() {
+            Some(_) => self.has_missed.set(Some(true)),
+            None => self.last_load.set(Some(self.view.load_file_ranges(ranges))),
+        }
         io::Error::from(io::ErrorKind::WouldBlock).into()
     }
 

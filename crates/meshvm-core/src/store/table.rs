@@ -340,6 +340,11 @@ impl Table {
         self.stored.call_without_blocking(read)
     }
 
+    /// Calls `read`, and returns `None` if it reads records that are not resident. It does not load them.
+    pub(crate) fn call_if_resident<T>(&self, read: impl FnOnce() -> T) -> Option<T> {
+        self.stored.call_if_resident(read)
+    }
+
     /// See [`crate::StoreView::prefetch`].
     pub(crate) fn prefetch_range(&self, prefix: &[u8], first_key: &[u8], bytes_max: usize) -> Option<LoadSequence> {
         self.stored.prefetch_range(prefix, first_key, bytes_max)

@@ -3,6 +3,8 @@
 //! A table is its shape, and then a [`Column`] and its operands for each word of a row. Most columns are constant or
 //! grow at a constant rate, and have no operands. Decoding a word takes about a quarter of the instructions of a code.
 
+use serde::{Deserialize, Serialize};
+
 use super::{append_varint, take_varint};
 use crate::value::Value;
 
@@ -18,21 +20,22 @@ const OUTLIER_BITS: u32 = 16;
 const SAMPLE_LENGTH: usize = 6;
 const DICTIONARY_LENGTH_MAX: usize = 32;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Shape {
     column_count: u8,
     row_count: u8,
 }
 
 /// Each operand has `width` bytes, and stands for `minimum + (operand << shift)`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Scale {
     minimum: i64,
     shift: u8,
     width: u8,
 }
 
-/// Encoded as the index of its variant and then its fields. Those of 64 bits are varints, and `minimum` is zigzag-encoded.
+/// Its encoding is that of postcard, whose calls would cost more than a short column does.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 enum Column {
     Words(Scale),
     /// The operands are the differences between the consecutive words after `first`.
@@ -314,4 +317,25 @@ fn decode_column<'a>(operands: &mut &[u8], mut column: impl ExactSizeIterator<It
         }
     }
     Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn columns_have_the_encoding_of_postcard() {
+        for value in (0..64).flat_map(|shift| [i64::MIN >> shift, i64::MAX >> shift]) {
+            let scale = Scale { minimum: value, shift: 200, width: 3 };
+            let columns =
+                [Column::Words(scale), Column::Differences { first: !value as u64, scale }, Column::Dictionary(200)];
+            for column in columns {
+                let (mut bytes, expected) = (Vec::new(), postcard::to_stdvec(&column).unwrap());
+                column.append_to(&mut bytes);
+                let mut rest = &bytes[..];
+                let decoded = postcard::to_stdvec(&Column::take(&mut rest).unwrap()).unwrap();
+                assert_eq!((&bytes, &decoded, rest.len()), (&expected, &expected, 0));
+            }
+        }
+    }
 }

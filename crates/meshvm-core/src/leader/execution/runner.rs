@@ -10,6 +10,7 @@ use meshvm_vm::{State, read_output, read_summary};
 use super::Executor;
 use super::cached_stops::find_foreign_partition;
 use super::previews::send_preview;
+use super::visit_counts::EQUIVALENT_SCAN_BYTES;
 use crate::context::Context;
 use crate::error::Result;
 use crate::leader::atomic::{Coordinator, Participant, create_size_error};
@@ -143,9 +144,13 @@ impl StopRunner<'_> {
         let is_contended = self.participant.locks.index_partition(arrival.get_queue_key())?;
         let needs_tracker = is_at_partition && (is_contended || attempt.is_some());
         let mut tracker = needs_tracker.then(|| create_tracker(&arrival, attempt.as_ref(), is_contended));
-        let mut record_visit =
-            || self.executor.visit_counts.record_visit(arrival.get_queue_key(), job.scanned_bytes.get());
-        let scanned_bytes = if is_at_partition { record_visit() } else { 0 };
+        let scanned_bytes = if is_at_partition { job.scanned_bytes.get() } else { 0 };
+        if is_at_partition && scanned_bytes == 0 && self.executor.visit_counts.record_visit(arrival.get_queue_key()) {
+            // The stop does not need the copy, so it does not wait for the disk.
+            let copy_partition =
+                || self.tail.read_partition(&stop.partition_prefix, EQUIVALENT_SCAN_BYTES, shard, context).map(drop);
+            shard.table.call_if_resident(copy_partition).transpose()?;
+        }
         let mut run_slice = || {
             let reader = self.tail.read_partition(&stop.partition_prefix, scanned_bytes, shard, context)?;
             stop.run_slice(reader, tracker.as_mut().map(|tracker| (&self.participant.locks, tracker)), context)

@@ -4,27 +4,23 @@
 use crate::token::QueueKey;
 
 const SLOT_COUNT: usize = 4096;
-/// A copy costs about as much as it would have saved this many stops.
-const UNCOPIED_VISIT_COUNT: u8 = 3;
+/// A copy costs about as much as it would have saved the stops before the last of these.
+const COPYING_VISIT_COUNT: u8 = 4;
 /// The partition cache copies a partition of up to 8 KiB for a stop that scans this much.
-const EQUIVALENT_SCAN_BYTES: usize = 1536;
+pub(super) const EQUIVALENT_SCAN_BYTES: usize = 1536;
 
-/// A direct-mapped table of the fingerprint of a partition, and its visits since another partition had the slot.
+/// A direct-mapped table of the fingerprint of a partition, and its recent visits.
 #[derive(Default)]
 pub(super) struct VisitCounts(Vec<(u8, u8)>);
 
 impl VisitCounts {
-    /// Counts a visit to `queue` by a job whose last stop has scanned `scanned_bytes`. Returns the scanned bytes by which the
-    /// partition cache should decide.
-    pub(super) fn record_visit(&mut self, queue: QueueKey, scanned_bytes: usize) -> usize {
-        if scanned_bytes > 0 {
-            return scanned_bytes;
-        }
+    /// Counts a visit to `queue`, and returns whether the partition should be copied now, unless it has a copy.
+    pub(super) fn record_visit(&mut self, queue: QueueKey) -> bool {
         self.0.resize(SLOT_COUNT, (0, 0));
         let hash = queue.get_hash() as usize;
         let (slot, fingerprint) = (&mut self.0[hash % SLOT_COUNT], (hash / SLOT_COUNT) as u8);
-        *slot = (fingerprint, if slot.0 == fingerprint { slot.1.saturating_add(1) } else { 1 });
-        if slot.1 > UNCOPIED_VISIT_COUNT { EQUIVALENT_SCAN_BYTES } else { 0 }
+        *slot = (fingerprint, if slot.0 == fingerprint { (slot.1 + 1) % COPYING_VISIT_COUNT } else { 1 });
+        slot.1 == 0
     }
 }
 
@@ -38,10 +34,8 @@ mod tests {
         for index in 0..100_000 {
             let is_frequent = index % 100 == 0;
             let name = if is_frequent { "frequent".to_owned() } else { (index % 49_999).to_string() };
-            let scanned_bytes = counts.record_visit(QueueKey::hash(name.as_bytes()), 0);
-            copy_counts[usize::from(is_frequent)] += usize::from(scanned_bytes > 0);
+            copy_counts[usize::from(is_frequent)] += usize::from(counts.record_visit(QueueKey::hash(name.as_bytes())));
         }
-        assert!(copy_counts[0] < 10 && copy_counts[1] > 850, "{copy_counts:?}");
-        assert_eq!(counts.record_visit(QueueKey::hash(b"new"), 100), 100);
+        assert!(copy_counts[0] < 10 && copy_counts[1] > 200, "{copy_counts:?}");
     }
 }
