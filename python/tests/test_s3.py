@@ -380,3 +380,14 @@ def test_cancellation_waits_for_uploads_and_leaves_no_object(start_cluster, serv
     assert server.list_names("cancelled") == []
     with pytest.raises(MeshvmError, match="was cancelled"):
         cluster.client.wait_for_operation("cancelled")
+
+
+def test_nodes_launch_the_inputs_of_objects(start_cluster, server, tmp_path):
+    client, ids = start_cluster().client, [str(index) for index in range(300)]
+    server.send_request("PUT", "data/inputs/a.csv", ("id,n\n" + "".join(f"{id},{id}\n" for id in ids[:150])).encode())
+    lines = [json.dumps({"id": id, "input": {"n": int(id)}}) for id in ids[150:]]
+    server.send_request("PUT", "data/inputs/b.jsonl", "\n".join(lines).encode())
+    (program := tmp_path / "double.py").write_text("def main(row):\n    return 2 * row['n']\n")
+    results = client.run(program, "s3://data/inputs/", job_id="inputs")
+    assert {result.id: result.value for result in results} == {id: 2 * int(id) for id in ids}
+    assert client.run(program, "s3://data/inputs/", job_id="inputs").wait()["new_count"] == 0

@@ -11,7 +11,7 @@ import pytest
 from conftest import StartCluster, find_executable, wait_until
 from test_http_schema import Api
 
-from meshvm import Client, MeshvmError
+from meshvm import Client, MeshvmError, Partitions
 
 SOURCE = "from meshvm import hop\ndef main(request):\n    while request == 'endless':\n        hop('p')\n"
 RECORD_LINE = '{"partition": "p", "key": "k", "value": 1}\n'
@@ -188,3 +188,20 @@ def test_locations_and_exports_need_their_roles(admin: Client, address: str, cre
     reader_api.send_request("POST /v1/operations/roles/cancel", expected_status=403)
     writer_api.send_request("POST /v1/operations/roles/cancel", expected_status=409)
     assert sorted(path.name for path in tmp_path.iterdir()) == ["http", "python"]
+
+
+def test_nodes_launch_programs_only_for_a_writer(
+    admin: Client, address: str, credentials: Path, tmp_path: Path
+) -> None:
+    reader, writer = (
+        Client(address, credentials=credentials, token=admin.create_token(f"sweep-{role}", role=role))
+        for role in ("reader", "writer")
+    )
+    admin.import_records([{"partition": "sweep/1", "key": "k", "value": 1}])
+    admin.add_location("sweep", tmp_path.as_uri())
+    (tmp_path / "inputs.csv").write_text("id,n\nsweep/1,1\n")
+    (program := tmp_path / "program.py").write_text(SOURCE)
+    for inputs in (Partitions("sweep/"), (tmp_path / "inputs.csv").as_uri()):
+        with pytest.raises(MeshvmError, match="needs the role writer"):
+            reader.run(program, inputs)
+        assert [result.id for result in writer.run(program, inputs)] == ["sweep/1"]
