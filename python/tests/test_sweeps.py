@@ -44,9 +44,9 @@ def assert_each_ran_once(client, prefix):
     assert counters == {prefix + name: {"run_count": 1} for name in NAMES}
 
 
-def start_slow_run(address, job_id, *arguments):
-    """Return the process of a run that takes six seconds, once its first program has ended."""
-    command = [find_executable(), f"--address={address}", "run", *arguments, f"--job-id={job_id}", "--rate=20"]
+def start_slow_run(address, job_id, *arguments, rate=20):
+    """Return the process of a run that launches `rate` programs per second, once its first program has ended."""
+    command = [find_executable(), f"--address={address}", "run", *arguments, f"--job-id={job_id}", f"--rate={rate}"]
     process = subprocess.Popen(command, stdout=subprocess.PIPE)
     assert process.stdout.readline()
     return process
@@ -87,6 +87,18 @@ def test_launches_outlast_the_client_and_the_coordinator(start_cluster, tmp_path
     )
     assert_each_ran_once(client, prefix)
     assert client.list_operations()[0]["new_count"] == PROGRAM_COUNT
+
+
+@pytest.mark.parametrize("has_url", [False, True], ids=["partitions", "url"])
+def test_slow_launches_do_not_delay_other_operations(client, address, tmp_path, has_url):
+    program, prefix = prepare_sweep(client, tmp_path)
+    url = write_inputs(client, tmp_path, prefix)
+    source = f"--inputs={url}" if has_url else f"--partitions={prefix}"
+    with start_slow_run(address, tmp_path.name, program, source, rate=1) as process:
+        client.export_records(output=(tmp_path / "export").as_uri(), partitions=prefix).wait()
+        client.get_job(tmp_path.name).cancel()
+        statuses = [json.loads(line)["status"] for line in process.stdout]
+    assert statuses.count("cancelled") > PROGRAM_COUNT / 2
 
 
 def test_repeat_has_the_first_partitions_and_launches_nothing(client, address, tmp_path):

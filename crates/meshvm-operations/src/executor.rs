@@ -10,7 +10,7 @@ use futures_util::FutureExt;
 use futures_util::future::{AbortHandle, LocalBoxFuture, Shared, abortable};
 use meshvm_client::ClientError;
 use meshvm_protocol::{GenerationId, OperationState, TaskId, TaskOutput, TaskRequest, TaskStatus, WorkCounts};
-use tokio::sync::{Semaphore, SetOnce};
+use tokio::sync::SetOnce;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -18,13 +18,12 @@ use crate::context::{OperationContext, WorkerContext};
 use crate::error::{Error, Result};
 use crate::kinds::TASK_TYPES;
 use crate::lease::{Lease, SILENCE_TIMEOUT};
+use crate::memory_pool::TaskMemory;
 use crate::task::{POLL_DURATION, TaskContext};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// A task that nobody polls ends after this. A new coordinator takes it over earlier.
 const ABANDONMENT_TIMEOUT: Duration = SILENCE_TIMEOUT;
-/// The unit of `Executor::memory`.
-const PERMIT_BYTES: usize = 1024;
 
 /// What the tasks of one generation share.
 struct Generation {
@@ -42,14 +41,14 @@ struct RunningTask {
 
 pub(crate) struct Executor {
     worker: Rc<WorkerContext>,
-    memory: Semaphore,
+    memory: Rc<TaskMemory>,
     generations: RefCell<BTreeMap<GenerationId, Rc<Generation>>>,
     tasks: RefCell<BTreeMap<TaskId, RunningTask>>,
 }
 
 impl Executor {
     pub(crate) fn new(worker: Rc<WorkerContext>) -> Rc<Self> {
-        let memory = Semaphore::new(worker.options.memory_bytes.div_ceil(PERMIT_BYTES));
+        let memory = Rc::new(TaskMemory::new(worker.options.memory_bytes));
         Rc::new(Self { worker, memory, generations: RefCell::default(), tasks: RefCell::default() })
     }
 
@@ -102,9 +101,8 @@ impl Executor {
         let task_type = TASK_TYPES.iter().find(|task_type| task_type.name == name);
         let task_type = task_type.ok_or_else(|| Error::permanent(format!("there is no task type {name:?}")))?;
         let operation_context = generation.context.wait().await.clone();
-        let permit_count = task_type.memory_bytes.min(self.worker.options.memory_bytes).div_ceil(PERMIT_BYTES);
-        let _permits = self.memory.acquire_many(permit_count as u32).await;
-        (task_type.run)(input, &TaskContext { operation_context, counts }).await
+        let _permit = self.memory.work.reserve_bytes(task_type.memory_bytes).await;
+        (task_type.run)(input, &TaskContext { operation_context, counts, memory: self.memory.clone() }).await
     }
 
     async fn poll_task(&self, id: &TaskId) -> TaskStatus {

@@ -26,6 +26,7 @@ mod executor;
 mod kinds;
 mod lease;
 mod local_node;
+mod memory_pool;
 mod pinned_shard;
 mod scratch;
 mod store;

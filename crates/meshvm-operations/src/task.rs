@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 
 use crate::context::OperationContext;
 use crate::error::{Error, Result};
+use crate::memory_pool::TaskMemory;
 
 /// How long a worker holds a `TaskRequest` whose task is still running.
 pub(crate) const POLL_DURATION: Duration = Duration::from_secs(1);
@@ -20,7 +21,7 @@ pub(crate) const POLL_DURATION: Duration = Duration::from_secs(1);
 /// A task may run more than once, also at the same time on several nodes, and may be dropped at any `await`.
 pub(crate) trait Task: Serialize + DeserializeOwned {
     const NAME: &str;
-    /// What the task reserves of the worker's memory. One task can always run.
+    /// What the task reserves of `TaskMemory::work` from its start to its end. One task can always run.
     const MEMORY_BYTES: usize;
     /// How many tasks of a step a node runs at once. By default, one computes while the other waits for the store.
     const COUNT_PER_NODE: usize = 2;
@@ -42,6 +43,7 @@ pub(crate) trait Task: Serialize + DeserializeOwned {
 pub(crate) struct TaskContext {
     pub operation_context: Rc<OperationContext>,
     pub counts: Rc<Cell<WorkCounts>>,
+    pub memory: Rc<TaskMemory>,
 }
 
 impl TaskContext {

@@ -92,15 +92,31 @@ impl Sorter {
         while let Some(start) = self.runs.len().checked_sub(FAN_IN)
             && self.runs[start].level == self.runs[self.runs.len() - 1].level
         {
-            let (level, mut builder) = (self.runs[start].level + 1, self.create_builder()?);
-            let mut entries = SortedEntries::merge_runs(self.runs.split_off(start))?;
-            while let Some(entry) = entries.peek_entry() {
-                builder.push_entry(entry)?;
-                entries.skip_entry()?;
-            }
-            self.runs.push(builder.finish(level)?);
+            self.merge_last_runs(start)?;
         }
         Ok(())
+    }
+
+    fn merge_last_runs(&mut self, first_index: usize) -> Result<()> {
+        let (level, mut builder) = (self.runs[first_index].level + 1, self.create_builder()?);
+        let mut entries = SortedEntries::merge_runs(self.runs.split_off(first_index))?;
+        while let Some(entry) = entries.peek_entry() {
+            builder.push_entry(entry)?;
+            entries.skip_entry()?;
+        }
+        self.runs.push(builder.finish(level)?);
+        Ok(())
+    }
+
+    /// Like `finish`, but the result keeps only one block in memory.
+    pub fn finish_as_single_run(mut self) -> Result<SortedEntries> {
+        if !self.buffer.is_empty() {
+            self.spill_buffer()?;
+        }
+        if self.runs.len() > 1 {
+            self.merge_last_runs(0)?;
+        }
+        self.finish()
     }
 
     pub fn finish(mut self) -> Result<SortedEntries> {
@@ -185,6 +201,13 @@ impl SortedEntries {
 
 #[test]
 fn equal_keys_stay_in_file_order_through_several_levels_of_runs() {
+    assert!(check_order(Sorter::finish) > 1);
+    assert_eq!(check_order(Sorter::finish_as_single_run), 1);
+}
+
+/// Returns the number of runs in the result of `finish`.
+#[cfg(test)]
+fn check_order(finish: fn(Sorter) -> Result<SortedEntries>) -> usize {
     let (mut sorter, mut expected) = (Sorter::new(ScratchDirectory::create_unlimited(), 45), Vec::new());
     for (split_index, row_index) in [2, 0, 1].into_iter().flat_map(|split| (0..5000_u32).map(move |row| (split, row))) {
         let key = (row_index * 7919 % 1000).to_string();
@@ -193,11 +216,13 @@ fn equal_keys_stay_in_file_order_through_several_levels_of_runs() {
         expected.push((key, split_index, row_index, entry));
     }
     assert_eq!((sorter.runs[0].level, sorter.entry_count), (2, 15_000));
-    let mut entries = sorter.finish().unwrap();
+    let mut entries = finish(sorter).unwrap();
+    let run_count = entries.0.len();
     expected.sort();
     for (.., entry) in expected {
         assert_eq!(entries.peek_entry().unwrap().bytes, entry);
         entries.skip_entry().unwrap();
     }
     assert!(entries.peek_entry().is_none());
+    run_count
 }

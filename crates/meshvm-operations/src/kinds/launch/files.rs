@@ -9,7 +9,7 @@ use meshvm_client::{
 use meshvm_protocol::{BATCH_BYTES, JobNumber, Launch, ShardId, ShardIdList, decode_record_key};
 use serde::{Deserialize, Serialize};
 
-use super::parts::{OpenSubmission, TASK_COUNT_PER_NODE};
+use super::parts::{LAUNCH_MEMORY_BYTES, OpenSubmission, TASK_COUNT_PER_NODE};
 use crate::blocking::run_blocking;
 use crate::coordinator::Coordinator;
 use crate::error::{Error, Result};
@@ -136,7 +136,7 @@ pub(crate) struct LaunchRows {
 
 impl Task for LaunchRows {
     const NAME: &str = "launch: launch rows";
-    const MEMORY_BYTES: usize = ShardRows::MEMORY_BYTES;
+    const MEMORY_BYTES: usize = 0;
     const COUNT_PER_NODE: usize = TASK_COUNT_PER_NODE;
     type Output = Result<NewCounts, MissingSplits>;
 
@@ -145,13 +145,16 @@ impl Task for LaunchRows {
     }
 
     async fn run(self, context: &TaskContext) -> Result<Self::Output> {
-        let sorter = match self.rows.collect_runs(context).await? {
-            Ok(sorter) => sorter,
+        let sort_permit = context.memory.work.reserve_bytes(ShardRows::MEMORY_BYTES).await;
+        let entries = match self.rows.collect_runs(context).await? {
+            Ok(sorter) => run_blocking(move || Ok(sorter.finish_as_single_run()?)).await?,
             Err(missing) => return Ok(Err(missing)),
         };
+        drop(sort_permit);
+        let _permit = context.memory.launches.reserve_bytes(LAUNCH_MEMORY_BYTES).await;
         // A failure of the scratch files keeps its kind, so that the task is repeated.
         let read_error = std::cell::Cell::new(None);
-        let chunks = stream::try_unfold(run_blocking(move || Ok(sorter.finish()?)).await?, async |entries| {
+        let chunks = stream::try_unfold(entries, async |entries| {
             let (chunk, entries) = read_chunk(entries, Launch::new).await.map_err(|error| {
                 let message = error.to_string();
                 read_error.set(Some(error));

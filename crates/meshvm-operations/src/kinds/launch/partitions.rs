@@ -4,7 +4,7 @@ use meshvm_client::{LAUNCH_STEP, ListLauncher, NewCounts, ShardListWriter};
 use meshvm_protocol::{IdList, JobNumber, ShardId, ShardIdList};
 use serde::{Deserialize, Serialize};
 
-use super::parts::{OpenSubmission, TASK_COUNT_PER_NODE};
+use super::parts::{LAUNCH_MEMORY_BYTES, OpenSubmission, TASK_COUNT_PER_NODE};
 use crate::coordinator::Coordinator;
 use crate::error::{Error, Result};
 use crate::task::{Task, TaskContext};
@@ -63,7 +63,7 @@ pub(crate) struct LaunchPartitions {
 
 impl Task for LaunchPartitions {
     const NAME: &str = "launch: launch partitions";
-    const MEMORY_BYTES: usize = 512 << 10;
+    const MEMORY_BYTES: usize = 0;
     const COUNT_PER_NODE: usize = TASK_COUNT_PER_NODE;
     type Output = NewCounts;
 
@@ -72,6 +72,7 @@ impl Task for LaunchPartitions {
     }
 
     async fn run(self, context: &TaskContext) -> Result<NewCounts> {
+        let _permit = context.memory.launches.reserve_bytes(LAUNCH_MEMORY_BYTES).await;
         Ok(self.launcher.launch_partitions(&context.client, self.list, |count| context.add_progress(count, 0)).await?)
     }
 }

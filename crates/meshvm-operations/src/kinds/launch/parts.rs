@@ -8,6 +8,8 @@ use crate::error::Result;
 
 /// The tasks mostly wait for their shards, and each has a share of the rate, so a node runs all of its own at once.
 pub(super) const TASK_COUNT_PER_NODE: usize = 256;
+/// What a task reserves of `TaskMemory::launches`, for one block of ids or rows and one chunk of launches.
+pub(super) const LAUNCH_MEMORY_BYTES: usize = 512 << 10;
 
 pub(super) struct OpenSubmission {
     pub plan: LaunchPlan,
