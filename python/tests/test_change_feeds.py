@@ -240,3 +240,18 @@ def test_http_follower_gets_a_later_change_and_metrics_have_the_feed(client, add
     assert 'meshvm_feed_retention_seconds{feed="http"} 3600' in api.send_request("GET /metrics")
     api.send_request("DELETE /v1/feeds/http")
     wait_until(lambda: "meshvm_feed_shards 0" in api.send_request("GET /metrics"))
+
+
+def test_restore_of_many_snapshots_stays_below_the_limit_on_open_cuts(start_cluster, tmp_path):
+    address = start_cluster()[0]["address"]
+    cluster, environment = Client(address), os.environ | {"MESHVM_ADDRESS": address}
+    cluster.import_records(build_records("p", 20))
+    names = [f"feed{index}" for index in range(20)]
+    for name in names:
+        cluster.create_feed(name, snapshot=True)
+    subprocess.run([find_executable(), "backup", tmp_path / "backup"], env=environment, check=True)
+    command = [find_executable(), "restore", tmp_path / "backup", "--overwrite"]
+    restore = subprocess.run(command, env=environment, check=True, capture_output=True, text=True)
+    assert "exports or backups are in progress" not in restore.stderr
+    for name in names:
+        assert sort_records(read_changes(cluster, name)[0]) == sort_records(build_records("p", 20))

@@ -21,6 +21,8 @@ const POLL_INTERVAL_MIN: Duration = Duration::from_millis(20);
 const POLL_INTERVAL_MAX: Duration = Duration::from_secs(1);
 /// How often a node checks whether it must complete the start or the deletion of a feed.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// A restore or a recovery starts all feeds at once, and their cuts must leave room for those of exports and backups.
+const OPEN_CUT_COUNT_MAX: usize = 4;
 
 #[derive(Debug, PartialEq, Serialize)]
 pub struct FeedListing {
@@ -66,6 +68,10 @@ pub(super) async fn sleep_between_polls(start_time: Instant) {
 
 fn is_settled(table: &FeedTable) -> bool {
     table.installed_version == table.version && table.feeds.iter().all(|feed| feed.is_ready)
+}
+
+fn count_open_cuts(table: &FeedTable) -> usize {
+    table.feeds.iter().filter(|feed| feed.cut.is_some() && !feed.is_ready).count()
 }
 
 impl Client {
@@ -174,7 +180,10 @@ impl Client {
                         feed.definition.name
                     );
                     return Err(RequestError::DiskFull(*disk).into());
-                } else if feed.cut.is_none() && progress.contains(&(feed.id, FeedProgress::Pending)) {
+                } else if feed.cut.is_none()
+                    && progress.contains(&(feed.id, FeedProgress::Pending))
+                    && count_open_cuts(&table) < OPEN_CUT_COUNT_MAX
+                {
                     table = self.assign_cut(feed.id).await?;
                 }
             }
