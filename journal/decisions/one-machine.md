@@ -4,7 +4,8 @@
 
 After [the leader's path](leader-path.md), the targets on one machine were still far: 60 µs per stop of `main`, 1.5 times Valkey's speed for `main` and `scan`, 1.2 times for `hot`, and 0.7 of the CPU time of `027f131` for every other shape.
 
-**All of them are still missed.** The profiles are flat, and the changes below gain 2 to 14% each, in the cases that they affect. No wall time was measured, because the machine had a load of 80 to 185 on 32 vCPUs.
+**All of them are still missed.** The profiles are flat, and the changes below gain 2 to 14% each, in the cases that they affect. The machine mostly had a load of 80 to 185 on 32 vCPUs, so no wall time is usable.
+At a load of 22 to 40, `hot --programs 25000` took 7.6 and 9.6 s before, and 10.7, 11.9 and 9.1 s with these and unrelated changes. The former build took 80 s at a load of 120. So a regression of `hot` is not excluded.
 
 ## Method
 
