@@ -11,6 +11,12 @@ use crate::io::Timestamp;
 pub(super) const WITHDRAWAL_INTERVAL: Duration = Duration::from_secs(1);
 const WITHDRAWAL_DURATION: Duration = Duration::from_secs(3);
 const PONG_DELAY_SMOOTHING_DIVISOR: u32 = 16;
+/// A channel has up to ten samples per second.
+const CHANNEL_SMOOTHING_DIVISOR: u32 = 4;
+/// Of the average over all channels.
+const TOLERATED_DELAY_PERCENT: u32 = 110;
+/// A ping and its pong can each wait for another message, and then for their phase.
+const TOLERATED_DELAY_MIN: Duration = Duration::from_millis(50);
 /// A pong that ends a cut says nothing about the load.
 const PONG_DELAY_SAMPLE_EXCESS_MAX: Duration = Duration::from_millis(300);
 
@@ -45,8 +51,15 @@ impl Relays {
         self.withdrawal_ends.get(&node).is_some_and(|&end| now < end)
     }
 
-    pub(super) fn record_pong_delay(&mut self, delay: Duration) {
+    /// Returns the time that a relay adds to a path, if its pongs take `channel_delay`. It is zero for a typical one.
+    pub(super) fn estimate_excess_delay(&self, channel_delay: Duration) -> Duration {
+        channel_delay.saturating_sub((self.pong_delay * TOLERATED_DELAY_PERCENT / 100).max(TOLERATED_DELAY_MIN))
+    }
+
+    /// Updates the averages of all channels and of one, which is `channel_delay`.
+    pub(super) fn record_pong_delay(&mut self, delay: Duration, channel_delay: &mut Duration) {
         let sample = delay.min(2 * self.pong_delay + PONG_DELAY_SAMPLE_EXCESS_MAX);
+        *channel_delay = (*channel_delay * (CHANNEL_SMOOTHING_DIVISOR - 1) + sample) / CHANNEL_SMOOTHING_DIVISOR;
         self.pong_delay =
             (self.pong_delay * (PONG_DELAY_SMOOTHING_DIVISOR - 1) + sample) / PONG_DELAY_SMOOTHING_DIVISOR;
     }

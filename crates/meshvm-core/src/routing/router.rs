@@ -31,6 +31,8 @@ const DEFERRAL_TIME: Duration = Duration::from_millis(20);
 const DEFERRED_COUNT_MAX: usize = 16;
 /// The messages for which an empty channel keeps room.
 const PENDING_CAPACITY_MAX: usize = 32;
+/// Skipping a phase delays this leg by that phase, and a later leg by up to another.
+const SKIPPED_PHASE_DELAY: Duration = Duration::from_millis(16);
 /// Allows the longest path and two detours. The last relay sends directly.
 const RELAY_COUNT_MAX: u8 = 5;
 /// Bounds the search for a detour through a third failure domain.
@@ -55,6 +57,8 @@ struct Channel {
     has_urgent_message: bool,
     next_ping: Timestamp,
     first_unanswered_ping: Option<Timestamp>,
+    /// A moving average of the time from a ping to its pong.
+    pong_delay: Duration,
     /// Since the last pong, the peer has refused a connection or been silent for the detour timeout.
     is_lost: bool,
 }
@@ -188,8 +192,8 @@ impl Router {
         let mut next_nodes: SmallVec<[_; 4]> = self.grid.iter_next_nodes(self.node, header.destination).collect();
         next_nodes.retain(|node| *node == header.destination || !self.relays.has_withdrawn(*node, now));
         next_nodes.sort_by_key(|&node| {
-            let phase_count = self.channels.get(&node).map_or(0, |channel| self.count_phases_until(channel));
-            (phase_count, ![header.source, header.destination].iter().any(|&end| self.relays.share_domain(node, end)))
+            let delay = self.estimate_leg_delay(node, header.destination, now);
+            (delay, ![header.source, header.destination].iter().any(|&end| self.relays.share_domain(node, end)))
         });
         let mut least_silent = None;
         for next_node in next_nodes {
@@ -218,6 +222,15 @@ impl Router {
             header.relay_count = RELAY_COUNT_MAX;
         }
         Some(detour.inspect(|&node| _ = self.probe_channel(node, now)).unwrap_or(next_node))
+    }
+
+    /// Returns how much later than on the best path a message for `destination` arrives if `next_node` is its first leg.
+    fn estimate_leg_delay(&self, next_node: NodeId, destination: NodeId, now: Timestamp) -> Duration {
+        let Some(channel) = self.channels.get(&next_node) else { return Duration::ZERO };
+        let silence = channel.first_unanswered_ping.map_or(Duration::ZERO, |sent| now - sent);
+        let excess_delay = self.relays.estimate_excess_delay(channel.pong_delay.max(silence));
+        let phase_delay = SKIPPED_PHASE_DELAY * self.count_phases_until(channel) as u32;
+        phase_delay + if next_node == destination { Duration::ZERO } else { excess_delay }
     }
 
     fn choose_detour(&self, &RelayHeader { source, destination, .. }: &RelayHeader, now: Timestamp) -> Option<NodeId> {
@@ -342,7 +355,7 @@ impl Router {
         let channel = self.channels.entry(peer).or_default();
         channel.is_lost = false;
         if let Some(sent) = channel.first_unanswered_ping.take() {
-            self.relays.record_pong_delay(now - sent);
+            self.relays.record_pong_delay(now - sent, &mut channel.pong_delay);
         }
     }
 

@@ -1,0 +1,12 @@
+# Slow homes and slow relays on 400 machines
+
+## Problem
+
+90% of the main job's programs end after 4.3 s, and the job after 6.1 s ([the time account](time-account.md)). The last programs have their homes on a few
+saturated machines. Each hop needs a part of the input from the home, so theirs take 200 to 500 ms instead of 75. Another 4 to 5% of all hops take over 240 ms,
+which points to those machines as relays.
+
+## The question for 400 machines
+
+Does the job end sooner if a late part makes a program take its whole input, if relays are chosen by their delay, or with more dimensions? The slow machines
+are the 1 to 3% whose hosts are overloaded by the job itself, and a grid of three dimensions needs over 144 nodes. Neither exists in a smaller cluster.
