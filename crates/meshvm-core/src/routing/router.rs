@@ -542,6 +542,24 @@ mod tests {
     }
 
     #[test]
+    fn relay_with_late_pongs_is_avoided_until_they_are_timely_again() {
+        let (mut router, mut now) = (create_router(16, 1), Timestamp::default());
+        // Node 2 is the preferred relay to node 6, and its pongs never take long enough for a silence.
+        for (delay_ms, expected) in [(30, 2), (140, 5), (30, 2)] {
+            for _ in 0..10 {
+                for (node, delay_ms) in [(2, delay_ms), (3, 30), (4, 30), (5, 30), (9, 30)] {
+                    router.probe_channel(NodeId(node), now);
+                    router.record_pong(NodeId(node), now + Duration::from_millis(delay_ms));
+                }
+                now = now + Duration::from_millis(200);
+            }
+            assert_eq!(choose_first_leg(&mut router, NodeId(6), now), NodeId(expected), "{delay_ms} ms");
+            assert_eq!(choose_first_leg(&mut router, NodeId(2), now), NodeId(2));
+            [2, 5].into_iter().for_each(|node| router.record_pong(NodeId(node), now));
+        }
+    }
+
+    #[test]
     fn broadcast_enters_a_row_through_another_node_if_the_neighbour_is_lost() {
         let (now, mut router, mut messages) = (Timestamp::default(), create_router(16, 1), Vec::new());
         router.record_loss(NodeId(5), now);
