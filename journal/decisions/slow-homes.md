@@ -10,3 +10,8 @@ which points to those machines as relays.
 
 Does the job end sooner if a late part makes a program take its whole input, if relays are chosen by their delay, or with more dimensions? The slow machines
 are the 1 to 3% whose hosts are overloaded by the job itself, and a grid of three dimensions needs over 144 nodes. Neither exists in a smaller cluster.
+
+## The second question
+
+With both, 97% of the programs end after 4.0 s and the job after 5.3, and the last ones still have two or three homes. Does it help to move those homes' runs to their
+neighbours, to work in the second half of a phase, or to have a gateway per line of the grid?

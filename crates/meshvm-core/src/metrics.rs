@@ -139,6 +139,8 @@ define_counters! {
     input_parts_prefetched,
     /// Trial runs at a program's home, ahead of its real stops.
     stops_run_ahead,
+    /// Such runs that this node has taken over from a slower home.
+    runs_adopted,
     /// Stops for which such a run had sent the parts of the input.
     stops_predicted,
     /// Inputs that were left at the home shard and then requested whole.

@@ -249,6 +249,8 @@ impl Leader {
     ) -> Result<bool> {
         self.borrow_runner(services).finish_tasks(shard, context)?;
         self.borrow_runner(services).resume_cached_stops(context);
+        let (predicted_parts, inbox) = (&services.runtime.predicted_parts, &mut self.custody.inbox);
+        self.executor.get_remote_inputs().resume_predicted_stops(predicted_parts, inbox, &mut self.payloads);
         self.participant.release_locks(&mut self.tail, &mut self.custody.inbox, shard, context)?;
         self.imports.resume_imports(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;
         self.undos.resume_requests(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;

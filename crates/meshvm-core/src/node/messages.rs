@@ -38,7 +38,7 @@ impl Node {
                 && !matches!(
                     body,
                     Body::Ping(_)
-                        | Body::Pong
+                        | Body::Pong { .. }
                         | Body::RelayWithdrawal
                         | Body::PathLoss(_)
                         | Body::Gateway(_)
@@ -101,7 +101,7 @@ impl Node {
             Body::RunAhead(message) => self.handle_run_ahead_message(sender, message)?,
             Body::Keepalive => self.raft_services.liveness.record_keepalive(sender, context.now),
             Body::Ping(clock) => context.router.answer_ping(sender, clock, context.now),
-            Body::Pong => context.router.record_pong(sender, context.now),
+            Body::Pong { mean_delay_ms } => context.router.handle_pong(sender, mean_delay_ms, context.now),
             Body::RelayWithdrawal => context.router.record_withdrawal(sender, context.now),
             Body::PathLoss(node) => context.router.record_relay_loss(node),
             Body::Membership(message) => {
@@ -309,6 +309,11 @@ impl Node {
             RunAheadMessage::InputParts(stop, parts) => {
                 let score = services.runtime.modules.get(stop.program.job).map(|job| job.prediction_score);
                 services.runtime.predicted_parts.insert(stop, parts, score, &context.memory.previews);
+            }
+            RunAheadMessage::Run { next_stop, image, input } => {
+                if let Some(job) = services.runtime.modules.get(next_stop.program.job) {
+                    services.run_ahead.adopt_run(next_stop, job, image, input, context);
+                }
             }
         }
         Ok(())

@@ -244,9 +244,9 @@ const RELAYED_PART_MARGIN: usize = 64;
 /// Bounds the round trips of one stop. On a contended partition, each run may need another part.
 const PART_COUNT_MAX: usize = 7;
 /// A larger input costs more to carry than a slow home does.
-const LATE_INPUT_BYTES_MAX: usize = 96 << 10;
+pub(super) const LATE_INPUT_BYTES_MAX: usize = 96 << 10;
 /// Of the hop latency.
-const PART_TIMEOUT_PERCENT: u32 = 125;
+const PART_TIMEOUT_PERCENT: u32 = 250;
 /// The hop latency is too low at the start of a job, when it is still that of the idle cluster.
 const PART_TIMEOUT_MIN: Duration = Duration::from_millis(120);
 

@@ -3,6 +3,7 @@
 //!
 //! These runs use copies of the partitions that may be outdated, and their writes and results are discarded. Only parts of
 //! the input leave them, and the input is immutable. So a run that is lost, late or wrong costs only time.
+//! A home that is much slower than its neighbours passes its runs to them (journal/decisions/slow-homes.md).
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -12,19 +13,19 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{pack_quickly, unpack};
+use meshvm_protocol::{NodeId, pack_quickly, unpack};
 use meshvm_vm::{InputPart, State, read_summary};
 use rustc_hash::FxHashMap;
 
 use super::offers::predict_stop_node;
-use super::planner::is_too_large_for_part;
+use super::planner::{LATE_INPUT_BYTES_MAX, is_too_large_for_part};
 use crate::context::Context;
 use crate::error::Result;
 use crate::flow::Reservation;
 use crate::io::Timestamp;
 use crate::stop::{DELEGATED_GAS_MAX, Ending, LoadedJob, RunningStop, Runtime, STOP_OVERHEAD_GAS};
 use crate::store::{Key, PartitionCopy, TableReader, encode_write, keys, visit_writes};
-use crate::token::QueueKey;
+use crate::token::{ProgramKey, QueueKey};
 use crate::wire::{Body, PredictedStop, RunAheadMessage};
 
 /// Copying a larger partition for each stop costs more than the wait for a part.
@@ -45,7 +46,20 @@ struct Run {
     state: State,
     /// No stop on this node has shown yet whether predictions help the job.
     is_tentative: bool,
+    /// This node is not the home, so `reservation` includes `input`, and the run does not move again.
+    is_adopted: bool,
     reservation: Reservation,
+}
+
+impl Run {
+    /// Each stop of a run passes this node twice, so a slow node's programs would end the job. The neighbours have the job's
+    /// module once the run is no longer tentative.
+    fn choose_successor(&self, context: &Context) -> Option<NodeId> {
+        let ProgramKey { home, serial, .. } = self.next_stop.program;
+        let seed = serial.wrapping_add(home.0.into());
+        let may_move = !self.is_adopted && !self.is_tentative && self.input.len() <= LATE_INPUT_BYTES_MAX;
+        context.router.find_faster_neighbour(seed, context.now).filter(|_| may_move)
+    }
 }
 
 struct Records {
@@ -106,11 +120,29 @@ impl RunAhead {
                 input: input.clone(),
                 state,
                 is_tentative: true,
+                is_adopted: false,
                 reservation,
             },
             context,
         );
         job.prediction_score.get_points() > 0
+    }
+
+    /// Continues the run of a slower node.
+    pub(crate) fn adopt_run(
+        &mut self,
+        next_stop: PredictedStop,
+        job: LoadedJob,
+        image: Bytes,
+        input: Bytes,
+        context: &mut Context,
+    ) {
+        if let Some(reservation) = context.memory.run_ahead.try_reserve(size_of::<Run>() + image.len() + input.len()) {
+            context.counters.runs_adopted += 1;
+            let state = State { image, ..State::default() };
+            let run = Run { next_stop, job, input, state, is_tentative: false, is_adopted: true, reservation };
+            self.await_records(run, context);
+        }
     }
 
     fn await_records(&mut self, run: Run, context: &mut Context) {
@@ -201,7 +233,13 @@ impl RunAhead {
             && context.memory.run_ahead.is_below_limit()
         {
             run.next_stop.stop_index += 1;
-            run.reservation.resize(size_of::<Run>() + state.image.len());
+            if let Some(node) = run.choose_successor(context) {
+                let message = RunAheadMessage::Run { next_stop: run.next_stop, image: state.image, input: run.input };
+                context.send(node, Body::RunAhead(message));
+                return Ok(gas);
+            }
+            let input_bytes = if run.is_adopted { run.input.len() } else { 0 };
+            run.reservation.resize(size_of::<Run>() + state.image.len() + input_bytes);
             self.await_records(Run { state, ..run }, context);
         }
         Ok(gas)

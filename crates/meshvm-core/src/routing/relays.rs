@@ -17,6 +17,9 @@ const CHANNEL_SMOOTHING_DIVISOR: u32 = 4;
 const TOLERATED_DELAY_PERCENT: u32 = 110;
 /// A ping and its pong can each wait for another message, and then for their phase.
 const TOLERATED_DELAY_MIN: Duration = Duration::from_millis(50);
+/// The mean on the schedule if no node is late: half a cycle for the ping, and a whole one for its pong.
+const SCHEDULED_PONG_DELAY: Duration = Duration::from_millis(36);
+const SLOW_DELAY_PERCENT: u32 = 150;
 /// A pong that ends a cut says nothing about the load.
 const PONG_DELAY_SAMPLE_EXCESS_MAX: Duration = Duration::from_millis(300);
 
@@ -54,6 +57,11 @@ impl Relays {
     /// Returns the time that a relay adds to a path, if its pongs take `channel_delay`. It is zero for a typical one.
     pub(super) fn estimate_excess_delay(&self, channel_delay: Duration) -> Duration {
         channel_delay.saturating_sub((self.pong_delay * TOLERATED_DELAY_PERCENT / 100).max(TOLERATED_DELAY_MIN))
+    }
+
+    /// Compares this node's average with that of a peer. Each includes the node's own delay, and the mean of its neighbours'.
+    pub(super) fn is_much_slower_than(&self, peer_pong_delay: Duration) -> bool {
+        self.pong_delay > peer_pong_delay.max(SCHEDULED_PONG_DELAY) * SLOW_DELAY_PERCENT / 100
     }
 
     /// Updates the averages of all channels and of one, which is `channel_delay`.

@@ -59,6 +59,8 @@ struct Channel {
     first_unanswered_ping: Option<Timestamp>,
     /// A moving average of the time from a ping to its pong.
     pong_delay: Duration,
+    /// The peer's own average over all its channels, from its last pong.
+    peer_pong_delay: Option<Duration>,
     /// Since the last pong, the peer has refused a connection or been silent for the detour timeout.
     is_lost: bool,
 }
@@ -67,6 +69,8 @@ struct Channel {
 pub(crate) struct Router {
     node: NodeId,
     grid: Grid,
+    /// In `grid`, if it has several dimensions.
+    neighbours: Vec<NodeId>,
     relays: Relays,
     channels: FxHashMap<NodeId, Channel>,
     due_channels: Vec<NodeId>,
@@ -100,9 +104,11 @@ impl Router {
         self.grid = Grid::new(domains.concat(), dimension_count);
         self.relaying_rate = if is_large { 0.0 } else { BUSY_MESSAGE_RATE };
         self.channels.values_mut().for_each(|channel| channel.dimension = None);
+        self.neighbours.clear();
         for &peer in map.members.keys().filter(|_| dimension_count > 1) {
             if let Some(dimension) = self.grid.find_dimension(self.node, peer) {
                 self.channels.entry(peer).or_default().dimension = Some(dimension);
+                self.neighbours.push(peer);
             }
         }
     }
@@ -348,7 +354,24 @@ impl Router {
     pub(crate) fn answer_ping(&mut self, peer: NodeId, peer_clock: Duration, now: Timestamp) {
         self.schedule.observe_clock(peer_clock, now);
         self.record_contact(peer, now);
-        self.enqueue(peer, Body::Pong.into(), now);
+        self.send_pong(peer, now);
+    }
+
+    fn send_pong(&mut self, peer: NodeId, now: Timestamp) {
+        let mean_delay_ms = self.relays.pong_delay.as_millis().try_into().unwrap_or(u16::MAX);
+        self.enqueue(peer, Body::Pong { mean_delay_ms }.into(), now);
+    }
+
+    pub(crate) fn handle_pong(&mut self, peer: NodeId, mean_delay_ms: u16, now: Timestamp) {
+        self.channels.entry(peer).or_default().peer_pong_delay = Some(Duration::from_millis(mean_delay_ms.into()));
+        self.record_pong(peer, now);
+    }
+
+    /// Returns the neighbour that `seed` selects, if its round trips are much shorter than this node's.
+    pub(crate) fn find_faster_neighbour(&self, seed: u64, now: Timestamp) -> Option<NodeId> {
+        let node = *self.neighbours.get((seed as usize).checked_rem(self.neighbours.len())?)?;
+        let peer_delay = self.channels.get(&node)?.peer_pong_delay?;
+        (self.relays.is_much_slower_than(peer_delay) && self.is_usable_relay(node, now)).then_some(node)
     }
 
     pub(crate) fn record_pong(&mut self, peer: NodeId, now: Timestamp) {
@@ -362,7 +385,7 @@ impl Router {
     /// Counts a part of a long message from `peer` as the ping and the pong that wait behind it.
     pub(crate) fn record_progress(&mut self, peer: NodeId, now: Timestamp) {
         self.record_pong(peer, now);
-        self.enqueue(peer, Body::Pong.into(), now);
+        self.send_pong(peer, now);
     }
 
     fn enqueue(&mut self, peer: NodeId, message: PeerMessage, now: Timestamp) {
@@ -436,12 +459,12 @@ mod tests {
             }));
             router.due_channels.clear();
             router.deferred_channels.clear();
-            router.forward(header, Body::Pong, Duration::from_secs(1), now);
+            router.forward(header, Body::Pong { mean_delay_ms: 0 }, Duration::from_secs(1), now);
             let mut messages = router
                 .channels
                 .iter()
                 .flat_map(|(node, channel)| channel.pending.iter().map(move |message| (*node, message)));
-            let (next_node, message) = messages.find(|(_, message)| matches!(message.body, Body::Pong)).unwrap();
+            let (next_node, message) = messages.find(|(_, message)| matches!(message.body, Body::Pong { .. })).unwrap();
             if Some(next_node) == peer {
                 return false;
             }

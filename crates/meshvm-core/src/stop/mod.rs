@@ -29,7 +29,7 @@ use self::locking_host::{LockView, LockingHost};
 pub(crate) use self::modules::{LoadedJob, ModuleCache};
 pub use self::panics::install_panic_hook;
 use self::panics::{GuardedHost, catch_vm_panic};
-use self::predicted_parts::PredictedParts;
+pub(crate) use self::predicted_parts::PredictedParts;
 pub(crate) use self::prepared::Ending;
 use self::shared_input::InputSlot;
 pub(crate) use self::shared_input::SharedInput;

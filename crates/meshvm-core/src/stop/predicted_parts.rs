@@ -86,9 +86,16 @@ impl PredictedParts {
 
     /// Removes the parts for the stop that follows `transfer`.
     pub(crate) fn take_parts(&mut self, transfer: &Transfer) -> Option<Vec<InputPart>> {
+        Some(self.predictions.remove(&self.find_stop(transfer)?)?.parts)
+    }
+
+    pub(crate) fn has_parts(&self, transfer: &Transfer) -> bool {
+        self.find_stop(transfer).is_some_and(|stop| self.predictions.contains_key(&stop))
+    }
+
+    fn find_stop(&self, transfer: &Transfer) -> Option<PredictedStop> {
         let input_hash = transfer.get_input().get_hash().filter(|_| !self.predictions.is_empty())?;
-        let stop = PredictedStop { program: transfer.program, input_hash, stop_index: transfer.get_next_stop_index() };
-        Some(self.predictions.remove(&stop)?.parts)
+        Some(PredictedStop { program: transfer.program, input_hash, stop_index: transfer.get_next_stop_index() })
     }
 
     pub(crate) fn remove_expired(&mut self, hop_latency: Duration, now: Timestamp) {

@@ -96,7 +96,10 @@ pub(crate) enum Body {
     Keepalive,
     /// Tests one link, so neither is relayed. It carries the clock of the grid's schedule.
     Ping(Duration),
-    Pong,
+    /// With the sender's average time from a ping to its pong, over all its channels.
+    Pong {
+        mean_delay_ms: u16,
+    },
     /// For the leader of a shard.
     Custody(ShardId, CustodyMessage),
     /// Any replica of `shard` answers the leader of `reply_to`, or else the sender's delegate, if it has the payload.
@@ -386,7 +389,7 @@ impl PeerMessage {
     /// answer at most one may be, or the routing timeout would expire.
     pub(crate) fn is_deferrable(&self) -> bool {
         match &self.body {
-            Body::Ping(_) | Body::Pong => true,
+            Body::Ping(_) | Body::Pong { .. } => true,
             _ if self.relay.is_none() => false,
             Body::Receipts { congested_queues, .. } => congested_queues.is_empty(),
             Body::Finished(_) | Body::Custody(_, CustodyMessage::DropLink(_)) => true,
@@ -453,7 +456,7 @@ impl PeerMessage {
             Body::Health { .. } => "health",
             Body::DiskSpace(_) => "disk_space",
             Body::VersionNotice => "version_notice",
-            Body::Ping(_) | Body::Pong => "ping",
+            Body::Ping(_) | Body::Pong { .. } => "ping",
             Body::RelayWithdrawal => "relay_withdrawal",
             Body::PathLoss(_) => "path_loss",
             Body::Custody(_, CustodyMessage::Offer { .. }) => "offer",

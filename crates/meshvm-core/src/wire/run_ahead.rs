@@ -15,6 +15,8 @@ pub(crate) enum RunAheadMessage {
     Records { partition_prefix: Bytes, records: Option<Bytes> },
     /// To the node that will probably run the stop.
     InputParts(PredictedStop, Vec<InputPart>),
+    /// From a slow home to the neighbour that continues the run.
+    Run { next_stop: PredictedStop, image: Bytes, input: Bytes },
 }
 
 /// A part is valid for any stop whose token names `input_hash`. The other fields only say where it is useful.
@@ -33,6 +35,7 @@ impl RunAheadMessage {
                 partition_prefix.len() + records.as_ref().map_or(0, Bytes::len)
             }
             Self::InputParts(_, parts) => parts.iter().map(|part| part.bytes.len()).sum(),
+            Self::Run { image, input, .. } => image.len() + input.len(),
         }
     }
 
@@ -41,6 +44,7 @@ impl RunAheadMessage {
             Self::RecordsRequest { .. } => "records_request",
             Self::Records { .. } => "records",
             Self::InputParts(..) => "input_parts",
+            Self::Run { .. } => "run",
         }
     }
 }

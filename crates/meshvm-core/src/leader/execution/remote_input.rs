@@ -24,12 +24,12 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::flow::{Pool, Reservation};
 use crate::io::{SharedFile, Timestamp, find_earliest};
-use crate::leader::custody::{Arrival, Inbox};
+use crate::leader::custody::{Arrival, ArrivalCause, Inbox};
 use crate::leader::payloads::PayloadRequests;
 use crate::leader::services::LeaderServices;
 use crate::placement::{choose_input_range, choose_part_timeout, estimate_input_request_cost};
 use crate::state::{HomeJob, Shard};
-use crate::stop::SharedInput;
+use crate::stop::{PredictedParts, SharedInput};
 use crate::token::{InputHash, InputReference, ProgramKey, TransferId};
 use crate::wire::{InputRange, PayloadId};
 
@@ -142,6 +142,23 @@ impl RemoteInputs {
             && let Some(timeout) = choose_part_timeout(input_length, context)
         {
             self.part_deadlines.push_back((context.now + timeout, payload));
+        }
+    }
+
+    /// Continues the stops whose predicted parts have arrived before the ones that they have requested.
+    pub(crate) fn resume_predicted_stops(
+        &mut self,
+        predicted_parts: &PredictedParts,
+        inbox: &mut Inbox,
+        payloads: &mut PayloadRequests,
+    ) {
+        let is_predicted = |payload: &PayloadId, arrival: &mut Arrival| {
+            matches!(payload, PayloadId::InputPart { range: Some(_), .. })
+                && matches!(&arrival.cause, ArrivalCause::Transfer { token, .. } if predicted_parts.has_parts(&token.transfer))
+        };
+        for (payload, arrival) in self.waits.extract_if(is_predicted) {
+            payloads.end_request(payload);
+            inbox.enqueue_first(arrival);
         }
     }
 
