@@ -15,3 +15,8 @@ are the 1 to 3% whose hosts are overloaded by the job itself, and a grid of thre
 
 With both, 97% of the programs end after 4.0 s and the job after 5.3, and the last ones still have two or three homes. Does it help to move those homes' runs to their
 neighbours, to work in the second half of a phase, or to have a gateway per line of the grid?
+
+## The third question
+
+The last homes now have a backlog of stops and timely pongs, and some hops take 1.2 s. Does the queue's delay find those homes, does an earlier repetition end those hops, and do
+handovers for stolen time still gain? What is the ratio to Valkey then?

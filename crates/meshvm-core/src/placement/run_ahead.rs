@@ -76,7 +76,8 @@ enum Progress {
 pub(crate) struct RunAhead {
     /// By the table key prefix of the partition, each with whether the next sweep removes it.
     partitions: FxHashMap<Key, (Progress, bool)>,
-    runnable: VecDeque<(Run, Rc<Records>)>,
+    /// Each with the time since which it waits.
+    runnable: VecDeque<(Run, Rc<Records>, Timestamp)>,
     next_sweep: Timestamp,
     /// Present while each step leaves runnable stops.
     next_saturation_check: Option<Timestamp>,
@@ -150,7 +151,7 @@ impl RunAhead {
         match self.partitions.entry(keys::encode_record(summary.partition, "")) {
             Entry::Occupied(entry) => match &mut entry.into_mut().0 {
                 Progress::Requested(runs) => runs.push(run),
-                Progress::Received(records) => self.runnable.push_back((run, records.clone())),
+                Progress::Received(records) => self.runnable.push_back((run, records.clone(), context.now)),
             },
             Entry::Vacant(entry) => {
                 let shard = context.map.locate_partition(summary.partition);
@@ -177,7 +178,7 @@ impl RunAhead {
         })?;
         let pool = &context.memory.run_ahead_records;
         let records = Rc::new(Records { _reservation: pool.reserve(copy.memory_bytes()), copy });
-        self.runnable.extend(runs.into_iter().map(|run| (run, records.clone())));
+        self.runnable.extend(runs.into_iter().map(|run| (run, records.clone(), context.now)));
         if pool.is_below_limit() {
             self.partitions.insert(prefix, (Progress::Received(records), false));
         }
@@ -192,8 +193,9 @@ impl RunAhead {
     pub(crate) fn run_stops(&mut self, gas_max: u64, runtime: &mut Runtime, context: &mut Context) -> Result<u64> {
         let mut gas = 0;
         while gas < gas_max
-            && let Some((run, records)) = self.runnable.pop_front()
+            && let Some((run, records, queue_time)) = self.runnable.pop_front()
         {
+            context.router.record_queue_delay(context.now - queue_time);
             gas += STOP_OVERHEAD_GAS + self.run_stop(run, &records.copy, runtime, context)?;
         }
         Ok(gas)

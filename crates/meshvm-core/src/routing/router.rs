@@ -25,6 +25,9 @@ use crate::wire::{Body, PeerMessage, RelayHeader};
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 /// After this wait for a pong, another path of the same length is preferred.
 const PONG_TIMEOUT: Duration = Duration::from_millis(150);
+/// After this wait for a pong, or this many times the average, a relay may be paused with messages in its buffers.
+const SUSPICION_TIMEOUT_MIN: Duration = Duration::from_millis(250);
+const SUSPICION_PONG_FACTOR: u32 = 4;
 /// How long a message that no program waits for may wait for another one on its channel.
 const DEFERRAL_TIME: Duration = Duration::from_millis(20);
 /// This many deferred messages are worth a packet.
@@ -59,10 +62,12 @@ struct Channel {
     first_unanswered_ping: Option<Timestamp>,
     /// A moving average of the time from a ping to its pong.
     pong_delay: Duration,
-    /// The peer's own average over all its channels, from its last pong.
-    peer_pong_delay: Option<Duration>,
+    /// The peer's `Relays::get_own_delay`, from its last pong.
+    peer_delay: Option<Duration>,
     /// Since the last pong, the peer has refused a connection or been silent for the detour timeout.
     is_lost: bool,
+    /// Since the last pong, the messages that the peer may hold as a relay have been repeated.
+    is_suspected: bool,
 }
 
 #[derive(Default)]
@@ -162,7 +167,7 @@ impl Router {
     /// How long the node should collect messages for other hosts, so that they share packets.
     pub(crate) fn get_round_duration(&self, now: Timestamp) -> Duration {
         if self.is_scheduled {
-            return self.schedule.get_phase_end(now) - now;
+            return self.schedule.get_round_end(now) - now;
         }
         let excess_rate = (self.message_rate.get_messages_per_second(now) - BUSY_MESSAGE_RATE).max(0.0);
         ROUND_DURATION_PER_RATE.mul_f64(excess_rate).min(ROUND_DURATION_MAX)
@@ -282,9 +287,15 @@ impl Router {
     /// Makes the channel to `peer` silent until its next pong.
     pub(crate) fn record_loss(&mut self, peer: NodeId, now: Timestamp) {
         let channel = self.channels.entry(peer).or_default();
-        if std::mem::replace(&mut channel.is_lost, true) {
-            return;
+        if !std::mem::replace(&mut channel.is_lost, true) {
+            self.announce_loss(peer, now);
         }
+    }
+
+    /// Makes this node and its neighbours repeat the messages that may have gone to `peer`.
+    fn announce_loss(&mut self, peer: NodeId, now: Timestamp) {
+        let channel = self.channels.entry(peer).or_default();
+        channel.is_suspected = true;
         self.relays.lost_nodes.push(peer);
         // The messages that this node has relayed to `peer` came from the other dimensions.
         if let Some(dimension) = channel.dimension.filter(|_| channel.first_unanswered_ping.is_some()) {
@@ -311,6 +322,14 @@ impl Router {
     pub(crate) fn detect_lost_channels(&mut self, detour_timeout: Duration, now: Timestamp) {
         let peers = self.channels.keys().copied().filter(|&peer| self.get_silence(peer, now) >= detour_timeout);
         Vec::from_iter(peers).into_iter().for_each(|peer| self.record_loss(peer, now));
+        // A repetition costs far less than the connections of a detour do, so it need not wait as long.
+        let timeout = SUSPICION_TIMEOUT_MIN.max(SUSPICION_PONG_FACTOR * self.relays.pong_delay);
+        for index in (0..self.neighbours.len()).filter(|_| 2 * timeout <= detour_timeout) {
+            let peer = self.neighbours[index];
+            if !self.channels[&peer].is_suspected && self.get_silence(peer, now) >= timeout {
+                self.announce_loss(peer, now);
+            }
+        }
     }
 
     pub(crate) fn take_lost_nodes(&mut self) -> Vec<NodeId> {
@@ -358,25 +377,30 @@ impl Router {
     }
 
     fn send_pong(&mut self, peer: NodeId, now: Timestamp) {
-        let mean_delay_ms = self.relays.pong_delay.as_millis().try_into().unwrap_or(u16::MAX);
+        let mean_delay_ms = self.relays.get_own_delay().as_millis().try_into().unwrap_or(u16::MAX);
         self.enqueue(peer, Body::Pong { mean_delay_ms }.into(), now);
     }
 
     pub(crate) fn handle_pong(&mut self, peer: NodeId, mean_delay_ms: u16, now: Timestamp) {
-        self.channels.entry(peer).or_default().peer_pong_delay = Some(Duration::from_millis(mean_delay_ms.into()));
+        self.channels.entry(peer).or_default().peer_delay = Some(Duration::from_millis(mean_delay_ms.into()));
         self.record_pong(peer, now);
+    }
+
+    /// A run ahead has waited `duration` for this node's thread.
+    pub(crate) fn record_queue_delay(&mut self, duration: Duration) {
+        self.relays.record_queue_delay(duration);
     }
 
     /// Returns the neighbour that `seed` selects, if its round trips are much shorter than this node's.
     pub(crate) fn find_faster_neighbour(&self, seed: u64, now: Timestamp) -> Option<NodeId> {
         let node = *self.neighbours.get((seed as usize).checked_rem(self.neighbours.len())?)?;
-        let peer_delay = self.channels.get(&node)?.peer_pong_delay?;
+        let peer_delay = self.channels.get(&node)?.peer_delay?;
         (self.relays.is_much_slower_than(peer_delay) && self.is_usable_relay(node, now)).then_some(node)
     }
 
     pub(crate) fn record_pong(&mut self, peer: NodeId, now: Timestamp) {
         let channel = self.channels.entry(peer).or_default();
-        channel.is_lost = false;
+        (channel.is_lost, channel.is_suspected) = (false, false);
         if let Some(sent) = channel.first_unanswered_ping.take() {
             self.relays.record_pong_delay(now - sent, &mut channel.pong_delay);
         }
@@ -579,6 +603,29 @@ mod tests {
             assert_eq!(choose_first_leg(&mut router, NodeId(6), now), NodeId(expected), "{delay_ms} ms");
             assert_eq!(choose_first_leg(&mut router, NodeId(2), now), NodeId(2));
             [2, 5].into_iter().for_each(|node| router.record_pong(NodeId(node), now));
+        }
+    }
+
+    #[test]
+    fn messages_through_a_paused_relay_are_repeated_once_before_it_counts_as_lost() {
+        let (mut router, start) = (create_router(400, 1), Timestamp::default());
+        assert_eq!(choose_first_leg(&mut router, NodeId(10), start), NodeId(2));
+        for (time_ms, expected) in [(200, vec![]), (300, vec![NodeId(2)]), (400, vec![]), (1000, vec![NodeId(2)])] {
+            router.detect_lost_channels(Duration::from_secs(1), start + Duration::from_millis(time_ms));
+            assert_eq!(router.take_lost_nodes(), expected, "{time_ms} ms");
+            assert_eq!(router.channels[&NodeId(2)].is_lost, time_ms == 1000);
+        }
+    }
+
+    #[test]
+    fn only_a_node_that_is_much_slower_than_its_neighbour_finds_it_faster() {
+        let now = Timestamp::default();
+        for (queue_delay_ms, peer_delay_ms, expected) in [(0, 0, None), (90, 40, Some(NodeId(2))), (90, 80, None)] {
+            let mut router = create_router(16, 1);
+            router.handle_pong(NodeId(2), peer_delay_ms, now);
+            (0..200).for_each(|_| router.record_queue_delay(Duration::from_millis(queue_delay_ms)));
+            // The second neighbour has not answered yet.
+            assert_eq!([0, 1].map(|seed| router.find_faster_neighbour(seed, now)), [expected, None]);
         }
     }
 

@@ -9,6 +9,8 @@ use crate::io::Timestamp;
 
 /// Long enough for a packet to be sent, delivered and handled on machines with one busy core.
 const PHASE_DURATION: Duration = Duration::from_millis(8);
+/// A round that starts this close to the middle of its phase counts as the second one.
+const MIDPOINT_TOLERANCE: Duration = Duration::from_millis(1);
 /// A driver may end its round this early.
 const WAKE_TOLERANCE: Duration = Duration::from_micros(300);
 
@@ -21,6 +23,8 @@ pub(super) struct Schedule {
     previous_phase: u64,
     /// Whether the node has sent the messages of `phase`.
     is_used: bool,
+    /// Whether the node is in its second round of `phase`, and has sent the messages of the first.
+    is_second_round: bool,
 }
 
 impl Schedule {
@@ -41,6 +45,7 @@ impl Schedule {
         if phase != self.phase {
             (self.previous_phase, self.phase, self.is_used) = (self.phase, phase, false);
         }
+        self.is_second_round = self.is_used && self.get_round_end(now) == self.get_phase_end(now);
     }
 
     pub(super) fn get_phase(&self) -> u64 {
@@ -50,6 +55,14 @@ impl Schedule {
     pub(super) fn get_phase_end(&self, now: Timestamp) -> Timestamp {
         let end = Duration::from_micros((self.compute_phase(now) + 1) * PHASE_DURATION.as_micros() as u64);
         Timestamp(end - self.clock_offset)
+    }
+
+    /// A phase has two rounds. The second handles what has arrived since the first, so the next phase's packets leave early,
+    /// and a commit with its two syncs takes two phases instead of three.
+    pub(super) fn get_round_end(&self, now: Timestamp) -> Timestamp {
+        let phase_end = self.get_phase_end(now);
+        let is_first_half = phase_end - now > PHASE_DURATION / 2 + MIDPOINT_TOLERANCE;
+        if is_first_half { Timestamp(phase_end.0 - PHASE_DURATION / 2) } else { phase_end }
     }
 
     /// Returns the start of the cycle that includes `time`.
@@ -64,9 +77,9 @@ impl Schedule {
         self.is_used = true;
     }
 
-    /// Whether a cycle has begun since the phase in which the node last ran.
+    /// Whether this is the first round of a phase, and a cycle has begun since the phase in which the node last ran.
     pub(super) fn is_cycle_start(&self, dimension_count: usize) -> bool {
-        self.phase / dimension_count as u64 != self.previous_phase / dimension_count as u64
+        !self.is_second_round && self.phase / dimension_count as u64 != self.previous_phase / dimension_count as u64
     }
 
     /// The phases until `dimension` has its turn. A node that has missed a phase makes up for it.
@@ -98,5 +111,19 @@ mod tests {
         }
         first.use_phase();
         assert_eq!([0, 1, 2].map(|dimension| first.count_phases_until(dimension, 3)), [2, 3, 1]);
+    }
+
+    #[test]
+    fn leaders_propose_only_in_the_first_of_a_phases_two_rounds() {
+        let (mut schedule, start) = (Schedule::default(), Timestamp(PHASE_DURATION * 3));
+        let [midpoint, end] = [start + PHASE_DURATION / 2, start + PHASE_DURATION];
+        for (now, expected) in [(start, (true, midpoint)), (midpoint, (false, end))] {
+            schedule.advance(now);
+            assert_eq!((schedule.is_cycle_start(3), schedule.get_round_end(now)), expected);
+            schedule.use_phase();
+        }
+        // A node that has missed the first round makes up for it.
+        schedule.advance(midpoint + PHASE_DURATION * 3);
+        assert!(schedule.is_cycle_start(3));
     }
 }

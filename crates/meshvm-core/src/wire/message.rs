@@ -96,7 +96,7 @@ pub(crate) enum Body {
     Keepalive,
     /// Tests one link, so neither is relayed. It carries the clock of the grid's schedule.
     Ping(Duration),
-    /// With the sender's average time from a ping to its pong, over all its channels.
+    /// With the sender's average time for a round trip to a neighbour, and for the wait of a run ahead after it.
     Pong {
         mean_delay_ms: u16,
     },
