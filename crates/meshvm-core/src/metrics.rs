@@ -145,8 +145,6 @@ define_counters! {
     stops_predicted,
     /// Inputs that were left at the home shard and then requested whole.
     inputs_requested,
-    /// Stops that requested the whole input from a follower of the home, because their part was late.
-    input_parts_late,
     /// Stops whose state this node has kept as a delegate.
     fetches_started,
     /// Fetches that became moves.

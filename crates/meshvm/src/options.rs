@@ -23,7 +23,7 @@ pub(crate) struct GlobalOptions {
     /// Give up when a shard serves no request for this long [default: 120]
     #[arg(long, global = true, env = "MESHVM_REQUEST_TIMEOUT", value_name = "SECONDS")]
     pub(crate) request_timeout: Option<std::num::NonZeroU32>,
-    /// Send large runs through this many nodes; 0 connects to every node [default: 20 from 80 hosts on, else 0]
+    /// Send large runs through this many nodes; 0 connects to every node [default: 20 to 50 from 80 hosts on, else 0]
     #[arg(long, global = true, env = "MESHVM_GATEWAYS", value_name = "N")]
     pub(crate) gateways: Option<usize>,
     /// Print JSON instead of text

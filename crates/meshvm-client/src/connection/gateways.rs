@@ -21,7 +21,10 @@ use crate::environment::Random;
 
 /// With fewer hosts, direct connections cost the client less than forwarding costs the gateways.
 const HOST_COUNT_MIN: usize = 80;
-const DEFAULT_GATEWAY_COUNT: usize = 20;
+/// A gateway of more nodes is so busy that its own programs end the job (journal/decisions/slow-homes.md).
+const GROUP_SIZE: usize = 8;
+const DEFAULT_GATEWAY_COUNT_MIN: usize = 20;
+const DEFAULT_GATEWAY_COUNT_MAX: usize = 50;
 /// How long small requests wait for others, so that they share a packet.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(2);
 const PING_DELAY: Duration = Duration::from_millis(100);
@@ -136,7 +139,10 @@ impl Gateways {
         let mut gateways = Self { groups, group_indexes, displaced_nodes, cluster_id: map.cluster_id, credentials };
         let nodes = map.group_members_by_domain().into_iter().flatten();
         let members = Vec::from_iter(nodes.map(|node| (node, map.members[&node].address.clone())));
-        let default_count = if map.count_hosts() >= HOST_COUNT_MIN { DEFAULT_GATEWAY_COUNT } else { 0 };
+        let default_count = match map.count_hosts() >= HOST_COUNT_MIN {
+            true => (members.len() / GROUP_SIZE).clamp(DEFAULT_GATEWAY_COUNT_MIN, DEFAULT_GATEWAY_COUNT_MAX),
+            false => 0,
+        };
         let group_count = options.gateway_count.unwrap_or(default_count).min(members.len());
         // Clients have different gateways, and those of one client are in different columns of the grid.
         let offset = Random.random_range(0..members.len());
@@ -273,11 +279,12 @@ mod tests {
 
     #[test]
     fn only_a_cluster_of_many_hosts_has_gateways_and_they_differ_in_row_and_column() {
-        assert_eq!([(1, 400), (64, 64)].map(|(hosts, nodes)| create_gateways(hosts, nodes).count_groups()), [0, 0]);
+        let sizes = [(1, 400), (64, 64), (100, 100), (400, 400), (500, 2000)];
+        assert_eq!(sizes.map(|(hosts, nodes)| create_gateways(hosts, nodes).count_groups()), [0, 0, 20, 50, 50]);
         let groups = create_gateways(400, 400).groups;
         let indexes = groups.iter().map(|group| group.members[group.get_gateway().member_index].0.0 - 1);
-        let (rows, columns): (BTreeSet<_>, BTreeSet<_>) = indexes.map(|index| (index / 20, index % 20)).unzip();
-        assert_eq!((groups.len(), rows.len(), columns.len()), (20, 20, 20));
+        let (rows, columns): (BTreeSet<_>, BTreeSet<_>) = indexes.map(|index| (index / 8, index % 8)).unzip();
+        assert_eq!((rows.len(), columns.len()), (50, 8));
     }
 
     #[tokio::test]
@@ -314,7 +321,7 @@ mod tests {
             let load = Load { outstanding_bytes: 1 << 20, sampled_seconds, sampled_bytes: 1e6, forwarded_at: None };
             *gateways.groups[index].get_gateway().load.lock().unwrap() = load;
         }
-        assert_eq!([20, 21, 41, 61].map(|node| gateways.choose_group(NodeId(node), 1000)), [0, 1, 0, 3]);
-        assert_eq!(gateways.choose_group(NodeId(41), 0), 2);
+        assert_eq!([8, 9, 17, 25].map(|node| gateways.choose_group(NodeId(node), 1000)), [0, 1, 0, 3]);
+        assert_eq!(gateways.choose_group(NodeId(17), 0), 2);
     }
 }

@@ -457,7 +457,6 @@ impl Leader {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
-        self.executor.get_remote_inputs().replace_late_parts(&mut self.payloads, context);
         for payload in self.payloads.handle_timeouts(context) {
             let inbox = &mut self.custody.inbox;
             match payload {

@@ -2,7 +2,7 @@
 
 use meshvm_protocol::{REPLICA_COUNT, ShardId};
 use rustc_hash::FxHashMap;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::io::{Timestamp, find_earliest};
@@ -17,8 +17,6 @@ const SOURCE_COUNT_MAX: usize = 4;
 struct PendingRequest {
     /// The shards that have the payload.
     sources: SmallVec<[ShardId; SOURCE_COUNT_MAX]>,
-    /// Where the requests start in the sequence of sources and replicas.
-    first_turn: usize,
     request_count: usize,
     send_time: Timestamp,
 }
@@ -26,10 +24,9 @@ struct PendingRequest {
 impl PendingRequest {
     /// Returns the new deadline.
     fn send(&mut self, payload: PayloadId, reply_to: ShardId, context: &mut Context) -> Timestamp {
-        let turn = self.first_turn + self.request_count;
-        let (round, shard) = (turn / 2, self.sources[turn / 2 % self.sources.len()]);
+        let (round, shard) = (self.request_count / 2, self.sources[self.request_count / 2 % self.sources.len()]);
         // Every other request asks one of the replicas, in case only the link to their leader is down.
-        match context.map.get_replicas(shard).get(round % REPLICA_COUNT).filter(|_| turn % 2 == 1) {
+        match context.map.get_replicas(shard).get(round % REPLICA_COUNT).filter(|_| self.request_count % 2 == 1) {
             Some(&replica) => context.send(replica, Body::PayloadRequest { shard, reply_to: Some(reply_to), payload }),
             None => context.request_payload(shard, payload, Some(reply_to)),
         }
@@ -69,18 +66,6 @@ impl PayloadRequests {
         }
     }
 
-    /// Like `request_payload`, but asks a follower of `source` first.
-    pub(crate) fn request_from_follower(&mut self, source: ShardId, payload: PayloadId, context: &mut Context) {
-        let (leader, replicas) = (context.get_presumed_leader(source), context.map.get_replicas(source));
-        // Nodes ask different followers, in case one of those is slow too.
-        let mut indexes = (0..REPLICA_COUNT).map(|step| (context.node.0 as usize + step) % REPLICA_COUNT);
-        let index = indexes.find(|&index| replicas.get(index).is_some_and(|&replica| replica != leader));
-        let first_turn = index.map_or(0, |index| 2 * index + 1);
-        let request = PendingRequest { sources: smallvec![source], first_turn, ..Default::default() };
-        self.pending.entry(payload).or_insert(request);
-        self.request_payload(source, payload, context);
-    }
-
     /// Call when `payload` has arrived or is no longer needed.
     pub(crate) fn end_request(&mut self, payload: PayloadId) {
         self.pending.remove(&payload);
@@ -89,7 +74,7 @@ impl PayloadRequests {
     /// Starts the requests to `shards` again, because their leaders have changed.
     pub(crate) fn restart_requests(&mut self, shards: &[ShardId], context: &mut Context) {
         for (&payload, request) in self.pending.iter_mut().filter(|(_, request)| shards.contains(&request.sources[0])) {
-            (request.first_turn, request.request_count) = (0, 0);
+            request.request_count = 0;
             self.next_deadline =
                 find_earliest([self.next_deadline, Some(request.send(payload, self.reply_to, context))]);
         }

@@ -30,8 +30,7 @@ pub(crate) use self::delegate::Delegate;
 pub(crate) use self::load::{LOAD_INTERVAL, NodeLoad, ShardLoad};
 pub(crate) use self::offers::{Destination, divert_offer, offer_state, pack_state, send_state};
 pub(crate) use self::planner::{
-    Outcome, PartitionLoad, choose_input_range, choose_part_timeout, estimate_input_request_cost, estimate_stop_cost,
-    get_copy_bytes_max,
+    Outcome, PartitionLoad, choose_input_range, estimate_input_request_cost, estimate_stop_cost, get_copy_bytes_max,
 };
 pub(crate) use self::read_caches::{CacheKey, ReadCache};
 pub(crate) use self::read_set::ReadSet;

@@ -243,12 +243,6 @@ const PART_ALIGNMENT: usize = 128;
 const RELAYED_PART_MARGIN: usize = 64;
 /// Bounds the round trips of one stop. On a contended partition, each run may need another part.
 const PART_COUNT_MAX: usize = 7;
-/// A larger input costs more to carry than a slow home does.
-pub(super) const LATE_INPUT_BYTES_MAX: usize = 96 << 10;
-/// Of the hop latency.
-const PART_TIMEOUT_PERCENT: u32 = 250;
-/// The hop latency is too low at the start of a job, when it is still that of the idle cluster.
-const PART_TIMEOUT_MIN: Duration = Duration::from_millis(120);
 
 /// Whether each byte of a state crosses several hosts, while previews and `RunAhead` hide the latency of its parts.
 fn relays_between_hosts(context: &Context) -> bool {
@@ -291,15 +285,6 @@ pub(crate) fn choose_input_range(missing: MissingInput, part_count: usize, gas: 
         && !is_too_large_for_part(&range, input_length)
         && (part_count + 1) * request_bytes <= input_length * byte_cost;
     is_part_cheaper.then_some((start as u32, end.min(input_length) as u32))
-}
-
-/// Returns how long a stop waits for a part before its program takes the whole input, if it ever does.
-///
-/// A slow home delays every hop of its programs, which then end the job. A hop's latency includes a commit, so a round trip
-/// that takes longer is rare otherwise (journal/decisions/slow-homes.md).
-pub(crate) fn choose_part_timeout(input_length: usize, context: &Context) -> Option<Duration> {
-    (relays_between_hosts(context) && input_length <= LATE_INPUT_BYTES_MAX)
-        .then(|| (context.routes.get_hop_latency() * PART_TIMEOUT_PERCENT / 100).max(PART_TIMEOUT_MIN))
 }
 
 #[cfg(test)]

@@ -18,7 +18,7 @@ use meshvm_vm::{InputPart, State, read_summary};
 use rustc_hash::FxHashMap;
 
 use super::offers::predict_stop_node;
-use super::planner::{LATE_INPUT_BYTES_MAX, is_too_large_for_part};
+use super::planner::is_too_large_for_part;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flow::Reservation;
@@ -30,6 +30,8 @@ use crate::wire::{Body, PredictedStop, RunAheadMessage};
 
 /// Copying a larger partition for each stop costs more than the wait for a part.
 pub(crate) const RECORD_BYTES_MAX: usize = 8 << 10;
+/// Sending a larger input would cost a slow node more than the rest of the run does.
+const MOVED_INPUT_BYTES_MAX: usize = 96 << 10;
 /// Nothing tells a run where its program is, so it ends before the two can be far apart.
 const STOP_COUNT_MAX: u32 = 64;
 /// A copy is used, and the answer to a request is awaited, for one to two of these intervals.
@@ -57,7 +59,7 @@ impl Run {
     fn choose_successor(&self, context: &Context) -> Option<NodeId> {
         let ProgramKey { home, serial, .. } = self.next_stop.program;
         let seed = serial.wrapping_add(home.0.into());
-        let may_move = !self.is_adopted && !self.is_tentative && self.input.len() <= LATE_INPUT_BYTES_MAX;
+        let may_move = !self.is_adopted && !self.is_tentative && self.input.len() <= MOVED_INPUT_BYTES_MAX;
         context.router.find_faster_neighbour(seed, context.now).filter(|_| may_move)
     }
 }

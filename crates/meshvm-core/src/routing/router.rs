@@ -25,9 +25,6 @@ use crate::wire::{Body, PeerMessage, RelayHeader};
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 /// After this wait for a pong, another path of the same length is preferred.
 const PONG_TIMEOUT: Duration = Duration::from_millis(150);
-/// After this wait for a pong, or this many times the average, a relay may be paused with messages in its buffers.
-const SUSPICION_TIMEOUT_MIN: Duration = Duration::from_millis(250);
-const SUSPICION_PONG_FACTOR: u32 = 4;
 /// How long a message that no program waits for may wait for another one on its channel.
 const DEFERRAL_TIME: Duration = Duration::from_millis(20);
 /// This many deferred messages are worth a packet.
@@ -66,8 +63,6 @@ struct Channel {
     peer_delay: Option<Duration>,
     /// Since the last pong, the peer has refused a connection or been silent for the detour timeout.
     is_lost: bool,
-    /// Since the last pong, the messages that the peer may hold as a relay have been repeated.
-    is_suspected: bool,
 }
 
 #[derive(Default)]
@@ -287,15 +282,9 @@ impl Router {
     /// Makes the channel to `peer` silent until its next pong.
     pub(crate) fn record_loss(&mut self, peer: NodeId, now: Timestamp) {
         let channel = self.channels.entry(peer).or_default();
-        if !std::mem::replace(&mut channel.is_lost, true) {
-            self.announce_loss(peer, now);
+        if std::mem::replace(&mut channel.is_lost, true) {
+            return;
         }
-    }
-
-    /// Makes this node and its neighbours repeat the messages that may have gone to `peer`.
-    fn announce_loss(&mut self, peer: NodeId, now: Timestamp) {
-        let channel = self.channels.entry(peer).or_default();
-        channel.is_suspected = true;
         self.relays.lost_nodes.push(peer);
         // The messages that this node has relayed to `peer` came from the other dimensions.
         if let Some(dimension) = channel.dimension.filter(|_| channel.first_unanswered_ping.is_some()) {
@@ -322,14 +311,6 @@ impl Router {
     pub(crate) fn detect_lost_channels(&mut self, detour_timeout: Duration, now: Timestamp) {
         let peers = self.channels.keys().copied().filter(|&peer| self.get_silence(peer, now) >= detour_timeout);
         Vec::from_iter(peers).into_iter().for_each(|peer| self.record_loss(peer, now));
-        // A repetition costs far less than the connections of a detour do, so it need not wait as long.
-        let timeout = SUSPICION_TIMEOUT_MIN.max(SUSPICION_PONG_FACTOR * self.relays.pong_delay);
-        for index in (0..self.neighbours.len()).filter(|_| 2 * timeout <= detour_timeout) {
-            let peer = self.neighbours[index];
-            if !self.channels[&peer].is_suspected && self.get_silence(peer, now) >= timeout {
-                self.announce_loss(peer, now);
-            }
-        }
     }
 
     pub(crate) fn take_lost_nodes(&mut self) -> Vec<NodeId> {
@@ -400,7 +381,7 @@ impl Router {
 
     pub(crate) fn record_pong(&mut self, peer: NodeId, now: Timestamp) {
         let channel = self.channels.entry(peer).or_default();
-        (channel.is_lost, channel.is_suspected) = (false, false);
+        channel.is_lost = false;
         if let Some(sent) = channel.first_unanswered_ping.take() {
             self.relays.record_pong_delay(now - sent, &mut channel.pong_delay);
         }
@@ -603,17 +584,6 @@ mod tests {
             assert_eq!(choose_first_leg(&mut router, NodeId(6), now), NodeId(expected), "{delay_ms} ms");
             assert_eq!(choose_first_leg(&mut router, NodeId(2), now), NodeId(2));
             [2, 5].into_iter().for_each(|node| router.record_pong(NodeId(node), now));
-        }
-    }
-
-    #[test]
-    fn messages_through_a_paused_relay_are_repeated_once_before_it_counts_as_lost() {
-        let (mut router, start) = (create_router(400, 1), Timestamp::default());
-        assert_eq!(choose_first_leg(&mut router, NodeId(10), start), NodeId(2));
-        for (time_ms, expected) in [(200, vec![]), (300, vec![NodeId(2)]), (400, vec![]), (1000, vec![NodeId(2)])] {
-            router.detect_lost_channels(Duration::from_secs(1), start + Duration::from_millis(time_ms));
-            assert_eq!(router.take_lost_nodes(), expected, "{time_ms} ms");
-            assert_eq!(router.channels[&NodeId(2)].is_lost, time_ms == 1000);
         }
     }
 

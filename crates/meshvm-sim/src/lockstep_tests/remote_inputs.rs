@@ -70,33 +70,3 @@ fn response_on_a_slow_link_is_neither_requested_again_nor_relayed() {
     // Without progress, the link counts as cut.
     cluster.run_until(|cluster| cluster.sum_counter("results_committed") == 1, is_delivered);
 }
-
-#[test]
-fn program_whose_part_is_late_takes_its_input_from_a_follower_of_the_home() {
-    const SOURCE: &str = "
-from meshvm import hop
-
-def main(request):
-    characters = []
-    for index, partition in enumerate(request['partitions']):
-        hop(partition)
-        characters.append(request['padding'][5_001 * index])
-    return characters
-";
-    let mut cluster = Cluster::initialize(3, Config { spans_hosts: true, relay_threshold: 2, ..Config::default() });
-    let home_node = cluster.find_leader(HOME).unwrap();
-    // The home's leader keeps its shard, but none of its parts arrives.
-    let is_delivered = |sender, _, message: &PeerMessage| {
-        let text = format!("{message:?}");
-        let is_part = text.contains("PayloadResponse { payload: InputPart") || text.contains("InputParts");
-        sender != home_node || !is_part
-    };
-    let partitions = [2, 3, 2, 3, 2, 3].map(|shard| cluster.find_partition(ShardId(shard)));
-    let input = json!({ "partitions": partitions, "padding": "0123456".repeat(10_000) });
-    let launch = cluster.build_launch(HOME, SOURCE, &input);
-    cluster.call_shard_with_filter(HOME, launch, is_delivered);
-    cluster.run_until(|cluster| cluster.sum_counter("results_committed") == 1, is_delivered);
-    let counts = ["input_parts_late", "inputs_requested"].map(|name| cluster.sum_counter(name));
-    let part_count = cluster.sum_counter("input_parts_requested") + cluster.sum_counter("input_parts_prefetched");
-    assert_eq!((counts, part_count), ([1, 0], 1));
-}

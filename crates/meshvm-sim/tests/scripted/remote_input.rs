@@ -1,5 +1,7 @@
 //! Programs that leave their input at the home shard.
 
+use std::time::Duration;
+
 use meshvm_protocol::NodeId;
 use meshvm_sim::{Fault, FaultKind, ProgramInput, Scenario, Target};
 use rand::SeedableRng;
@@ -137,6 +139,26 @@ fn home_predicts_the_parts_of_programs_that_rarely_read_a_changed_record() {
     let counters = check_scenarios([build_run_ahead_scenario(150, 150, [])], &["stops_run_ahead"]);
     assert!(2 * counters["stops_predicted"] > counters["stops_committed"], "{counters:?}");
     assert!(2 * counters["input_parts_requested"] < counters["stops_committed"], "{counters:?}");
+}
+
+#[test]
+fn only_a_slow_home_passes_its_runs_to_its_neighbours_and_any_of_them_may_fail() {
+    let slow = build_fault(0, Target::Node(NodeId(1)), FaultKind::ThrottleCpu(Duration::from_millis(200)), 20_000);
+    let check = |faults: Vec<Fault>| {
+        let mut scenario =
+            Scenario { node_count: 9, data_shard_count: 9, ..build_run_ahead_scenario(150, 150, faults) };
+        for (time, programs) in &mut scenario.jobs[0].batches {
+            (*time, programs[0].stop_count) = (*time + Duration::from_secs(1), 30);
+            programs[0].padding.truncate(80_000);
+        }
+        (scenario.config.spans_hosts, scenario.planned_count) = (true, 50_000);
+        check_scenarios([scenario], &["stops_predicted"])["runs_adopted"]
+    };
+    assert_eq!(check(Vec::new()), 0);
+    assert!(check(vec![slow]) > 0);
+    for node in [2, 5] {
+        check(vec![slow, build_fault(2000, Target::Node(NodeId(node)), FaultKind::Crash, 700)]);
+    }
 }
 
 #[test]

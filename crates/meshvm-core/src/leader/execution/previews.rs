@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{NodeId, ShardId};
-use meshvm_vm::{InputPart, MissingInput, State};
+use meshvm_vm::{InputPart, State};
 use rustc_hash::FxHashMap;
 
 use super::StopRunner;
@@ -32,8 +32,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 
 enum Progress {
     Queued,
-    /// With the length of the input.
-    Requested(PayloadId, usize),
+    Requested(PayloadId),
     Received(InputPart),
 }
 
@@ -50,7 +49,7 @@ impl Preview {
     fn contradicts_parts(&self, parts: &[InputPart]) -> bool {
         let get_range = |part: &InputPart| part.offset..part.offset + part.bytes.len();
         let range = match &self.progress {
-            Progress::Requested(PayloadId::InputPart { range: Some((start, end)), .. }, _) => {
+            Progress::Requested(PayloadId::InputPart { range: Some((start, end)), .. }) => {
                 *start as usize..*end as usize
             }
             Progress::Received(part) => get_range(part),
@@ -87,7 +86,7 @@ impl Previews {
     pub(super) fn store_part(&mut self, payload: PayloadId, bytes: &Bytes) {
         if let PayloadId::InputPart { home, serial, range: Some((start, _)), .. } = payload
             && let Some(preview) = self.programs.get_mut(&(home, serial))
-            && matches!(preview.progress, Progress::Requested(requested, _) if requested == payload)
+            && matches!(preview.progress, Progress::Requested(requested) if requested == payload)
         {
             preview.reservation.grow(bytes.len());
             preview.progress = Progress::Received(InputPart::new(start as usize, bytes.clone()));
@@ -150,13 +149,13 @@ impl StopRunner<'_> {
             let reader = self.tail.read_partition(&stop.partition_prefix, job.scanned_bytes.get(), shard, context)?;
             stop.run_slice(reader, None, context)?;
             gas = stop.slice_gas_used;
-            if let Some(missing @ MissingInput { input_length, .. }) = stop.get_missing_input()
-                && let range @ Some(_) = choose_input_range(missing, 0, gas, context)
+            if let range @ Some(_) =
+                stop.get_missing_input().and_then(|missing| choose_input_range(missing, 0, gas, context))
             {
                 let payload = PayloadId::InputPart { home, serial, range, input_hash: Some(preview.input_hash) };
                 context.counters.input_parts_prefetched += 1;
                 self.payloads.request_payload(home, payload, context);
-                preview.progress = Progress::Requested(payload, input_length);
+                preview.progress = Progress::Requested(payload);
             }
             stop.into_writes(runtime);
         }
@@ -186,8 +185,8 @@ impl StopRunner<'_> {
             .map(|preview| preview.progress)
         {
             Some(Progress::Received(part)) => arrival.add_input_part(part),
-            Some(Progress::Requested(payload, input_length)) => {
-                self.executor.remote_inputs.wait_for_part((payload, input_length), arrival, self.payloads, context);
+            Some(Progress::Requested(payload)) => {
+                self.executor.remote_inputs.wait_for_part(payload, arrival, self.payloads, context);
                 return None;
             }
             Some(Progress::Queued) | None => {}

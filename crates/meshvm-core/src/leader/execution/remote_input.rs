@@ -3,12 +3,10 @@
 //! Most of a state is often its input, of which a stop reads a few bytes. Such a program travels as its image alone. A
 //! stop that meets a missing part is abandoned without effect, and runs again when the part has arrived. If that does
 //! not pay, the stop requests the whole input, and the program carries it from then on, so the choice never bounces.
-//! It does the same if its part is late, so that a slow home does not delay all its further hops.
 //!
 //! The input is immutable and committed, so any replica of the home can serve it, at any time. Within one host, a
 //! stop reads it from the memory of the home instead (`stop::shared_input`), and asks only if that fails.
 
-use std::collections::VecDeque;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,11 +21,11 @@ use super::Executor;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flow::{Pool, Reservation};
-use crate::io::{SharedFile, Timestamp, find_earliest};
+use crate::io::{SharedFile, Timestamp};
 use crate::leader::custody::{Arrival, ArrivalCause, Inbox};
 use crate::leader::payloads::PayloadRequests;
 use crate::leader::services::LeaderServices;
-use crate::placement::{choose_input_range, choose_part_timeout, estimate_input_request_cost};
+use crate::placement::{choose_input_range, estimate_input_request_cost};
 use crate::state::{HomeJob, Shard};
 use crate::stop::{PredictedParts, SharedInput};
 use crate::token::{InputHash, InputReference, ProgramKey, TransferId};
@@ -78,8 +76,6 @@ pub(crate) struct RemoteInputs {
     resident: FxHashMap<u64, ResidentInput>,
     /// At a stop, by the part that is on request.
     waits: FxHashMap<PayloadId, Arrival>,
-    /// When the stops in `waits` stop waiting for these parts, roughly in order. Some have arrived since.
-    part_deadlines: VecDeque<(Timestamp, PayloadId)>,
     next_sweep: Timestamp,
     /// The unfinished programs of all jobs with this home, and when to count them again.
     unfinished_count: (u64, Timestamp),
@@ -111,8 +107,7 @@ impl RemoteInputs {
     }
 
     pub(super) fn get_deadline(&self) -> Option<Timestamp> {
-        let sweep_deadline = (!self.resident.is_empty()).then_some(self.next_sweep);
-        find_earliest([sweep_deadline, self.part_deadlines.front().map(|&(deadline, _)| deadline)])
+        (!self.resident.is_empty()).then_some(self.next_sweep)
     }
 
     /// A late request may have cached the input of a program whose result was already proposed. The inputs of a paused
@@ -131,18 +126,13 @@ impl RemoteInputs {
 
     pub(super) fn wait_for_part(
         &mut self,
-        (payload, input_length): (PayloadId, usize),
+        payload: PayloadId,
         arrival: Arrival,
         payloads: &mut PayloadRequests,
         context: &mut Context,
     ) {
         payloads.request_payload(arrival.get_program().home, payload, context);
         self.waits.insert(payload, arrival);
-        if let PayloadId::InputPart { range: Some(_), .. } = payload
-            && let Some(timeout) = choose_part_timeout(input_length, context)
-        {
-            self.part_deadlines.push_back((context.now + timeout, payload));
-        }
     }
 
     /// Continues the stops whose predicted parts have arrived before the ones that they have requested.
@@ -159,24 +149,6 @@ impl RemoteInputs {
         for (payload, arrival) in self.waits.extract_if(is_predicted) {
             payloads.end_request(payload);
             inbox.enqueue_first(arrival);
-        }
-    }
-
-    /// Requests the whole input from a follower of the home for each stop whose part is late.
-    pub(crate) fn replace_late_parts(&mut self, payloads: &mut PayloadRequests, context: &mut Context) {
-        while let Some(&(deadline, part)) = self.part_deadlines.front()
-            && (deadline <= context.now || !self.waits.contains_key(&part))
-        {
-            self.part_deadlines.pop_front();
-            if let PayloadId::InputPart { home, serial, input_hash, .. } = part
-                && let Some(arrival) = self.waits.remove(&part)
-            {
-                let payload = PayloadId::InputPart { home, serial, range: None, input_hash };
-                context.counters.input_parts_late += 1;
-                payloads.end_request(part);
-                payloads.request_from_follower(home, payload, context);
-                self.waits.insert(payload, arrival);
-            }
         }
     }
 
@@ -296,13 +268,12 @@ impl Executor {
         context: &mut Context,
     ) {
         // On a partition with locks, each further round trip could lose the stop its turn, or prolong that turn.
-        let input_length = missing.input_length;
         let range = choose_input_range(missing, arrival.input_request_count, gas, context).filter(|_| !is_contended);
         context.counters.inputs_requested += u64::from(range.is_none());
         context.counters.input_parts_requested += u64::from(range.is_some());
         let ProgramKey { home, serial, .. } = arrival.get_program();
         let payload = PayloadId::InputPart { home, serial, range, input_hash: arrival.input.get_hash() };
-        self.remote_inputs.wait_for_part((payload, input_length), arrival, payloads, context);
+        self.remote_inputs.wait_for_part(payload, arrival, payloads, context);
     }
 
     pub(crate) fn handle_input_part(
