@@ -69,3 +69,7 @@ With `--with-merges --with-import`, all three nodes merged during all 20 jobs, a
 
 - The sampler calls the platform's `pow`. If several machines generate parts of one dataset, they need the same
   implementation of it, since a difference in the last bit can change a successor.
+
+## The question for 8 machines
+
+Do the bulk operations reach their targets on one core per node, with capped disks of 8 GiB and an object store on another machine, and do imports or merges slow the jobs there? One machine has neither such cores nor such disks.
