@@ -143,22 +143,20 @@ fn home_predicts_the_parts_of_programs_that_rarely_read_a_changed_record() {
 
 #[test]
 fn only_a_slow_home_passes_its_runs_to_its_neighbours_and_any_of_them_may_fail() {
-    let slow = build_fault(0, Target::Node(NodeId(1)), FaultKind::ThrottleCpu(Duration::from_millis(200)), 20_000);
-    let check = |faults: Vec<Fault>| {
-        let mut scenario =
-            Scenario { node_count: 9, data_shard_count: 9, ..build_run_ahead_scenario(150, 150, faults) };
-        for (time, programs) in &mut scenario.jobs[0].batches {
-            (*time, programs[0].stop_count) = (*time + Duration::from_secs(1), 30);
-            programs[0].padding.truncate(80_000);
-        }
-        (scenario.config.spans_hosts, scenario.planned_count) = (true, 50_000);
+    let slow = build_fault(0, Target::Node(NodeId(1)), FaultKind::ThrottleCpu(Duration::from_millis(200)), 5000);
+    let count_moved_runs = |faults: Vec<Fault>| {
+        let mut scenario = Scenario { node_count: 9, data_shard_count: 9, ..build_scenario(0, faults) };
+        (scenario.config.spans_hosts, scenario.config.relay_threshold) = (true, 3);
+        (scenario.planned_count, scenario.partition_count) = (50_000, 5000);
+        let padding = "0123456".repeat(700);
+        let programs = build_programs(200, ProgramInput { stop_count: 20, padding, ..Default::default() });
+        let programs = programs.into_iter().map(|program| ProgramInput { partition_count: 5000, ..program });
+        scenario.jobs[0].batches = vec![(get_time(500), programs.collect())];
         check_scenarios([scenario], &["stops_predicted"])["runs_adopted"]
     };
-    assert_eq!(check(Vec::new()), 0);
-    assert!(check(vec![slow]) > 0);
-    for node in [2, 5] {
-        check(vec![slow, build_fault(2000, Target::Node(NodeId(node)), FaultKind::Crash, 700)]);
-    }
+    assert_eq!(count_moved_runs(Vec::new()), 0);
+    assert!(count_moved_runs(vec![slow]) > 0);
+    assert!(count_moved_runs(vec![slow, build_fault(2000, Target::Node(NodeId(2)), FaultKind::Crash, 700)]) > 0);
 }
 
 #[test]
