@@ -136,14 +136,15 @@ fn find_shard_request(request: &mut Request) -> Option<(ShardId, &mut ShardReque
 }
 
 impl Context {
-    /// Half of these commands sort their rows, however few.
-    pub(super) fn prepare_import(&self, name: impl Into<String>) -> Command<'_> {
+    /// Half of these commands sort their rows, however few. The runs and parts grow with `row_count`, which bounds their number.
+    pub(super) fn prepare_import(&self, name: impl Into<String>, row_count: usize) -> Command<'_> {
+        let scale_bits = (row_count / 128).max(1).ilog2();
         let (mut command, random) = (self.prepare_command(name), &mut self.get_scheduler().random);
         command.options.sorted_import = SortedImportSizes {
             input_bytes_min: if random.random() { 0 } else { u64::MAX },
-            run_bytes_max: 1 << random.random_range(8..20),
+            run_bytes_max: 1 << (random.random_range(8..20) + scale_bits),
             sort_buffer_bytes: 1 << random.random_range(6..16),
-            part_bytes: 1 << random.random_range(6..16),
+            part_bytes: 1 << (random.random_range(6..16) + scale_bits),
             file_bytes_min: 0,
         };
         command

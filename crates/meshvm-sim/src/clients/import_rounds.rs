@@ -52,7 +52,8 @@ impl Context {
                 attempt_count.set(attempt_count.get() + 1);
                 is_stored = self.import_from_url(&build_lines(), is_merge).await?;
             } else {
-                let summary = self.prepare_import(format!("import of round {round_index}")).repeat(import).await?;
+                let summary =
+                    self.prepare_import(format!("import of round {round_index}"), names.len()).repeat(import).await?;
                 require!(
                     summary.record_count == names.len() as u64,
                     CommandsKeepPromises,

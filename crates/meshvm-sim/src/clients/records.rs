@@ -45,7 +45,7 @@ impl Context {
     /// Repeats `meshvm import` until it succeeds.
     pub(super) async fn import_lines(&self, lines: &[Line]) -> Result<(), Violation> {
         let import = async |client: Client| import_blocks(&client, std::iter::once(lines), false).await;
-        Ok(self.prepare_import("import").repeat(import).await.map(drop)?)
+        Ok(self.prepare_import("import", lines.len()).repeat(import).await.map(drop)?)
     }
 
     /// A duplicate of one of these batches that was applied would reset a ticket counter.
