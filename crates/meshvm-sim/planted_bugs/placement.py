@@ -167,8 +167,9 @@ BUGS = {
     ),
     "predicted-parts-of-another-program": plant(
         "stop/predicted_parts.rs",
-        "Some(self.predictions.remove(&stop)?.parts)",
-        """let stop = *self.predictions.keys().find(|other| other.stop_index == stop.stop_index)?;
+        "Some(self.predictions.remove(&self.find_stop(transfer)?)?.parts)",
+        """let stop_index = self.find_stop(transfer)?.stop_index;
+        let stop = *self.predictions.keys().find(|other| other.stop_index == stop_index)?;
         Some(self.predictions.remove(&stop)?.parts)""",
     ),
     "input-part-of-another-home": Bug(
