@@ -15,7 +15,8 @@ def test_call_of_a_paused_job_expires_and_runs_in_a_retry(client: Client, tmp_pa
     job = client.get_job("doubles")
     job.pause()
     assert (job.get_status()["priority"], job.get_status()["is_paused"]) == ("high", True)
-    for program_id, start_timeout in [("seconds", 0.2), ("duration", timedelta(milliseconds=200))]:
+    start_timeouts: dict[str, float | timedelta] = {"seconds": 0.2, "duration": timedelta(milliseconds=200)}
+    for program_id, start_timeout in start_timeouts.items():
         assert client.call("doubles", id=program_id, input=2, start_timeout=start_timeout).status == "expired"
     with pytest.raises(MeshvmError, match="positive number of seconds"):
         client.call("doubles", id="invalid", input=2, start_timeout=0)
