@@ -6,11 +6,12 @@ import signal
 import subprocess
 import urllib.error
 import urllib.request
+from concurrent import futures
 
 import pyarrow
 import pyarrow.parquet
 import pytest
-from conftest import find_executable, wait_until
+from conftest import TIMEOUT_SECONDS, find_executable, wait_until
 
 from meshvm import Client, CombinedResult, MeshvmError, Partitions
 
@@ -99,6 +100,27 @@ def test_slow_launches_do_not_delay_other_operations(client, address, tmp_path, 
         client.get_job(tmp_path.name).cancel()
         statuses = [json.loads(line)["status"] for line in process.stdout]
     assert statuses.count("cancelled") > PROGRAM_COUNT / 2
+
+
+@pytest.mark.parametrize("has_url", [False, True], ids=["partitions", "url"])
+def test_repeated_launches_take_none_of_the_rate(client, tmp_path, has_url):
+    # At `rate`, all launches would take 50 minutes, and the new one takes at most an interval of its shard.
+    names = [f"{tmp_path.name}/{index}" for index in range(3000)]
+    client.import_records({"partition": name, "key": "seed", "value": 0} for name in names)
+    client.add_location(tmp_path.name, tmp_path.as_uri())
+    (program := tmp_path / "one.py").write_text("def main(request):\n    return 1\n")
+    lines = [json.dumps({"id": name, "input": {"partition": name}}) for name in names]
+    (path := tmp_path / "inputs.jsonl").write_text("\n".join(lines[1:]))
+    client.run(program, path, job_id=tmp_path.name).wait()
+    path.write_text("\n".join(lines))
+    inputs = path.as_uri() if has_url else Partitions(f"{tmp_path.name}/")
+    with futures.ThreadPoolExecutor() as executor:
+        run = executor.submit(lambda: client.run(program, inputs, job_id=tmp_path.name, rate=1).wait())
+        try:
+            summary = run.result(TIMEOUT_SECONDS)
+        finally:
+            client.get_job(tmp_path.name).cancel()
+    assert (summary["new_count"], summary["status_counts"]) == (1, {"completed": len(names)})
 
 
 def test_repeat_has_the_first_partitions_and_launches_nothing(client, address, tmp_path):

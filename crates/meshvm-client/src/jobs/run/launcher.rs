@@ -123,7 +123,14 @@ pub(crate) async fn launch_inputs(
         async move { task.await.map_err(|error| error.explain_launch_conflict(&type_causes)) }
     });
     let mut chunks = pin!(chunks);
-    while let Some(launches) = chunks.next().await.transpose()? {
+    while let Some(mut launches) = chunks.next().await.transpose()? {
+        let mut repeat_count = 0;
+        if let Some(throttle) = throttle.as_mut().filter(|throttle| throttle.expects_repeats) {
+            let ids = launches.iter().map(|launch| launch.program_id.clone()).collect();
+            let known_launches = state.client.find_launches(state.job, ids).await?;
+            launches.sort_by_key(|launch| !known_launches.contains_key(&launch.program_id));
+            (repeat_count, throttle.expects_repeats) = (known_launches.len(), !known_launches.is_empty());
+        }
         let mut launches = launches.into_iter();
         while launches.len() > 0 {
             if throttle.take_if(|_| state.is_cancelled.load(Relaxed)).is_some() {
@@ -131,6 +138,7 @@ pub(crate) async fn launch_inputs(
                 state.client.cancel_on_shards(state.job).await?;
             }
             let admitted_count = match &mut throttle {
+                Some(_) if repeat_count > 0 => std::mem::take(&mut repeat_count),
                 Some(throttle) => throttle.admit_launches(launches.len()).await,
                 None => launches.len(),
             };

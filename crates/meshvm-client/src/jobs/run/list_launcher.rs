@@ -82,7 +82,8 @@ impl ListLauncher {
         let share = self.program_count.max(1) as f64 / self.total_count.max(1) as f64;
         let phase =
             f64::from(origin.map_or(0, |origin| map.locate_id_list(origin).0 - 1)) / f64::from(map.data_shard_count());
-        let throttle = rate.map(|rate| Throttle::for_share(rate, share, phase));
+        let mut throttle = rate.map(|rate| Throttle::for_share(rate, share, phase));
+        throttle.iter_mut().for_each(|throttle| throttle.expects_repeats = true);
 
         // The homes progress alike, so this one stands for all if the job is not colocated.
         let home = origin.filter(|_| !is_detached).map(|origin| map.locate_id_list(origin));

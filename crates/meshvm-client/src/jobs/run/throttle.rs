@@ -9,6 +9,8 @@ use tokio::time::Instant;
 pub(crate) struct Throttle {
     interval: Duration,
     next_launch_at: Instant,
+    /// Whether an earlier attempt may have sent the next launches. Their homes ignore those, so they take none of the rate.
+    pub(crate) expects_repeats: bool,
 }
 
 impl Throttle {
@@ -23,7 +25,7 @@ impl Throttle {
     /// Admits `share` of `rate`. The first launch waits for `phase` of an interval, so that the shares do not begin together.
     pub(crate) fn for_share(rate: NonZeroU32, share: f64, phase: f64) -> Self {
         let interval = (Duration::from_secs(1).div_f64(share) / rate.get()).max(Duration::from_nanos(1));
-        Self { interval, next_launch_at: Instant::now() + interval.mul_f64(phase) }
+        Self { interval, next_launch_at: Instant::now() + interval.mul_f64(phase), expects_repeats: false }
     }
 
     /// Waits until a launch is due, and returns how many are, up to `count_max`. It returns 0 if none is due soon.
