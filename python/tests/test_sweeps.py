@@ -123,6 +123,15 @@ def test_repeated_launches_take_none_of_the_rate(client, tmp_path, has_url):
     assert (summary["new_count"], summary["status_counts"]) == (1, {"completed": len(names)})
 
 
+def test_terminal_shows_how_to_stop_the_launches(client, address, tmp_path):
+    program, prefix = prepare_sweep(client, tmp_path)
+    command = [find_executable(), f"--address={address}", "run", program, f"--partitions={prefix}", "--job-id=terminal"]
+    reader, writer = os.openpty()
+    with open(reader) as terminal, open(writer, "w") as stderr:
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=stderr):
+            assert "Ctrl-C does not stop them; `meshvm job cancel terminal`" in terminal.readline()
+
+
 def test_repeat_has_the_first_partitions_and_launches_nothing(client, address, tmp_path):
     program, prefix = prepare_sweep(client, tmp_path)
     for new_count in [PROGRAM_COUNT, 0]:

@@ -228,7 +228,7 @@ impl Inputs {
     }
 
     /// Whether the nodes list and launch the programs, so that the client has no ids.
-    pub(crate) fn is_listed_by_nodes(&self) -> bool {
+    pub fn is_listed_by_nodes(&self) -> bool {
         matches!(self.storage, Storage::Partitions(_) | Storage::Url(_))
     }
 

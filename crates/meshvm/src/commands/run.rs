@@ -1,6 +1,6 @@
 //! `meshvm run`.
 
-use std::io::Write;
+use std::io::{IsTerminal, Write};
 use std::pin::pin;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -60,8 +60,12 @@ pub(super) async fn execute_plan(
     output: DataOutput,
     options: &GlobalOptions,
 ) -> Result<ExitCode> {
-    let is_detached = plan.options.is_detached;
+    let (is_detached, is_launched_by_nodes) = (plan.options.is_detached, plan.inputs.is_listed_by_nodes());
     let mut run = client.start_run(plan.definition, plan.inputs, plan.options).await?;
+    if is_launched_by_nodes && std::io::stderr().is_terminal() && !options.json {
+        let job_id = run.get_job_id();
+        eprintln!("The nodes launch the programs, so Ctrl-C does not stop them; `meshvm job cancel {job_id}` does.");
+    }
     if let Err(error) = write_results(&mut run, output.with_incremental_writes(), is_detached).await {
         return Err(explain_interruption(error, &run));
     }
