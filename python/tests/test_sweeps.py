@@ -7,6 +7,7 @@ import subprocess
 import urllib.error
 import urllib.request
 from concurrent import futures
+from contextlib import suppress
 
 import pyarrow
 import pyarrow.parquet
@@ -127,9 +128,14 @@ def test_terminal_shows_how_to_stop_the_launches(client, address, tmp_path):
     program, prefix = prepare_sweep(client, tmp_path)
     command = [find_executable(), f"--address={address}", "run", program, f"--partitions={prefix}", "--job-id=terminal"]
     reader, writer = os.openpty()
-    with open(reader) as terminal, open(writer, "w") as stderr:
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=stderr):
-            assert "Ctrl-C does not stop them; `meshvm job cancel terminal`" in terminal.readline()
+    lines = []
+    with open(reader) as terminal, subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=writer) as process:
+        os.close(writer)
+        # A read fails once the process has closed the terminal.
+        with suppress(OSError):
+            lines.extend(terminal)
+    assert process.returncode == 0, lines
+    assert "Ctrl-C does not stop them; `meshvm job cancel terminal`" in "".join(lines)
 
 
 def test_repeat_has_the_first_partitions_and_launches_nothing(client, address, tmp_path):
