@@ -69,7 +69,8 @@ def main() -> None:
     shutil.rmtree(WORKSPACE, ignore_errors=True)
     shutil.copytree(REPOSITORY / "crates", WORKSPACE / "crates", symlinks=True)
     shutil.copytree(REPOSITORY / "workload", WORKSPACE / "workload", symlinks=True)
-    for name in ("Cargo.toml", "Cargo.lock"):
+    # In a target directory outside the repository, rustup would choose its default toolchain.
+    for name in ("Cargo.toml", "Cargo.lock", "rust-toolchain.toml"):
         shutil.copy2(REPOSITORY / name, WORKSPACE)
     change_receipts(add_cluster_version())
     rename_release()
