@@ -8,4 +8,6 @@ of the leader, not of the replica that had the connection.
 **Fix.** A channel counts the bytes of its pending requests. With at most 64 KiB of them, an unanswered probe replaces the connection. The first silence of a forwarding replica ends the attempt, and the client seeks another
 (`connection/attempt.rs`, `connection/shard_requests.rs`). Both take about 3 s. A shorter time would need a rule without the control connection's evidence, and a slow client would then reconnect to every node.
 
+[B982](B982-repeated-reconnections.md) limits the replacement to one per request.
+
 **Tests.** `silent_data_connection_is_replaced_while_the_control_connection_answers`, `detour_through_a_paused_replica_ends_before_the_attempt_times_out`.

@@ -42,8 +42,10 @@ pub(super) enum Retry {
     /// The gateway has not heard from the node.
     Unreachable,
     GatewayFailed(String),
-    /// The node has not answered, and this replica has taken over the shard or has a new connection.
+    /// The node has not answered, and this replica has taken over the shard.
     Superseded(NodeId),
+    /// The node has not answered, and its channel has a new connection.
+    Reconnected,
     /// The node answers nothing, but this follower still hears it.
     CutOff(NodeId),
 }
@@ -54,7 +56,7 @@ impl Retry {
             Self::NotLeader(Some(_)) => "not the leader",
             Self::NotLeader(None) => "knows no leader",
             Self::Busy { reason: cause, .. } | Self::Disconnected(cause) | Self::GatewayFailed(cause) => cause,
-            Self::Unreachable | Self::Superseded(_) | Self::CutOff(_) => "no response",
+            Self::Unreachable | Self::Superseded(_) | Self::Reconnected | Self::CutOff(_) => "no response",
         }
     }
 }
@@ -71,6 +73,9 @@ pub(super) struct Attempt<'a> {
     pub detects_disconnection: bool,
     /// Whether the attempt may end with [`Retry::CutOff`].
     pub may_seek_detour: bool,
+    /// Whether an earlier attempt has lost its connection to a replacement. The request then counts as large, because on
+    /// a slow link it would otherwise be aborted on every new connection.
+    pub has_reconnected: bool,
     /// The connection that carries the request, which its channel may have replaced since. Unset with `uses_gateway`.
     pub connection: OnceLock<PendingConnection>,
 }
@@ -116,6 +121,7 @@ impl Attempt<'_> {
             }
             None => (topology.get_channel(shard, node, &request), node, Request::Shard(shard, request)),
         };
+        let _pending_request = self.has_reconnected.then(|| channel.add_pending_bytes(CUT_OFF_REQUEST_BYTES_MAX + 1));
         let has_missed_probe = &AtomicBool::new(false);
         let probe_node = async {
             sleep(delay).await;
@@ -193,7 +199,7 @@ impl Attempt<'_> {
             () = replacement => Err(match self.detour {
                 // A node whose core hangs still accepts connections, so a new one is no reason to keep the detour.
                 Some(_) => Retry::Disconnected("no response".to_owned()),
-                None => Retry::Superseded(node),
+                None => Retry::Reconnected,
             }),
             () = disconnection => Err(Retry::Disconnected("no response".to_owned())),
         }

@@ -49,7 +49,7 @@ pub(super) struct Channel {
     last_probe: tokio::sync::Mutex<Option<(Instant, ProbeOutcome)>>,
 }
 
-struct PendingRequest<'a> {
+pub(super) struct PendingRequest<'a> {
     channel: &'a Channel,
     byte_count: usize,
 }
@@ -91,6 +91,12 @@ impl Channel {
         self.pending_bytes.load(Relaxed)
     }
 
+    /// The bytes count until the result is dropped.
+    pub(super) fn add_pending_bytes(&self, byte_count: usize) -> PendingRequest<'_> {
+        self.pending_bytes.fetch_add(byte_count, Relaxed);
+        PendingRequest { channel: self, byte_count }
+    }
+
     /// The time since the last response.
     pub(super) fn get_silence(&self) -> Duration {
         self.last_response_at.lock().unwrap().elapsed()
@@ -115,8 +121,7 @@ impl Channel {
             Request::Shard(_, request) | Request::Forward(.., request) => request.estimate_batch_bytes(),
             _ => 0,
         };
-        self.pending_bytes.fetch_add(byte_count, Relaxed);
-        let _pending_request = PendingRequest { channel: self, byte_count };
+        let _pending_request = self.add_pending_bytes(byte_count);
         let response = match connection.await {
             Err(TransportError::Refused(reason)) if reason == REVOKED_TOKEN_REFUSAL => {
                 Response::Error(RequestError::Forbidden(reason))

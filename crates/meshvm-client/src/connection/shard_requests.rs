@@ -77,6 +77,7 @@ impl Client {
         let (mut causes, mut progress_by_node) = (BTreeMap::new(), BTreeMap::new());
         let (mut failure_count, mut gateway_failure_count) = (0, 0);
         let (mut disconnected_nodes, mut has_sought_detour) = (BTreeSet::new(), false);
+        let mut has_reconnected = false;
         loop {
             let topology = self.get_topology();
             let replicas = topology.map.get_replicas(shard);
@@ -98,6 +99,7 @@ impl Client {
                 detour: detour.map(|(gateway, _)| gateway),
                 detects_disconnection: !disconnected_nodes.contains(&detour.map_or(node, |(gateway, _)| gateway)),
                 may_seek_detour: !has_sought_detour && !disconnected_nodes.contains(&node),
+                has_reconnected,
                 connection: Default::default(),
             };
             // On a slow network, a request or its response waits behind the client's other ones.
@@ -129,6 +131,10 @@ impl Client {
                     (Some(node), None)
                 }
                 Retry::Superseded(leader) => (Some(leader), None),
+                Retry::Reconnected => {
+                    has_reconnected = true;
+                    (Some(node), None)
+                }
                 Retry::Busy { delay, .. } => (Some(node), Some(delay)),
                 Retry::GatewayFailed(_) => {
                     gateway_failure_count += 1;

@@ -37,6 +37,8 @@ pub(crate) struct State {
     pub(crate) congestion_delay: Duration,
     /// Connections that begin while it is set send the bytes of the next response one by one, over this time.
     pub(crate) response_transfer_time: Option<Duration>,
+    /// Each launch occupies its connection for this time, as on a slow link.
+    pub(crate) launch_transfer_time: Duration,
     /// No node answers `GetReplicaStatuses`.
     pub(crate) drops_probes: bool,
     pub(crate) node_status_request_count: usize,
@@ -158,8 +160,12 @@ impl MockCluster {
                 }
                 call = reader.read::<(CallId, Request)>() => call?,
             };
-            let mut state = self.lock_state();
             let is_launch = matches!(&request, Request::Shard(_, request) if matches!(request.strip_fence(), ShardRequest::Jobs(JobRequest::Launch { .. })));
+            let transfer_time = self.lock_state().launch_transfer_time;
+            if is_launch && !transfer_time.is_zero() {
+                tokio::time::sleep(transfer_time).await;
+            }
+            let mut state = self.lock_state();
             let is_silenced = is_launch && state.silenced_launch_count > 0;
             state.silenced_launch_count -= usize::from(is_silenced);
             is_silent |= state.is_partitioned || is_silenced;

@@ -147,6 +147,18 @@ async fn silent_data_connection_is_replaced_while_the_control_connection_answers
 }
 
 #[tokio::test]
+async fn small_request_on_a_slow_link_is_repeated_at_most_once() {
+    let cluster = MockCluster::start().await;
+    let client = connect_with_timeout(&cluster, Duration::from_secs(20)).await;
+    launch_program(&client, "a").await.unwrap();
+    // A probe behind the launch times out after 3 s.
+    cluster.lock_state().launch_transfer_time = Duration::from_secs(4);
+    cluster.lock_state().received_launch_count = 0;
+    launch_program(&client, "a").await.unwrap();
+    assert!(cluster.lock_state().received_launch_count <= 2);
+}
+
+#[tokio::test]
 async fn slow_leader_gets_the_launch_once() {
     let cluster = MockCluster::start().await;
     let client = cluster.connect().await;
