@@ -277,3 +277,16 @@ The model's test `deferred_comparison_also_detects_what_an_uncertain_disk_has_lo
 | `verify_sparsely` in `meshvm-workload` | It passes the range of a job's inputs instead of their file, and compares digests with `compute_digest_change`. The corruptions and the expected messages are the same. |
 | `file_has_no_effect_beside_a_lock_or_an_open_cut` | Its steps moved into a function that the test of a client's file shares. |
 | The simulator's imports | Half of them are sorted, which moves the schedules of all seeds. |
+
+## Cluster versions
+
+The reader wrote none of these changes, and accepts all of them.
+
+| Change | What it no longer catches |
+|---|---|
+| The two handshake tests of the execution fingerprint now test the VM and Unicode versions | Nothing in the handshake. They cover the same three ranges of versions, and two refusals instead of one. The hash itself noticed every edit of the VM, and `golden/vm.txt` notices only those that change one of its cases. That is the price of an explicit version. |
+| The test of the VM's pinned dependencies moved to the compiler's golden test | Nothing. It has one exemption less, and the golden file also records the pinned versions. |
+| A converted fixture may have any supported format version | Nothing while a release supports one version. With two, it would accept a start that raises the version, which the test of `choose_format_version` and the rollback in `scripts/test-upgrade.sh` refuse. |
+| The test of earlier cluster maps also decodes version 3 | Nothing. The truncated map loses as many more bytes as the new fields have. |
+| 12 of 37 consecutive seeds have an upgrade and up to four more faults | Nothing. These are drawn after the scenario's other faults, and the test of the seeds requires three more mechanisms. |
+| `test_every_operation_matches_its_schema` also sends `POST /v1/cluster/upgrade` | Nothing. It failed because it requires a request for every operation. |
