@@ -31,8 +31,8 @@ ran so slowly that its reservation drained faster than it grew, and the throttle
 
 In the lockstep test, whose nodes have a fixed budget of gas per step, the ratio must stay below 1.5 while each other job continues.
 
-The cost: a priority that uses an eighth of a node throttles the lower ones fully, although the node is then mostly idle. A rule on the number of its
-programs in flight would avoid that for services, and is not built. A job of very few programs earns little reservation, so it goes first but still has the latency of a busy node.
+The cost: a priority that has a backlog and uses an eighth of a node throttles the lower ones fully, although the node is then mostly idle.
+At first every stop reserved the node, also without a backlog ([B1060](../bugs/B1060-throttle-without-backlog.md)). A job of very few programs earns little reservation, so it goes first but still has the latency of a busy node.
 Delegates and run-ahead do not know priorities. They are limited by the stops that leaders run.
 
 ## Pausing

@@ -1,8 +1,8 @@
 //! Shares the core's thread between jobs of different priorities (journal/decisions/priorities.md).
 //!
 //! The order of stops is not enough. Most of a stop's cost is in its messages and commits, in which all jobs wait behind each
-//! other. So the stops of a priority reserve the node for a multiple of their own work, and lower priorities get only a small
-//! share during that time.
+//! other. So the stops of a priority with a backlog reserve the node for a multiple of their own work, and lower priorities get
+//! only a small share during that time. Without a backlog, that would leave the node idle and finish no more programs.
 
 use std::time::Duration;
 
@@ -14,6 +14,11 @@ const PRIORITIES: [Priority; 3] = [Priority::Low, Priority::Normal, Priority::Hi
 /// Both are about 8 times what a node spends, with messages and replication. So little work costs the lower priorities little.
 const RESERVATION_PER_STOP: Duration = Duration::from_micros(256);
 const RESERVED_NANOSECONDS_PER_GAS: u64 = 16;
+/// A job has a backlog at a home that has this many of its unfinished programs.
+const BACKLOG_PROGRAM_COUNT: u64 = 4;
+/// A priority also has a backlog after this many stops between which the node's queues were never without one. That covers
+/// programs of other homes, and many small jobs, which would otherwise starve the lower priorities.
+const BACKLOG_STOP_COUNT: u64 = 32;
 /// What a job can save for its end, when few programs are left and latency decides.
 const RESERVATION_MAX: Duration = Duration::from_secs(2);
 /// A priority without a stop for this long delays no other.
@@ -32,6 +37,8 @@ struct Class {
     /// Until then, the priority counts as having work.
     active_until: Timestamp,
     reservation: Duration,
+    /// Since the last step that left no stop of the priority queued.
+    consecutive_stop_count: u64,
     is_throttled: bool,
     /// The gas that it may still use while it is throttled.
     credit_gas: i64,
@@ -68,11 +75,24 @@ impl PriorityScheduler {
         }
     }
 
-    pub(crate) fn record_stop(&mut self, priority: Priority, gas: u64) {
+    /// Call after the stops of each step.
+    pub(crate) fn finish_step(&mut self, has_queued_stops: impl Fn(Priority) -> bool) {
+        for (class, priority) in self.classes.iter_mut().zip(PRIORITIES) {
+            if class.consecutive_stop_count > 0 && !has_queued_stops(priority) {
+                class.consecutive_stop_count = 0;
+            }
+        }
+    }
+
+    /// `unfinished_count` counts the programs of the stop's job whose home is the shard that has run it.
+    pub(crate) fn record_stop(&mut self, priority: Priority, gas: u64, unfinished_count: u64) {
         let class = &mut self.classes[priority as usize];
-        let reservation = RESERVATION_PER_STOP + Duration::from_nanos(gas * RESERVED_NANOSECONDS_PER_GAS);
-        (class.active_until, class.reservation) =
-            (self.now + IDLE_TIMEOUT, RESERVATION_MAX.min(class.reservation + reservation));
+        class.active_until = self.now + IDLE_TIMEOUT;
+        class.consecutive_stop_count += 1;
+        if unfinished_count >= BACKLOG_PROGRAM_COUNT || class.consecutive_stop_count >= BACKLOG_STOP_COUNT {
+            let reservation = RESERVATION_PER_STOP + Duration::from_nanos(gas * RESERVED_NANOSECONDS_PER_GAS);
+            class.reservation = RESERVATION_MAX.min(class.reservation + reservation);
+        }
         self.charge_gas(priority, gas);
         for lower in &mut self.classes[..priority as usize] {
             lower.credit_gas += gas as i64 / THROTTLED_SHARE_DIVISOR;
@@ -125,10 +145,11 @@ mod tests {
                 let runnable = PRIORITIES.into_iter().filter(|&priority| remaining[priority as usize] >= STOP_GAS);
                 let ranked = runnable.filter_map(|priority| Some((scheduler.get_rank(priority)?, priority)));
                 let Some((_, priority)) = ranked.max() else { break };
-                scheduler.record_stop(priority, STOP_GAS);
+                scheduler.record_stop(priority, STOP_GAS, 0);
                 remaining[priority as usize] -= STOP_GAS;
                 totals[priority as usize] += STOP_GAS;
             }
+            scheduler.finish_step(|priority| remaining[priority as usize] >= STOP_GAS);
         }
         totals.map(|gas| (gas + 10_000_000) / 20_000_000)
     }
@@ -141,6 +162,12 @@ mod tests {
         assert!((5..10).contains(&low) && (5..10).contains(&normal), "{low}% and {normal}%");
         assert!((5..10).contains(&measure_shares([UNLIMITED, UNLIMITED, 0])[0]));
         assert_eq!(measure_shares([UNLIMITED, 0, 0]), [100, 0, 0]);
+    }
+
+    #[test]
+    fn priority_without_a_backlog_takes_only_its_own_work() {
+        assert_eq!(measure_shares([UNLIMITED, 40_000, 0]), [80, 20, 0]);
+        assert_eq!(measure_shares([0, UNLIMITED, 100_000]), [0, 50, 50]);
     }
 
     #[test]

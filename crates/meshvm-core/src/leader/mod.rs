@@ -46,7 +46,7 @@ mod tail;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    Epoch, FeedUsage, JobNumber, JobProgress, JobResponse, NodeId, RecordResponse, RequestError, Response,
+    Epoch, FeedUsage, JobNumber, JobProgress, JobResponse, NodeId, Priority, RecordResponse, RequestError, Response,
 };
 
 use self::atomic::{Coordinator, Participant};
@@ -161,6 +161,10 @@ impl Leader {
 
     pub(crate) fn has_runnable_stops(&self, shard: &Shard, context: &Context) -> bool {
         self.custody.inbox.has_runnable_stops(shard, context)
+    }
+
+    pub(crate) fn has_queued_stops(&self, priority: Priority, shard: &Shard) -> bool {
+        self.custody.inbox.has_queued_stops(priority, shard)
     }
 
     /// Iterates over the long stops that a worker could run now, one for each job.

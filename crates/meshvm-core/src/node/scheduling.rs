@@ -61,6 +61,9 @@ impl Node {
             }
         }
         context.counters.inline_gas += gas;
+        let has_queued_stops =
+            |priority| leaders.iter().any(|(leader, shard)| leader.has_queued_stops(priority, shard));
+        context.priorities.finish_step(has_queued_stops);
         while context.memory.can_run_stop() {
             // The queued stops of a paused shard could fill its disks.
             let may_start = |shard: ShardId| !context.space.is_paused(shard);

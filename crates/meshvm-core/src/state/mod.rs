@@ -217,6 +217,13 @@ impl Ledger {
         serials
     }
 
+    /// Counts the unfinished programs and children of `job` at this home.
+    pub(crate) fn count_unfinished_programs(&self, job: JobNumber) -> u64 {
+        let Some(HomeJob { progress, .. }) = self.jobs.get(&job) else { return 0 };
+        let child_count = self.forks.get(&job).map_or(0, |forks| forks.unfinished_count);
+        progress.launched_count - progress.finished_count() + child_count
+    }
+
     /// Counts the unfinished programs of this home, without those of paused jobs.
     pub(crate) fn count_active_programs(&self) -> u64 {
         let jobs = self.jobs.iter().filter(|&(&job, _)| !self.job_flags.is_paused(job));

@@ -7,6 +7,7 @@ use meshvm_protocol::{JobRequest, JobResponse, Launch, Placement, RecordRequest,
 use serde_json::json;
 
 use super::requests::{JOB, build_record};
+use super::schedules::build_pause;
 use super::*;
 use crate::workload::encode_document;
 
@@ -144,4 +145,39 @@ fn cached_stop_sees_a_write_that_was_committed_before_its_hop_arrived() {
     cluster.get_member(home_leader).is_disk_stalled = false;
     cluster.run_until(|cluster| cluster.sum_counter("results_committed") == 1, |_, _, _| true);
     assert_eq!(cluster.sum_counter("cached_stops_proposed"), earlier_count + 1);
+}
+
+#[test]
+fn paused_job_commits_no_stop_on_a_copy_and_then_sees_the_writes_of_the_pause() {
+    for (placement, delayed_kind) in [(Placement::Fetch, "batch"), (Placement::Auto, "refresh")] {
+        let (mut cluster, table) = start_cluster();
+        cluster.import_record(&table, "value", 1);
+        let mut launch = cluster.build_launch(HOME_SHARD, POLL_SOURCE, &json!(table));
+        let ShardRequest::Jobs(JobRequest::Launch { definition: Some(definition), .. }) = &mut launch else {
+            unreachable!()
+        };
+        definition.placement = placement;
+        cluster.call_shard(HOME_SHARD, launch);
+        if placement == Placement::Auto {
+            cluster.run_until(|cluster| cluster.sum_counter("cached_stops_proposed") >= 10, |_, _, _| true);
+        }
+
+        // The delayed message is based on the old value, and arrives during the pause.
+        let is_delivered = |_, _, message: &PeerMessage| message.kind() != delayed_kind;
+        cluster.run_until(|cluster| !cluster.undelivered.is_empty(), is_delivered);
+        for shard in [HOME_SHARD, TABLE_SHARD] {
+            let request = JobRequest::ScheduleJob { job: JOB, schedule: build_pause(1, true) };
+            cluster.call_shard_with_filter(shard, ShardRequest::Jobs(request), is_delivered);
+        }
+        for (sender, recipient, message) in std::mem::take(&mut cluster.undelivered) {
+            cluster.pass_input(recipient, Input::Message { sender, message });
+        }
+        let earlier_count = cluster.sum_counter("stops_committed");
+        cluster.run_for(Duration::from_millis(100), |_, _, _| true);
+        assert_eq!(cluster.sum_counter("stops_committed"), earlier_count, "placement is {placement:?}");
+        cluster.import_record(&table, "value", 2);
+        cluster.schedule_job(JOB.0, build_pause(2, false));
+        cluster.run_until_result_count(1);
+        assert_eq!(cluster.sum_counter("stops_committed"), earlier_count + 1, "placement is {placement:?}");
+    }
 }

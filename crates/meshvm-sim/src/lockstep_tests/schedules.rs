@@ -9,7 +9,7 @@ use super::*;
 const WALK: &str = "for _ in range(20):\n    hop(data)\n    for _ in range(20_000): pass";
 
 impl Cluster {
-    fn schedule_job(&mut self, job: u64, schedule: JobSchedule) {
+    pub(super) fn schedule_job(&mut self, job: u64, schedule: JobSchedule) {
         for shard in [DATA_SHARD, HOME] {
             self.call_shard(shard, ShardRequest::Jobs(JobRequest::ScheduleJob { job: JobNumber(job), schedule }));
         }
@@ -47,7 +47,19 @@ fn high_priority_job_is_hardly_slower_beside_four_others_which_continue() {
     }
 }
 
-fn build_pause(version: u64, is_paused: bool) -> JobSchedule {
+#[test]
+fn few_programs_of_a_higher_priority_hardly_slow_a_job() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let duration_alone = cluster.measure_job(1);
+    for job in 2..18 {
+        cluster.schedule_job(job, JobSchedule { version: 1, priority: Priority::High, ..Default::default() });
+        cluster.launch_job(job, 3, "", "for _ in range(2000): hop(data)");
+    }
+    let duration = cluster.measure_job(1000);
+    assert!(duration < duration_alone * 3 / 2, "{duration:?} instead of {duration_alone:?}");
+}
+
+pub(super) fn build_pause(version: u64, is_paused: bool) -> JobSchedule {
     JobSchedule { version, is_paused, ..Default::default() }
 }
 

@@ -137,6 +137,10 @@ impl Inbox {
         self.runnable.has_runnable_job(|job| get_rank(job, shard, context).is_some())
     }
 
+    pub(crate) fn has_queued_stops(&self, priority: Priority, shard: &Shard) -> bool {
+        self.runnable.has_runnable_job(|job| shard.ledger.job_flags.get_priority(job) == priority)
+    }
+
     pub(crate) fn count_runnable_queues(&self, job: JobNumber) -> usize {
         self.runnable.count_queues(job)
     }

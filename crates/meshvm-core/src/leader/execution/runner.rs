@@ -76,7 +76,8 @@ impl StopRunner<'_> {
         let job = arrival.get_program().job;
         let gas = STOP_OVERHEAD_GAS + self.run_stop(arrival, shard, context)?;
         self.inbox.charge_gas(job, gas);
-        context.priorities.record_stop(shard.ledger.job_flags.get_priority(job), gas);
+        let ledger = &shard.ledger;
+        context.priorities.record_stop(ledger.job_flags.get_priority(job), gas, ledger.count_unfinished_programs(job));
         context.memory.checkpoint_lag.record_writes(job, 1);
         Ok(gas)
     }

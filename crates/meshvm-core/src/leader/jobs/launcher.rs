@@ -233,10 +233,8 @@ impl Launcher {
             let Some((&job, backlog)) = jobs.find(|&(&job, _)| !job_flags.is_paused(job)) else { break };
             self.last_job = job;
             let HomeJob { progress, is_atomic, .. } = &shard.ledger.jobs[&job];
-            let (child_count, parked_count) =
-                shard.ledger.forks.get(&job).map_or((0, 0), |forks| (forks.unfinished_count, forks.count_parents()));
-            let unfinished_count = progress.launched_count - progress.finished_count() + child_count;
-            let running_count = unfinished_count - parked_count - backlog.count;
+            let parked_count = shard.ledger.forks.get(&job).map_or(0, |forks| forks.count_parents());
+            let running_count = shard.ledger.count_unfinished_programs(job) - parked_count - backlog.count;
             let priority = shard.ledger.job_flags.get_priority(job);
             // More programs would only join the queue of a bottleneck, and push the ghosts there out of memory.
             let has_capacity = !services.quotas.is_exceeded(job, &context.memory)
