@@ -56,6 +56,8 @@ pub struct ClientOptions {
     /// least 80 hosts, and else 0.
     pub gateway_count: Option<usize>,
     pub sorted_import: SortedImportSizes,
+    /// Where an import sorts its rows.
+    pub scratch_directory: crate::ScratchDirectory,
 }
 
 /// When and how an import sorts its rows into record files.
@@ -90,6 +92,7 @@ impl Default for ClientOptions {
                 part_bytes: 8 << 20,
                 file_bytes_min: 256 << 10,
             },
+            scratch_directory: crate::ScratchDirectory::create_unlimited(),
         }
     }
 }

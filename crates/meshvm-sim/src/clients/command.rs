@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{Either, LocalBoxFuture, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use meshvm_client::{Client, ClientError, ClientOptions, SortedImportSizes, TaskStream};
+use meshvm_client::{Client, ClientError, ClientOptions, ScratchDirectory, SortedImportSizes, TaskStream};
 use meshvm_protocol::{
     CutRequest, HistoryRequest, JobRequest, OperationRequest, Request, RequestError, Response, ShardId, ShardRequest,
 };
@@ -137,6 +137,7 @@ fn find_shard_request(request: &mut Request) -> Option<(ShardId, &mut ShardReque
 
 impl Context {
     /// Half of these commands sort their rows, however few. The runs and parts grow with `row_count`, which bounds their number.
+    /// The temporary directory of about a fifth becomes full.
     pub(super) fn prepare_import(&self, name: impl Into<String>, row_count: usize) -> Command<'_> {
         let scale_bits = (row_count / 128).max(1).ilog2();
         let (mut command, random) = (self.prepare_command(name), &mut self.get_scheduler().random);
@@ -147,6 +148,11 @@ impl Context {
             part_bytes: 1 << (random.random_range(6..16) + scale_bits),
             file_bytes_min: 0,
         };
+        let SortedImportSizes { run_bytes_max, part_bytes, .. } = command.options.sorted_import;
+        if part_bytes.ilog2() % 4 == 0 {
+            let write_count_max = run_bytes_max.ilog2() as usize % 6;
+            command.options.scratch_directory = ScratchDirectory::create_with_write_limit(write_count_max);
+        }
         command
     }
 

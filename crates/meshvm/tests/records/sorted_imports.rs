@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use meshvm_admin::ClusterOptions;
 use meshvm_client::{
-    Client, ClientError, ClientOptions, FileOptions, ImportProgress, ImportSummary, SortedImportSizes, Source,
+    Client, ClientError, ClientOptions, FileOptions, ImportProgress, ImportSummary, ScratchDirectory,
+    SortedImportSizes, Source,
 };
 use serde_json::{Value, json};
 
@@ -45,17 +46,20 @@ fn count_installed_files(cluster: &TestCluster) -> u64 {
     cluster.cluster.get_health().nodes.iter().filter_map(|node| node.counters.get("files_installed")).sum()
 }
 
+fn create_options(sorted_import: SortedImportSizes) -> ClientOptions {
+    ClientOptions { sorted_import, ..Default::default() }
+}
+
 /// Requests a stop once `should_stop`.
 fn import_text(
     cluster: &TestCluster,
     text: &str,
-    sorted_import: SortedImportSizes,
+    options: ClientOptions,
     should_stop: impl Fn(&ImportProgress) -> bool,
 ) -> Result<ImportSummary, ClientError> {
     cluster.sandbox.write_file("rows.jsonl", text);
     let (progress, file_options) = (ImportProgress::default(), FileOptions::default());
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let options = ClientOptions { sorted_import, ..Default::default() };
         let client = Client::connect(&[cluster.cluster.nodes()[0].address.clone()], options).await?;
         let source = Source::open(&cluster.sandbox.get_path("rows.jsonl"))?;
         let mut import = std::pin::pin!(client.import_records(source, &file_options, &progress));
@@ -81,7 +85,7 @@ fn large_file_is_stored_as_record_files_up_to_its_invalid_row() {
 fn last_row_wins_across_runs_and_over_stored_records() {
     let (cluster, mut rows) = (TestCluster::start(ClusterOptions::new(3)), create_rows(40_000, 40));
     for _ in 0..2 {
-        let summary = import_text(&cluster, &format_rows(&rows), SMALL_SIZES, |_| false).unwrap();
+        let summary = import_text(&cluster, &format_rows(&rows), create_options(SMALL_SIZES), |_| false).unwrap();
         assert_eq!((summary.record_count, summary.replaced_row_count), (40_000, 24_000));
         assert_stored_rows(&cluster, &rows);
         rows.reverse();
@@ -90,12 +94,28 @@ fn last_row_wins_across_runs_and_over_stored_records() {
 }
 
 #[test]
+fn import_goes_on_with_batches_when_its_temporary_directory_becomes_full() {
+    let (cluster, mut rows) = (TestCluster::start(ClusterOptions::new(3)), create_rows(100_000, 40));
+    for write_count_max in [0, 5] {
+        let scratch_directory = ScratchDirectory::create_with_write_limit(write_count_max);
+        let options = ClientOptions { scratch_directory, ..create_options(SMALL_SIZES) };
+        let summary = import_text(&cluster, &format_rows(&rows), options, |_| false).unwrap();
+        assert_eq!((summary.record_count, summary.replaced_row_count), (100_000, 60_000));
+        assert_stored_rows(&cluster, &rows);
+        rows.reverse();
+    }
+    assert!(count_installed_files(&cluster) > 0);
+}
+
+#[test]
 fn stopped_import_has_stored_exactly_the_reported_first_rows() {
     let rows = create_rows(200_000, 40);
     for run_bytes_max in [u64::MAX, 1 << 20] {
         let (cluster, sizes) =
             (TestCluster::start(ClusterOptions::new(3)), SortedImportSizes { run_bytes_max, ..SMALL_SIZES });
-        let outcome = import_text(&cluster, &format_rows(&rows), sizes, |progress| progress.count_sorted_rows() > 0);
+        let outcome = import_text(&cluster, &format_rows(&rows), create_options(sizes), |progress| {
+            progress.count_sorted_rows() > 0
+        });
         let Err(ClientError::PartialImport { record_count, .. }) = outcome else { panic!("{outcome:?}") };
         assert!(record_count < 200_000 && (record_count == 0 || run_bytes_max < u64::MAX), "{record_count}");
         assert_stored_rows(&cluster, &rows[..record_count as usize]);

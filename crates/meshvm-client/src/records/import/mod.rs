@@ -196,12 +196,14 @@ impl Client {
             progress.quota.as_ref().map_or_else(create_window, |quota| quota.window.get_or_init(create_window).clone());
         let may_sort = !options.is_merge && progress.quota.is_none() && progress.source_checks.is_none();
         let run_bytes_max = may_sort.then(|| choose_run_bytes(self, sources.measure_files().unwrap_or(0))).flatten();
-        let runs = run_bytes_max.map(|run_bytes_max| SortedRuns::new(self, session, &window, run_bytes_max));
-        let create_task = |shard, queue| match &runs {
-            Some(runs) => Either::Left(runs.clone().sort_and_store(queue)),
-            None => Either::Right(session.clone().import_shard(shard, queue, options.is_merge)),
+        let mut runs = run_bytes_max.map(|run_bytes_max| SortedRuns::new(self, session, &window, run_bytes_max));
+        let create_queues = |runs: Option<SortedRuns>| {
+            ShardQueues::new(&window, move |shard, queue| match &runs {
+                Some(runs) => Either::Left(runs.clone().sort_and_store(queue)),
+                None => Either::Right(session.clone().import_shard(shard, queue, options.is_merge)),
+            })
         };
-        let (mut queues, mut run_bytes, mut run_start_count) = (ShardQueues::new(&window, create_task), 0, 0);
+        let (mut queues, mut run_bytes, mut run_start_count) = (create_queues(runs.clone()), 0, 0);
         let (mut record_count, mut outcome, has_several_sources) = (0, Ok(()), sources.has_several_sources());
         let mut sources = sources.read_ahead(|source| self.parse_records(source, options, progress));
         for source_index in 0.. {
@@ -245,11 +247,12 @@ impl Client {
                 for (line_index, name_hash) in name_hashes.into_iter().filter(|_| !options.is_merge) {
                     duplicates.add_row(name_hash, chunk.first_line_number + line_index, file_name.as_deref());
                 }
-                if let Some(runs) = &runs {
+                if let Some(current_runs) = &runs {
                     progress.sorted_row_count.store(record_count, Relaxed);
-                    if run_bytes >= runs.run_bytes_max {
-                        runs.store_run(std::mem::replace(&mut queues, ShardQueues::new(&window, create_task))).await?;
-                        (run_bytes, run_start_count) = (0, record_count);
+                    if current_runs.is_run_full(run_bytes) {
+                        current_runs.store_run(queues).await?;
+                        runs.take_if(|runs| runs.has_write_failed());
+                        (queues, run_bytes, run_start_count) = (create_queues(runs.clone()), 0, record_count);
                     }
                 }
             };

@@ -19,7 +19,6 @@ use crate::connection::window::Window;
 use crate::connection::{Client, SortedImportSizes};
 use crate::records::installation::{convert_file_error, is_delta};
 use crate::records::sorting::entries::{Entry, append_entry};
-use crate::records::sorting::scratch::ScratchDirectory;
 use crate::records::sorting::sorter::{SortedEntries, Sorter};
 use crate::task_stream::run_blocking;
 use crate::{ClientError, Result};
@@ -38,9 +37,11 @@ pub(super) struct SortedRuns {
     client: Client,
     session: ImportSession,
     window: Arc<Window>,
-    pub(super) run_bytes_max: u64,
+    run_bytes_max: u64,
     /// A queue also ends when a failed import drops it.
     is_run_complete: Arc<AtomicBool>,
+    /// A sorter could not write a temporary file. All sorters then keep the rest of the run in memory.
+    has_write_failed: Arc<AtomicBool>,
 }
 
 /// Returns the size of the runs, or `None` if an import of `input_bytes` is too small or has too little temporary space.
@@ -50,7 +51,7 @@ pub(super) fn choose_run_bytes(client: &Client, input_bytes: u64) -> Option<u64>
     if input_bytes < input_bytes_min {
         return None;
     }
-    let space = rustix::fs::fstatvfs(ScratchDirectory::create_unlimited().create_file().ok()?).ok()?;
+    let space = rustix::fs::fstatvfs(client.options().scratch_directory.create_file().ok()?).ok()?;
     let free_bytes = space.f_bavail.saturating_mul(space.f_frsize) / FREE_SPACE_DIVISOR;
     (free_bytes >= input_bytes_min).then_some(free_bytes.min(run_bytes_max))
 }
@@ -63,7 +64,23 @@ pub(super) fn select_sorter(shard: ShardId) -> ShardId {
 impl SortedRuns {
     pub(super) fn new(client: &Client, session: &ImportSession, window: &Arc<Window>, run_bytes_max: u64) -> Self {
         let (client, session, window) = (client.clone(), session.clone(), window.clone());
-        Self { client, session, window, run_bytes_max, is_run_complete: Arc::default() }
+        Self {
+            client,
+            session,
+            window,
+            run_bytes_max,
+            is_run_complete: Arc::default(),
+            has_write_failed: Arc::default(),
+        }
+    }
+
+    pub(super) fn is_run_full(&self, run_bytes: u64) -> bool {
+        run_bytes >= self.run_bytes_max || self.has_write_failed()
+    }
+
+    /// If so, the rows after the current run must be sent as batches.
+    pub(super) fn has_write_failed(&self) -> bool {
+        self.has_write_failed.load(SeqCst)
     }
 
     /// Stores the rows of `queues`. If those are dropped or finished without this call, none is stored.
@@ -81,10 +98,10 @@ impl SortedRuns {
     /// Sorts the rows of `queue`, and stores them after its end.
     pub(super) async fn sort_and_store(self, mut queue: BatchReceiver<Record>) -> Result<()> {
         let sizes = self.client.options().sorted_import;
-        let mut sorter = Sorter::new(ScratchDirectory::create_unlimited(), sizes.sort_buffer_bytes);
+        let mut sorter = Sorter::new(self.client.options().scratch_directory.clone(), sizes.sort_buffer_bytes);
         let mut row_counts = BTreeMap::<ShardId, u64>::new();
         while let Some(batch) = queue.receive_batch().await {
-            let (client, records) = (self.client.clone(), batch.items);
+            let (client, has_write_failed, records) = (self.client.clone(), self.has_write_failed.clone(), batch.items);
             (sorter, row_counts) = run_blocking(move || {
                 let mut block = Vec::new();
                 for Record { partition, key, value } in records {
@@ -92,7 +109,13 @@ impl SortedRuns {
                     *row_counts.entry(shard).or_default() += 1;
                     append_entry(&shard.0.to_be_bytes(), &partition, &key, &value, 0, &mut block);
                 }
-                sorter.push_block(&block)?;
+                if !has_write_failed.load(SeqCst)
+                    && let Err(error) = sorter.reserve_bytes(block.len())
+                    && !has_write_failed.swap(true, SeqCst)
+                {
+                    tracing::warn!("{}; the import goes on without sorting", ClientError::from(error));
+                }
+                sorter.append_block(&block);
                 Ok((sorter, row_counts))
             })
             .await?;
@@ -100,7 +123,7 @@ impl SortedRuns {
         if !self.is_run_complete.load(SeqCst) {
             return Ok(());
         }
-        let mut entries = run_blocking(move || Ok(sorter.finish()?)).await?;
+        let mut entries = run_blocking(move || Ok(sorter.finish_without_writes()?)).await?;
         let choose_form = |(shard, row_count)| {
             let client = self.client.clone();
             async move { Ok::<_, ClientError>((shard, is_delta(row_count, client.estimate_record_count(shard).await?))) }

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use meshvm_protocol::{DiskSpace, NodeId, SpaceUse, pack, pack_quickly, unpack};
@@ -41,6 +42,12 @@ pub struct ScratchDirectory {
     pub measure_space: Arc<dyn Fn() -> std::io::Result<DiskSpace> + Send + Sync>,
 }
 
+impl std::fmt::Debug for ScratchDirectory {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.path.fmt(formatter)
+    }
+}
+
 impl ScratchDirectory {
     /// Returns the system's temporary directory, without a check of its space.
     pub fn create_unlimited() -> Self {
@@ -49,6 +56,16 @@ impl ScratchDirectory {
             path: std::env::temp_dir(),
             measure_space: Arc::new(|| Ok(DiskSpace::new(u64::MAX, u64::MAX))),
         }
+    }
+
+    /// For fault injection: the directory is full after `write_count_max` writes.
+    pub fn create_with_write_limit(write_count_max: usize) -> Self {
+        let write_count = AtomicUsize::new(0);
+        let measure_space = move || match write_count.fetch_add(1, Relaxed) < write_count_max {
+            true => Ok(DiskSpace::new(u64::MAX, u64::MAX)),
+            false => Err(io::ErrorKind::StorageFull.into()),
+        };
+        Self { measure_space: Arc::new(measure_space), ..Self::create_unlimited() }
     }
 
     pub fn create_file(&self) -> Result<File> {

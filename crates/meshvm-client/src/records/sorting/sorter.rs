@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 
@@ -12,8 +13,10 @@ use super::scratch::{BlockFile, BlockReference, Result, ScratchDirectory, unpack
 /// This many runs of one level become a run of the next, which bounds the memory of a merge.
 const FAN_IN: usize = 64;
 
+#[derive(Clone, Default)]
 struct SortedRun {
-    file: BlockFile,
+    /// `None` for a run that is one block in memory.
+    file: Option<Arc<BlockFile>>,
     blocks: std::vec::IntoIter<BlockReference>,
     level: u32,
 }
@@ -38,7 +41,7 @@ impl RunBuilder {
     fn finish(mut self, level: u32) -> Result<SortedRun> {
         self.blocks.push(self.file.append_block(&self.block)?);
         self.file.finish()?;
-        Ok(SortedRun { file: self.file, blocks: self.blocks.into_iter(), level })
+        Ok(SortedRun { file: Some(Arc::new(self.file)), blocks: self.blocks.into_iter(), level })
     }
 }
 
@@ -62,9 +65,21 @@ impl Sorter {
 
     /// `block` has whole entries.
     pub fn push_block(&mut self, block: &[u8]) -> Result<()> {
-        if !self.buffer.is_empty() && self.buffer.len() + block.len() > self.buffer_bytes {
+        self.reserve_bytes(block.len())?;
+        self.append_block(block);
+        Ok(())
+    }
+
+    /// Spills the buffer unless it has room for `byte_count`. After an error, the sorter still has all its entries.
+    pub(crate) fn reserve_bytes(&mut self, byte_count: usize) -> Result<()> {
+        if !self.buffer.is_empty() && self.buffer.len() + byte_count > self.buffer_bytes {
             self.spill_buffer()?;
         }
+        Ok(())
+    }
+
+    /// Like `push_block`, but the buffer may exceed `buffer_bytes`.
+    pub(crate) fn append_block(&mut self, block: &[u8]) {
         let mut offset = self.buffer.len();
         self.buffer.reserve_exact(self.buffer_bytes.saturating_sub(offset));
         self.buffer.extend_from_slice(block);
@@ -74,7 +89,6 @@ impl Sorter {
             self.entry_count += 1;
         }
         self.byte_count += block.len() as u64;
-        Ok(())
     }
 
     fn create_builder(&self) -> Result<RunBuilder> {
@@ -82,13 +96,18 @@ impl Sorter {
         Ok(RunBuilder { file, blocks: Vec::new(), block: Vec::new(), block_bytes: block_bytes.max(1) })
     }
 
-    fn spill_buffer(&mut self) -> Result<()> {
-        let mut builder = self.create_builder()?;
+    fn sort_buffer(&mut self) -> impl Iterator<Item = Entry<'_>> {
         let get_entry = |offset: &u32| Entry::decode(&self.buffer[*offset as usize..]);
         self.offsets.sort_by_key(|offset| get_entry(offset).get_sort_key());
-        self.offsets.drain(..).try_for_each(|offset| builder.push_entry(get_entry(&offset)))?;
-        self.buffer.clear();
+        self.offsets.iter().map(get_entry)
+    }
+
+    fn spill_buffer(&mut self) -> Result<()> {
+        let mut builder = self.create_builder()?;
+        self.sort_buffer().try_for_each(|entry| builder.push_entry(entry))?;
         self.runs.push(builder.finish(0)?);
+        self.offsets.clear();
+        self.buffer.clear();
         while let Some(start) = self.runs.len().checked_sub(FAN_IN)
             && self.runs[start].level == self.runs[self.runs.len() - 1].level
         {
@@ -99,12 +118,12 @@ impl Sorter {
 
     fn merge_last_runs(&mut self, first_index: usize) -> Result<()> {
         let (level, mut builder) = (self.runs[first_index].level + 1, self.create_builder()?);
-        let mut entries = SortedEntries::merge_runs(self.runs.split_off(first_index))?;
+        let mut entries = SortedEntries::merge_runs(self.runs[first_index..].to_vec(), Bytes::new())?;
         while let Some(entry) = entries.peek_entry() {
             builder.push_entry(entry)?;
             entries.skip_entry()?;
         }
-        self.runs.push(builder.finish(level)?);
+        self.runs.splice(first_index.., [builder.finish(level)?]);
         Ok(())
     }
 
@@ -123,7 +142,14 @@ impl Sorter {
         if !self.buffer.is_empty() {
             self.spill_buffer()?;
         }
-        SortedEntries::merge_runs(self.runs)
+        self.finish_without_writes()
+    }
+
+    /// Like `finish`, but the entries of the buffer stay in memory.
+    pub(crate) fn finish_without_writes(mut self) -> Result<SortedEntries> {
+        let mut last_run = Vec::with_capacity(self.buffer.len());
+        self.sort_buffer().for_each(|entry| last_run.extend_from_slice(entry.bytes));
+        SortedEntries::merge_runs(self.runs, last_run.into())
     }
 }
 
@@ -138,9 +164,9 @@ impl RunCursor {
     /// Returns whether the cursor has an entry.
     fn load_block(&mut self) -> Result<bool> {
         while self.entries.is_empty()
-            && let Some(block) = self.run.blocks.next()
+            && let Some((file, block)) = self.run.file.as_ref().zip(self.run.blocks.next())
         {
-            self.entries = unpack_block(&self.run.file.read_block(block)?)?;
+            self.entries = unpack_block(&file.read_block(block)?)?;
         }
         Ok(!self.entries.is_empty())
     }
@@ -172,10 +198,11 @@ impl Eq for RunCursor {}
 pub struct SortedEntries(BinaryHeap<RunCursor>);
 
 impl SortedEntries {
-    fn merge_runs(runs: Vec<SortedRun>) -> Result<Self> {
-        let mut cursors = BinaryHeap::new();
-        for (run_index, run) in runs.into_iter().enumerate() {
-            let mut cursor = RunCursor { run, entries: Bytes::new(), run_index };
+    /// `last_run` has sorted entries that are newer than those of `runs`.
+    fn merge_runs(runs: Vec<SortedRun>, last_run: Bytes) -> Result<Self> {
+        let (mut cursors, runs) = (BinaryHeap::new(), runs.into_iter().map(|run| (run, Bytes::new())));
+        for (run_index, (run, entries)) in runs.chain([(SortedRun::default(), last_run)]).enumerate() {
+            let mut cursor = RunCursor { run, entries, run_index };
             if cursor.load_block()? {
                 cursors.push(cursor);
             }
@@ -225,4 +252,26 @@ fn check_order(finish: fn(Sorter) -> Result<SortedEntries>) -> usize {
     }
     assert!(entries.peek_entry().is_none());
     run_count
+}
+
+#[test]
+fn failed_write_of_a_spill_or_a_merge_loses_no_entry() {
+    let mut expected = Vec::from_iter((0..140_u8).map(|index| (index % 7, index)));
+    let encode_row = |&(key, index): &(u8, u8)| super::entries::encode_entry("p", &key.to_string(), &[index], 0);
+    let blocks = Vec::from_iter(expected.iter().map(encode_row));
+    expected.sort();
+    for write_count_max in 0..=FAN_IN + 1 {
+        let mut sorter = Sorter::new(ScratchDirectory::create_with_write_limit(write_count_max), 45);
+        let mut has_failed = false;
+        for block in &blocks {
+            has_failed |= sorter.reserve_bytes(block.len()).is_err();
+            sorter.append_block(block);
+        }
+        let mut entries = sorter.finish_without_writes().unwrap();
+        for row in &expected {
+            assert_eq!(entries.peek_entry().unwrap().bytes, encode_row(row), "write_count_max={write_count_max}");
+            entries.skip_entry().unwrap();
+        }
+        assert!(has_failed && entries.peek_entry().is_none());
+    }
 }
