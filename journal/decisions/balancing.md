@@ -19,8 +19,9 @@ The first [balancer of leaders](leader-balancing.md) reacted within 0.5 s, cause
 - A weight changes only by a factor of two or more.
 - It rises to the least of the last 12 samples (2 for sizes), and falls to the greatest of the last 120 (12 for sizes). A sample takes 5 s. So a hot set that moves more often than once per
   minute changes nothing, and one that returns within 10 minutes changes each weight once. The unit test runs all 199 phase lengths up to 1,000 s.
-- A bulk import fills the shards in turn, which looks like skew for a long time. Sizes are ignored while the total grows by over 0.5% per sample. An import that takes more than about 100 minutes,
+- A bulk import fills the shards in turn, which looks like skew for a long time. No replica weight rises while the total grows by over 0.5% per sample. An import that takes more than about 100 minutes,
   and fills one shard after the other, can still get weights for a while.
+- A hot shard keeps its leader, because each node compares it with other shards ([B1019](../bugs/B1019-leaders-oscillate-under-a-constant-load.md)).
 - The heavy shard is the last to move: a move must leave the old node heavier than the new one was, and light shards are preferred.
 
 Consecutive jobs that keep one shard above 2,000 stops per second and 8 times the median for a minute do move that node's other leaders, once. That was not measured on many machines.

@@ -290,3 +290,10 @@ The reader wrote none of these changes, and accepts all of them.
 | The test of earlier cluster maps also decodes version 3 | Nothing. The truncated map loses as many more bytes as the new fields have. |
 | 12 of 37 consecutive seeds have an upgrade and up to four more faults | Nothing. These are drawn after the scenario's other faults, and the test of the seeds requires three more mechanisms. |
 | `test_every_operation_matches_its_schema` also sends `POST /v1/cluster/upgrade` | Nothing. It failed because it requires a request for every operation. |
+
+## Limits of the balancing, and a full temporary directory
+
+| Test | Change |
+|---|---|
+| The simulator's `is_balanced` | With a large shard, a node that has 1.25 times the mean replica count need not take more ([B1017](../bugs/B1017-large-shard-idles-half-of-a-cluster.md)). Without one, the check is the same. |
+| The simulator's imports | The temporary directory of a fifth of the sorted ones becomes full. |

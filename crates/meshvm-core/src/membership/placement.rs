@@ -15,9 +15,13 @@ use super::capacity::Capacity;
 const INCOMING_COUNT_MAX: usize = 2;
 /// Bounds the work of one plan, which passes over all shards for each node that it tries to fill.
 const BALANCED_NODE_COUNT_MAX: usize = 32;
+/// To relieve the nodes of a large shard, a node takes up to this share of the mean replica count. Each replica also costs
+/// CPU time, and a node can lead only its own replicas.
+const REPLICA_PERCENT_MAX: usize = 125;
 
 #[derive(Default)]
 struct Load {
+    replica_count: usize,
     replica_weight: usize,
     leader_weight: usize,
     incoming_count: usize,
@@ -125,6 +129,7 @@ impl<'a> MovePlanner<'a> {
         let add = |sum: &mut usize, value: u16| *sum = sum.saturating_add_signed(sign * value as isize);
         for (index, node) in replicas.target.into_iter().enumerate() {
             let Some(load) = self.loads.get_mut(&node) else { continue };
+            add(&mut load.replica_count, 1);
             add(&mut load.replica_weight, weight.replica);
             add(&mut load.leader_weight, if index == 0 { weight.leader } else { 0 });
             add(&mut load.incoming_count, u16::from(!replicas.configuration.voters.contains(&node)));
@@ -244,7 +249,9 @@ impl<'a> MovePlanner<'a> {
 
     /// Takes a replica from a node that then still weighs more than `node` does now. Prefers light shards, then those whose nodes are peers already.
     fn choose_move_to(&self, node: NodeId) -> Option<(ShardId, [NodeId; REPLICA_COUNT])> {
-        let own_weight = self.loads[&node].replica_weight;
+        let Load { replica_weight: own_weight, replica_count: own_count, .. } = self.loads[&node];
+        let total_count = REPLICA_COUNT * self.map.all_shards().count();
+        let is_below_count_max = 100 * own_count * self.loads.len() < REPLICA_PERCENT_MAX * total_count;
         let shards = self.map.all_shards().map(|shard| (shard, self.map.get_replica_set(shard)));
         let movable_shards = shards.filter(|&(shard, replicas)| {
             !replicas.is_moving()
@@ -258,6 +265,7 @@ impl<'a> MovePlanner<'a> {
                 let shard_weight = usize::from(self.map.get_weight(shard).replica);
                 let target = self.substitute_node(shard, old, node);
                 let is_better = old_weight > own_weight + shard_weight
+                    && (is_below_count_max || shard_weight > 1 || self.loads[&old].replica_count > own_count + 1)
                     && self.count_conflicts(target) <= self.count_conflicts(replicas.target);
                 is_better
                     .then(|| (Reverse(old_weight), (shard_weight, self.count_new_peers(node, target)), shard, target))
@@ -271,8 +279,9 @@ impl<'a> MovePlanner<'a> {
         let mut target = replicas.target;
         let get_weight = |index: usize| self.loads.get(&target[index]).map_or(usize::MAX, |load| load.leader_weight);
         let best_index = (1..REPLICA_COUNT).min_by_key(|&index| get_weight(index)).expect("a shard has followers");
-        let shard_weight = usize::from(self.map.get_weight(shard).leader);
-        if !replicas.is_moving() && get_weight(0).saturating_sub(get_weight(best_index)) > shard_weight {
+        // The leader of a hot shard measures its weight. Another node could measure a lower one, and so return the shard.
+        let is_pinned = self.map.get_weight(shard).leader > 1 && self.loads.contains_key(&target[0]);
+        if !replicas.is_moving() && !is_pinned && get_weight(0).saturating_sub(get_weight(best_index)) > 1 {
             target.swap(0, best_index);
             self.set_target(shard, target);
         }
@@ -379,12 +388,41 @@ mod tests {
     }
 
     #[test]
+    fn large_shard_leaves_no_node_of_a_small_cluster_without_work() {
+        let mut map = build_map(6, 1);
+        map.weights.insert(ShardId(7), ShardWeight { replica: 1000, leader: 1 });
+        complete_moves(&mut map);
+        assert_eq!(measure_nodes(&map, |node| map.iter_shards_of(node).count()), (9, 16));
+        let count_leaders = |node| map.all_shards().filter(|&shard| map.get_replicas(shard)[0] == node).count();
+        assert!(measure_nodes(&map, count_leaders).1 <= 6);
+    }
+
+    #[test]
     fn hot_shard_stays_and_the_other_leaders_leave_its_node() {
         let mut map = build_map(8, 1);
         let node = map.get_replicas(ShardId(7))[0];
         map.weights.insert(ShardId(7), ShardWeight { replica: 1, leader: 10 });
         assert_eq!(complete_moves(&mut map), 0);
         assert_eq!(Vec::from_iter(map.all_shards().filter(|&shard| map.get_replicas(shard)[0] == node)), [ShardId(7)]);
+    }
+
+    /// A shard that is hot on one node is a typical one on another that has busier shards.
+    #[test]
+    fn leaders_converge_although_weights_depend_on_the_node_that_measures_them() {
+        for seed in 0..100_u32 {
+            let mut map = build_map(8, 1);
+            let has_converged = (0..50).any(|_| {
+                let old_map = map.clone();
+                for shard in old_map.data_shards() {
+                    let text = format!("{seed} {shard} {}", old_map.get_replica_set(shard).target[0]);
+                    let leader = [1, 1, 8, 30][twox_hash::XxHash3_64::oneshot(text.as_bytes()) as usize % 4];
+                    map.weights.insert(shard, ShardWeight { replica: 1, leader });
+                }
+                complete_moves(&mut map);
+                map == old_map
+            });
+            assert!(has_converged, "seed={seed}");
+        }
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! Finds the shards that are far larger or busier than the others, and gives them the weights by which `placement` balances.
 //!
-//! A shard's size and its stop rate do not depend on where it is, so a move never changes the input that has caused it. A
-//! weight changes only by a factor of two or more, and only after many consecutive samples (journal/decisions/balancing.md).
+//! A shard's size does not depend on where it is, and a hot shard keeps the leader that measures it, so a move never changes the
+//! input that has caused it. A weight changes only by a factor of two or more, and only after many consecutive samples
+//! (journal/decisions/balancing.md).
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -18,7 +19,7 @@ const WEIGHT_MAX: u64 = 1000;
 const SIZE_RULE: WeightRule = WeightRule { ratio_min: 6, increase_sample_count: 2, decrease_sample_count: 12 };
 /// A hot shard has at least this many times the median stops of the other shards on its node.
 const LOAD_RULE: WeightRule = WeightRule { ratio_min: 8, increase_sample_count: 12, decrease_sample_count: 120 };
-/// Sizes are not sampled while all shards together grow by more than this per interval, because a bulk import fills them in turn.
+/// No replica weight rises while all shards together grow by more than this per interval, because a bulk import fills them in turn.
 const GROWTH_SHARE_MAX: f64 = 0.005;
 
 struct WeightRule {
@@ -80,14 +81,14 @@ impl ShardSampler {
         let (mut leader_weights, mut has_large_shard) = (Vec::new(), false);
         for (index, (&shard, replica)) in data_replicas().enumerate() {
             let ratios = &mut self.loads.get_mut(&shard).expect("each data replica has an entry").1;
-            let median = get_median_of_others(&stop_counts, index);
+            let median = get_median_of_others(&stop_counts, index).unwrap_or(u64::MAX);
             LOAD_RULE
                 .record_ratio(ratios, LOAD_RULE.compute_ratio(stop_counts[index], median, settings.hot_stop_count_min));
             if replica.leader.is_some() {
                 let current_weight = context.map.get_weight(shard).leader;
                 let weight = LOAD_RULE.choose_weight(current_weight, ratios);
                 leader_weights.extend((weight != current_weight).then_some((shard, weight)));
-                let median = get_median_of_others(&sizes, index);
+                let median = get_median_of_others(&sizes, index).unwrap_or(0);
                 let ratio = SIZE_RULE.compute_ratio(sizes[index], median, settings.large_shard_bytes_min);
                 has_large_shard |= u64::from(ratio) >= SIZE_RULE.ratio_min;
             }
@@ -99,11 +100,11 @@ impl ShardSampler {
     }
 }
 
-/// Returns the lower median of `values` without the one at `index`, or 0 if there is no other.
-fn get_median_of_others(values: &[u64], index: usize) -> u64 {
+/// Returns the lower median of `values` without the one at `index`, if there is another.
+fn get_median_of_others(values: &[u64], index: usize) -> Option<u64> {
     let mut others = [&values[..index], &values[index + 1..]].concat();
     others.sort_unstable();
-    others.get(others.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+    others.get(others.len().saturating_sub(1) / 2).copied()
 }
 
 /// The weights that the metadata shard's leader has yet to propose, and the samples of the sizes.
@@ -140,13 +141,12 @@ impl WeightChanges {
     fn record_sizes(&mut self, sizes: &[(ShardId, u64)], map: &ClusterMap, large_shard_bytes_min: u64) {
         let total_bytes: u64 = sizes.iter().map(|(_, size)| size).sum();
         let previous_bytes = std::mem::replace(&mut self.total_bytes, total_bytes);
-        if total_bytes as f64 > previous_bytes as f64 * (1.0 + GROWTH_SHARE_MAX) {
-            return self.size_ratios.clear();
-        }
+        let is_growing = total_bytes as f64 > previous_bytes as f64 * (1.0 + GROWTH_SHARE_MAX);
         for &(shard, size) in sizes {
             let mean = (total_bytes - size) / (sizes.len() as u64 - 1).max(1);
             let (ratios, current_weight) = (self.size_ratios.entry(shard).or_default(), map.get_weight(shard).replica);
-            SIZE_RULE.record_ratio(ratios, SIZE_RULE.compute_ratio(size, mean, large_shard_bytes_min));
+            let ratio = SIZE_RULE.compute_ratio(size, mean, large_shard_bytes_min);
+            SIZE_RULE.record_ratio(ratios, if is_growing { ratio.min(current_weight) } else { ratio });
             let weight = SIZE_RULE.choose_weight(current_weight, ratios);
             self.replica_weights.extend((weight != current_weight).then_some((shard, weight)));
         }
@@ -203,11 +203,26 @@ mod tests {
         assert_eq!(count_weight_changes((0..5000).map(|index| [9, 7, 15, 5][index / 200 % 4])), 1);
     }
 
+    fn build_map() -> ClusterMap {
+        let members = (1..=12).map(|id| Member { address: id.to_string(), failure_domain: id.to_string() });
+        ClusterMap::new(ClusterId(1), members.collect(), None).unwrap()
+    }
+
+    #[test]
+    fn weight_falls_during_an_import_that_makes_the_other_shards_as_large() {
+        let (mut map, mut changes) = (build_map(), WeightChanges::default());
+        map.weights.entry(ShardId(1)).or_default().replica = 40;
+        for sample_count in 1..=SIZE_RULE.decrease_sample_count as u64 {
+            let sizes = Vec::from_iter(map.data_shards().map(|shard| (shard, sample_count << 30)));
+            changes.record_sizes(&sizes, &map, 16 << 20);
+        }
+        changes.apply_changes(&mut map);
+        assert_eq!(map.get_weight(ShardId(1)).replica, 1);
+    }
+
     #[test]
     fn import_that_fills_the_shards_in_turn_changes_no_weight() {
-        let members = (1..=12).map(|id| Member { address: id.to_string(), failure_domain: id.to_string() });
-        let mut map = ClusterMap::new(ClusterId(1), members.collect(), None).unwrap();
-        let mut changes = WeightChanges::default();
+        let (mut map, mut changes) = (build_map(), WeightChanges::default());
         let mut sizes = Vec::from_iter(map.data_shards().map(|shard| (shard, 0)));
         for index in 0..10 * sizes.len() {
             sizes[index / 10].1 += 100 << 20;

@@ -13,7 +13,11 @@ const PARTITION_COUNT: u32 = 200;
 /// `get_partitions` returns the first partition and the partition count of the program that starts at a time.
 /// Returns the number of maps with new weights, and the number of all maps.
 fn count_map_changes(get_partitions: impl Fn(u32) -> (u32, u32)) -> (u64, u64) {
-    let mut scenario = Scenario { data_shard_count: 16, partition_count: PARTITION_COUNT, ..build_scenario(0, []) };
+    count_map_changes_with_shards(16, get_partitions)
+}
+
+fn count_map_changes_with_shards(data_shard_count: u32, get_partitions: impl Fn(u32) -> (u32, u32)) -> (u64, u64) {
+    let mut scenario = Scenario { data_shard_count, partition_count: PARTITION_COUNT, ..build_scenario(0, []) };
     scenario.config.balancing.sample_interval = Duration::from_millis(100);
     scenario.config.balancing.hot_stop_count_min = 16;
     scenario.heal_time = get_time(LOAD_DURATION_MS);
@@ -33,6 +37,11 @@ fn count_map_changes(get_partitions: impl Fn(u32) -> (u32, u32)) -> (u64, u64) {
 #[test]
 fn even_load_moves_no_leader() {
     assert_eq!(count_map_changes(|_| (0, PARTITION_COUNT)), (0, 0));
+}
+
+#[test]
+fn only_shard_of_a_node_is_not_hot() {
+    assert_eq!(count_map_changes_with_shards(1, |_| (0, PARTITION_COUNT)), (0, 0));
 }
 
 #[test]
