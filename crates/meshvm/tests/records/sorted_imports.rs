@@ -113,9 +113,9 @@ fn stopped_import_has_stored_exactly_the_reported_first_rows() {
     for run_bytes_max in [u64::MAX, 1 << 20] {
         let (cluster, sizes) =
             (TestCluster::start(ClusterOptions::new(3)), SortedImportSizes { run_bytes_max, ..SMALL_SIZES });
-        let outcome = import_text(&cluster, &format_rows(&rows), create_options(sizes), |progress| {
-            progress.count_sorted_rows() > 0
-        });
+        // With a larger window, one poll can read the whole file before the stop is requested.
+        let options = ClientOptions { unacknowledged_bytes_max: 64 << 10, ..create_options(sizes) };
+        let outcome = import_text(&cluster, &format_rows(&rows), options, |progress| progress.count_sorted_rows() > 0);
         let Err(ClientError::PartialImport { record_count, .. }) = outcome else { panic!("{outcome:?}") };
         assert!(record_count < 200_000 && (record_count == 0 || run_bytes_max < u64::MAX), "{record_count}");
         assert_stored_rows(&cluster, &rows[..record_count as usize]);
