@@ -270,6 +270,12 @@ A commit that only those nodes have counts as lost: in unrestricted seeds 78, 24
 Everything else is checked as before. Eight of 37 consecutive seeds have such a power cut, and all seeds vary the delay of the stalled replicas. `promises_hold_under_every_kind_of_fault` has another round, which changes the order of its faults.
 The model's test `deferred_comparison_also_detects_what_an_uncertain_disk_has_lost` is deleted, because uncertain logs now count in every search.
 
+**Second reading: the check of rollbacks was rejected, and the other changes accepted.** It excused any number of nodes, also running ones that no replica waited for, and so hid wrong answers that the earlier code had prevented ([B993](../bugs/B993-shards-serve-without-several-nodes.md)).
+It now excuses one node, only if all stalled shards wait for that node alone, and only among five or more. That much is needed by any design that serves without the node. It still does not check the detection after that node's return.
+
+Four nodes now wait. So the lockstep tests of `missing_nodes.rs` set `outside_peer_count_min` to 0 and keep their assertions, and a new one has the default. On four nodes, as in `promises_hold_under_every_kind_of_fault`,
+the fault `power-cut-without-node` waits until the stalled shards name the node. The test of real processes has six nodes, and is unchanged.
+
 ## The check of `bench full-size`, and sorted imports
 
 | Test | Change |

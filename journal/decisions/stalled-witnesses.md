@@ -1,6 +1,6 @@
 # An audit beside a stalled shard
 
-The model is `meshvm-model/src/stalled_witness.rs`, and the code `meshvm-core/src/recovery/stall.rs`. A [review](#review) added rules 8 to 10, and the search for [a simpler design](#what-was-built) changed how rules 2 and 6 to 8 are met.
+The model is `meshvm-model/src/stalled_witness.rs`, and the code `meshvm-core/src/recovery/stall.rs`. A [review](#review) added rules 8 to 10, and the search for [a simpler design](#what-was-built) changed how rules 2 and 6 to 8 are met. A [review of the code](#review-of-the-code) added rules 11 to 13.
 
 ## Problem
 
@@ -118,6 +118,32 @@ Rule 10 needs W to be marked, as after a power cut. So a replica's answer may co
 
 The section "Contract" is therefore incomplete. Until M returns, X may serve reads without confirmed writes of which only M has evidence. And if the lost transfer had already run beyond W, with evidence only on M, the program runs twice. Before this design, both waited for M.
 No rule can avoid that and still serve without M. It widens the rollbacks that are silent, so the manual says so.
+
+## Review of the code
+
+**Verdict: the first build served in more cases than its purpose needs.** Any number of nodes could be missing if each shard had two replicas left, and a round did not ask the members that it did not need for a shard.
+The simulator's check had been widened to match, and excused every silent node.
+
+| Schedule | Rule |
+|---|---|
+| X moves to other nodes. The disks of its earlier voters go back to before the move, and the nodes that know of it are cut off. X serves its old state, and its new voters may be a quorum too ([B993](../bugs/B993-shards-serve-without-several-nodes.md)). | **11.** All stalled shards wait for the same node, and every other member has answered the round. That also holds for the round of a stalled replica. |
+| X and Y go back together, and only W's leader contradicts Y. X hears that leader first. Y counts as consistent from its provisional audit, so X is confirmed for good ([B994](../bugs/B994-provisional-witness-ends-an-audit.md)). | **12.** A round that has heard every leader waits until the other shards have too. |
+| Of four nodes, C is down, A and B commit and go back, and D is cut off when they restart. D has all the evidence. That is the simulator's paired rollback, and gave wrong answers in unrestricted seeds 80, 105, 247 and 286 even with rule 11. | **13.** An answering node that is no voter of X shares a shard with one. So four nodes wait as before. |
+
+| Option | Verdict |
+|---|---|
+| One failure domain may be missing | Rejected. If shards span the domains, none has all its disks then. Otherwise that domain may have a quorum. |
+| Members that the map calls dead need not answer | Rejected. The map may have gone back too. |
+| Uncertain logs do not count | Rejected. It excludes only a further damaged disk beside all the faults below, and a power cut under load leaves such logs. |
+| The metadata shard creates no job and no map while it defers | Not built. It would expose all late evidence, but no new job could run, and the missing node could not return at another address. |
+
+What remains needs all of these. Before this design, the node of the last item had to be down or rolled back like the others, so the count of faulty nodes is the same, but that fault may now come later.
+
+1. Two disks of X lose a synced commit without looking like copies, and the third lacks it.
+2. No answering node has a transfer or a watermark from after that commit. Either the commit is from the last three seconds, or the nodes that would have one were down, cut off or rolled back too. By rule 13 there is at least one.
+3. The one node that has such evidence is missing for 5 s after the restart.
+
+Rules 11 and 13 only remove confirmations, and rule 12 only adds a wait. The model has one missing node and one audited shard, so it has none of the three.
 
 ## What the model omits
 

@@ -55,6 +55,9 @@ pub struct Config {
     pub pin_delay: Duration,
     /// How long two restarted replicas wait for the third before they answer audits for their shard (see `recovery::stall`).
     pub stall_delay: Duration,
+    /// How many peers of a shard's voters, besides those, must have answered before it serves beside a stalled shard. Only tests
+    /// lower it, so that four nodes reach that state (journal/decisions/stalled-witnesses.md).
+    pub outside_peer_count_min: usize,
     /// What the node asks the cluster map to list for it. With `None`, the map keeps its value.
     pub failure_domain: Option<String>,
     /// The share of a core that a hot partition should take on each of its delegates (journal/decisions/delegates.md).
@@ -109,6 +112,7 @@ impl Default for Config {
             rebuild_timeout: Duration::from_secs(60),
             pin_delay: Duration::from_secs(2),
             stall_delay: Duration::from_secs(5),
+            outside_peer_count_min: 1,
             failure_domain: None,
             delegate_core_share: 0.3,
             delegates_writes_within_host: false,

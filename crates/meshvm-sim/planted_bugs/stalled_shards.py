@@ -75,4 +75,25 @@ BUGS = {
         (Edit("node/messages.rs", "led_shards.push(shard);", "led_shards.extend(Some(shard).filter(|_| false));"),),
         test_name="stalled_shard_serves_only_after_the_others_have_heard_its_leader",
     ),
+    # Rule 11
+    "shard-serves-beside-two-silent-members": plant_for_test(
+        "no_shard_serves_while_a_second_member_is_silent",
+        "recovery/round.rs",
+        ".chain(silent_nodes)",
+        ".chain(silent_nodes.take(0))",
+    ),
+    # Rule 12
+    "provisional-witness-ends-an-audit": plant_for_test(
+        "provisional_shard_is_awaited_again_once_all_leaders_have_answered",
+        "recovery/round.rs",
+        "self.unverified_shards.append(&mut self.provisional_shards);",
+        "self.provisional_shards.clear();",
+    ),
+    # Rule 13
+    "shard-serves-without-its-only-outside-peer": plant_for_test(
+        "old_disks_do_not_serve_while_their_only_outside_peer_is_missing",
+        "config.rs",
+        "outside_peer_count_min: 1,",
+        "outside_peer_count_min: 0,",
+    ),
 }

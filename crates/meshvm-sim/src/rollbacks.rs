@@ -2,14 +2,14 @@
 //!
 //! A shard is rolled back if no disk has its last committed entry. If it then serves, either some disk has evidence of
 //! the loss, which is a violation, or none has, and no protocol could tell the rollback from a power loss. Watermarks are
-//! evidence if the peers of two voters have logged positions that those voters lack. A shard that serves beside a stalled one has
-//! not heard the node that this one waits for, so neither that node's entries nor its evidence count.
+//! evidence if the peers of two voters have logged positions that those voters lack. A shard that serves beside stalled ones may
+//! ignore the entries and the evidence of one node, if all of them wait for that node alone, and the cluster has five or more.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshvm_core::Node;
-use meshvm_protocol::{Epoch, NodeId, ReplicaRecoveryState, ShardId};
+use meshvm_protocol::{Epoch, NodeId, REPLICA_COUNT, ReplicaRecoveryState, ShardId};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -38,12 +38,18 @@ pub(crate) struct Rollbacks {
 }
 
 impl Rollbacks {
-    /// Returns the committed entry that `shard`, which begins to serve, has lost or has only on `missing_nodes`.
-    fn take_lost_entry(&mut self, shard: ShardId, missing_nodes: &BTreeSet<NodeId>) -> Option<EntryId> {
+    /// Returns the node that the replicas of `stalled_shards` have waited for, unless there are several.
+    fn find_missing_node(&self, stalled_shards: &[ShardId]) -> Option<NodeId> {
+        let awaited_nodes = stalled_shards.iter().filter_map(|shard| self.awaited_nodes.get(shard));
+        let awaited_nodes = BTreeSet::from_iter(awaited_nodes.flatten().copied());
+        awaited_nodes.first().copied().filter(|_| awaited_nodes.len() == 1)
+    }
+
+    /// Returns the committed entry that `shard`, which begins to serve, has lost or has only on `missing_node`.
+    fn take_lost_entry(&mut self, shard: ShardId, missing_node: Option<NodeId>) -> Option<EntryId> {
         let missing_entry = self.entry_holders.remove(&shard).filter(|(entry, holders)| {
             self.committed_entries.get(&shard) == Some(entry)
-                && !missing_nodes.is_empty()
-                && holders.is_subset(missing_nodes)
+                && missing_node.is_some_and(|node| holders.iter().all(|&holder| holder == node))
         });
         self.lost_entries.remove(&shard).or(missing_entry.map(|(entry, _)| entry))
     }
@@ -181,18 +187,19 @@ impl Simulation<'_> {
                 continue;
             }
             if self.rollbacks.serving_replicas.insert((node, shard))
-                && let missing_nodes = self.list_missing_nodes(node, &process.list_deferred_comparisons(shard))
-                && let Some(lost_entry) = self.rollbacks.take_lost_entry(shard, &missing_nodes)
+                && let missing_node = self.rollbacks.find_missing_node(&process.list_deferred_comparisons(shard))
+                && let missing_node = missing_node.filter(|_| self.list_nodes().count() > REPLICA_COUNT + 1)
+                && let Some(lost_entry) = self.rollbacks.take_lost_entry(shard, missing_node)
             {
                 self.context.get_scheduler().trace_event(format_args!("ROLLBACK of {lost_entry:?} in shard {shard}"));
-                let evidence = self.find_evidence(node, shard, applied, &missing_nodes);
+                let evidence = self.find_evidence(node, shard, applied, missing_node);
                 require!(
                     evidence.is_none(),
                     RollbacksAreDetected,
                     "shard {shard} serves without {lost_entry:?}: {evidence:?}"
                 );
                 let old_voters = self.rollbacks.old_voters.remove(&shard).unwrap_or_default().into_iter();
-                let old_voters = old_voters.filter(|(_, peer)| !missing_nodes.contains(peer));
+                let old_voters = old_voters.filter(|&(_, peer)| Some(peer) != missing_node);
                 let old_voters = BTreeSet::from_iter(old_voters.map(|(voter, _)| voter));
                 require!(
                     old_voters.len() < 2,
@@ -208,26 +215,13 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// Returns the nodes that the replicas of `stalled_shards` have waited for. If there are such shards, adds the nodes that
-    /// cannot answer `leader`: they may have a replica through a move that the other disks have lost.
-    fn list_missing_nodes(&self, leader: NodeId, stalled_shards: &[ShardId]) -> BTreeSet<NodeId> {
-        let now = self.context.get_time();
-        let is_silent = |node: &NodeId| {
-            let machine = &self.machines[node];
-            !machine.is_running() || now < machine.paused_until || self.partitions.is_cut(*node, leader, now)
-        };
-        let silent_nodes = self.list_nodes().filter(|node| !stalled_shards.is_empty() && is_silent(node));
-        let awaited_nodes = stalled_shards.iter().filter_map(|shard| self.rollbacks.awaited_nodes.get(shard));
-        awaited_nodes.flatten().copied().chain(silent_nodes).collect()
-    }
-
     /// Entries that are not committed yet count too.
     fn find_evidence(
         &self,
         leader: NodeId,
         shard: ShardId,
         applied: EntryId,
-        missing_nodes: &BTreeSet<NodeId>,
+        missing_node: Option<NodeId>,
     ) -> Option<(NodeId, String)> {
         let mut copies = self.open_disk_copies();
         for copy in copies.values_mut() {
@@ -235,7 +229,7 @@ impl Simulation<'_> {
                 copy.apply_logged_entries(replica.shard, replica.last_entry.1).expect("logged entries can be applied");
             }
         }
-        copies.iter().filter(|(id, _)| !missing_nodes.contains(id)).find_map(|(&id, copy)| {
+        copies.iter().filter(|&(&id, _)| Some(id) != missing_node).find_map(|(&id, copy)| {
             let replica = list_replicas(copy)
                 .into_iter()
                 .find(|replica| replica.shard == shard && replica.floor > applied && replica.floor.0 == applied.0);

@@ -3,7 +3,8 @@
 //! They may know: they have consumed transfers that it no longer remembers sending, or have acknowledgements for
 //! transfers that it no longer remembers consuming. A timeout is never evidence, so a marked shard serves only once
 //!
-//! 1. the current leader of every shard, or a quorum of a stalled one (`stall`), has answered, and no answer contradicts it;
+//! 1. the current leader of every shard, or a quorum of a stalled one and all nodes but one (`stall`), has answered, and no
+//!    answer contradicts it;
 //! 2. every other marked shard has passed step 1, because shards on the same disks roll back together, and only some of
 //!    them may be contradicted;
 //! 3. if it has lost a disk, a data shard that has not is among those that answered;
@@ -73,7 +74,7 @@ impl Auditor {
             self.round = None;
             return Ok(());
         }
-        let round = self.round.get_or_insert_with(|| Round::new(context));
+        let round = self.round.get_or_insert_with(|| Round::new(context.draw_random(), &context.map));
         for (node, first_witness) in round.poll_recipients(context) {
             let epochs = shards.iter().map(|shard| replicas[shard].audit.as_ref().map(|audit| audit.epoch)).collect();
             context
@@ -125,6 +126,7 @@ impl Auditor {
             drop_outdated_audit(replica);
         }
         round.rollback_check.add_watermarks(watermarks);
+        round.answered_nodes.insert(sender);
         evidence.iter().for_each(|evidence| round.add_evidence(sender, evidence));
         if let Some(next_witness) = next_witness {
             round.advance_cursor(sender, first_witness, next_witness);
@@ -158,6 +160,12 @@ fn advance_audit(replica: &mut Replica, round: &Round, context: &mut Context) {
         // A recovery discards evidence.
         audit.state = AuditState::AwaitingRecovery;
     } else if let Some(state) = find_wait(awaited) {
+        audit.state = state;
+    } else if let Some(state) = find_wait(&round.leaderless_shards)
+        && (!round.has_heard_enough_nodes(&context.map)
+            || round.count_outside_peers(voter_sets.as_flattened(), &context.map)
+                < context.config.outside_peer_count_min)
+    {
         audit.state = state;
     } else if old_count >= 2 {
         audit.state = ask_operator(AuditState::RolledBack);

@@ -27,18 +27,17 @@ impl Replica {
         self.get_stall().map_or(&self.shard.ledger, |stall| &stall.ledger)
     }
 
-    /// Whether the shard has been compared with all others, and with the leaders of `led_shards`. Those must not serve before
-    /// that, because they could run a transfer that this shard has lost and repeated.
-    fn is_compared(&self, led_shards: &[ShardId]) -> bool {
-        let is_led = |shard| led_shards.contains(shard);
+    /// Whether the shard has been compared with all others, and with the leaders of those that satisfy `needs_leader`.
+    fn is_compared(&self, needs_leader: impl Fn(&ShardId) -> bool) -> bool {
         if !self.group.get_mark().is_unconfirmed() {
-            return !self.shard.ledger.deferred_comparisons.keys().any(is_led);
+            return !self.shard.ledger.deferred_comparisons.keys().any(needs_leader);
         }
         let leaderless_shards = self.get_audit().and_then(|audit| audit.leaderless_shards.as_ref());
-        leaderless_shards.is_some_and(|shards| !shards.iter().any(is_led))
+        leaderless_shards.is_some_and(|shards| !shards.iter().any(needs_leader))
     }
 
-    /// The asking node leads `led_shards`, which are among `audited_shards`.
+    /// The asking node leads `led_shards`, which are among `audited_shards`. Those must not serve before this shard has heard
+    /// their leader, because they could run a transfer that it has lost and repeated.
     pub(crate) fn collect_evidence(&self, audited_shards: &[ShardId], led_shards: &[ShardId]) -> Evidence {
         let (group, ledger, applied) = (&self.group, self.get_evidence_ledger(), self.shard.applied);
         // A transfer and its acknowledgement leave a shard only after a commit, so those in memory are evidence too.
@@ -59,10 +58,12 @@ impl Replica {
                 applied_index: applied.index,
                 last_index: group.get_last_entry().index,
                 incarnation: ledger.incarnation,
-                is_consistent: !ledger.has_regressed && self.is_compared(led_shards),
+                is_consistent: !ledger.has_regressed && self.is_compared(|shard| led_shards.contains(shard)),
+                is_provisional: !self.is_compared(|_| true),
             }),
             stall: self.get_stall().map(|stall| StallEvidence {
                 voters: stall.voters.clone(),
+                awaited_nodes: stall.awaited_nodes.clone(),
                 incarnation: ledger.incarnation,
                 is_current: stall.is_current,
                 is_consistent: !stall.is_contradicted,

@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshvm_protocol::{Epoch, Incarnation, NodeId, ShardId};
+use itertools::Itertools;
+use meshvm_protocol::{ClusterMap, Epoch, Incarnation, NodeId, ShardId};
 
 use super::rollback_check::RollbackCheck;
 use crate::context::Context;
@@ -26,6 +27,8 @@ struct Answer {
 #[derive(Default)]
 struct Witness {
     answers: BTreeMap<NodeId, Answer>,
+    /// As of the last answers of a stalled quorum, which later ones may have replaced.
+    awaited_nodes: BTreeSet<NodeId>,
 }
 
 impl Witness {
@@ -86,13 +89,19 @@ pub(super) struct Round {
     pub leaderless_shards: BTreeSet<ShardId>,
     /// The shards that are not known to be consistent themselves. They include `uncompared_shards`.
     unverified_shards: BTreeSet<ShardId>,
+    /// Those that are consistent without the leader of a stalled shard. That suffices only while this round lacks a leader too.
+    provisional_shards: BTreeSet<ShardId>,
     witnesses: BTreeMap<ShardId, Witness>,
+    /// The nodes whose watermarks and map version the round has.
+    pub answered_nodes: BTreeSet<NodeId>,
     /// A data shard without a lost disk has answered.
     pub has_intact_witness: bool,
     pub rollback_check: RollbackCheck,
     pub last_incarnation: Incarnation,
     /// For each node that was asked, the awaited shard, and the time from which the node may be asked again.
     requests: BTreeMap<NodeId, (ShardId, Timestamp)>,
+    /// The retry times of the members that were asked only because they are not in `answered_nodes`.
+    member_requests: BTreeMap<NodeId, Timestamp>,
     /// For each node, the `first_witness` of its current request.
     cursors: BTreeMap<NodeId, ShardId>,
     /// Random at first, so that the nodes of a cluster do not all ask the same node.
@@ -100,25 +109,51 @@ pub(super) struct Round {
 }
 
 impl Round {
-    pub(super) fn new(context: &mut Context) -> Self {
-        let nonce = context.draw_random();
+    pub(super) fn new(nonce: u64, map: &ClusterMap) -> Self {
         Self {
             nonce,
-            uncompared_shards: context.map.all_shards().collect(),
+            uncompared_shards: map.all_shards().collect(),
             leaderless_shards: BTreeSet::new(),
-            unverified_shards: context.map.all_shards().collect(),
+            unverified_shards: map.all_shards().collect(),
+            provisional_shards: BTreeSet::new(),
             witnesses: BTreeMap::new(),
+            answered_nodes: BTreeSet::new(),
             has_intact_witness: false,
             rollback_check: RollbackCheck::default(),
             last_incarnation: Incarnation::default(),
             requests: BTreeMap::new(),
+            member_requests: BTreeMap::new(),
             cursors: BTreeMap::new(),
-            next_shard: ShardId(nonce as u32 % context.map.data_shard_count()),
+            next_shard: ShardId(nonce as u32 % map.data_shard_count()),
         }
     }
 
     pub(super) fn is_compared(&self) -> bool {
         self.uncompared_shards.is_empty()
+    }
+
+    fn iter_awaited_nodes(&self) -> impl Iterator<Item = &NodeId> {
+        self.leaderless_shards.iter().flat_map(|shard| &self.witnesses[shard].awaited_nodes)
+    }
+
+    /// Whether every shard has a leader, or only one node is silent or awaited by the stalled shards.
+    pub(super) fn has_heard_enough_nodes(&self, map: &ClusterMap) -> bool {
+        let silent_nodes = map.members.keys().filter(|node| !self.answered_nodes.contains(node));
+        self.leaderless_shards.is_empty() || self.iter_awaited_nodes().chain(silent_nodes).all_equal()
+    }
+
+    /// Counts the answering nodes that share a shard with one of `voters`, and so get its watermarks, but are not among them.
+    pub(super) fn count_outside_peers(&self, voters: &[NodeId], map: &ClusterMap) -> usize {
+        let shards = voters.iter().flat_map(|&voter| map.iter_shards_of(voter));
+        let peers = shards.flat_map(|shard| map.get_replicas(shard));
+        peers
+            .filter(|peer| {
+                !voters.contains(peer)
+                    && self.answered_nodes.contains(peer)
+                    && !self.iter_awaited_nodes().contains(peer)
+            })
+            .unique()
+            .count()
     }
 
     pub(super) fn get_awaited_shards(&self) -> &BTreeSet<ShardId> {
@@ -145,8 +180,16 @@ impl Round {
         let (incarnation, is_consistent) = if let Some((leader, mark)) = witness.find_current_leader() {
             self.has_intact_witness |= shard != ShardId::METADATA && !mark.has_unconfirmed_loss();
             self.leaderless_shards.remove(&shard);
-            (leader.incarnation, leader.is_consistent)
+            if self.leaderless_shards.is_empty() {
+                self.unverified_shards.append(&mut self.provisional_shards);
+            }
+            let is_sufficient = !leader.is_provisional || !self.leaderless_shards.is_empty();
+            if leader.is_provisional && is_sufficient {
+                self.provisional_shards.insert(shard);
+            }
+            (leader.incarnation, leader.is_consistent && is_sufficient)
         } else if let Some(verdict) = witness.judge_stalled_quorum() {
+            witness.awaited_nodes = witness.iter_stalls().flat_map(|stall| &stall.awaited_nodes).copied().collect();
             self.leaderless_shards.extend(lacks_leader.then_some(shard));
             verdict
         } else {
@@ -200,14 +243,93 @@ impl Round {
             }
         }
         (self.requests, self.next_shard) = (requests, next_shard);
+        if self.is_compared() && !self.leaderless_shards.is_empty() {
+            recipients.extend(self.poll_silent_members(context));
+        }
         self.cursors.extend(recipients.iter().copied());
         recipients
+    }
+
+    /// Two replicas answer for a shard, so the requests for the shards do not reach every member.
+    fn poll_silent_members(&mut self, context: &Context) -> Vec<(NodeId, ShardId)> {
+        let Self { answered_nodes, requests, member_requests, cursors, .. } = self;
+        member_requests.retain(|node, retry_time| !answered_nodes.contains(node) && context.now < *retry_time);
+        let is_due = |node: &NodeId| {
+            !answered_nodes.contains(node) && !requests.contains_key(node) && !member_requests.contains_key(node)
+        };
+        let nodes = context.map.members.keys().copied().filter(is_due);
+        let nodes = Vec::from_iter(nodes.take(REQUEST_COUNT_MAX - member_requests.len()));
+        member_requests.extend(nodes.iter().map(|&node| (node, context.now + context.routes.get_timeout())));
+        nodes.into_iter().map(|node| (node, *cursors.get(&node).unwrap_or(&ShardId::METADATA))).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use meshvm_protocol::{ClusterId, Member};
+
     use super::*;
+
+    /// Has four nodes and three shards.
+    fn build_map() -> ClusterMap {
+        let members = (1..=4).map(|id| Member { address: id.to_string(), failure_domain: id.to_string() });
+        ClusterMap::new(ClusterId(1), members.collect(), Some(2)).unwrap()
+    }
+
+    /// Nodes 1 and 2 give the same answer for `shard`, but only node 1 leads.
+    fn add_answers(round: &mut Round, shard: u32, leader: Option<LeaderEvidence>, stall: Option<StallEvidence>) {
+        for (node, leader) in [(NodeId(1), leader), (NodeId(2), None)] {
+            let (mark, known_leader, last_job, exchanges) = Default::default();
+            let (witness, epoch, stall) = (ShardId(shard), Some(Epoch(1)), stall.clone());
+            let evidence = Evidence { witness, epoch, mark, leader, stall, known_leader, last_job, exchanges };
+            round.add_evidence(node, &evidence);
+        }
+    }
+
+    fn add_leader_answers(round: &mut Round, shard: u32, is_provisional: bool) {
+        let (applied_index, last_index, incarnation) = Default::default();
+        let voters = [1, 2, 3].map(NodeId);
+        let leader =
+            LeaderEvidence { voters, applied_index, last_index, incarnation, is_consistent: true, is_provisional };
+        add_answers(round, shard, Some(leader), None);
+    }
+
+    fn add_stall_answers(round: &mut Round, shard: u32, awaited_node: u32) {
+        let (voters, awaited_nodes) = ([1, 2].map(NodeId).into(), vec![NodeId(awaited_node)]);
+        let stall =
+            StallEvidence { voters, awaited_nodes, incarnation: Incarnation(0), is_current: true, is_consistent: true };
+        add_answers(round, shard, None, Some(stall));
+    }
+
+    #[test]
+    fn only_one_node_may_be_silent_or_awaited() {
+        let has_heard_enough_nodes = |answered_nodes: &[u32], awaited_nodes: &[u32]| {
+            let mut round = Round::new(0, &build_map());
+            round.answered_nodes.extend(answered_nodes.iter().copied().map(NodeId));
+            (1..).zip(awaited_nodes).for_each(|(shard, &node)| add_stall_answers(&mut round, shard, node));
+            round.has_heard_enough_nodes(&build_map())
+        };
+        assert!(has_heard_enough_nodes(&[1, 2], &[]));
+        assert!(has_heard_enough_nodes(&[1, 2, 3], &[4, 4]));
+        assert!(!has_heard_enough_nodes(&[1, 2], &[4, 4]));
+        assert!(!has_heard_enough_nodes(&[1, 2, 3], &[3]));
+        assert!(!has_heard_enough_nodes(&[1, 2, 3, 4], &[3, 4]));
+    }
+
+    #[test]
+    fn provisional_shard_is_awaited_again_once_all_leaders_have_answered() {
+        let mut round = Round::new(0, &build_map());
+        add_stall_answers(&mut round, 2, 4);
+        add_leader_answers(&mut round, 0, false);
+        add_leader_answers(&mut round, 1, true);
+        assert!(round.get_awaited_shards().is_empty());
+        add_leader_answers(&mut round, 2, false);
+        assert_eq!(round.get_awaited_shards(), &[ShardId(1)].into());
+        add_leader_answers(&mut round, 1, true);
+        assert_eq!(round.get_awaited_shards(), &[ShardId(1)].into());
+        add_leader_answers(&mut round, 1, false);
+        assert!(round.get_awaited_shards().is_empty());
+    }
 
     /// Each answer is a node, its epoch, and whether it leads. A leader's `applied_index` is its epoch.
     fn find_leader_epoch(answers: &[(u32, Option<u64>, bool)]) -> Option<u64> {
@@ -218,11 +340,14 @@ mod tests {
                 last_index: 0,
                 incarnation: Incarnation(0),
                 is_consistent: true,
+                is_provisional: false,
             });
             let (mark, stall, known_leader) = Default::default();
             (NodeId(node), Answer { epoch: epoch.map(Epoch), mark, leader, stall, known_leader })
         });
-        Witness { answers: answers.collect() }.find_current_leader().map(|(leader, _)| leader.applied_index)
+        Witness { answers: answers.collect(), ..Witness::default() }
+            .find_current_leader()
+            .map(|(leader, _)| leader.applied_index)
     }
 
     #[test]
@@ -230,11 +355,14 @@ mod tests {
         let judge_answers = |flags: &[(bool, bool)]| {
             let answers = (1..).zip(flags).map(|(node, &(is_current, is_consistent))| {
                 let (voters, incarnation) = ([1, 2].map(NodeId).into(), Incarnation(0));
-                let stall = Some(StallEvidence { voters, incarnation, is_current, is_consistent });
+                let awaited_nodes = vec![NodeId(3)];
+                let stall = Some(StallEvidence { voters, awaited_nodes, incarnation, is_current, is_consistent });
                 let (epoch, mark, leader, known_leader) = Default::default();
                 (NodeId(node), Answer { epoch, mark, leader, stall, known_leader })
             });
-            Witness { answers: answers.collect() }.judge_stalled_quorum().map(|(_, is_consistent)| is_consistent)
+            Witness { answers: answers.collect(), ..Witness::default() }
+                .judge_stalled_quorum()
+                .map(|(_, is_consistent)| is_consistent)
         };
         assert_eq!(judge_answers(&[(true, true)]), None);
         assert_eq!(judge_answers(&[(true, true), (true, false)]), Some(true));

@@ -4,6 +4,9 @@
 //! Those two answer from their whole logs, and take part in their nodes' rounds like leaders. An audited shard then logs that it
 //! has not heard this shard's leader, and serves. But the missing disk may have evidence that they lack. So the audited shard
 //! exchanges no offer with this one, and marks itself again as soon as it has a leader.
+//!
+//! Only one node may be missing, and every other member must have answered. Two could be a quorum that the others have forgotten.
+//! Nor may the missing node be the only one outside the audited shard that gets the watermarks of its voters.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -29,13 +32,15 @@ impl Replica {
             return Ok(false);
         };
         let has_waited = context.now - *self.stall_start.get_or_insert(context.now) >= context.config.stall_delay;
-        if !has_waited || self.stall.as_ref().is_some_and(|stall| stall.voters == voters) {
+        let awaited_nodes = self.group.list_awaited_nodes(context);
+        let is_unchanged = |stall: &Stall| stall.voters == voters && stall.awaited_nodes == awaited_nodes;
+        if !has_waited || self.stall.as_deref().is_some_and(is_unchanged) {
             return Ok(false);
         }
         let shard = self.group.entries().apply_to_copy(&self.shard)?;
         let last_job = super::evidence::get_last_job(&shard)?;
-        let ledger = shard.ledger;
-        self.stall = Some(Box::new(Stall { voters, ledger, last_job, is_current: false, is_contradicted: false }));
+        let (ledger, is_current, is_contradicted) = (shard.ledger, false, false);
+        self.stall = Some(Box::new(Stall { voters, awaited_nodes, ledger, last_job, is_current, is_contradicted }));
         Ok(true)
     }
 
@@ -46,7 +51,9 @@ impl Replica {
 
     pub(super) fn advance_stall(&mut self, round: &Round, context: &Context) {
         if let Some(stall) = self.stall.as_mut().filter(|stall| !stall.ledger.has_regressed) {
-            stall.is_current |= round.is_compared() && round.rollback_check.is_rolled_back(context.node) == Some(false);
+            stall.is_current |= round.is_compared()
+                && round.has_heard_enough_nodes(&context.map)
+                && round.rollback_check.is_rolled_back(context.node) == Some(false);
         }
     }
 

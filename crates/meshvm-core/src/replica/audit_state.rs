@@ -27,6 +27,7 @@ pub(crate) struct Audit {
 /// The part of a replica that answers for a stalled shard (see `recovery::stall`).
 pub(crate) struct Stall {
     pub voters: BTreeSet<NodeId>,
+    pub awaited_nodes: Vec<NodeId>,
     /// These two include the whole log.
     pub ledger: Ledger,
     pub last_job: JobNumber,

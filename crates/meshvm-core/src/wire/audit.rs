@@ -53,6 +53,8 @@ pub(crate) struct LeaderEvidence {
     /// The shard is not marked, or it has been compared with every other shard. In either case it has heard the leader of each
     /// shard that the asking node leads.
     pub is_consistent: bool,
+    /// Its comparison lacks the leader of a stalled shard.
+    pub is_provisional: bool,
 }
 
 /// From a replica that answers for a shard without a leader (see `recovery::stall`).
@@ -60,8 +62,10 @@ pub(crate) struct LeaderEvidence {
 pub(crate) struct StallEvidence {
     /// A quorum of each configuration that the shard may have. All of them must answer.
     pub voters: BTreeSet<NodeId>,
+    /// The other members of those configurations.
+    pub awaited_nodes: Vec<NodeId>,
     pub incarnation: Incarnation,
-    /// The replica's own round has heard every shard, and its disk has all watermarks of those answers.
+    /// The replica's own round has heard every shard and all nodes but one, and its disk has all watermarks of those answers.
     pub is_current: bool,
     /// No answer of that round contradicts its log.
     pub is_consistent: bool,

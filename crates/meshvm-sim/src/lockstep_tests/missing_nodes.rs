@@ -41,7 +41,9 @@ impl Cluster {
     }
 
     /// Restarts nodes 1 to 3, of which `old_nodes` start from `images`. Returns the process of the missing node.
+    /// Its shards serve as in a larger cluster whose other nodes have no evidence.
     fn restart_without_node(&mut self, old_nodes: &[NodeId], images: &[DiskImage; 3]) -> Option<Node> {
+        self.config.outside_peer_count_min = 0;
         let process = self.get_member(MISSING_NODE).node.take();
         for id in ALL_NODES {
             if old_nodes.contains(&id) { self.restart_from_copy(id, images) } else { self.cut_power(&[id]) }
@@ -101,6 +103,36 @@ fn shards_with_all_their_disks_serve_and_keep_their_transfers_for_the_stalled_on
         );
         assert_eq!(cluster.sum_counter("regressions_detected"), 0, "after the {ending}");
     }
+}
+
+#[test]
+fn old_disks_do_not_serve_while_their_only_outside_peer_is_missing() {
+    let mut cluster = start_four_nodes();
+    let images = cluster.copy_disks();
+    create_job(&mut cluster, "job");
+    cluster.run_connected();
+    let process = cluster.get_member(MISSING_NODE).node.take();
+    ALL_NODES.into_iter().for_each(|id| cluster.restart_from_copy(id, &images));
+    cluster.run_for(STALL_DURATION, |_, _, _| true);
+    assert_eq!(cluster.list_serving_shards(), []);
+    cluster.get_member(MISSING_NODE).node = process;
+    cluster.run_connected();
+    assert_eq!(cluster.get_audit(ShardId::METADATA), Some(AuditState::RolledBack));
+}
+
+/// With one data shard, node 5 has no replica. It may have one through a move that the other disks have lost.
+#[test]
+fn no_shard_serves_while_a_second_member_is_silent() {
+    const SPARE_NODE: NodeId = NodeId(5);
+    let other_founders = vec![build_member(4), build_member(5)];
+    let mut cluster = Cluster { data_shard_count: 1, other_founders, ..Cluster::default() };
+    cluster.initialize_nodes(FOUR_NODES.into_iter().chain([SPARE_NODE]));
+    cluster.get_member(SPARE_NODE).node = None;
+    cluster.restart_without_node(&[], &Default::default());
+    assert_eq!(cluster.list_serving_shards(), []);
+    cluster.cut_power(&[SPARE_NODE]);
+    cluster.run_connected();
+    assert_eq!(cluster.list_serving_shards(), [ShardId::METADATA]);
 }
 
 /// The contract: the three running nodes are as after a power cut at the time of the copies.

@@ -94,8 +94,8 @@ struct Member {
 
 #[derive(Default)]
 struct Cluster {
-    /// The last one runs only in tests that start it.
-    members: [Member; 4],
+    /// The last two run only in tests that start them.
+    members: [Member; 5],
     /// Founders besides the three, which do not run.
     other_founders: Vec<meshvm_protocol::Member>,
     now: Duration,
@@ -182,7 +182,7 @@ impl Cluster {
 
     fn step_nodes(&mut self, is_delivered: impl Fn(NodeId, NodeId, &PeerMessage) -> bool) {
         self.now += STEP_DURATION;
-        for sender in [FIRST_LEADER, CANDIDATE, VOTER, JOINER] {
+        for sender in (1..=self.members.len() as u32).map(NodeId) {
             let (now, mut effects) = (Timestamp(self.now), Effects::default());
             let Member {
                 node: Some(node),

@@ -28,6 +28,15 @@ impl Cluster {
         }
     }
 
+    pub(super) fn initialize_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        for id in nodes {
+            self.start_node(id);
+            let request = Request::Initialize { boot_id: self.start_count, founding: FoundingId(1) };
+            self.pass_input(id, Input::Request { id: RequestId(1), request });
+        }
+        self.run_connected();
+    }
+
     pub(super) fn run_connected(&mut self) {
         self.run_for(SETTLING_TIME, |_, _, _| true);
     }
@@ -66,12 +75,7 @@ pub(super) fn start_four_nodes() -> Cluster {
 
 pub(super) fn start_four_nodes_with_shards(data_shard_count: u32) -> Cluster {
     let mut cluster = Cluster { data_shard_count, other_founders: vec![build_member(4)], ..Cluster::default() };
-    for id in FOUR_NODES {
-        cluster.start_node(id);
-        let request = Request::Initialize { boot_id: cluster.start_count, founding: FoundingId(1) };
-        cluster.pass_input(id, Input::Request { id: RequestId(1), request });
-    }
-    cluster.run_connected();
+    cluster.initialize_nodes(FOUR_NODES);
     cluster
 }
 
