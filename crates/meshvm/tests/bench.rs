@@ -12,9 +12,12 @@ fn run_case(sandbox: &Sandbox, case: &str, program_count: u64, options: &str) ->
     let report = sandbox.run_meshvm(&arguments).assert_success().parse_json();
     let verdict = &report["verdict"];
     assert!(verdict["program_count"].as_u64() >= Some(program_count) && verdict["violation_count"] == 0, "{report}");
-    for figure in ["wall_seconds", "latency_p99_ms", "cpu_microseconds_per_stop", "disk_bytes_per_stop"] {
+    for figure in ["wall_seconds", "cpu_microseconds_per_stop", "disk_bytes_per_stop"] {
         assert!(report[figure].as_f64() > Some(0.0), "{figure} of {report}");
     }
+    // The nodes launch the programs of a sweep, so its client has no launch times.
+    let latency = &report["latency_p99_ms"];
+    assert!(if case == "sweep" { latency.is_null() } else { latency.as_f64() > Some(0.0) }, "{report}");
     report
 }
 

@@ -31,9 +31,9 @@ pub(super) struct Figures {
     pub(super) stop_count: u64,
     pub(super) wall_seconds: f64,
     pub(super) stops_per_second: f64,
-    /// From sending a launch to receiving its result.
-    pub(super) latency_p50_ms: f64,
-    pub(super) latency_p99_ms: f64,
+    /// From sending a launch to receiving its result; `None` if the nodes launch the programs.
+    pub(super) latency_p50_ms: Option<f64>,
+    latency_p99_ms: Option<f64>,
     /// Of the launches, since the start of the run.
     first_acknowledgement_seconds: Option<f64>,
     last_acknowledgement_seconds: Option<f64>,
@@ -67,8 +67,8 @@ impl Figures {
             stop_count: work.hop_count,
             wall_seconds: client.wall_time.as_secs_f64(),
             stops_per_second: work.hop_count as f64 / client.wall_time.as_secs_f64(),
-            latency_p50_ms: work.latency_p50_ms.unwrap_or(f64::NAN),
-            latency_p99_ms: work.latency_p99_ms.unwrap_or(f64::NAN),
+            latency_p50_ms: work.latency_p50_ms,
+            latency_p99_ms: work.latency_p99_ms,
             first_acknowledgement_seconds: work.first_acknowledgement_seconds,
             last_acknowledgement_seconds: work.last_acknowledgement_seconds,
             node_cpu_seconds,
@@ -132,6 +132,10 @@ impl fmt::Display for Report {
             Some((first, last)) => format!(" (launches acknowledged from {first:.2} s to {last:.2} s)"),
             None => String::new(),
         };
+        let latency = match figures.latency_p50_ms.zip(figures.latency_p99_ms) {
+            Some((p50, p99)) => format!("p50 {p50:.1} ms, p99 {p99:.1} ms"),
+            None => "not measured".to_owned(),
+        };
         let rows = [
             ("cluster", format!("{node_count} nodes, {shard_count} shards, 3 replicas, TLS {tls}, {core_count} cores")),
             (
@@ -144,7 +148,7 @@ impl fmt::Display for Report {
             ("records", format!("import {:.2} s, export {:.2} s", self.import_seconds, self.export_seconds)),
             ("wall time", format!("{:.2} s{acknowledgements}", figures.wall_seconds)),
             ("throughput", format!("{:.0} stops/s", figures.stops_per_second)),
-            ("latency", format!("p50 {:.1} ms, p99 {:.1} ms", figures.latency_p50_ms, figures.latency_p99_ms)),
+            ("latency", latency),
             (
                 "CPU",
                 format!(

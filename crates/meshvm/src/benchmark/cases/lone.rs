@@ -28,7 +28,7 @@ pub(super) fn run(settings: &Settings, options: &DatasetOptions) -> Result<Repor
     eprintln!("running one program at a time");
     let (figures, ..) = load.measure(Pacing::Sequential, &checker, |_, _| Ok(()))?;
     // The latency includes the commits of the launch and of the result.
-    let hop_ms = figures.latency_p50_ms * figures.program_count as f64 / figures.stop_count as f64;
+    let hop_ms = figures.latency_p50_ms.unwrap_or(f64::NAN) * figures.program_count as f64 / figures.stop_count as f64;
     let limit_ms = sync_ms + 2.0 * round_trip_ms;
     Ok(session.build_report(figures, |export_path| checker.finish(export_path))?.with_details(json!({
         "hop_p50_ms": hop_ms,
