@@ -304,3 +304,10 @@ The reader wrote none of these changes, and accepts all of them.
 | The simulator's `is_balanced` | With a large shard, a node that has 1.25 times the mean replica count need not take more ([B1017](../bugs/B1017-large-shard-idles-half-of-a-cluster.md)). Without one, the check is the same. |
 | The simulator's imports | The temporary directory of a fifth of the sorted ones becomes full. |
 | `stopped_import_has_stored_exactly_the_reported_first_rows` | It uses a small window. It requests the stop between two polls, and failed once because one poll had read the whole file. The assertions are the same. |
+
+## Launches by the nodes, and joins before a recovery
+
+| Test | Change |
+|---|---|
+| `run_case` in `tests/bench.rs` | It requires that `sweep` reports no latency, as the manual says of programs that the nodes launch. Every other case must still report one. |
+| The simulator's check of the placement | After a recovery it tolerated a member whose join had no answer, but not the moves to it, which wait for the rebuild timeout of 60 s. That member's machine now starts, and the check has no exception. |

@@ -1,10 +1,12 @@
 //! Membership changes, and the checks of their outcome.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use meshvm_protocol::{ClusterMap, Member, NodeId, NodeState, REPLICA_COUNT};
 
 use crate::faults::Phase;
+use crate::scheduler::Event;
 use crate::simulation::Simulation;
 use crate::violation::require;
 use crate::{FaultKind, Scenario, Violation};
@@ -73,22 +75,27 @@ impl Simulation<'_> {
         Ok(())
     }
 
+    /// A recovery ends the operator's client, which may not have had the answer to its last join. A real node repeats
+    /// its request, so its machine starts if the latest map has that member.
+    pub(crate) fn complete_unanswered_join(&mut self) {
+        let map = self.context.latest_map.borrow().clone();
+        let node = map.find_node(&build_member(self.machines.len() as u32 + 1).address);
+        if let Some(node) = node.filter(|_| self.rollbacks.is_loss_accepted) {
+            self.count_event("joins after a recovery");
+            self.context.get_scheduler().schedule_event(Duration::ZERO, Event::Join { node, map: Box::new(map) });
+        }
+    }
+
     /// Requires that every node has the latest map and exactly its replicas, that nothing is left to move, and that no
     /// pin outlasts its silent node.
     pub(crate) fn check_placement(&self) -> Result<(), Violation> {
         let (map, dead_node) = (&*self.context.latest_map.borrow(), self.get_dead_node());
         let pinned_node = self.machines.iter().find(|(_, machine)| machine.has_pin()).map(|(node, _)| node);
         require!(dead_node.is_some() || pinned_node.is_none(), NodesStayHealthy, "{pinned_node:?} is still pinned");
-        // A recovery ends the operator's client, which may not have had the answer to its last join.
-        let unanswered_join = self.rollbacks.is_loss_accepted.then(|| build_member(self.machines.len() as u32 + 1));
-        let has_machines = map
-            .members
-            .iter()
-            .all(|(node, member)| self.machines.contains_key(node) || unanswered_join.as_ref() == Some(member));
+        let has_machines = map.members.keys().all(|node| self.machines.contains_key(node));
         require!(has_machines, NodesStayHealthy, "a late join has added a member without a machine to {map:?}");
         let usable_nodes: Vec<_> = (map.members.keys().copied())
             .filter(|&node| map.get_node_state(node) == NodeState::Active && Some(node) != dead_node)
-            .filter(|node| self.machines.contains_key(node))
             .collect();
         if self.scenario.operations.is_empty() || usable_nodes.len() < REPLICA_COUNT {
             return Ok(());

@@ -373,6 +373,7 @@ impl<'a> Simulation<'a> {
     pub(crate) fn wait_for_collection(&mut self) -> Result<(), Violation> {
         let deadline = self.context.get_time() + COLLECTION_TIMEOUT;
         loop {
+            self.complete_unanswered_join();
             self.run_clients(std::future::pending::<()>(), self.context.get_time() + COLLECTION_POLL_INTERVAL)?;
             match self.check_no_leak() {
                 Err(_) if self.context.get_time() < deadline => {}

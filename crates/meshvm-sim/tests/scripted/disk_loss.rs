@@ -169,6 +169,16 @@ fn recovery_gets_the_map_from_a_node_without_replicas() {
     check_scenarios([scenario], &["joins", "recovered, forgetting jobs"]);
 }
 
+/// The surviving replica of the metadata shard has the join, so the recovered cluster moves replicas to that member.
+#[test]
+fn node_whose_join_was_not_answered_before_a_recovery_gets_its_replicas() {
+    let scenarios = [1020, 1050, 1080].map(|time_ms| {
+        let wipes = [2, 3].map(|node| build_node_fault(time_ms, node, FaultKind::WipeDisk, 10));
+        Scenario { operations: vec![(get_time(1000), Operation::Join)], ..build_loss_scenario(wipes) }
+    });
+    check_scenarios(scenarios, &["joins after a recovery"]);
+}
+
 /// The metadata shard has lost no job, only maps.
 #[test]
 fn old_copies_of_the_metadata_shard_are_detected_by_a_later_map() {
