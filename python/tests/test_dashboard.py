@@ -353,7 +353,7 @@ def create_overview(node_count: int, shard_count: int, sample_index: int) -> dic
         {"partition": str((index + sample_index) % 10) * 80, "shard": 1, "stops_per_second": 1234567, "share": 0.1}
         for index in range(10)
     ]
-    return {"nodes": nodes, "shards": [*shards, None], "hot_partitions": partitions}
+    return {"nodes": nodes, "shards": [*shards, None], "hot_partitions": partitions, "feeds": []}
 
 
 @pytest.mark.parametrize(("node_count", "shard_count"), [(32, 128), (400, 1600)])
