@@ -62,11 +62,12 @@ pub(crate) async fn read_feed(
 /// For a cursor that exceeds a proxy's limit on URLs.
 pub(crate) async fn read_feed_with_body(
     State(api): ApiState,
-    download: Download,
+    download: Result<Download, ApiError>,
     name: Result<Path<String>, PathRejection>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    stream_changes(download, &name?.0, parse_body(&api, request).await?).await
+    let parameters = parse_body(&api, request).await?;
+    stream_changes(download?, &name?.0, parameters).await
 }
 
 async fn stream_changes(mut download: Download, name: &str, parameters: ReadParameters) -> Result<Response, ApiError> {
