@@ -20,7 +20,7 @@ use meshvm_protocol::NodeId;
 use super::Node;
 use crate::error::{FatalError, Result, Supersession};
 use crate::io::Timestamp;
-use crate::raft::Group;
+use crate::raft::{Group, Liveness};
 use crate::wire::{AdmissionMessage, AdmittedState, Body, ProcessId};
 
 /// The silence of an admitted process, in election timeouts, after which another may take over.
@@ -45,6 +45,10 @@ struct Conflict {
 }
 
 impl Conflict {
+    fn is_admitted_silent(&self, liveness: &Liveness, now: Timestamp) -> bool {
+        now - self.silence_start > liveness.get_timeout() * TAKEOVER_TIMEOUT_FACTOR
+    }
+
     fn create_refusal(&self, state: AdmittedState) -> Body {
         Body::Admission(AdmissionMessage::Refusal { refused: self.refused, admitted: self.admitted, state })
     }
@@ -77,7 +81,11 @@ impl Node {
         let admitted = context.get_process(peer);
         let is_successor = process.boot_id == admitted.boot_id
             || process.generation < admitted.generation + TAKEOVER_GENERATION_INCREMENT;
-        let is_displacing = !is_successor && self.raft_services.liveness.is_alive(peer, context.now);
+        let liveness = &self.raft_services.liveness;
+        // Keepalives name no process, so those of the refused one keep the node alive while the admitted one is silent.
+        let conflict = self.admission.conflicts.get(&peer).filter(|conflict| conflict.admitted == admitted);
+        let is_silent = conflict.is_some_and(|conflict| conflict.is_admitted_silent(liveness, context.now));
+        let is_displacing = !is_successor && !is_silent && liveness.is_alive(peer, context.now);
         if is_displacing || (process != admitted && process.generation <= admitted.generation) {
             self.refuse_process(peer, process, admitted);
             return false;
@@ -105,7 +113,7 @@ impl Node {
         }
         conflict.is_claimed &= conflict.refused == refused;
         (conflict.refused, conflict.last_refusal) = (refused, now);
-        let state = if now - conflict.silence_start > liveness.get_timeout() * TAKEOVER_TIMEOUT_FACTOR {
+        let state = if conflict.is_admitted_silent(liveness, now) {
             AdmittedState::Silent { was_heard: liveness.get_boot_id(peer) == Some(admitted.boot_id) }
         } else if conflict.is_claimed {
             AdmittedState::Running

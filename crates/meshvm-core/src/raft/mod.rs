@@ -33,7 +33,7 @@ use meshvm_protocol::NodeId;
 use self::failover_priority::FailoverPriority;
 pub(crate) use self::group::Group;
 use self::health::NodeHealth;
-use self::liveness::Liveness;
+pub(crate) use self::liveness::Liveness;
 pub(crate) use self::log_record::{LogRecord, Vote};
 pub(crate) use self::pins::PinRecord;
 pub(crate) use self::raft_log::RaftLog;
