@@ -311,3 +311,4 @@ The reader wrote none of these changes, and accepts all of them.
 |---|---|
 | `run_case` in `tests/bench.rs` | It requires that `sweep` reports no latency, as the manual says of programs that the nodes launch. Every other case must still report one. |
 | The simulator's check of the placement | After a recovery it tolerated a member whose join had no answer, but not the moves to it, which wait for the rebuild timeout of 60 s. That member's machine now starts, and the check has no exception. |
+| `idle_nodes_store_their_deletions_however_little_log_those_take` | It required idle checkpoints of two nodes in one schedule, but a node whose last checkpoint follows its last deletions needs none. Seeds 1 to 8 have 1, 2, 4, 3, 2, 2, 2 and 3. It now runs five seeds. All must keep the upper bound and write no later checkpoint, and most must reach the lower bound. |

@@ -30,8 +30,9 @@ fn a_leader_without_stops_is_replaced_when_it_is_paused() {
 
 #[test]
 fn idle_nodes_store_their_deletions_however_little_log_those_take() {
-    let count_checkpoints = |later_count: usize| {
+    let count_checkpoints = |seed, later_count: usize| {
         let mut scenario = build_scenario(1, []);
+        scenario.seed = seed;
         // Links and inputs reach the store before their programs finish.
         scenario.config.checkpoint_log_bytes = 50_000;
         let mut programs = vec![scenario.jobs[0].batches[0].1[0].clone(); 300 + later_count];
@@ -50,7 +51,12 @@ fn idle_nodes_store_their_deletions_however_little_log_those_take() {
         scenario.jobs[0].batches.extend(batches);
         check_scenarios([scenario], &[])["checkpoints_written"]
     };
-    let [before_timeout, after_timeout, later] = [1, 2, 4].map(count_checkpoints);
-    assert!((before_timeout + 2..=before_timeout + 4).contains(&after_timeout), "{before_timeout}, {after_timeout}");
-    assert_eq!(later, after_timeout);
+    let idle_counts = Vec::from_iter((1..=5).map(|seed| {
+        let [before_timeout, after_timeout, later] = [1, 2, 4].map(|later_count| count_checkpoints(seed, later_count));
+        assert!((before_timeout..=before_timeout + 4).contains(&after_timeout), "{before_timeout}, {after_timeout}");
+        assert_eq!(later, after_timeout);
+        after_timeout - before_timeout
+    }));
+    // A node has nothing to store if its log happens to cause a checkpoint just after the last deletions.
+    assert!(idle_counts.iter().filter(|&&count| count >= 2).count() >= 3, "{idle_counts:?}");
 }
