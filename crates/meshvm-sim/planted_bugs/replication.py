@@ -90,6 +90,10 @@ BUGS = {
         (Edit("node/admission.rs", "process.generation <= admitted.generation", "false"),),
         test_name="superseded_process_forms_no_quorum_with_a_peer_that_has_restarted_or_lost_its_disk",
     ),
+    "keepalive-prevents-takeover": Bug(
+        (Edit("node/admission.rs", " && !is_silent", ""),),
+        test_name="old_disk_takes_over_although_its_process_sends_keepalives",
+    ),
     "claimant-stops-for-lower-claim": Bug(
         (Edit("node/admission.rs", "if claimant > self.context.process {", "if true {"),),
         test_name="only_the_old_machine_stops_when_each_peer_has_admitted_another_one",

@@ -256,6 +256,26 @@ fn empty_disk_outranks_all_earlier_processes_without_a_takeover() {
     }
 }
 
+/// An overloaded process sends keepalives, which do not say that they are not from its predecessor.
+#[test]
+fn old_disk_takes_over_although_its_process_sends_keepalives() {
+    let mut cluster = Cluster::elect_first_leader();
+    let images = cluster.copy_disks();
+    for _ in 0..2 {
+        cluster.start_node(VOTER);
+        cluster.run_for(SETTLING_DURATION, |_, _, _| true);
+    }
+    cluster.restart_from_copy(VOTER, &images);
+    let end_time = cluster.now + SETTLING_DURATION;
+    while cluster.now < end_time {
+        for peer in [FIRST_LEADER, CANDIDATE] {
+            cluster.pass_input(peer, Input::Message { sender: VOTER, message: PeerMessage::create_keepalive() });
+        }
+        cluster.step_nodes(|_, _, _| true);
+    }
+    assert_eq!(cluster.get_replica(VOTER).role, ReplicaRole::Follower);
+}
+
 #[test]
 fn clones_of_two_running_nodes_on_other_hosts_form_no_second_quorum() {
     assert!(!do_two_quorums_commit(true));
