@@ -73,3 +73,7 @@ With `--with-merges --with-import`, all three nodes merged during all 20 jobs, a
 ## The question for 8 machines
 
 Do the bulk operations reach their targets on one core per node, with capped disks of 8 GiB and an object store on another machine, and do imports or merges slow the jobs there? One machine has neither such cores nor such disks.
+
+## The question for 400 machines
+
+What is the median of 20 jobs after the changes for [slow homes](slow-homes.md), beside 20,000 imported rows per second, and against Valkey on the same machines? Does a sweep of 187 million partitions finish?
