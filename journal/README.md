@@ -9,16 +9,20 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Atomic programs](decisions/atomic.md)
 - [Jobs in backups](decisions/backup-jobs.md)
 - [Running programs in backups](decisions/backup-running-programs.md)
+- [Balancing replicas by bytes and leaders by load](decisions/balancing.md)
 - [Batching rounds](decisions/batching.md)
 - [The benchmark harness and the baseline](decisions/benchmarks.md)
 - [Imports on the nodes](decisions/bulk-import.md)
+- [Calls under overload: refusal and start timeouts](decisions/call-overload.md)
 - [Calls](decisions/calls.md)
+- [The change feed](decisions/change-feed.md)
 - [Second reading of tests that were changed after they failed](decisions/changed-tests.md)
 - [Checking the promises from outside](decisions/chaos.md)
 - [Children](decisions/children.md)
 - [Classes, special methods and the library in Python](decisions/classes.md)
 - [Typing CSV cells](decisions/client-csv.md)
 - [The client through failovers and crashes](decisions/client-failover.md)
+- [Large imports through a client](decisions/client-imports.md)
 - [The production client in the simulator](decisions/client-in-the-simulator.md)
 - [The client's launch path](decisions/client-launch-path.md)
 - [Limits on what clients take from a node](decisions/client-limits.md)
@@ -37,6 +41,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [The dependency audit](decisions/dependencies.md)
 - [The format of records, inputs and results](decisions/documents.md)
 - [Failover under full load](decisions/failover.md)
+- [The demo's first run](decisions/first-run.md)
 - [What the correctness fixes cost](decisions/fix-costs.md)
 - [Admission and the hot partition](decisions/flow-control.md)
 - [What the fixes of format version 4 cost](decisions/format-4-costs.md)
@@ -66,6 +71,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Moving replicas when no disk can be trusted](decisions/membership.md)
 - [Holding a node within its memory budget](decisions/memory-budget.md)
 - [Exhaustive models of custody transfer and of rejoin](decisions/model.md)
+- [One machine: `scan`, `hot` and the other shapes](decisions/one-machine.md)
 - [Replacing an output file](decisions/output-files.md)
 - [Parquet and compressed files](decisions/parquet.md)
 - [One-machine measurements of the first release](decisions/performance-first-release.md)
@@ -73,6 +79,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Pins: a restart beside a dead node](decisions/pins.md)
 - [Retries, parameters, the job list and profiles](decisions/pipelines.md)
 - [Moving the state or fetching the partition](decisions/placement.md)
+- [Priorities and pauses](decisions/priorities.md)
 - [The Python client as an extension module](decisions/python-binding.md)
 - [Read caches: stops without writes on a hot partition](decisions/read-caches.md)
 - [The sorted files of the record store](decisions/record-files.md)
@@ -80,6 +87,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Leaving the input at the home](decisions/remote-input.md)
 - [Raft groups without Raft's timers](decisions/replication.md)
 - [Restarts beside a dead node](decisions/restarts.md)
+- [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Routing: a grid, two-way connections and a shared schedule](decisions/routing.md)
 - [Run-ahead: the home finds the parts of an input before the stops need them](decisions/run-ahead.md)
 - [Scale: relays and retry rates](decisions/scale.md)
@@ -88,10 +96,12 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Launch inputs in shared memory](decisions/shared-inputs.md)
 - [The deterministic simulator](decisions/simulator.md)
 - [Slices that overrun](decisions/slice-overruns.md)
+- [Slow homes and slow relays on 400 machines](decisions/slow-homes.md)
 - [Slow nodes: a comparison instead of thresholds](decisions/slow-nodes.md)
 - [An audit beside a stalled shard](decisions/stalled-witnesses.md)
 - [Storage: the log's write path, and LMDB](decisions/storage.md)
 - [Submissions](decisions/submissions.md)
+- [Sweeps on the nodes](decisions/sweeps.md)
 - [Where the time of the main job goes](decisions/time-account.md)
 - [Timeouts under load](decisions/timeouts.md)
 - [Where named tokens live](decisions/tokens.md)
@@ -215,13 +225,27 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B98: a cut link in a grid line of two nodes stalled hops](bugs/B098-two-node-grid-line.md)
 - [B99: an upload expired at a low rebuild rate](bugs/B099-snapshot-upload-expiry.md)
 - [B100: followers copied snapshots for ever](bugs/B100-snapshot-storm.md)
+- [B1000: A cluster refuses its own backup if it has folded a result after the cut](bugs/B1000-restore-refuses-a-result-folded-after-the-cut.md)
+- [B1001: A restore after a recovery omits the combined values](bugs/B1001-restore-omits-lost-combined-values.md)
+- [B1002: A separate retry makes the folded values of a job unreadable](bugs/B1002-separate-retry-strands-folded-values.md)
+- [B1003: Large results fill the disks, and all nodes exit](bugs/B1003-results-in-the-log-overflow-the-disk.md)
+- [B1004: A merge takes the space that a checkpoint needs](bugs/B1004-merge-takes-the-space-of-a-checkpoint.md)
+- [B1005: Long stops go on while their shard is paused, and all nodes exit](bugs/B1005-long-stops-ignore-a-paused-shard.md)
 - [B101: a leader whose reads hung kept its shard](bugs/B101-hung-reads.md)
+- [B1015: A large import fails when its temporary directory becomes full](bugs/B1015-import-fails-on-a-full-temporary-directory.md)
+- [B1016: The weight of a large shard outlasts an import, which fills the other disks](bugs/B1016-replica-weight-outlasts-an-import.md)
+- [B1017: One large partition leaves half of a small cluster almost without work](bugs/B1017-large-shard-idles-half-of-a-cluster.md)
+- [B1018: The only shard of a node counts as hot under an even load](bugs/B1018-only-shard-of-a-node-counts-as-hot.md)
+- [B1019: Leaders oscillate under a constant load](bugs/B1019-leaders-oscillate-under-a-constant-load.md)
 - [B102: a replica with a hung log counted as healthy](bugs/B102-status-ignores-hung-log.md)
 - [B103: `ok-to-stop` ignored a cut link](bugs/B103-ok-to-stop-cut-link.md)
 - [B104: After a snapshot, an older store stops a node at every start](bugs/B104-old-store.md)
+- [B1045: The snapshots of restored feeds take all cuts](bugs/B1045-restored-feeds-take-all-cuts.md)
 - [B105: one cut link stopped log truncation](bugs/B105-cut-link-retains-log.md)
 - [B106: `node remove` did not end during an outage](bugs/B106-removal-in-outage.md)
+- [B1060: a little work of a higher priority stalled the lower ones](bugs/B1060-throttle-without-backlog.md)
 - [B107: an empty node without replicas never got the map](bugs/B107-empty-node-without-map.md)
+- [B1070: an overloaded node with an old disk repeats its takeover without end](bugs/B1070-endless-takeover.md)
 - [B108: a client took no detour while another replica was down](bugs/B108-client-detour-second-replica.md)
 - [B109: a client stayed blocked after a partition had healed](bugs/B109-client-late-after-partition.md)
 - [B110: A delayed duplicate of a rejoin answer stalls a shard that has lost nothing](bugs/B110-duplicate-rejoin-answer.md)
@@ -657,3 +681,13 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B902: leaders move every few seconds if the load makes any leader slow](bugs/B902-leaders-oscillate-under-a-cpu-limit.md)
 - [B903: the cut of a coordinator that fails while it opens it stays until its timeout](bugs/B903-cut-of-a-failed-coordinator.md)
 - [B940: a lost state waited for the expiry of its request, and then for a late probe](bugs/B940-probe-ignored-during-request.md)
+- [B950: a slow sweep blocks exports and backups until its last launch](bugs/B950-slow-launches-block-other-operations.md)
+- [B951: after a node's restart, a sweep with a rate stalls for as long as it has run](bugs/B951-repeated-launches-take-the-rate.md)
+- [B980: a client waited 10 s on a silent data connection or a paused forwarding replica](bugs/B980-silent-client-connections.md)
+- [B981: a dead node delayed each step of an operation by 10 to 20 s](bugs/B981-tasks-for-silent-nodes.md)
+- [B982: a small request on a slow link was aborted on every new connection](bugs/B982-repeated-reconnections.md)
+- [B990: A cut outlasts a recovery](bugs/B990-cut-outlasts-a-recovery.md)
+- [B991: A restore brings back the writes of a retry without its origin](bugs/B991-restore-omits-the-origin-of-a-retry.md)
+- [B992: Restored writes without history hide a lost retry](bugs/B992-restored-writes-hide-a-lost-retry.md)
+- [B993: Old disks serve while the nodes with the evidence are missing](bugs/B993-shards-serve-without-several-nodes.md)
+- [B994: A provisional witness ends an audit](bugs/B994-provisional-witness-ends-an-audit.md)

@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `error`, `blocking`, `local_node` | What every layer uses |
+//! | `error`, `blocking`, `local_node`, `memory_pool` | What every layer uses |
 //! | `lease` | The permission to change files, which expires without the metadata shard |
 //! | `store` | The objects below an operation's URL |
 //! | `scratch` | Temporary files, and the rows that an import has staged on this node |

@@ -305,7 +305,9 @@ mod tests {
         let map = ClusterMap::new(ClusterId(1), (1..=400).map(create_member).collect(), Some(1)).unwrap();
         let is_displaced = |node: &NodeId| node.0 % 4 == 1 || !node.0.is_multiple_of(3);
         let displaced_nodes = map.members.keys().copied().filter(is_displaced).collect();
-        let gateways = Gateways::new(&map, displaced_nodes, &ClientOptions::default());
+        // With this count, no group spans two domains.
+        let options = ClientOptions { gateway_count: Some(20), ..ClientOptions::default() };
+        let gateways = Gateways::new(&map, displaced_nodes, &options);
         for &node in map.members.keys() {
             let group = &gateways.groups[gateways.choose_group(node, 0)];
             let gateway_node = group.members[group.get_gateway().member_index].0;
