@@ -6,9 +6,9 @@ use futures_util::{Stream, stream};
 use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{BackupBlock, Client, ClientError, RestoreSource, Source, StoredBackup};
 use meshvm_protocol::{
-    BackupId, CUT_TIMEOUT_MAX, ClusterRequest, CutId, CutOpener, CutRequest, CutScope, Incarnation, JobEntry,
-    JobNumber, JobRequest, JobResponse, LaunchedProgram, OperationRequest, OperationResponse, ProgramState, Response,
-    RestorePhase, RestoreRequest, RestoreRun, RestoreScope, ShardId, ShardRequest,
+    BackupId, CUT_TIMEOUT_MAX, ClusterRequest, CutId, CutOpener, CutRequest, CutScope, IdBlock, IdBlockAddress,
+    Incarnation, JobEntry, JobNumber, JobRequest, JobResponse, LaunchedProgram, OperationRequest, OperationResponse,
+    ProgramState, Response, RestorePhase, RestoreRequest, RestoreRun, RestoreScope, ShardId, ShardRequest,
 };
 use serde_json::{Value, json};
 
@@ -458,6 +458,25 @@ fn undo_of_a_later_job_conflicts_with_the_records_that_a_repeated_restore_has_lo
     MemoryBackup::read(&source, read_backup_id(&backup)).restore_into(&bank).unwrap();
     assert_eq!(bank.run_command("job undo later").code, Some(1));
     assert_eq!(bank.run_command(&format!("get {partition} balance")).parse_json()["cents"], 7);
+}
+
+/// A backup has the blocks of a sweep that has started after its cut.
+#[test]
+fn restore_loads_only_the_id_blocks_of_the_jobs_in_its_catalog() {
+    let (source, target) = (Bank::start_with_shards(1), Bank::start_with_shards(1));
+    source.run_credit("credits", "0").assert_success();
+    let job = source.get_job_number("credits");
+    let jobs = [job, JobNumber(job.0 + 1)];
+    let (address, block) =
+        (IdBlockAddress { origin: Some(FIRST_SHARD), run_id: 1, block_index: 0 }, IdBlock::pack(&["0"]));
+    let mut backup = MemoryBackup::read(&source, BackupId(1));
+    backup.entries.extend(jobs.map(|job| JobEntry::IdBlock(job, address, block.clone())));
+    backup.restore_into(&target).unwrap();
+    let has_block = |job| {
+        let response = target.send_request(FIRST_SHARD, ShardRequest::Jobs(JobRequest::ReadIdBlock(job, address)));
+        matches!(response.unwrap(), Response::Jobs(JobResponse::IdBlock(Some(_))))
+    };
+    assert_eq!(jobs.map(has_block), [true, false]);
 }
 
 #[test]

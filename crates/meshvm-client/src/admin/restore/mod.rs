@@ -444,6 +444,8 @@ impl Client {
                         let home = self.map().locate_program(job, program_id);
                         history.push((home, size_of::<JobEntry>() + program_id.len(), entry));
                     }
+                    // A backup also has the blocks of jobs that were created after its cut. Nothing would purge them.
+                    JobEntry::IdBlock(job, ..) if !jobs.contains_key(&job) => {}
                     JobEntry::IdBlock(_, address, ref block) => {
                         let shard = self.map().locate_id_list(address.origin.unwrap_or_default());
                         history.push((shard, size_of::<JobEntry>() + block.0.len(), entry));
