@@ -70,10 +70,23 @@ With `--with-merges --with-import`, all three nodes merged during all 20 jobs, a
 - The sampler calls the platform's `pow`. If several machines generate parts of one dataset, they need the same
   implementation of it, since a difference in the last bit can change a successor.
 
-## The question for 8 machines
+## Eight machines
 
-Do the bulk operations reach their targets on one core per node, with capped disks of 8 GiB and an object store on another machine, and do imports or merges slow the jobs there? One machine has neither such cores nor such disks.
+**The question.** Do the bulk operations reach their targets on one core per node, with capped disks of 8 GiB and an object store on another machine, and do imports or merges slow the jobs there? One machine has neither such cores nor such disks.
 
-## The question for 400 machines
+The build is `cf8127bc` without the changes for [one machine](one-machine.md). [The manual](../../docs/scale.md#eight-machines) has the times. All targets are met but the sweep's, which took 171 s instead of 90.
+It costs 188 µs per program, and the nodes used only half of their cores. What they waited for was not traced.
 
-What is the median of 20 jobs after the changes for [slow homes](slow-homes.md), beside 20,000 imported rows per second, and against Valkey on the same machines? Does a sweep of 187 million partitions finish?
+An earlier set of eight machines had run the jobs in 1.95 s, and this one took 2.63. So `027f131` and this build alternated on the second group, with 1,000 programs of `main`: 2.50, 2.27, 2.48 and 2.57 s against 2.41, 2.40, 2.47 and 2.54 s.
+A hop takes about 60 ms there while the nodes use a third of their cores. Without a grid there is no run-ahead, so it waits for about seven rounds of up to 8 ms. Shorter rounds for small clusters were not tried.
+
+## 400 machines
+
+**The question.** What is the median of 20 jobs after the changes for [slow homes](slow-homes.md), beside 20,000 imported rows per second, and against Valkey on the same machines? Does a sweep of 187 million partitions finish?
+
+The build is the same, and [the manual](../../docs/scale.md#400-machines) has the times. All 1,000,000 results and the digest were right, and the import kept 19,850 rows per second.
+
+- The median is 1.06 times that of `main`, and the worst job 1.6 times. **Twice Valkey's speed is missed:** 1.5 times with the full data, and 1.6 with the small set.
+- The client is now the largest part. The median job's last launch was acknowledged after 3.0 of its 4.4 s, and those of `main` after 2.2, 4.1 and 2.8 of 3.8, 5.1 and 4.1 s.
+- Checkpoints wrote 0.7 KB per stop over the 20 jobs, and no merge ran.
+- The sweep took 125 µs of node CPU time per program, so the nodes used a third of their cores. It sent 1.1 KB per program between nodes, and the client took 3.7 s of CPU time.
