@@ -246,6 +246,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1060: a little work of a higher priority stalled the lower ones](bugs/B1060-throttle-without-backlog.md)
 - [B107: an empty node without replicas never got the map](bugs/B107-empty-node-without-map.md)
 - [B1070: an overloaded node with an old disk repeats its takeover without end](bugs/B1070-endless-takeover.md)
+- [B1071: a restore loads the id blocks of a job that its backup lacks](bugs/B1071-id-blocks-of-later-jobs.md)
 - [B108: a client took no detour while another replica was down](bugs/B108-client-detour-second-replica.md)
 - [B109: a client stayed blocked after a partition had healed](bugs/B109-client-late-after-partition.md)
 - [B110: A delayed duplicate of a rejoin answer stalls a shard that has lost nothing](bugs/B110-duplicate-rejoin-answer.md)
