@@ -13,14 +13,19 @@ const PARTITION_COUNT: u32 = 200;
 /// `get_partitions` returns the first partition and the partition count of the program that starts at a time.
 /// Returns the number of maps with new weights, and the number of all maps.
 fn count_map_changes(get_partitions: impl Fn(u32) -> (u32, u32)) -> (u64, u64) {
-    count_map_changes_with_shards(16, get_partitions)
+    count_map_changes_with_shards(16, 0, get_partitions)
 }
 
-fn count_map_changes_with_shards(data_shard_count: u32, get_partitions: impl Fn(u32) -> (u32, u32)) -> (u64, u64) {
+/// The cluster is idle for `idle_duration_ms` after the load.
+fn count_map_changes_with_shards(
+    data_shard_count: u32,
+    idle_duration_ms: u32,
+    get_partitions: impl Fn(u32) -> (u32, u32),
+) -> (u64, u64) {
     let mut scenario = Scenario { data_shard_count, partition_count: PARTITION_COUNT, ..build_scenario(0, []) };
     scenario.config.balancing.sample_interval = Duration::from_millis(100);
     scenario.config.balancing.hot_stop_count_min = 16;
-    scenario.heal_time = get_time(LOAD_DURATION_MS);
+    scenario.heal_time = get_time(LOAD_DURATION_MS + idle_duration_ms);
     scenario.jobs[0].placement = Placement::Move;
     let build_batch = |time_ms| {
         let (first_partition, partition_count) = get_partitions(time_ms);
@@ -41,7 +46,7 @@ fn even_load_moves_no_leader() {
 
 #[test]
 fn only_shard_of_a_node_is_not_hot() {
-    assert_eq!(count_map_changes_with_shards(1, |_| (0, PARTITION_COUNT)), (0, 0));
+    assert_eq!(count_map_changes_with_shards(1, 0, |_| (0, PARTITION_COUNT)), (0, 0));
 }
 
 #[test]
@@ -51,12 +56,11 @@ fn hot_set_that_moves_quickly_moves_no_leader() {
     }
 }
 
-/// Each weight rises once, and may fall after the load has ended.
+/// In six phases, each of the two weights rises and may double once more. It falls only after the load has ended.
 #[test]
-fn hot_set_that_alternates_slowly_costs_no_more_than_its_last_two_phases() {
-    let get_hot_partition = |time_ms| (time_ms / 1600 % 2, 1);
-    let expected =
-        count_map_changes(|time_ms| if time_ms < 6400 { (0, PARTITION_COUNT) } else { get_hot_partition(time_ms) });
-    assert!((2..=4).contains(&expected.0), "{expected:?}");
-    assert_eq!(count_map_changes(get_hot_partition), expected);
+fn hot_set_that_alternates_slowly_lowers_no_weight_before_its_end() {
+    let [during_load, total] =
+        [0, 16_000].map(|idle_ms| count_map_changes_with_shards(16, idle_ms, |time_ms| (time_ms / 1600 % 2, 1)));
+    assert!((2..=4).contains(&during_load.0) && during_load.1 == during_load.0, "{during_load:?}");
+    assert_eq!(total, (during_load.0 + 2, during_load.1 + 2));
 }
