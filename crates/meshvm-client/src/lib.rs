@@ -21,6 +21,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `error`, `json`, `environment` | What every layer uses |
+//! | `scratch` | Temporary files |
 //! | `page_gate`, `task_stream` | Streams of items from background tasks, with bounded read-ahead |
 //! | `connection` | The `Client`: reaching a shard's leader, retries, batches and their flow control |
 //! | `records` | Reading, exporting and importing records |
@@ -41,6 +42,7 @@ mod json;
 mod operations;
 mod page_gate;
 mod records;
+mod scratch;
 mod task_stream;
 
 pub use admin::backup::{
@@ -104,7 +106,7 @@ pub use operations::status::{OperationList, OperationPhase, OperationStatus, Ste
 pub use records::import::{ImportProgress, ImportQuota, ImportSummary, RECORD_SHAPE, SourceCheck};
 pub use records::installation::{Installation, is_delta};
 pub use records::sorting::entries::{Entry, encode_entry};
-pub use records::sorting::scratch::{BlockFile, BlockReference, ScratchDirectory, ScratchError, unpack_block};
 pub use records::sorting::sorter::{SortedEntries, Sorter};
 pub use records::write_record_line;
+pub use scratch::{BlockFile, BlockReference, ScratchDirectory, ScratchError, unpack_block};
 pub use task_stream::TaskStream;

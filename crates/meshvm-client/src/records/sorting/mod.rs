@@ -1,5 +1,4 @@
 //! The external sort of imported rows, in the client and on the nodes.
 
 pub(crate) mod entries;
-pub(crate) mod scratch;
 pub(crate) mod sorter;

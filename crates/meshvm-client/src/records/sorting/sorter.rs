@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 
 use super::entries::Entry;
-use super::scratch::{BlockFile, BlockReference, Result, ScratchDirectory, unpack_block};
+use crate::scratch::{BlockFile, BlockReference, Result, ScratchDirectory, unpack_block};
 
 /// This many runs of one level become a run of the next, which bounds the memory of a merge.
 const FAN_IN: usize = 64;
