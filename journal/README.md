@@ -112,6 +112,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Names that may be unbound](decisions/unbound-names.md)
 - [Unconfirmed shards](decisions/unconfirmed-shards.md)
 - [Undoing jobs in reverse order](decisions/undo-in-reverse-order.md)
+- [Resharding is built, but not released](decisions/unreleased-resharding.md)
 - [Backups at a URL](decisions/url-backups.md)
 - [VM: the interpreter](decisions/vm-interpreter.md)
 - [VM: packed images](decisions/vm-packed-images.md)

@@ -49,3 +49,14 @@ Instructions are from callgrind on the VM's benchmark, without `memcpy` and `mem
 | Frames that lend their buffer to large entries, and vectored writes | 2.5% of `main`, and 6.5% of `large-state` | An entry of `main` would pin a buffer of five times its size. |
 | A separate interpreter loop for operations without calls | By the disassembly, a fifth of the interpreter | An operation takes 40 to 80 instructions, nearly all of them checks of tags and bounds that remain. Only native code would remove those. |
 | Profile-guided optimization | Unknown | A flat profile suits it best. It was not tried, because `cargo build --release` cannot use a profile that is stored at a relative path. |
+
+## On a quiet machine
+
+`554823ec` against `1d0cd5a8`, less one fix of restores, which also has feeds, priorities and the other changes since. Three alternating runs on an idle 32-core VM; no answer was wrong. The suspected regression of `hot` did not show, and neither did the gain of `scan`.
+
+| Case | Before (s) | After (s) | CPU per stop before; after (µs) |
+|---|---|---|---|
+| `main` | 4.23, 4.76, 4.29 | 4.10, 4.39, 4.17 | 98, 96, 90; 85, 93, 90 |
+| `scan` | 1.60, 1.61, 1.94 | 1.57, 1.60, 1.87 | 150, 152, 173; 148, 148, 166 |
+| `hot` | 7.35, 6.82, 7.78 | 7.94, 6.78, 7.33 | 127, 120, 131; 135, 120, 129 |
+| `shared-partition` | 9.17, 10.20, 10.09 | 8.82, 8.45, 8.09 | 165, 181, 181; 171, 163, 157 |
