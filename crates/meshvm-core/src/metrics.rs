@@ -237,6 +237,14 @@ define_counters! {
     maps_proposed,
     /// Those of them that have changed the weight of a large or hot shard.
     weight_changes,
+    /// Those of them that have frozen the data shards for a reshard.
+    reshard_freezes,
+    /// Those of them that have completed a reshard.
+    layout_switches,
+    /// The bytes of records and history that this node has sent to the new shards of a reshard.
+    reshard_bytes_sent,
+    /// Hops that have arrived at a shard which no longer owns their partition.
+    late_hops_forwarded,
     /// Replicas that were deleted after a move.
     replicas_deleted,
     /// Client requests that were refused with a retry hint.

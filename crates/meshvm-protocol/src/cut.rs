@@ -43,7 +43,7 @@ pub enum CutScope {
 
 impl CutScope {
     pub fn iter_shards(self, map: &ClusterMap) -> impl Iterator<Item = ShardId> {
-        map.all_shards().filter(move |&shard| shard != ShardId::METADATA || self == Self::RecordsAndJobs)
+        map.iter_serving_shards().filter(move |&shard| shard != ShardId::METADATA || self == Self::RecordsAndJobs)
     }
 }
 

@@ -152,7 +152,7 @@ impl RecoveryPlan {
         may_forget_jobs: bool,
     ) -> Result<bool, RecoveryError> {
         let is_metadata = |survivor: &&Survivor| survivor.state.shard == ShardId::METADATA;
-        let data_shards: Vec<_> = self.map.data_shards().collect();
+        let data_shards: Vec<_> = self.map.all_shards().filter(|&shard| shard != ShardId::METADATA).collect();
         for (node, acceptance) in &self.pin_releases {
             self.call_until_done(transport, *node, Request::AcceptDisks(acceptance.clone())).await?;
         }

@@ -130,14 +130,18 @@ fn is_balanced(map: &ClusterMap, nodes: &[NodeId]) -> bool {
     let get_weight = |shard| u32::from(map.get_weight(shard).replica);
     let weights =
         Vec::from_iter(nodes.iter().map(|&node| (node, map.iter_shards_of(node).map(get_weight).sum::<u32>())));
-    let count_replicas = |node| map.iter_shards_of(node).count();
-    let total_count = REPLICA_COUNT * map.all_shards().count();
+    let count_replicas = |node| map.iter_shards_of(node).filter(|&shard| get_weight(shard) > 0).count();
+    let total_count = REPLICA_COUNT * map.all_shards().filter(|&shard| get_weight(shard) > 0).count();
     weights.iter().all(|&(node, weight)| {
         weights.iter().all(|&(other, other_weight)| {
             let mut shards = map.iter_shards_of(node).filter(|&shard| !map.get_replica_set(shard).has_node(other));
             let is_full = 4 * count_replicas(other) * nodes.len() >= 5 * total_count
                 && count_replicas(node) <= count_replicas(other) + 1;
-            shards.all(|shard| weight <= other_weight + get_weight(shard) || (is_full && get_weight(shard) == 1))
+            shards.all(|shard| {
+                get_weight(shard) == 0
+                    || weight <= other_weight + get_weight(shard)
+                    || (is_full && get_weight(shard) == 1)
+            })
         })
     })
 }

@@ -69,6 +69,8 @@ pub struct Scenario {
     pub move_fault_duration: Option<Duration>,
     /// If set, starts choose between two releases, and the operator runs `cluster upgrade` from this time on.
     pub upgrade_time: Option<Duration>,
+    /// The operator changes the shard count a few times.
+    pub has_reshards: bool,
     /// No fault begins after this time, and the network becomes reliable.
     pub heal_time: Duration,
     /// A fault that begins once all nodes have recovered from the others, and lasts until the clients have finished.
@@ -132,6 +134,7 @@ impl Scenario {
             operations: Vec::new(),
             move_fault_duration: None,
             upgrade_time: None,
+            has_reshards: seed % 43 >= 28,
         };
         if seed % 4 >= 2 {
             generator.add_operations(&mut scenario, launch_period);
@@ -161,6 +164,7 @@ impl Scenario {
         if seed % 31 < 10 {
             generator.add_full_disks(&mut scenario);
         }
+        scenario.config.automatic_reshard_delay = scenario.has_reshards.then_some(Duration::from_millis(300));
         if seed % 41 < 14 {
             scenario.config.balancing = BalancingConfig {
                 sample_interval: Duration::from_millis(100),

@@ -48,6 +48,7 @@ const RECOVERY_CRASH_PERIOD: Duration = Duration::from_millis(1500);
 const LEAK_GAUGES: &[&str] = &[
     "stored_footprints",
     "stored_cuts",
+    "resharding_shards",
     "feed_shards",
     "lock_bytes",
     "blocked_stops",

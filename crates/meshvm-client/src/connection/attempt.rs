@@ -29,6 +29,8 @@ const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(450);
 /// A larger request is not repeated on a mere suspicion.
 const CUT_OFF_REQUEST_BYTES_MAX: usize = 64 << 10;
 
+const MAP_REFRESH_DELAY: Duration = Duration::from_millis(5);
+
 /// Why an attempt must be repeated.
 pub(super) enum Retry {
     NotLeader(Option<NodeId>),
@@ -89,15 +91,20 @@ impl Attempt<'_> {
     }
 
     pub(super) async fn send_request(&self, request: &ShardRequest) -> Result<Response, Retry> {
+        let stamped = request.clone().add_layout_index(&self.topology.map);
         let response = if self.uses_gateway {
-            let forwarded = Request::Forward(self.node, self.shard, request.clone());
+            let forwarded = Request::Forward(self.node, self.shard, stamped);
             let response = self.topology.gateways.send(self.node, &forwarded, request.estimate_batch_bytes());
             response.await.map_err(Retry::GatewayFailed)?
         } else {
-            self.send_to_replica(request.clone()).await?
+            self.send_to_replica(stamped).await?
         };
         match response {
             Response::Error(RequestError::NotLeader { leader, .. }) => Err(Retry::NotLeader(leader)),
+            Response::Error(error @ RequestError::LayoutOutdated) => {
+                self.client.refresh_map(self.node);
+                Err(Retry::Busy { reason: error.to_string(), delay: MAP_REFRESH_DELAY, progress: None })
+            }
             Response::Error(RequestError::Unreachable(_)) => Err(Retry::Unreachable),
             Response::Error(RequestError::Busy { reason, retry_after_ms, progress }) => {
                 Err(Retry::Busy { reason, delay: Duration::from_millis(retry_after_ms.max(1).into()), progress })
@@ -210,7 +217,7 @@ impl Attempt<'_> {
         let &Self { client, topology, shard, .. } = self;
         let replicas = topology.nodes[&node].control.probe_status(&client.shared.probe_pacer).await?;
         let replica = replicas.iter().find(|replica| replica.shard == shard)?;
-        let known_epoch = client.shared.routes[shard.0 as usize].epoch.fetch_max(replica.epoch.0, Relaxed);
+        let known_epoch = client.get_routes()[shard.0 as usize].epoch.fetch_max(replica.epoch.0, Relaxed);
         let leader = if replica.role == ReplicaRole::Leader {
             Some(node)
         } else {

@@ -70,8 +70,6 @@ fn compute_backoff(failure_count: u32, elapsed: Duration) -> Duration {
 impl Client {
     /// `send_request` without the fence.
     pub(super) async fn send_to_leader(&self, shard: ShardId, request: &ShardRequest) -> Result<Response> {
-        let route = self.shared.routes.get(shard.0 as usize);
-        let route = route.ok_or_else(|| ClientError::InvalidArgument(format!("there is no shard {shard}")))?;
         let mut stopwatch = Stopwatch::start();
         let mut attempt_timeout = INITIAL_ATTEMPT_TIMEOUT;
         let (mut causes, mut progress_by_node) = (BTreeMap::new(), BTreeMap::new());
@@ -81,6 +79,8 @@ impl Client {
         loop {
             let topology = self.get_topology();
             let replicas = topology.map.get_replicas(shard);
+            let route = self.get_routes().get(shard.0 as usize).filter(|_| !replicas.is_empty());
+            let route = route.ok_or_else(|| ClientError::InvalidArgument(format!("there is no shard {shard}")))?;
             let presumed_leader = route.leader.load(Relaxed);
             let node =
                 Some(NodeId(presumed_leader)).filter(|node| topology.nodes.contains_key(node)).unwrap_or(replicas[0]);
@@ -205,6 +205,18 @@ impl Client {
             async move { Ok((shard, client.send_request(shard, request).await?)) }
         });
         requests.buffer_unordered(concurrency.max(1)).try_collect().await
+    }
+
+    /// Like `broadcast_request`, for all data shards. Those of a reshard that ends meanwhile get the request too.
+    pub async fn broadcast_to_data_shards(&self, request: ShardRequest) -> Result<Vec<(ShardId, Response)>> {
+        let mut responses = Vec::new();
+        loop {
+            let shards = Vec::from_iter(self.map().data_shards().skip(responses.len()));
+            if shards.is_empty() {
+                return Ok(responses);
+            }
+            responses.extend(self.broadcast_request(shards, request.clone()).await?);
+        }
     }
 
     fn is_warning_due(&self) -> bool {

@@ -48,7 +48,7 @@ impl Topology {
     pub(super) fn new(
         map: ClusterMap,
         old_nodes: &BTreeMap<NodeId, Arc<NodeChannels>>,
-        routes: &[Route],
+        routes: &[Arc<Route>],
         options: &ClientOptions,
     ) -> Arc<Self> {
         let nodes = map.members.iter().map(|(&node, member)| {
@@ -88,7 +88,8 @@ impl Client {
     pub(crate) fn adopt_map(&self, map: ClusterMap) {
         let mut topology = self.shared.topology.lock().unwrap();
         if map.cluster_id == topology.map.cluster_id && map.version > topology.map.version {
-            *topology = Topology::new(map, &topology.nodes, &self.shared.routes, &self.shared.options);
+            self.shared.directory.adopt_map(&map);
+            *topology = Topology::new(map, &topology.nodes, self.get_routes(), &self.shared.options);
         }
     }
 

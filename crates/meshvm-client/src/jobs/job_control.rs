@@ -240,9 +240,7 @@ impl Client {
     }
 
     pub(crate) async fn cancel_on_shards(&self, job: JobNumber) -> Result<()> {
-        self.collect_progress(self.map().data_shards().collect(), ShardRequest::Jobs(JobRequest::CancelJob { job }))
-            .await
-            .map(drop)
+        self.broadcast_to_data_shards(ShardRequest::Jobs(JobRequest::CancelJob { job })).await.map(drop)
     }
 
     /// Cancels the job, waits for its programs to end, and removes its launches, results and retries. If it is
@@ -313,9 +311,7 @@ impl Client {
 
     pub(crate) async fn purge_on_shards(&self, job: JobNumber) -> Result<()> {
         self.close_job(job).await?;
-        self.broadcast_request(self.map().data_shards().collect(), ShardRequest::Jobs(JobRequest::PurgeJob { job }))
-            .await
-            .map(drop)
+        self.broadcast_to_data_shards(ShardRequest::Jobs(JobRequest::PurgeJob { job })).await.map(drop)
     }
 
     /// Makes all shards cancel the job and refuse its launches, and waits for its last result.
@@ -325,15 +321,15 @@ impl Client {
 
     /// Repeats `request`, which ends the launches of a job, until each of its programs has a result.
     pub(crate) async fn wait_for_last_result(&self, request: ShardRequest) -> Result<()> {
-        let mut unfinished_shards: Vec<_> = self.map().data_shards().collect();
+        let mut shards = extract_progress(self.broadcast_to_data_shards(request.clone()).await?)?;
         loop {
-            let mut shards = self.collect_progress(unfinished_shards, request.clone()).await?;
             shards.retain(|(_, progress)| progress.finished_count() < progress.get_final_result_count());
-            unfinished_shards = shards.into_iter().map(|(shard, _)| shard).collect();
+            let unfinished_shards: Vec<_> = shards.into_iter().map(|(shard, _)| shard).collect();
             if unfinished_shards.is_empty() {
                 return Ok(());
             }
             sleep(JOB_POLL_INTERVAL).await;
+            shards = self.collect_progress(unfinished_shards, request.clone()).await?;
         }
     }
 
@@ -350,10 +346,14 @@ impl Client {
         shards: Vec<ShardId>,
         request: ShardRequest,
     ) -> Result<Vec<(ShardId, JobProgress)>> {
-        let extract_progress = |(shard, response)| match response {
-            Response::Jobs(JobResponse::JobProgress(progress)) => Ok((shard, progress)),
-            _ => Err(ClientError::unexpected_response("the progress of a job")),
-        };
-        self.broadcast_request(shards, request).await?.into_iter().map(extract_progress).collect()
+        extract_progress(self.broadcast_request(shards, request).await?)
     }
+}
+
+fn extract_progress(responses: Vec<(ShardId, Response)>) -> Result<Vec<(ShardId, JobProgress)>> {
+    let extract_one = |(shard, response)| match response {
+        Response::Jobs(JobResponse::JobProgress(progress)) => Ok((shard, progress)),
+        _ => Err(ClientError::unexpected_response("the progress of a job")),
+    };
+    responses.into_iter().map(extract_one).collect()
 }

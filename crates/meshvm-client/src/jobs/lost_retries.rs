@@ -90,7 +90,7 @@ impl Client {
         const BATCH_LENGTH: usize = 1000;
         for origins in origins.chunks(BATCH_LENGTH) {
             let request = ShardRequest::Jobs(JobRequest::RecordRetryOrigins(origins.to_vec()));
-            self.broadcast_request(self.map().data_shards().collect(), request).await?;
+            self.broadcast_to_data_shards(request).await?;
         }
         Ok(())
     }
@@ -151,7 +151,7 @@ impl Client {
 
     async fn list_retry_origins(&self, job: Option<JobNumber>) -> Result<BTreeSet<RetryOrigin>> {
         let (request, mut origins) = (ShardRequest::Jobs(JobRequest::ListRetryOrigins { job }), BTreeSet::new());
-        for (_, response) in self.broadcast_request(self.map().data_shards().collect(), request).await? {
+        for (_, response) in self.broadcast_to_data_shards(request).await? {
             let Response::Jobs(JobResponse::RetryOrigins(shard_origins)) = response else {
                 return Err(ClientError::unexpected_response("the origins of retries"));
             };

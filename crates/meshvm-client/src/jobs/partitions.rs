@@ -18,7 +18,7 @@ pub(crate) struct PartitionLister {
 
 impl PartitionLister {
     pub(crate) fn new(client: &Client, prefix: &str) -> Self {
-        let cursors = client.map().data_shards().map(|shard| (shard, None)).collect();
+        let cursors = client.map().get_layout().iter_shards().map(|shard| (shard, None)).collect();
         Self { client: client.prepare_broadcast(), prefix: prefix.to_owned(), cursors }
     }
 

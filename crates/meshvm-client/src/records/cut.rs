@@ -76,13 +76,21 @@ impl Cut {
 
     pub(crate) async fn open(client: &Client, scope: CutScope) -> Result<Self> {
         let (mut cut, mut delay) = (Self::attach(client, CutId(Random.random())), Duration::ZERO);
-        cut.open_shards = Mutex::new(scope.iter_shards(client.map()).collect());
+        let map = client.map();
+        let layout_index = map.get_layout_index();
+        cut.open_shards = Mutex::new(scope.iter_shards(map).collect());
         let mut opener = CutOpener::new(cut.id, scope, client.options().cut_timeout);
         let deadline = Instant::now() + client.options().request_timeout;
         loop {
             cut.id = opener.id;
             let was_start = opener.request == CutRequest::Start;
-            if cut.run_round(&mut opener).await? {
+            let is_readable = cut.run_round(&mut opener).await?;
+            // An open cut postpones the switch of a reshard, so one that lacks the new shards was opened after it.
+            if client.map().get_layout_index() != layout_index {
+                drop(cut);
+                return Box::pin(Self::open(client, scope)).await;
+            }
+            if is_readable {
                 cut.activity.get_mut().unwrap().last_response_time = Instant::now();
                 return Ok(cut);
             }

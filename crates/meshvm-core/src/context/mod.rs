@@ -126,10 +126,9 @@ impl Context {
     }
 
     pub(crate) fn has_shard(&self, shard: ShardId) -> bool {
-        !self.map.get_replicas(shard).is_empty()
+        self.map.has_shard(shard)
     }
 
-    /// `shard` must exist.
     pub(crate) fn get_presumed_leader(&self, shard: ShardId) -> NodeId {
         self.routes.get(shard, &self.map).leader
     }

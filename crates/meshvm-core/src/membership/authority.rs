@@ -11,6 +11,7 @@ use meshvm_protocol::{
 
 use super::capacity::{Capacity, SpaceSurvey};
 use super::outages::OutageDetector;
+use super::resharding::{ReshardDriver, has_too_few_shards};
 use super::weights::WeightChanges;
 use super::{encode_map, placement, versions};
 use crate::context::Context;
@@ -40,6 +41,7 @@ pub(crate) struct Authority {
     next_path_probe: Timestamp,
     pub(super) survey: SpaceSurvey,
     pub(super) weight_changes: WeightChanges,
+    pub(super) reshard_driver: ReshardDriver,
     /// Those that must replace a replica, for which no node has room.
     pub shards_without_space: Vec<ShardId>,
 }
@@ -125,6 +127,19 @@ impl Authority {
         }
     }
 
+    pub(super) fn advance_reshard(
+        &mut self,
+        replica: Option<&mut Replica>,
+        context: &mut Context,
+    ) -> crate::error::Result<()> {
+        let Some(replica) = replica.filter(|replica| self.can_propose(replica, context)) else { return Ok(()) };
+        let Some((leader, shard)) = replica.get_working_leader() else { return Ok(()) };
+        if let Some(map) = self.reshard_driver.advance_plan(&self.faults.silent_nodes, leader, shard, context)? {
+            self.propose_successor(map, replica, context);
+        }
+        Ok(())
+    }
+
     pub(super) fn tick(&mut self, replica: Option<&mut Replica>, context: &mut Context) {
         let rebuild_timeout = context.config.rebuild_timeout;
         self.outage_detector.expire_reports(rebuild_timeout, context.now);
@@ -159,6 +174,9 @@ impl Authority {
         let mut map = context.map.clone();
         self.weight_changes.apply_changes(&mut map);
         for &(shard, configuration) in &self.configurations {
+            if !map.has_shard(shard) {
+                continue;
+            }
             let published = &mut map.get_replica_set_mut(shard).configuration;
             if configuration.version > published.version {
                 *published = configuration;
@@ -208,6 +226,9 @@ impl Authority {
                     return Response::Cluster(ClusterResponse::ClusterMap(context.map.clone()));
                 }
                 Ok(()) => {
+                    map.resharding.is_due |= map.last_node != context.map.last_node
+                        && context.config.automatic_reshard_delay.is_some()
+                        && has_too_few_shards(&map);
                     if self.propose_map(map, replica, context) {
                         self.last_change = self.last_change.max(self.proposal);
                     }

@@ -8,6 +8,7 @@ mod authority;
 mod capacity;
 mod outages;
 mod placement;
+mod resharding;
 mod versions;
 mod weights;
 
@@ -107,6 +108,14 @@ impl Membership {
             MembershipMessage::Outliers { leader_weights, has_large_shard } => {
                 if self.redirect_unless_author(sender, replicas, raft_services, context) {
                     self.authority.weight_changes.record_outliers(leader_weights, has_large_shard);
+                }
+            }
+            MembershipMessage::Reshard(report) => {
+                if self.redirect_unless_author(sender, replicas, raft_services, context) {
+                    self.authority.reshard_driver.record_report(report, context);
+                    if self.authority.reshard_driver.has_all_reports(&context.map) {
+                        self.authority.advance_reshard(replicas.get_mut(&ShardId::METADATA), context)?;
+                    }
                 }
             }
             MembershipMessage::ReportRequest => self.is_report_requested = true,
@@ -210,6 +219,20 @@ impl Membership {
         Ok(())
     }
 
+    /// Call after the replicas have applied entries, so that the metadata shard's leader never acts on an earlier map.
+    pub(crate) fn adopt_applied_map(
+        &mut self,
+        replicas: &mut Replicas,
+        raft_services: &mut RaftServices,
+        context: &mut Context,
+    ) -> Result<()> {
+        let applied_map = replicas.get(&ShardId::METADATA).and_then(|replica| replica.shard.ledger.map.as_ref());
+        match applied_map.filter(|map| map.version > context.map.version) {
+            Some(map) => self.adopt_map(map.clone(), replicas, raft_services, context),
+            None => Ok(()),
+        }
+    }
+
     /// Call at each heartbeat, with the `interval` until the next.
     pub(crate) fn tick(
         &mut self,
@@ -221,10 +244,8 @@ impl Membership {
         let now = context.now;
         self.map_recipients.retain(|_, sent| now - *sent < MAP_RESEND_INTERVAL);
         self.version_recipients.clear();
-        let applied_map = replicas.get(&ShardId::METADATA).and_then(|replica| replica.shard.ledger.map.clone());
-        if let Some(map) = applied_map {
-            self.adopt_map(map, replicas, raft_services, context)?;
-        }
+        self.adopt_applied_map(replicas, raft_services, context)?;
+        self.authority.advance_reshard(replicas.get_mut(&ShardId::METADATA), context)?;
         self.authority.tick(replicas.get_mut(&ShardId::METADATA), context);
         self.watch_peers(interval, replicas, raft_services, context);
         self.send_report(interval, replicas, context);
@@ -334,9 +355,21 @@ pub(crate) fn decode_map(data: &[u8]) -> Result<ClusterMap> {
 }
 
 fn list_affected_nodes(old: &ClusterMap, new: &ClusterMap) -> BTreeSet<NodeId> {
+    if old.resharding.plan != new.resharding.plan {
+        return new.members.keys().copied().collect();
+    }
     let pairs = new.all_shards().map(|shard| (old.get_replica_set(shard), new.get_replica_set(shard)));
     let nodes = pairs.filter(|(old, new)| old != new).flat_map(|(old, new)| old.iter_nodes().chain(new.iter_nodes()));
     nodes.chain(old.members.keys().copied().filter(|node| !new.members.contains_key(node))).collect()
+}
+
+fn delete_replica(replica: &mut Replica, raft_services: &mut RaftServices, context: &mut Context) {
+    let shard = replica.shard.id;
+    tracing::info!(%shard, "deleting the replica");
+    context.counters.replicas_deleted += 1;
+    LogRecord::Removal { shard }.append_to(&context.disk.log, Default::default());
+    replica.snapshots.cancel_download(raft_services, context);
+    context.disk.tables.dropped.push(replica.shard.table.id);
 }
 
 /// Creates the replicas that the map assigns to this node, and deletes those that it shows to be removed.
@@ -347,6 +380,12 @@ pub(crate) fn reconcile_replicas(replicas: &mut Replicas, raft_services: &mut Ra
     context.routes.update_node_count(&context.map);
     context.router.update_members(&context.map, &context.config);
     replicas.retain(|&shard, replica| {
+        // The shards of a plan that has ended without a switch have never served.
+        if !context.has_shard(shard) {
+            replica.dismiss_leader(raft_services, context);
+            delete_replica(replica, raft_services, context);
+            return false;
+        }
         let published = *context.map.get_replica_set(shard);
         replica.group.learn_configuration(&published.configuration);
         replica.check_leadership(raft_services, context);
@@ -356,19 +395,18 @@ pub(crate) fn reconcile_replicas(replicas: &mut Replicas, raft_services: &mut Ra
             && !replica.group.is_member(context.node)
             && replica.group.get_committed_configuration().version == published.configuration.version;
         if is_removed {
-            tracing::info!(%shard, "deleting the replica");
-            context.counters.replicas_deleted += 1;
-            LogRecord::Removal { shard }.append_to(&context.disk.log, Default::default());
-            replica.snapshots.cancel_download(raft_services, context);
-            context.disk.tables.dropped.push(replica.shard.table.id);
+            delete_replica(replica, raft_services, context);
         }
         !is_removed
     });
     for shard in context.map.iter_shards_of(context.node).collect::<Vec<_>>() {
-        replicas.entry(shard).or_insert_with(|| {
-            let state = Shard::create_empty(shard, context.disk.tables.create());
+        let replica = replicas.entry(shard).or_insert_with(|| {
+            let state = Shard::create_initial(shard, context.disk.tables.create(), &context.map);
             Replica::new(Group::new(shard, RaftLog::new(state.applied), None, context), state)
         });
+        if context.map.find_layout(shard).is_some_and(|layout| layout.first_shard.0 > 1) {
+            replica.group.set_initialization_permit(context.map.is_founding(shard));
+        }
     }
 }
 
@@ -378,9 +416,10 @@ fn map_of_format_version_1_is_decoded() {
         ["a", "b", "c"].map(|name| meshvm_protocol::Member { address: name.into(), failure_domain: name.into() });
     let map = ClusterMap::new(Default::default(), members.into(), None).unwrap();
     let data = encode(&map);
-    let fields = [encode(&map.tokens), encode(&map.founding), encode(&(map.activated_version, &map.weights))];
+    let fields =
+        [encode(&map.tokens), encode(&map.founding), encode(&(map.activated_version, &map.weights, &map.resharding))];
     for later_fields in (0..fields.len()).map(|index| fields[index..].concat()) {
         assert_eq!(decode_map(data.strip_suffix(&later_fields[..]).unwrap()).unwrap(), map);
     }
-    assert!(decode_map(&data[..data.len() - 4]).is_err());
+    assert!(decode_map(&data[..data.len() - 7]).is_err());
 }

@@ -55,7 +55,7 @@ impl Node {
         if self.get_bound_founding().is_none() && self.requested_founding != Some(id) {
             self.reset_rejoins(Some(id));
         }
-        self.replicas.values_mut().for_each(|replica| replica.group.permit_initialization());
+        self.replicas.values_mut().for_each(|replica| replica.group.set_initialization_permit(true));
     }
 
     /// Answers and the permission of `cluster init` are valid in one founding only.

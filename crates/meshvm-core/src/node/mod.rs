@@ -169,6 +169,7 @@ impl Node {
         for replica in self.replicas.values_mut() {
             replica.advance(&mut self.services, &self.raft_services, &mut self.context)?;
         }
+        self.membership.adopt_applied_map(&mut self.replicas, &mut self.raft_services, &mut self.context)?;
         self.handle_local_messages()?;
         let has_more_work = self.run_programs(&mut effects.tasks)?;
         for replica in self.replicas.values_mut() {
@@ -177,6 +178,7 @@ impl Node {
             }
             replica.advance(&mut self.services, &self.raft_services, &mut self.context)?;
         }
+        self.membership.adopt_applied_map(&mut self.replicas, &mut self.raft_services, &mut self.context)?;
         self.update_timeline();
         let context = &mut self.context;
         if let Some(checkpoint) = self.checkpointer.poll(&mut self.replicas, &self.raft_services, context) {

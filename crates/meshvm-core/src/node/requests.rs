@@ -23,6 +23,13 @@ impl Node {
     }
 
     pub(super) fn dispatch_request(&mut self, id: RequestId, request: Request) -> Result<(), FatalError> {
+        let request = match self.check_layout_index(request) {
+            Ok(request) => request,
+            Err(error) => {
+                self.context.refuse(id, error);
+                return Ok(());
+            }
+        };
         let response = match request {
             Request::Ping => Response::Done,
             Request::PrepareVersion(version) => prepare_version(version, &self.context)?,
@@ -149,6 +156,28 @@ impl Node {
         Ok(())
     }
 
+    /// Removes the `InLayout` of `request`. A client with an earlier map lacks shards, and a node with one does not know its role.
+    fn check_layout_index(&self, request: Request) -> Result<Request, RequestError> {
+        let Request::Shard(shard, request) = request else { return Ok(request) };
+        let (client_index, request) = match request {
+            ShardRequest::InLayout(index, request) => (index, *request),
+            request => (0, request),
+        };
+        let node_index = self.context.map.get_layout_index();
+        let is_leader = self.replicas.get(&shard).is_some_and(|replica| replica.leader.is_some());
+        match client_index.cmp(&node_index) {
+            std::cmp::Ordering::Greater if !is_leader && !self.context.has_shard(shard) => {
+                Err(RequestError::NotLeader { shard, leader: None })
+            }
+            _ if !is_leader || matches!(request, ShardRequest::Cluster(_)) => Ok(Request::Shard(shard, request)),
+            std::cmp::Ordering::Equal => Ok(Request::Shard(shard, request)),
+            std::cmp::Ordering::Less => Err(RequestError::LayoutOutdated),
+            std::cmp::Ordering::Greater => {
+                Err(crate::error::create_busy_error(format!("node {} has an earlier cluster map", self.context.node)))
+            }
+        }
+    }
+
     pub fn get_recovery_state(&self) -> Result<NodeRecoveryState, FatalError> {
         let (replicas, context) = (self.replicas.values(), &self.context);
         Ok(NodeRecoveryState {
@@ -218,7 +247,17 @@ impl Node {
             ("is_removed", (!context.map.members.contains_key(&context.node)).into()),
             ("cluster_nodes", context.map.members.len() as u64),
             ("cluster_dead_nodes", context.map.dead_nodes.len() as u64),
-            ("cluster_shards", u64::from(context.map.data_shard_count()) + 1),
+            ("cluster_shards", context.map.all_shards().count() as u64),
+            (
+                "resharding_shards",
+                sum(|replica| replica.leader.is_some().into()) * u64::from(context.map.resharding.plan.is_some())
+                    + self
+                        .replicas
+                        .values()
+                        .flat_map(|replica| &replica.leader)
+                        .filter(|leader| leader.has_obsolete_data(context))
+                        .count() as u64,
+            ),
             ("unreachable_peers", unreachable_peers.len() as u64),
             ("is_slow", self.raft_services.health.is_slow().into()),
             ("is_disk_full", full_disk.is_some().into()),

@@ -150,7 +150,7 @@ impl Startup {
             | LogRecord::Mark { shard, .. }
             | LogRecord::Pin { shard, .. }
             | LogRecord::MarkOfVersion2 { shard, .. }
-                if shard.0 > self.identity.map.data_shard_count() =>
+                if shard.0 >= self.identity.map.get_shard_id_end() =>
             {
                 return Err(create_error("is for a shard that the cluster does not have"));
             }
@@ -221,7 +221,13 @@ impl Startup {
     }
 
     fn open_replica(&mut self, shard: ShardId) -> &mut ReplayedReplica {
-        let create = || ReplayedReplica::new(Shard::create_empty(shard, self.tables.create()), None, Mark::default());
+        let create = || {
+            ReplayedReplica::new(
+                Shard::create_initial(shard, self.tables.create(), &self.identity.map),
+                None,
+                Mark::default(),
+            )
+        };
         self.replicas.entry(shard).or_insert_with(create)
     }
 

@@ -10,7 +10,7 @@
 //!
 //! Blank disks without any entry are either a new shard or one that has lost everything, and must then not start
 //! again, empty and without its deduplication state. Nothing on the disks tells the two apart, so only
-//! `meshvm cluster init` starts a shard.
+//! `meshvm cluster init` starts a shard, or a map in which a reshard is founding it.
 //!
 //! That is safe if one disk has lost entries. Two that are blank, or that lack an entry which all voters are known to
 //! have had, stop the shard until the operator overrides it (`shard_override`), unless they are the leaving and the
@@ -516,8 +516,8 @@ impl Group {
     }
 
     /// Lets the shard start empty if no replica has an entry.
-    pub(crate) fn permit_initialization(&mut self) {
-        self.rejoin.iter_mut().for_each(|rejoin| rejoin.may_initialize = true);
+    pub(crate) fn set_initialization_permit(&mut self, may_initialize: bool) {
+        self.rejoin.iter_mut().for_each(|rejoin| rejoin.may_initialize = may_initialize);
     }
 
     fn finish_rejoin(&mut self, context: &Context) {

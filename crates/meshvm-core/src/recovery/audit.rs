@@ -74,6 +74,7 @@ impl Auditor {
             self.round = None;
             return Ok(());
         }
+        self.round.take_if(|round| round.last_shard != context.map.all_shards().last());
         let round = self.round.get_or_insert_with(|| Round::new(context.draw_random(), &context.map));
         for (node, first_witness) in round.poll_recipients(context) {
             let epochs = shards.iter().map(|shard| replicas[shard].audit.as_ref().map(|audit| audit.epoch)).collect();

@@ -83,6 +83,8 @@ impl Witness {
 
 pub(super) struct Round {
     pub nonce: u64,
+    /// The last shard of the map at the start. A reshard changes it.
+    pub last_shard: Option<ShardId>,
     /// The shards for which neither the current leader nor a stalled quorum has answered.
     uncompared_shards: BTreeSet<ShardId>,
     /// Those for which only a stalled quorum has.
@@ -112,6 +114,7 @@ impl Round {
     pub(super) fn new(nonce: u64, map: &ClusterMap) -> Self {
         Self {
             nonce,
+            last_shard: map.all_shards().last(),
             uncompared_shards: map.all_shards().collect(),
             leaderless_shards: BTreeSet::new(),
             unverified_shards: map.all_shards().collect(),

@@ -89,6 +89,8 @@ impl Replica {
             self.shard.ledger.last_job = history.get_job_number_base();
         }
         self.shard.apply_recovery_step(incarnation, RecoveryStep::AbandonPrograms)?;
+        // The recovery may lose the map that the fence names.
+        self.shard.ledger.map_fence = self.shard.ledger.map_fence.min(map_version);
         self.shard.applied = EntryId { epoch: Epoch(number), index: number };
         (self.shard.ledger.configuration, self.shard.ledger.has_regressed) = (Some(configuration), false);
         self.group.restart_from_snapshot(self.shard.applied, &configuration, context);

@@ -138,6 +138,8 @@ impl Shard {
             Command::Acknowledge(keys) => keys.iter().for_each(|key| _ = self.ledger.outbox.unacknowledged.remove(key)),
             Command::CollectLinks(links) => links.into_iter().for_each(|link| self.delete_link(link)),
             Command::CancelJob { job, closes } => self.ledger.job_flags.cancel(job, closes),
+            Command::FenceMap(version) => self.ledger.map_fence = self.ledger.map_fence.max(version),
+            Command::MergeJobFlags(flags) => self.ledger.job_flags.merge_flags(&flags),
             Command::SealJob(job) => self.ledger.job_flags.seal(job),
             Command::ScheduleJob(job, schedule) => self.ledger.job_flags.advance_schedule(job, schedule),
             Command::RecordLastJob(job) => self.ledger.last_job = self.ledger.last_job.max(job),

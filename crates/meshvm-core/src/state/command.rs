@@ -125,6 +125,10 @@ pub(crate) enum Command<'a> {
         writes: Slice<'a>,
     },
     ScheduleJob(JobNumber, JobSchedule),
+    /// Raises `Ledger::map_fence`.
+    FenceMap(u64),
+    /// See `JobFlags::merge_flags`.
+    MergeJobFlags(Box<super::JobFlags>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -52,6 +52,12 @@ impl Ledger {
         sequence >= self.incarnation.get_first_number() && !self.is_consumed(TransferId { source, sequence })
     }
 
+    pub(super) fn skip_to_incarnation(&mut self, incarnation: Incarnation) {
+        self.next_serial = incarnation.get_first_number();
+        // This lets all shards collect the links.
+        self.finished_serials.insert(0..self.next_serial);
+    }
+
     pub(crate) fn has_committed(&self, incarnation: Incarnation, step: RecoveryStep) -> bool {
         (self.incarnation, self.recovery_step) >= (incarnation, step)
     }
@@ -82,9 +88,7 @@ impl Shard {
         for job in ledger.jobs.values_mut() {
             (job.progress.queued_count, job.queued_serials) = Default::default();
         }
-        ledger.next_serial = incarnation.get_first_number();
-        // This lets all shards collect the links.
-        ledger.finished_serials.insert(0..ledger.next_serial);
+        ledger.skip_to_incarnation(incarnation);
         // The other launch inputs are retained for retries.
         for key in self.delete_prefix(&keys::get_program_id_prefix())? {
             self.table.active.delete(keys::encode_launch_input(keys::decode_first_number(&key)?));

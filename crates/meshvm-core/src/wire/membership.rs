@@ -30,6 +30,7 @@ pub(crate) enum MembershipMessage {
         leader_weights: Vec<(ShardId, u16)>,
         has_large_shard: bool,
     },
+    Reshard(super::resharding::ReshardReport),
 }
 
 /// For the leader of the metadata shard. It also shows that its sender is alive.

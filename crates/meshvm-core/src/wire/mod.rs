@@ -11,6 +11,7 @@ mod offered_state;
 mod pins;
 mod process;
 mod raft;
+mod resharding;
 mod run_ahead;
 mod watermark;
 
@@ -37,5 +38,6 @@ pub(crate) use self::raft::{
     LogSummary, Mark, RaftKind, RaftMessage, RejoinAnswer, RejoinQuery, SnapshotChunk, SnapshotMessage, SnapshotPair,
     SnapshotPosition, SnapshotRequest,
 };
+pub(crate) use self::resharding::{CopyAcknowledgement, CopyPart, CopyPosition, ReshardReport, ShardSettings};
 pub(crate) use self::run_ahead::{PredictedStop, RunAheadMessage};
 pub(crate) use self::watermark::{DiskEvidence, Timeline, Watermark, WatermarkQuery, WatermarkTable, Watermarks};

@@ -239,8 +239,10 @@ impl Client {
                 let selection = (inputs.partition_prefix().unwrap_or_default().to_owned(), program_count);
                 let forward =
                     |home| forward_results(state.clone(), home, selection.clone(), job.is_abandoned(), output.clone());
-                let (reads, checks) =
-                    (try_join_all(self.map().data_shards().map(forward)), state.rollback_checks.clone());
+                let (reads, checks) = (
+                    try_join_all(self.map().get_home_layout(state.job).iter_shards().map(forward)),
+                    state.rollback_checks.clone(),
+                );
                 let (client, job_id) = (client.clone(), job_id.clone());
                 batches.spawn(async move {
                     client.explain_closed_job(&job_id, reads.await).await?;

@@ -91,7 +91,9 @@ impl ShardListWriter {
         let ShardIdList { origin, ids: list } = &mut self.list;
         let address = IdBlockAddress { origin: Some(*origin), run_id: list.run_id, block_index: list.block_count };
         let request = JobRequest::StoreIdBlock(self.job, address, IdBlock::pack(&self.ids));
-        self.client.send_request(self.client.map().locate_id_list(*origin), ShardRequest::Jobs(request)).await?;
+        self.client
+            .send_request(self.client.map().locate_id_list(self.job, *origin), ShardRequest::Jobs(request))
+            .await?;
         list.block_count += 1;
         list.program_count += self.ids.len() as u64;
         (self.ids, self.byte_count) = Default::default();
@@ -118,7 +120,7 @@ impl Client {
         (job_id, job): (&str, JobNumber),
         address @ IdBlockAddress { origin, run_id, block_index }: IdBlockAddress,
     ) -> Result<Option<Vec<String>>> {
-        let response = match origin.map(|origin| self.map().locate_id_list(origin)) {
+        let response = match origin.map(|origin| self.map().locate_id_list(job, origin)) {
             Some(shard) => self.send_request(shard, ShardRequest::Jobs(JobRequest::ReadIdBlock(job, address))).await?,
             None => self.request_submission(job_id, SubmissionRequest::ReadIds { run_id, block_index }).await?,
         };

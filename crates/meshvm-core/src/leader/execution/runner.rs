@@ -132,6 +132,13 @@ impl StopRunner<'_> {
             return Ok(0);
         };
         if let Some(partition) = find_foreign_partition(&arrival, &state.image, shard, context) {
+            if attempt.is_some() || context.map.is_retired(shard.id) {
+                context.counters.late_hops_forwarded += 1;
+                let ending = (Ending::Hopped(state.clone()), StopMode::Forwarded);
+                return Ok(
+                    self.propose_ending(arrival, attempt, Footprint::default(), ending, shard, context)? as u64 / 8
+                );
+            }
             return self.run_cached_stop(arrival, partition, &job, shard, context);
         }
         let mut stop = match self.begin_stop(&arrival, &job, state, context) {

@@ -247,7 +247,10 @@ impl Launcher {
                 || shard.ledger.job_flags.is_cancelled(job)
                 || (running_count < self.windows.get(&job).map_or(INITIAL_WINDOW, |window| window.size)
                     && context.memory.locks.is_below_limit());
-            if is_admitted
+            let is_draining =
+                *is_atomic && context.map.get_reshard_phase() >= Some(meshvm_protocol::ReshardPhase::Draining);
+            if !is_draining
+                && is_admitted
                 && (has_capacity || (running_count < GUARANTEED_PROGRAM_COUNT && context.memory.inbox.is_below_limit()))
                 && self.prefetch_inputs(job, shard, context)
             {

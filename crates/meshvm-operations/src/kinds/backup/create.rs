@@ -146,6 +146,7 @@ async fn upload_cut(coordinator: &Coordinator, cut: &StoredCut, plan: &Plan) -> 
         header: BackupHeader::new(BackupId(coordinator.operation.nonce.max(1)), shards.len(), tally),
         created_at_ms: coordinator.operation.started_at_ms,
         catalog_files: catalog.files,
+        retired_shard_count: cut.shards.iter().filter(|cut| map.is_retired(cut.shard)).count(),
         shards,
     })
 }

@@ -15,6 +15,8 @@ use serde_json::{Map, Value};
 
 const SETTINGS_FILE: &str = "settings.json";
 const MEMORY_BUDGET_MIN: ByteSize = ByteSize::mib(16);
+/// Nodes that start together cause one reshard.
+const AUTOMATIC_RESHARD_DELAY: Duration = Duration::from_secs(3);
 const REBUILD_RATE_MIN: ByteSize = ByteSize::mib(1);
 /// With 0, even an idle node would write checkpoints without pause.
 const CHECKPOINT_LOG_SIZE_MIN: ByteSize = ByteSize::kib(16);
@@ -40,6 +42,9 @@ pub(super) struct Settings {
     /// How long a peer may be silent before its replicas are rebuilt on other nodes [default: 60]
     #[arg(long = "rebuild-timeout", value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) rebuild_timeout_seconds: Option<u32>,
+    /// Do not reshard when joins leave the cluster with fewer than 2 shards per node; pass it to all nodes
+    #[arg(long)]
+    pub(super) no_auto_reshard: bool,
     /// How long a replica may be silent before the other two prepare to restart without it [default: 2]
     #[arg(long = "pin-delay", value_name = "SECONDS")]
     pub(super) pin_delay_seconds: Option<u32>,
@@ -128,6 +133,7 @@ impl Settings {
         options.credentials = self.credentials_directory.as_deref().map(Credentials::load_for_node).transpose()?;
         let config = &mut options.config;
         config.failure_domain = self.failure_domain.clone();
+        config.automatic_reshard_delay = (!self.no_auto_reshard).then_some(AUTOMATIC_RESHARD_DELAY);
         if let Some(byte_count) = self.memory_budget_bytes {
             check_size("--memory-budget", byte_count, MEMORY_BUDGET_MIN)?;
             config.memory_budget_bytes = byte_count.try_into()?;

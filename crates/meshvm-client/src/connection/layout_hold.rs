@@ -1,0 +1,34 @@
+//! Postpones the switch of a reshard while a command reads the pages of all shards.
+
+use std::time::Duration;
+
+use meshvm_protocol::{LAYOUT_HOLD_DURATION, Layout, ShardId, ShardRequest};
+use tokio::time::{sleep, timeout};
+
+use super::Client;
+
+const RENEWAL_INTERVAL: Duration = LAYOUT_HOLD_DURATION.checked_div(5).unwrap();
+
+impl Client {
+    /// Runs `work` on the current layout. If this process or the metadata shard is silent for a few seconds, a shard may
+    /// still answer `ShardRetired`. With `wait_max`, `work` also begins without an answer of the metadata shard.
+    pub(crate) async fn hold_layout<F: Future>(
+        &self,
+        wait_max: Option<Duration>,
+        work: impl FnOnce(Layout) -> F,
+    ) -> F::Output {
+        let send_hold = || self.send_request(ShardId::METADATA, ShardRequest::HoldLayout);
+        _ = timeout(wait_max.unwrap_or(self.options().request_timeout), send_hold()).await;
+        let renewals = async {
+            loop {
+                sleep(RENEWAL_INTERVAL).await;
+                _ = send_hold().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            output = work(self.map().get_layout()) => output,
+            () = renewals => unreachable!("the renewals do not end"),
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! The metadata shard's leader takes the plan of a reshard through its phases (docs/architecture/resharding.md).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use meshvm_protocol::{
+    ClusterMap, DEFAULT_SHARDS_PER_NODE, FullDisk, NodeId, REPLICA_COUNT, ReshardPhase, ReshardPlan, ShardId,
+};
+
+use crate::context::Context;
+use crate::error::Result;
+use crate::io::Timestamp;
+use crate::leader::{Leader, ReshardState};
+use crate::state::Shard;
+use crate::wire::ReshardReport;
+
+/// A cluster with fewer shards per node reshards itself after a join.
+const SHARDS_PER_NODE_MIN: u32 = 2;
+/// After this the shards serve again, and the switch is tried later. It doubles with each attempt.
+const FREEZE_TIMEOUT: Duration = Duration::from_millis(900);
+const DOUBLING_COUNT_MAX: u32 = 5;
+/// An attempt that has timed out is followed by this many times its timeout without one.
+const BACKOFF_FACTOR: u32 = 2;
+/// Once the copy has caught up, new operations wait for this long in each interval. Short ones could overlap for ever otherwise.
+const DEFERRAL_DURATION: Duration = Duration::from_secs(5);
+const DEFERRAL_INTERVAL: Duration = Duration::from_secs(20);
+/// While the shards copy, a report that is older may be from before an export.
+const REPORT_LIFETIME: Duration = Duration::from_secs(1);
+
+fn count_active_nodes(map: &ClusterMap) -> u32 {
+    map.members.keys().filter(|&&node| map.may_hold_replicas(node)).count() as u32
+}
+
+pub(super) fn has_too_few_shards(map: &ClusterMap) -> bool {
+    let layout = map.resharding.plan.map_or(map.get_layout(), |plan| plan.target);
+    layout.shard_count < SHARDS_PER_NODE_MIN * count_active_nodes(map)
+}
+
+#[derive(Default)]
+pub(super) struct ReshardDriver {
+    /// The `phase_version` of the plan, and when this leader has first seen that.
+    phase_start: (u64, Timestamp),
+    /// The shards that have completed that phase.
+    report_times: BTreeMap<ShardId, Timestamp>,
+    full_disk: Option<(ShardId, FullDisk)>,
+    timeout_count: u32,
+    next_attempt_time: Timestamp,
+    next_deferral_time: Timestamp,
+    /// The last node, and when this leader has first seen it.
+    last_join: (NodeId, Timestamp),
+}
+
+impl ReshardDriver {
+    fn observe_phase(&mut self, plan: ReshardPlan, now: Timestamp) {
+        if self.phase_start.0 != plan.phase_version {
+            (self.phase_start, self.report_times) = ((plan.phase_version, now), BTreeMap::new());
+        }
+    }
+
+    pub(super) fn record_report(&mut self, report: ReshardReport, context: &Context) {
+        let Some(plan) = context.map.resharding.plan else { return };
+        self.observe_phase(plan, context.now);
+        match report {
+            ReshardReport::Ready { shard, phase_version, incarnation } => {
+                if (phase_version, incarnation) == (plan.phase_version, plan.target.incarnation) {
+                    self.report_times.insert(shard, context.now);
+                }
+            }
+            ReshardReport::DiskFull(shard, disk) => self.full_disk = Some((shard, disk)),
+        }
+    }
+
+    /// Whether a call of `advance_plan` may end the phase without a timeout.
+    pub(super) fn has_all_reports(&self, map: &ClusterMap) -> bool {
+        let Some(plan) = map.resharding.plan else { return false };
+        let shard_count = match plan.phase {
+            ReshardPhase::Founding => plan.target.shard_count,
+            _ => map.iter_layouts().map(|layout| layout.shard_count).sum(),
+        };
+        self.report_times.len() == shard_count as usize
+    }
+
+    /// Returns the next version of the map, if the reshard needs one. The node's map must be the last in the log.
+    pub(super) fn advance_plan(
+        &mut self,
+        silent_nodes: &BTreeSet<NodeId>,
+        leader: &mut Leader,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<Option<ClusterMap>> {
+        let resharding = &context.map.resharding;
+        if leader.count_operation_starts() == 0 && resharding.plan.is_none() && !resharding.is_due {
+            return Ok(None);
+        }
+        let state = leader.read_reshard_state(shard, context)?;
+        let Some(plan) = resharding.plan else { return self.begin_plan(&state, silent_nodes, leader, shard, context) };
+        self.observe_phase(plan, context.now);
+        let edit_map = |edit: &dyn Fn(&mut ClusterMap)| {
+            let mut map = context.map.clone();
+            edit(&mut map);
+            Some(map)
+        };
+        let operation = state.operation.as_ref().filter(|operation| operation.nonce == plan.target.operation_nonce);
+        let Some(operation) = operation.filter(|_| state.generation == Some(plan.generation)) else {
+            return Ok(edit_map(&|map| map.resharding.plan = None));
+        };
+        if let Some(message) = self.describe_failure(plan, context) {
+            return leader.fail_reshard(&operation.id, message, shard, context).map(|()| None);
+        }
+        let has_reports = self.has_all_reports(&context.map);
+        let may_switch = has_reports && !state.is_layout_in_use;
+        if has_reports && plan.phase == ReshardPhase::Copying && context.now >= self.next_deferral_time {
+            (leader.operation_deferral_end, self.next_deferral_time) =
+                (context.now + DEFERRAL_DURATION, context.now + DEFERRAL_INTERVAL);
+        }
+        let timeout = FREEZE_TIMEOUT * (1 << self.timeout_count.min(DOUBLING_COUNT_MAX));
+        let phase = match plan.phase {
+            ReshardPhase::Founding if has_reports => ReshardPhase::Copying,
+            ReshardPhase::Copying
+                if may_switch
+                    && context.now >= self.next_attempt_time
+                    && self.report_times.values().all(|&time| context.now - time < REPORT_LIFETIME) =>
+            {
+                ReshardPhase::Draining
+            }
+            ReshardPhase::Founding | ReshardPhase::Copying => return Ok(None),
+            ReshardPhase::Draining if may_switch => ReshardPhase::Frozen,
+            ReshardPhase::Frozen if may_switch => {
+                tracing::info!(frozen = ?(context.now - self.phase_start.1), "switching to {:?}", plan.target);
+                let map = edit_map(&|map| map.switch_layout(state.next_job));
+                context.counters.layout_switches += 1;
+                return Ok(map);
+            }
+            _ if state.is_layout_in_use => ReshardPhase::Copying,
+            _ if context.now - self.phase_start.1 < timeout => return Ok(None),
+            _ => {
+                (self.timeout_count, self.next_attempt_time) =
+                    (self.timeout_count + 1, context.now + BACKOFF_FACTOR * timeout);
+                ReshardPhase::Copying
+            }
+        };
+        tracing::info!("the reshard goes from {:?} to {phase:?}", plan.phase);
+        let map =
+            edit_map(&|map| map.resharding.plan = Some(ReshardPlan { phase, phase_version: map.version + 1, ..plan }));
+        context.counters.reshard_freezes += u64::from(phase == ReshardPhase::Frozen);
+        Ok(map)
+    }
+
+    fn describe_failure(&mut self, plan: ReshardPlan, context: &Context) -> Option<String> {
+        if let Some((_, disk)) = self.full_disk.take().filter(|(shard, _)| plan.target.has_shard(*shard)) {
+            return Some(format!("the new shards have no room for their copy of the records: {disk}"));
+        }
+        let timeout = context.config.rebuild_timeout;
+        let is_overdue = plan.phase == ReshardPhase::Founding && context.now - self.phase_start.1 >= timeout;
+        let shard = plan
+            .target
+            .iter_shards()
+            .take_while(|_| is_overdue)
+            .find(|shard| !self.report_times.contains_key(shard))?;
+        let nodes = Vec::from_iter(context.map.get_replicas(shard).iter().map(|node| node.0));
+        Some(format!(
+            "the new shard {shard} has not started within {timeout:?}, because one of the nodes {nodes:?} does not answer"
+        ))
+    }
+
+    fn begin_plan(
+        &mut self,
+        state: &ReshardState,
+        silent_nodes: &BTreeSet<NodeId>,
+        leader: &mut Leader,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<Option<ClusterMap>> {
+        let map = &context.map;
+        if self.last_join.0 != map.last_node {
+            self.last_join = (map.last_node, context.now);
+        }
+        match (&state.operation, state.generation, context.config.automatic_reshard_delay) {
+            (Some(operation), Some(generation), _) if operation.shard_count != map.data_shard_count() => {
+                let is_usable = |node: &NodeId| map.may_hold_replicas(*node) && !silent_nodes.contains(node);
+                let nodes = BTreeSet::from_iter(map.members.keys().copied().filter(is_usable));
+                (self.timeout_count, self.next_attempt_time, self.next_deferral_time) = Default::default();
+                Ok((nodes.len() >= REPLICA_COUNT).then(|| {
+                    let mut map = map.clone();
+                    map.begin_reshard(
+                        operation.shard_count,
+                        &nodes,
+                        (shard.ledger.incarnation, generation),
+                        operation.nonce,
+                    );
+                    map
+                }))
+            }
+            _ if !map.resharding.is_due || state.operation.is_some() => Ok(None),
+            (.., Some(delay)) if has_too_few_shards(map) => {
+                if context.now - self.last_join.1 >= delay {
+                    leader.start_reshard(DEFAULT_SHARDS_PER_NODE * count_active_nodes(map), shard, context)?;
+                }
+                Ok(None)
+            }
+            _ => {
+                let mut map = map.clone();
+                map.resharding.is_due = false;
+                Ok(Some(map))
+            }
+        }
+    }
+}
