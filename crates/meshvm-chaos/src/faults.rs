@@ -106,7 +106,7 @@ pub(crate) struct Injector<'a> {
     pub peer_blocker: PeerBlocker,
     /// Holds the old copy of a data directory.
     pub directory: &'a Path,
-    pub hot_shard: ShardId,
+    pub hot_partition: String,
     pub recovery_timeout: Duration,
     pub rng: SmallRng,
 }
@@ -116,7 +116,9 @@ impl<'a> Injector<'a> {
     pub(crate) fn prepare_fault(&mut self, kind: FaultKind) -> Result<Fault> {
         let random_node = self.cluster.nodes().choose(&mut self.rng).expect("a cluster has nodes").id;
         let shards = self.cluster.monitor().get_health().map(|health| health.shards).unwrap_or_default();
-        let hot_leader = shards.iter().find(|shard| shard.id == self.hot_shard).and_then(|shard| shard.leader);
+        let hot_shard =
+            self.cluster.monitor().get_cluster_map().ok().map(|map| map.locate_partition(&self.hot_partition));
+        let hot_leader = shards.iter().find(|shard| Some(shard.id) == hot_shard).and_then(|shard| shard.leader);
         let node = if self.rng.random() { hot_leader.unwrap_or(random_node) } else { random_node };
         let has_old_copy = matches!(kind, FaultKind::Rollback | FaultKind::RollbackBesideRestart);
         if has_old_copy {

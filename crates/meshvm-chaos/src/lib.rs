@@ -13,7 +13,7 @@
 //! | `workload`, `history`, `checks` | The main workload, what its clients received, and its checkers |
 //! | `clients` | Runs commands, and records them in the history |
 //! | `url_exports` | Exports that the nodes write, for the checker of `transactions` |
-//! | `backups`, `bad_programs`, `feeds`, `repeats`, `transactions`, `undo`, `url_imports`, `writers` | The other workloads, each with its checker |
+//! | `backups`, `bad_programs`, `feeds`, `repeats`, `reshards`, `transactions`, `undo`, `url_imports`, `writers` | The other workloads, each with its checker |
 //! | `trees` | The workload with children, which it also undoes |
 //! | `combining`, `calls` | The workloads with `--combine` and with start timeouts |
 //! | `report`, `load` | The outcome of a run, and the rounds that start the workloads |
@@ -36,6 +36,7 @@ mod peer_blocker;
 mod reference;
 mod repeats;
 mod report;
+mod reshards;
 mod transactions;
 mod trees;
 mod undo;
@@ -138,6 +139,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     report.verdicts.push(trees::check_tree_rounds(&history.tree_rounds));
     report.verdicts.push(combining::check_combined_rounds(&history.combined_rounds));
     report.verdicts.push(calls::check_call_rounds(&history.call_rounds));
+    report.verdicts.push(reshards::check_reshards(history.reshard_outcome.as_ref()));
     report.verdicts.push(feeds::check_feed(history.feed_outcome.as_ref()));
     report.passed = report.problems.is_empty() && report.verdicts.iter().all(|verdict| verdict.violation_count == 0);
     report.log_directory = options.log_directory.clone();
@@ -172,7 +174,7 @@ fn record_history(
         cluster,
         peer_blocker: PeerBlocker::new(clients.scope.directory()),
         directory: clients.scope.directory(),
-        hot_shard: map.locate_partition(&clients.workload.format_partition(0)),
+        hot_partition: clients.workload.format_partition(0),
         recovery_timeout: options.timeout,
         rng: SmallRng::seed_from_u64(options.seed.rotate_left(32) ^ 1),
     });

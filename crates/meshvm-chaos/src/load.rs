@@ -64,6 +64,13 @@ pub(crate) fn run_load(
                 clients.lock_history().url_import_outcome = Some(outcome);
                 Ok(())
             }));
+            let rng = SmallRng::seed_from_u64(options.seed.rotate_left(8));
+            readers.push(scope.spawn(move || {
+                let outcome =
+                    crate::reshards::run_reshards(clients, rng, is_finished).map_err(|error| format!("{error:#}"));
+                clients.lock_history().reshard_outcome = Some(outcome);
+                Ok(())
+            }));
         }
         // The snapshot of an existing cluster could have any size.
         let feed_rng = SmallRng::seed_from_u64(options.seed.rotate_left(24));

@@ -37,6 +37,7 @@ pub enum Promise {
     UndoIsExact,
     LowerEpochsStoreNothing,
     UrlImportsAreExact,
+    ReshardsAreWhole,
     RestoredProgramsContinueOnce,
     TreesRunOnce,
     ValuesAreCombinedOnce,
