@@ -154,9 +154,18 @@ impl ClusterMap {
         shard != ShardId::METADATA && shard < self.get_layout().first_shard
     }
 
+    /// Whether `shard` is among `data_shards`. Only those may take custody, because the target of a plan can be dropped.
+    pub fn is_data_shard(&self, shard: ShardId) -> bool {
+        self.is_retired(shard) || self.get_layout().has_shard(shard)
+    }
+
     /// Whether `shard` may read and write records.
     pub fn serves_records(&self, shard: ShardId) -> bool {
-        self.get_layout().has_shard(shard) && self.get_reshard_phase() != Some(ReshardPhase::Frozen)
+        self.get_layout().has_shard(shard) && self.may_run_stops(shard)
+    }
+
+    pub fn may_run_stops(&self, shard: ShardId) -> bool {
+        self.resharding.plan.is_none_or(|plan| plan.phase != ReshardPhase::Frozen && !plan.target.has_shard(shard))
     }
 
     /// Whether `shard` may start without any entry.

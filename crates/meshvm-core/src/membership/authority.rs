@@ -51,6 +51,8 @@ impl Authority {
         self.outage_detector.record_contact(sender, context.now);
         if report.is_disk_stalled {
             self.outage_detector.stall_times.insert(sender, context.now);
+        } else {
+            self.reshard_driver.founder_selection.record_contact(sender);
         }
         self.outage_detector.record_cut_paths(sender, &report.silent_nodes);
         report
@@ -134,7 +136,7 @@ impl Authority {
     ) -> crate::error::Result<()> {
         let Some(replica) = replica.filter(|replica| self.can_propose(replica, context)) else { return Ok(()) };
         let Some((leader, shard)) = replica.get_working_leader() else { return Ok(()) };
-        if let Some(map) = self.reshard_driver.advance_plan(&self.faults.silent_nodes, leader, shard, context)? {
+        if let Some(map) = self.reshard_driver.advance_plan(leader, shard, context)? {
             self.propose_successor(map, replica, context);
         }
         Ok(())

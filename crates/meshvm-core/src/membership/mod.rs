@@ -6,6 +6,7 @@
 
 mod authority;
 mod capacity;
+mod founders;
 mod outages;
 mod placement;
 mod resharding;

@@ -1,12 +1,11 @@
 //! The metadata shard's leader takes the plan of a reshard through its phases (docs/architecture/resharding.md).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshvm_protocol::{
-    ClusterMap, DEFAULT_SHARDS_PER_NODE, FullDisk, NodeId, REPLICA_COUNT, ReshardPhase, ReshardPlan, ShardId,
-};
+use meshvm_protocol::{ClusterMap, DEFAULT_SHARDS_PER_NODE, FullDisk, NodeId, ReshardPhase, ReshardPlan, ShardId};
 
+use super::founders::FounderSelection;
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::Timestamp;
@@ -16,6 +15,8 @@ use crate::wire::ReshardReport;
 
 /// A cluster with fewer shards per node reshards itself after a join.
 const SHARDS_PER_NODE_MIN: u32 = 2;
+/// If no further shard starts within this, the plan is dropped, and the next one avoids a node.
+const FOUNDING_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this the shards serve again, and the switch is tried later. It doubles with each attempt.
 const FREEZE_TIMEOUT: Duration = Duration::from_millis(900);
 const DOUBLING_COUNT_MAX: u32 = 5;
@@ -38,7 +39,8 @@ pub(super) fn has_too_few_shards(map: &ClusterMap) -> bool {
 
 #[derive(Default)]
 pub(super) struct ReshardDriver {
-    /// The `phase_version` of the plan, and when this leader has first seen that.
+    pub founder_selection: FounderSelection,
+    /// The `phase_version` of the plan, and when this leader has first seen that or, while founding, the last new shard.
     phase_start: (u64, Timestamp),
     /// The shards that have completed that phase.
     report_times: BTreeMap<ShardId, Timestamp>,
@@ -63,7 +65,10 @@ impl ReshardDriver {
         match report {
             ReshardReport::Ready { shard, phase_version, incarnation } => {
                 if (phase_version, incarnation) == (plan.phase_version, plan.target.incarnation) {
-                    self.report_times.insert(shard, context.now);
+                    let is_first = self.report_times.insert(shard, context.now).is_none();
+                    if is_first && plan.phase == ReshardPhase::Founding {
+                        self.phase_start.1 = context.now;
+                    }
                 }
             }
             ReshardReport::DiskFull(shard, disk) => self.full_disk = Some((shard, disk)),
@@ -83,7 +88,7 @@ impl ReshardDriver {
     /// Returns the next version of the map, if the reshard needs one. The node's map must be the last in the log.
     pub(super) fn advance_plan(
         &mut self,
-        silent_nodes: &BTreeSet<NodeId>,
+
         leader: &mut Leader,
         shard: &Shard,
         context: &mut Context,
@@ -93,7 +98,7 @@ impl ReshardDriver {
             return Ok(None);
         }
         let state = leader.read_reshard_state(shard, context)?;
-        let Some(plan) = resharding.plan else { return self.begin_plan(&state, silent_nodes, leader, shard, context) };
+        let Some(plan) = resharding.plan else { return self.begin_plan(&state, leader, shard, context) };
         self.observe_phase(plan, context.now);
         let edit_map = |edit: &dyn Fn(&mut ClusterMap)| {
             let mut map = context.map.clone();
@@ -104,7 +109,8 @@ impl ReshardDriver {
         let Some(operation) = operation.filter(|_| state.generation == Some(plan.generation)) else {
             return Ok(edit_map(&|map| map.resharding.plan = None));
         };
-        if let Some(message) = self.describe_failure(plan, context) {
+        if let Some((_, disk)) = self.full_disk.take().filter(|(shard, _)| plan.target.has_shard(*shard)) {
+            let message = format!("the new shards have no room for their copy of the records: {disk}");
             return leader.fail_reshard(&operation.id, message, shard, context).map(|()| None);
         }
         let has_reports = self.has_all_reports(&context.map);
@@ -116,6 +122,12 @@ impl ReshardDriver {
         let timeout = FREEZE_TIMEOUT * (1 << self.timeout_count.min(DOUBLING_COUNT_MAX));
         let phase = match plan.phase {
             ReshardPhase::Founding if has_reports => ReshardPhase::Copying,
+            ReshardPhase::Founding if context.now - self.phase_start.1 >= FOUNDING_TIMEOUT => {
+                let (map, shards) = (edit_map(&|map| map.resharding.plan = None), plan.target.iter_shards());
+                self.founder_selection
+                    .record_failure(shards.filter(|shard| !self.report_times.contains_key(shard)), context);
+                return Ok(map);
+            }
             ReshardPhase::Copying
                 if may_switch
                     && context.now >= self.next_attempt_time
@@ -146,50 +158,33 @@ impl ReshardDriver {
         Ok(map)
     }
 
-    fn describe_failure(&mut self, plan: ReshardPlan, context: &Context) -> Option<String> {
-        if let Some((_, disk)) = self.full_disk.take().filter(|(shard, _)| plan.target.has_shard(*shard)) {
-            return Some(format!("the new shards have no room for their copy of the records: {disk}"));
-        }
-        let timeout = context.config.rebuild_timeout;
-        let is_overdue = plan.phase == ReshardPhase::Founding && context.now - self.phase_start.1 >= timeout;
-        let shard = plan
-            .target
-            .iter_shards()
-            .take_while(|_| is_overdue)
-            .find(|shard| !self.report_times.contains_key(shard))?;
-        let nodes = Vec::from_iter(context.map.get_replicas(shard).iter().map(|node| node.0));
-        Some(format!(
-            "the new shard {shard} has not started within {timeout:?}, because one of the nodes {nodes:?} does not answer"
-        ))
-    }
-
     fn begin_plan(
         &mut self,
         state: &ReshardState,
-        silent_nodes: &BTreeSet<NodeId>,
         leader: &mut Leader,
         shard: &Shard,
         context: &mut Context,
     ) -> Result<Option<ClusterMap>> {
-        let map = &context.map;
-        if self.last_join.0 != map.last_node {
-            self.last_join = (map.last_node, context.now);
+        if self.last_join.0 != context.map.last_node {
+            self.last_join = (context.map.last_node, context.now);
         }
+        let map = &context.map;
         match (&state.operation, state.generation, context.config.automatic_reshard_delay) {
             (Some(operation), Some(generation), _) if operation.shard_count != map.data_shard_count() => {
-                let is_usable = |node: &NodeId| map.may_hold_replicas(*node) && !silent_nodes.contains(node);
-                let nodes = BTreeSet::from_iter(map.members.keys().copied().filter(is_usable));
+                let nodes = match self.founder_selection.poll_nodes(operation.nonce, context) {
+                    Ok(Some(nodes)) => nodes,
+                    Ok(None) => return Ok(None),
+                    Err(message) => return leader.fail_reshard(&operation.id, message, shard, context).map(|()| None),
+                };
                 (self.timeout_count, self.next_attempt_time, self.next_deferral_time) = Default::default();
-                Ok((nodes.len() >= REPLICA_COUNT).then(|| {
-                    let mut map = map.clone();
-                    map.begin_reshard(
-                        operation.shard_count,
-                        &nodes,
-                        (shard.ledger.incarnation, generation),
-                        operation.nonce,
-                    );
-                    map
-                }))
+                let mut map = context.map.clone();
+                map.begin_reshard(
+                    operation.shard_count,
+                    &nodes,
+                    (shard.ledger.incarnation, generation),
+                    operation.nonce,
+                );
+                Ok(Some(map))
             }
             _ if !map.resharding.is_due || state.operation.is_some() => Ok(None),
             (.., Some(delay)) if has_too_few_shards(map) => {

@@ -32,6 +32,10 @@ async fn wait_for_map(coordinator: &Coordinator, is_final: impl Fn(&ClusterMap) 
 pub(super) async fn coordinate(coordinator: &Coordinator) -> Result<ReshardSummary> {
     let data_shard_count = coordinator.parse_plan()?;
     wait_for_map(coordinator, |map| map.data_shard_count() == data_shard_count).await?;
+    coordinator.client.fetch_map().await?;
+    coordinator.client.broadcast_to_data_shards(meshvm_protocol::ShardRequest::HoldLayout).await?;
+    // This frees the space of the deleted records, and the next job does not begin with full memtables.
+    coordinator.client.request_checkpoints().await;
     Ok(ReshardSummary { data_shard_count })
 }
 

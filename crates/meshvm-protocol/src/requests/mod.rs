@@ -91,7 +91,8 @@ pub enum ShardRequest {
     Feeds(FeedRequest),
     /// From a client whose map has this `ClusterMap::get_layout_index`. Any other request counts as one with index 0.
     InLayout(u32, #[serde(deserialize_with = "crate::catalog_fence::deserialize_outer")] Box<ShardRequest>),
-    /// Metadata shard. Postpones the switch of a reshard for `LAYOUT_HOLD_DURATION`, and returns `Done`.
+    /// Returns `Done` once the shard has deleted what a reshard has moved. The metadata shard then postpones the next switch
+    /// for `LAYOUT_HOLD_DURATION`.
     HoldLayout,
 }
 

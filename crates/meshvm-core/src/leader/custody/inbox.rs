@@ -118,7 +118,7 @@ pub(crate) struct Inbox {
 fn get_rank(job: JobNumber, shard: &Shard, context: &Context) -> Option<Rank> {
     let flags = &shard.ledger.job_flags;
     let may_write = context.memory.checkpoint_lag.has_quota(job)
-        && context.map.get_reshard_phase() != Some(meshvm_protocol::ReshardPhase::Frozen)
+        && context.map.may_run_stops(shard.id)
         && (!context.space.is_paused(shard.id) || flags.is_cancelled(job));
     context.priorities.get_rank(flags.get_priority(job)).filter(|_| may_write)
 }

@@ -84,7 +84,7 @@ impl Leader {
         match request {
             ShardRequest::Operations(request) => self.handle_operation_request(id, request, shard, context),
             ShardRequest::Feeds(request) => self.handle_feed_request(id, request, shard, context),
-            ShardRequest::HoldLayout if is_metadata_shard => {
+            ShardRequest::HoldLayout => {
                 self.layout_hold_end = context.now + meshvm_protocol::LAYOUT_HOLD_DURATION;
                 context.respond(id, Response::Done);
                 Ok(())

@@ -72,8 +72,7 @@ impl Leader {
             }
             _ => false,
         };
-        let is_owner = context.map.get_layout().has_shard(shard.id);
-        if must_wait || !(is_owner || shard.id == ShardId::METADATA || context.map.is_retired(shard.id)) {
+        if must_wait || !(shard.id == ShardId::METADATA || context.map.is_data_shard(shard.id)) {
             return Err(Failure::Immediate(create_busy_error(RESHARD_REASON)));
         }
         // It also keeps a restore from loading history that the cleanup would delete.

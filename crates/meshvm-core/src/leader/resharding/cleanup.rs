@@ -32,8 +32,7 @@ pub(crate) struct Cleanup {
 impl Cleanup {
     /// Until then, a cut would have obsolete records or history.
     pub(crate) fn is_complete(&self, shard: ShardId, context: &Context) -> bool {
-        let is_data_shard = context.map.is_retired(shard) || context.map.get_layout().has_shard(shard);
-        !is_data_shard || self.clean_layout_index == context.map.get_layout_index()
+        !context.map.is_data_shard(shard) || self.clean_layout_index == context.map.get_layout_index()
     }
 
     pub(crate) fn get_deadline(&self, shard: ShardId, context: &Context) -> Option<Timestamp> {
