@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use meshvm_admin::{LocalCluster, LocalNode, QUERY_TIMEOUT, wait_until};
-use meshvm_protocol::{AuditState, NodeId, REPLICA_COUNT, ShardId};
+use meshvm_protocol::{AuditState, NodeId, REPLICA_COUNT};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};

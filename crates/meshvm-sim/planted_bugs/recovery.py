@@ -126,7 +126,7 @@ BUGS = {
         "recovery/audit.rs", "find_contradiction(&evidence, map_version)", "find_contradiction(&[], map_version)"
     ),
     "recovery-reuses-serials": plant_in_recovery(
-        "state/incarnation.rs", "ledger.next_serial = incarnation.get_first_number();", ""
+        "state/incarnation.rs", "self.next_serial = incarnation.get_first_number();", ""
     ),
     "recovery-keeps-queued-launches": plant_in_recovery(
         "state/incarnation.rs", "(job.progress.queued_count, job.queued_serials) = Default::default();", ""

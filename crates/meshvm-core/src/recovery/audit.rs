@@ -157,6 +157,9 @@ fn advance_audit(replica: &mut Replica, round: &Round, context: &mut Context) {
     };
     // The operator decides only once all leaders have answered, because `accept_disks` ends the audit.
     let ask_operator = |state| find_wait(&round.leaderless_shards).unwrap_or(state);
+    let target = context.map.resharding.plan.map(|plan| plan.target);
+    let has_leaderless_target =
+        target.is_some_and(|target| round.leaderless_shards.iter().any(|&shard| target.has_shard(shard)));
     if round.last_incarnation > replica.shard.ledger.incarnation {
         // A recovery discards evidence.
         audit.state = AuditState::AwaitingRecovery;
@@ -172,6 +175,9 @@ fn advance_audit(replica: &mut Replica, round: &Round, context: &mut Context) {
         audit.state = ask_operator(AuditState::RolledBack);
     } else if voter_sets.iter().flatten().any(|node| get_verdict(node).is_none()) {
         audit.state = AuditState::AwaitingShards { first_shard: replica.shard.id, shard_count: 1 };
+    } else if let Some(state) = find_wait(&round.leaderless_shards).filter(|_| has_leaderless_target) {
+        // A cancellation deletes such a shard, and a deferred comparison with it would never end.
+        audit.state = state;
     } else if mark.has_unconfirmed_copies() || (mark.has_unconfirmed_loss() && !round.has_intact_witness) {
         audit.state = ask_operator(AuditState::AwaitingOperator);
     } else if replica.defer_comparisons(&round.leaderless_shards) {
