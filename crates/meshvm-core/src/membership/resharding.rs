@@ -37,6 +37,12 @@ pub(super) fn has_too_few_shards(map: &ClusterMap) -> bool {
     layout.shard_count < SHARDS_PER_NODE_MIN * count_active_nodes(map)
 }
 
+fn withdraw_request(map: &ClusterMap) -> ClusterMap {
+    let mut map = map.clone();
+    map.resharding.is_due = false;
+    map
+}
+
 #[derive(Default)]
 pub(super) struct ReshardDriver {
     pub founder_selection: FounderSelection,
@@ -169,6 +175,12 @@ impl ReshardDriver {
             self.last_join = (context.map.last_node, context.now);
         }
         let map = &context.map;
+        // Otherwise an operation that fails or is cancelled before its first plan would start again.
+        let count_min = SHARDS_PER_NODE_MIN * count_active_nodes(map);
+        if map.resharding.is_due && state.operation.as_ref().is_some_and(|operation| operation.shard_count >= count_min)
+        {
+            return Ok(Some(withdraw_request(map)));
+        }
         match (&state.operation, state.generation, context.config.automatic_reshard_delay) {
             (Some(operation), Some(generation), _) if operation.shard_count != map.data_shard_count() => {
                 let nodes = match self.founder_selection.poll_nodes(operation.nonce, context) {
@@ -193,11 +205,7 @@ impl ReshardDriver {
                 }
                 Ok(None)
             }
-            _ => {
-                let mut map = map.clone();
-                map.resharding.is_due = false;
-                Ok(Some(map))
-            }
+            _ => Ok(Some(withdraw_request(map))),
         }
     }
 }

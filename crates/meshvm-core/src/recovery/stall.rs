@@ -72,7 +72,9 @@ impl Replica {
 pub(super) fn poll_stalled_shards(replicas: &BTreeMap<ShardId, Replica>, context: &mut Context) {
     let leaders = replicas.values().filter(|replica| replica.leader.is_some());
     let shards = leaders.flat_map(|replica| replica.shard.ledger.deferred_comparisons.keys());
-    let nodes = shards.filter(|&&shard| context.map.has_shard(shard)).flat_map(|&shard| context.map.get_replica_set(shard).iter_nodes());
+    let nodes = shards
+        .filter(|&&shard| context.map.has_shard(shard))
+        .flat_map(|&shard| context.map.get_replica_set(shard).iter_nodes());
     for node in BTreeSet::from_iter(nodes) {
         let (nonce, shards, epochs) = Default::default();
         context.send(node, Body::AuditRequest { nonce, shards, epochs, first_witness: ShardId::METADATA });

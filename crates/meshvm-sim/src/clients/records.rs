@@ -111,7 +111,17 @@ impl Context {
             }
         };
         let export = async |client: Client| {
-            try_join_all(client.map().get_layout().iter_shards().map(|shard| read_shard(&client, shard))).await
+            loop {
+                match try_join_all(client.map().get_layout().iter_shards().map(|shard| read_shard(&client, shard)))
+                    .await
+                {
+                    // The client has begun with an earlier map.
+                    Err(meshvm_client::ClientError::Refused(meshvm_protocol::RequestError::ShardRetired {
+                        ..
+                    })) => {}
+                    outcome => return outcome,
+                }
+            }
         };
         for Record { partition, key, value } in self.prepare_command("export").run(export).await?.into_iter().flatten()
         {

@@ -50,7 +50,8 @@ fn invalid_or_cancelled_reshard_changes_nothing() {
     }
     // The new shards need three nodes, so the operation waits.
     test.cluster.get_node(NodeId(3)).kill().unwrap();
-    let status = test.run_client(&["cluster", "reshard", "--shards=5", "--no-wait", "--json"]).assert_success().parse_json();
+    let status =
+        test.run_client(&["cluster", "reshard", "--shards=5", "--no-wait", "--json"]).assert_success().parse_json();
     test.run_client(&["operation", "cancel", status["operation_id"].as_str().unwrap()]).assert_success();
     test.cluster.start(TIMEOUT).unwrap();
     let health = test.wait_for_health("the cluster is healthy", |health| health.is_healthy && !health.is_resharding);
@@ -62,7 +63,9 @@ fn join_raises_the_shard_count() {
     let test = &start_cluster(3);
     let (load, seeds) = (Load::start(test), test.cluster.format_address_option());
     let mut node = start_joining_node(test, &seeds, "new", &find_free_address(test));
-    test.wait_for_health("there are 4 shards per node", |health| health.data_shard_count == 16 && !health.is_resharding);
+    test.wait_for_health("there are 4 shards per node", |health| {
+        health.data_shard_count == 16 && !health.is_resharding
+    });
     load.finish(&seeds);
     node.kill().unwrap();
     node.wait().unwrap();
