@@ -85,7 +85,7 @@ fn describe_promise(promise: Promise) -> &'static str {
         Promise::BadProgramsAreCancelled => "Endless programs can be cancelled",
         Promise::UndoIsExact => "An undo reverts only its job, once",
         Promise::LowerEpochsStoreNothing => "A superseded import stores no row",
-        Promise::ReshardsAreWhole => "A reshard changes the shard count, or ends without a change",
+        Promise::ReshardsAreWhole => "A reshard is whole or changes nothing",
         Promise::UrlImportsAreExact => "A URL is imported whole or not at all",
         Promise::RestoredProgramsContinueOnce => "Restored programs continue once",
         Promise::TreesRunOnce => "Each child runs exactly once",

@@ -13,6 +13,9 @@ use rand::{Rng, SeedableRng};
 
 use crate::{Fault, FaultKind, JobEnding, JobPlan, NetworkConditions, Operation, ProgramInput, ProgramKind, Target};
 
+/// The memory budget in bytes, divided by the longest checkpoint in seconds.
+const RESHARD_CHECKPOINT_RATE_MIN: f64 = 64e3;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
     /// A disk is lost only once the replicas of the previous one have recovered. Every promise is checked.
@@ -164,6 +167,10 @@ impl Scenario {
         if seed % 31 < 10 {
             generator.add_full_disks(&mut scenario);
         }
+        // With one checkpoint for each part of the copy, such a node needs minutes.
+        let checkpoint_rate =
+            scenario.config.memory_budget_bytes as f64 / scenario.checkpoint_duration_max.as_secs_f64();
+        scenario.has_reshards &= checkpoint_rate >= RESHARD_CHECKPOINT_RATE_MIN;
         scenario.config.automatic_reshard_delay = scenario.has_reshards.then_some(Duration::from_millis(300));
         if seed % 41 < 14 {
             scenario.config.balancing = BalancingConfig {
