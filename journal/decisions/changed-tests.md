@@ -314,3 +314,14 @@ The reader wrote none of these changes, and accepts all of them.
 | `idle_nodes_store_their_deletions_however_little_log_those_take` | It required idle checkpoints of two nodes in one schedule, but a node whose last checkpoint follows its last deletions needs none. Seeds 1 to 8 have 1, 2, 4, 3, 2, 2, 2 and 3. It now runs five seeds. All must keep the upper bound and write no later checkpoint, and most must reach the lower bound. |
 | `hot_set_that_alternates_slowly_lowers_no_weight_before_its_end` | It required the same number of new weights as a load with only the last two phases, at most 4. But the schedule decides whether a weight doubles a second time, which gave 4 against 3. It keeps the limit of 4, and now also requires that exactly two falls follow the load. |
 | `groups_follow_the_failure_domains_and_displaced_nodes_are_no_gateways` | It sets the 20 gateways that were the default, since 50 groups do not divide its four domains. The two other tests of gateways follow the groups of 8. |
+
+
+## Resharding
+
+| Test | Change |
+|---|---|
+| The simulator's seeds | 15 of 43 consecutive ones reshard, unless their nodes write less than 64 kB of checkpoints per second: one such seed was still copying after 180 s. Those seeds have no rounds of installations, whose client addresses shards by number. |
+| The simulator's clients | Those that send raw requests follow a partition to its new shard. `ShardRetired` counts as a timeout of a command, because it follows an expired hold of the layout. |
+| The simulator's `is_balanced` | It ignores retired shards, which weigh nothing. |
+| `meshvm chaos` | It finds the hot shard by its partition for each fault. |
+| `every_node_is_replaced_under_load`, `an_empty_founder_without_replicas_gets_the_map_from_members_that_it_does_not_know` | Their nodes have `--no-auto-reshard`, because they count the replicas of a few shards. |

@@ -31,6 +31,14 @@ BUGS = {
     "client-with-earlier-layout-is-served": plant(
         "node/requests.rs", "Err(RequestError::LayoutOutdated)", "Ok(Request::Shard(shard, request))"
     ),
+    "delegate-names-the-target-of-a-reshard": Bug(
+        (
+            Edit(
+                "node/scheduling.rs", "context.map.is_data_shard(shard)", "shard != meshvm_protocol::ShardId::METADATA"
+            ),
+            Edit("cluster_map.rs", "Frozen && !plan.target.has_shard(shard)", "Frozen", crate="meshvm-protocol"),
+        )
+    ),
     "homes-follow-the-layout": Bug(
         (Edit("cluster_map.rs", "layout.first_job <= job", "layout.first_job <= job || true", crate="meshvm-protocol"),)
     ),
