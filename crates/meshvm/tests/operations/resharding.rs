@@ -4,7 +4,7 @@ use meshvm_admin::ClusterOptions;
 use meshvm_protocol::NodeId;
 
 use crate::support::{TIMEOUT, TestCluster};
-use crate::{Load, find_free_address, import_dataset, start_joining_node};
+use crate::{Load, find_free_address, import_dataset};
 
 fn start_cluster(shard_count: u32) -> TestCluster {
     TestCluster::start(ClusterOptions { shard_count: Some(shard_count), ..ClusterOptions::new(3) })
@@ -62,7 +62,17 @@ fn invalid_or_cancelled_reshard_changes_nothing() {
 fn join_raises_the_shard_count() {
     let test = &start_cluster(3);
     let (load, seeds) = (Load::start(test), test.cluster.format_address_option());
-    let mut node = start_joining_node(test, &seeds, "new", &find_free_address(test));
+    let address = find_free_address(test);
+    let mut node = test.spawn_client(&[
+        "--log=error",
+        "node",
+        "start",
+        "--data-dir=new",
+        "--join",
+        &seeds,
+        "--advertise",
+        &address,
+    ]);
     test.wait_for_health("there are 4 shards per node", |health| {
         health.data_shard_count == 16 && !health.is_resharding
     });
