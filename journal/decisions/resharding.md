@@ -38,4 +38,13 @@ forwards a late hop as a transfer of its own, and locks end before the freeze.
 
 ## Measurements
 
-MEASUREMENTS
+Growth from 4 to 24 nodes on one shared machine, with a debug build, 16 shards before and 96 after, beside a job and calls:
+
+| Load average | Duration | Freeze | Stops per second, as a share of those before | Nodes that run stops | Busiest node, and largest store, over the mean |
+|---|---|---|---|---|---|
+| not recorded | 9.6 s | 36 ms | 0.89 | 24 | 1.11, 1.48 |
+| 140 | 21.2 s | 141 ms | 0.45 | 24 | 1.15, 1.27 |
+
+Both runs had no violation. The second has the checkpoint that now ends the operation. Its share says little, because the 20 new nodes took their CPU time from an overloaded machine.
+
+Not measured: the time of the main job after growth from 4 to 32 machines, and any reshard of more than a few hundred megabytes. The freeze should not depend on the size, because only the last writes remain.
