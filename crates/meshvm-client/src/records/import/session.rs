@@ -33,6 +33,9 @@ const REFUSAL_COUNT_MAX: u32 = 8;
 /// How long batches wait before the last receipt is verified. A shard that has lost a batch answers `Busy` to later ones.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(2);
 
+/// By shard and import id.
+type OpenImports = BTreeMap<(ShardId, u128), OpenImport>;
+
 #[derive(Clone, Copy)]
 struct OpenImport {
     unacknowledged_batch_count: usize,
@@ -72,7 +75,7 @@ pub(super) struct ImportSession {
     /// All rows are divided by this one, so that those of one key stay in order when a reshard ends during the import.
     pub(super) layout: meshvm_protocol::Layout,
     /// `None` once the import is being fenced, after which no batch is sent.
-    open_imports: Arc<Mutex<Option<BTreeMap<(ShardId, u128), OpenImport>>>>,
+    open_imports: Arc<Mutex<Option<OpenImports>>>,
 }
 
 /// The index of the last outdated batch, until it is imported. A `watch` channel would wake the batches in a random order.
@@ -375,7 +378,7 @@ impl ImportSession {
         Ok(())
     }
 
-    fn update_imports<T>(&self, update: impl FnOnce(&mut BTreeMap<(ShardId, u128), OpenImport>) -> T) -> Result<()> {
+    fn update_imports<T>(&self, update: impl FnOnce(&mut OpenImports) -> T) -> Result<()> {
         update(self.open_imports.lock().unwrap().as_mut().ok_or(ClientError::ImportInterrupted)?);
         Ok(())
     }

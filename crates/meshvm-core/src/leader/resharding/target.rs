@@ -56,7 +56,7 @@ pub(crate) fn apply_part(
 fn has_room(byte_count: usize, shard: ShardId, context: &mut Context) -> bool {
     let outcome = check_disk_space(shard, SpaceUse::NewData, context);
     if let Err(Failure::Confirmed(RequestError::DiskFull(disk))) = &outcome {
-        let report = ReshardReport::DiskFull(shard, disk.clone());
+        let report = ReshardReport::DiskFull(shard, *disk);
         context.route(ShardId::METADATA, Body::Membership(MembershipMessage::Reshard(report)));
     }
     outcome.is_ok()
