@@ -37,7 +37,8 @@ BUGS = {
                 "node/scheduling.rs", "context.map.is_data_shard(shard)", "shard != meshvm_protocol::ShardId::METADATA"
             ),
             Edit("cluster_map.rs", "Frozen && !plan.target.has_shard(shard)", "Frozen", crate="meshvm-protocol"),
-        )
+        ),
+        mode_arguments=("--beyond-promise",),
     ),
     "homes-follow-the-layout": Bug(
         (Edit("cluster_map.rs", "layout.first_job <= job", "layout.first_job <= job || true", crate="meshvm-protocol"),)
