@@ -220,6 +220,9 @@ equal backlogs move no leader. The assertion that B398's test has lost follows f
 A run has stalled if nothing is committed for 30 s. That now includes the first output of each task of a persisted operation, beside launches, stops and results ([B802](../bugs/B802-backup-beside-a-dead-node-exceeds-the-stall-timeout.md)).
 The 30 s, and the 90 s in which all clients must finish, are unchanged.
 
+The check has since become stricter, and accepts no run that it rejected before. A task counts for the cluster only while no node holds a stop, and each operation also needs a new task of its own every 30 s.
+With a memory budget below that of a real node, seconds with a checkpoint do not count toward the latter. A task that is redone for a new cut still counts for its own operation. No second reader has confirmed this.
+
 ## The `detach` keyword, and the late upload of an abandoned cut
 
 `test_every_option_of_a_command_has_a_type` exempted `--detach` for all commands, and so rejected the typed keyword of imports and exports. It now exempts only `run` and `job retry`.
