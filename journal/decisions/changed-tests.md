@@ -317,3 +317,8 @@ The reader wrote none of these changes, and accepts all of them.
 | `idle_nodes_store_their_deletions_however_little_log_those_take` | It required idle checkpoints of two nodes in one schedule, but a node whose last checkpoint follows its last deletions needs none. Seeds 1 to 8 have 1, 2, 4, 3, 2, 2, 2 and 3. It now runs five seeds. All must keep the upper bound and write no later checkpoint, and most must reach the lower bound. |
 | `hot_set_that_alternates_slowly_lowers_no_weight_before_its_end` | It required the same number of new weights as a load with only the last two phases, at most 4. But the schedule decides whether a weight doubles a second time, which gave 4 against 3. It keeps the limit of 4, and now also requires that exactly two falls follow the load. |
 | `groups_follow_the_failure_domains_and_displaced_nodes_are_no_gateways` | It sets the 20 gateways that were the default, since 50 groups do not divide its four domains. The two other tests of gateways follow the groups of 8. |
+
+## The simulator's check of a stop of the old release
+
+It required that some node had adopted the map with the activation. It now also accepts that the stopping node has applied that map, which proves the same commit ([B1085](../bugs/B1085-simulator-rejects-an-early-stop-of-the-old-release.md)).
+A stop before the commit, or with a prepared disk, still fails. No second reader has confirmed this.

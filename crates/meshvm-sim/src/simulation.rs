@@ -490,7 +490,10 @@ impl<'a> Simulation<'a> {
         let (is_expected, event_name) = match error {
             FatalError::Io(_) => (disk.reads.lock().has_injected_error, "stops after a disk error"),
             FatalError::Damaged(_) => (disk.reads.lock().has_injected_damage, "stops after a damaged read"),
-            FatalError::Version(_) => (self.is_upgraded && disk.image.format_version == 0, "stops of an old release"),
+            FatalError::Version(_) => {
+                let is_activated = self.is_upgraded || self.machines[&node].has_applied_activation();
+                (is_activated && disk.image.format_version == 0, "stops of an old release")
+            }
             _ => (is_superseded, "new machines superseded"),
         };
         require!(is_expected, NodesStayHealthy, "node {node} stopped: {error:?}");

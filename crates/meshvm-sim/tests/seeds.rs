@@ -189,6 +189,12 @@ fn backup_takes_a_new_cut_after_a_recovery() {
     assert!(run_seed(5033, Mode::BeyondPromise).counters.keys().any(|name| name.starts_with("recovered")));
 }
 
+/// A follower of the metadata shard loses its disk, starts the old release, and is the first to act on the activation.
+#[test]
+fn old_release_stops_before_the_leader_adopts_the_activation() {
+    assert!(run_seed(20589, Mode::WithinPromise).counters.contains_key("stops of an old release"));
+}
+
 /// Hash tables and tokio draw their seeds once per process.
 #[test]
 fn seed_replays_in_another_process() {
