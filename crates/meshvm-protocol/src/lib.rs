@@ -114,6 +114,6 @@ pub use trace::{
     has_unknown_shards, mark_unknown_shards, read_trace,
 };
 pub use versions::{
-    FIRST_CLUSTER_VERSION, INSTALLED_CLUSTER_VERSION, OLDEST_CLUSTER_VERSION, SUPPORTED_VERSIONS, VersionError,
-    check_installed_version, choose_format_version,
+    CLUSTER_VERSION_5, FIRST_CLUSTER_VERSION, INSTALLED_CLUSTER_VERSION, OLDEST_CLUSTER_VERSION, SUPPORTED_VERSIONS,
+    VersionError, check_installed_version, choose_format_version,
 };

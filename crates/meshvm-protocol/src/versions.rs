@@ -7,8 +7,10 @@ use meshvm_vm::VM_VERSION;
 
 /// The upgrade from an earlier version converts the data directories of a stopped cluster.
 pub const FIRST_CLUSTER_VERSION: u32 = 4;
+/// The first version whose nodes know the requests, commands and stored values that follow those of version 4.
+pub const CLUSTER_VERSION_5: u32 = 5;
 /// The consecutive cluster versions that this release supports, each with its VM version.
-pub const SUPPORTED_VERSIONS: &[(u32, u32)] = &[(4, 1)];
+pub const SUPPORTED_VERSIONS: &[(u32, u32)] = &[(4, 1), (5, 1)];
 pub const OLDEST_CLUSTER_VERSION: u32 = SUPPORTED_VERSIONS[0].0;
 /// What `meshvm cluster upgrade` activates once all nodes have this release.
 pub const INSTALLED_CLUSTER_VERSION: u32 = SUPPORTED_VERSIONS[SUPPORTED_VERSIONS.len() - 1].0;
