@@ -249,24 +249,40 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1070: an overloaded node with an old disk repeats its takeover without end](bugs/B1070-endless-takeover.md)
 - [B1071: a restore loads the id blocks of a job that its backup lacks](bugs/B1071-id-blocks-of-later-jobs.md)
 - [B108: a client took no detour while another replica was down](bugs/B108-client-detour-second-replica.md)
+- [B1085: The simulator rejects an early stop of the old release](bugs/B1085-simulator-rejects-an-early-stop-of-the-old-release.md)
 - [B109: a client stayed blocked after a partition had healed](bugs/B109-client-late-after-partition.md)
 - [B110: A delayed duplicate of a rejoin answer stalls a shard that has lost nothing](bugs/B110-duplicate-rejoin-answer.md)
 - [B111: uploads used up the readers of the store](bugs/B111-snapshot-readers.md)
 - [B112: a node that received no large packets kept its shards](bugs/B112-mtu-black-hole.md)
 - [B113: a drain did not end if the new node was slow](bugs/B113-slow-learner.md)
+- [B1131: The first colocated job reuses the number of a lost one](bugs/B1131-first-colocated-job-reuses-a-lost-number.md)
+- [B1132: A repeated sweep reports the results of other runs](bugs/B1132-repeated-sweep-reports-other-runs.md)
+- [B1133: DuckDB refuses the export of a dict whose only key is empty](bugs/B1133-duckdb-refuses-a-struct-without-a-name.md)
+- [B1134: The deletion of a separate retry silently prevents an undo](bugs/B1134-deletion-of-a-retry-prevents-an-undo.md)
 - [B114: the first placement on unequal hosts stayed unbalanced](bugs/B114-first-placement.md)
 - [B115: the rotation of credentials ended a running command](bugs/B115-rotation-ends-running-client.md)
 - [B116: a removed node was ready after a restart](bugs/B116-removed-node-is-ready.md)
 - [B117: `/readyz` was 200 on a node that was far behind](bugs/B117-ready-while-behind.md)
+- [B1175: the floor of a learner stalls its shard after the loss of the leader's disk](bugs/B1175-floor-of-a-learner-stalls-the-shard.md)
 - [B118: compiling 500 KB of source took gigabytes](bugs/B118-compiler-memory-exhaustion.md)
 - [B119: a Parquet download of one nested record took 2 GiB](bugs/B119-parquet-output-memory.md)
+- [B1195: an import or a run of a URL waits twice its timeout for a paused node](bugs/B1195-page-timeout-counts-twice.md)
 - [B120: catching up took memory without a limit](bugs/B120-catch-up-memory.md)
+- [B1205: a request waited 10 s for a leader that was cut off, although a follower could reach it](bugs/B1205-one-detour-per-request.md)
+- [B1206: the log did not shrink with a small `--checkpoint-log-size`](bugs/B1206-log-segment-exceeds-checkpoint-size.md)
+- [B1207: `run` copied all program ids for their upload](bugs/B1207-copy-of-all-ids.md)
 - [B121: `repr` of a cyclic exception took gigabytes](bugs/B121-cyclic-exception-repr-memory.md)
 - [B122: one stop on a partition with a long name took 2 GiB](bugs/B122-partition-name-not-counted.md)
 - [B123: finished jobs kept their pooled heaps](bugs/B123-finished-jobs-keep-heaps.md)
+- [B1237: `meshvm chaos` checks the output of commands that have timed out](bugs/B1237-chaos-checks-the-output-of-timed-out-commands.md)
 - [B124: uploads are admitted by their size on the wire, and take over 1 GiB](bugs/B124-http-upload-memory.md)
+- [B1245: A failed bulk operation discards the report of `bench full-size`](bugs/B1245-failed-bulk-operation-discards-the-benchmark-report.md)
+- [B1246: `meshvm chaos` rejects a right `gas_exhausted` result](bugs/B1246-chaos-rejects-a-right-gas-exhaustion.md)
 - [B125: 150 stalled downloads take seven times the budget](bugs/B125-http-stalled-downloads.md)
+- [B1255: a lost deletion hides a lost retry](bugs/B1255-purged-origin-of-a-lost-retry.md)
+- [B1256: the repeat of a killed `job retry` is refused](bugs/B1256-repeated-retry-is-refused.md)
 - [B126: a failover indexed millions of small records](bugs/B126-failover-indexing.md)
+- [B1265: the finalizer of a pool's worker revokes the delivery that it has recorded](bugs/B1265-finalizer-revokes-a-delivery.md)
 - [B127: 520 waiting compressed downloads block a node's HTTP API](bugs/B127-http-compressed-downloads-block.md)
 - [B128: 64 slow HTTP feeds block every other import on their node](bugs/B128-http-slow-feeds-block-imports.md)
 - [B129: five long calls with large inputs block all calls on their node](bugs/B129-http-large-calls-block-calls.md)

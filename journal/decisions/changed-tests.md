@@ -1,6 +1,6 @@
 # Second reading of tests that were changed after they failed
 
-The reader wrote none of these tests or changes. K36, K37 and K41 belong to the fixes of B38, B131 and B98, and were not read,
+The reader wrote none of these tests or changes. A label such as K36 numbers one finding, which can have several rows. K36, K37 and K41 belong to the fixes of B38, B131 and B98, and were not read,
 except for the two rows that name them.
 
 ## Restored or tightened
@@ -195,7 +195,6 @@ The count of described HTTP operations includes the four new ones.
 A second reader accepted, by reading, the changes for running programs in backups, for exports to a URL and for imports on the nodes. Each is as strict as the test that it replaces.
 `test_export_is_read_back_exactly_and_only_if_it_is_complete` expects the new wording of its message, and the simulator's check of a manifest also requires each file's checksum.
 
-
 `operator_ends_the_stall_that_ok_to_stop_predicts` now starts its nodes with `--pin-delay=86400`, because pins would end that stall without the operator; its assertions are the same. `promises_hold_under_every_kind_of_fault` has a 16th round,
 for `restart-while-pinned`. The fault `restart-beside-dead` no longer waits for a stall if the restarted node has used a pin. In the model's `restart_survivor`, the peer renews its pin after the restarted node has caught up, as rule 3 now requires.
 The simulator's final outage begins only once no replica is pinned, and its operator releases the pins of replaced and removed holders.
@@ -219,6 +218,9 @@ equal backlogs move no leader. The assertion that B398's test has lost follows f
 
 A run has stalled if nothing is committed for 30 s. That now includes the first output of each task of a persisted operation, beside launches, stops and results ([B802](../bugs/B802-backup-beside-a-dead-node-exceeds-the-stall-timeout.md)).
 The 30 s, and the 90 s in which all clients must finish, are unchanged.
+
+The check has since become stricter, and accepts no run that it rejected before. A task counts for the cluster only while no node holds a stop, and each operation also needs a new task of its own every 30 s.
+With a memory budget below that of a real node, seconds with a checkpoint do not count toward the latter. A task that is redone for a new cut still counts for its own operation.
 
 ## The `detach` keyword, and the late upload of an abandoned cut
 
@@ -273,6 +275,7 @@ The model's test `deferred_comparison_also_detects_what_an_uncertain_disk_has_lo
 **Second reading: the check of rollbacks was rejected, and the other changes accepted.** It excused any number of nodes, also running ones that no replica waited for, and so hid wrong answers that the earlier code had prevented ([B993](../bugs/B993-shards-serve-without-several-nodes.md)).
 It now excuses one node, only if all stalled shards wait for that node alone, and only among five or more. That much is needed by any design that serves without the node. It still does not check the detection after that node's return.
 
+
 Four nodes now wait. So the lockstep tests of `missing_nodes.rs` set `outside_peer_count_min` to 0 and keep their assertions, and a new one has the default. On four nodes, as in `promises_hold_under_every_kind_of_fault`,
 the fault `power-cut-without-node` waits until the stalled shards name the node. The test of real processes has six nodes, and is unchanged.
 
@@ -316,3 +319,74 @@ The reader wrote none of these changes, and accepts all of them.
 | `groups_follow_the_failure_domains_and_displaced_nodes_are_no_gateways` | It sets the 20 gateways that were the default, since 50 groups do not divide its four domains. The two other tests of gateways follow the groups of 8. |
 
 A second reader accepted the changes of the idle and the balancing test, by reading. The first is weaker per seed. The second ignores the direction of a change, so one fall and rise during the load could pass.
+## The simulator's check of a stop of the old release
+
+It required that some node had adopted the map with the activation. It now also accepts that the stopping node has applied that map, which proves the same commit ([B1085](../bugs/B1085-simulator-rejects-an-early-stop-of-the-old-release.md)).
+A stop before the commit, or with a prepared disk, still fails.
+
+## A second reading of the stall timeout, the balance, the gateways and the sorted imports
+
+The reader wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| A stall timeout per operation | Accepted. The cluster's timeout is reset in fewer cases than before, and the operation's own one only adds failures. |
+| The stop of the old release (B1085) | Accepted. An applied activation is committed, and the disk must still be unprepared. |
+| The sorted imports of the simulator, whose sizes grow with the row count | Accepted. No check has changed, and imports of fewer than 256 rows keep their sizes. Half of the imports no longer test plain batches. |
+| `missing_nodes.rs` with `outside_peer_count_min` 0 | Accepted. No assertion has changed, and the setting only makes more shards serve. The default has its own test and planted bug. |
+| The gateway test with 20 groups | Weaker, because it no longer ran the default. It now runs both, and with the default exactly 4 of 400 nodes have a gateway in another domain although their own has candidates. |
+| The gateways' rows and columns | Weaker, because it required only that each column is used. It now requires 6 or 7 gateways in each. |
+| The small window of the stopped import | Weaker, because no stop met the default number of parts in flight. A third case has the default window, and requires exactly the reported rows, also if the stop comes too late. |
+
+## Coverage that depended on one seed
+
+A second reader accepted these. Every seed that ran the last phase before still runs it, with the same checks, and the scripted test asserts exact counts.
+
+| Test | Replacement |
+|---|---|
+| `some_seeds_lose_a_retry_that_has_written` reached its case in 1 of 200 seeds | `retry_that_has_written_and_that_the_catalog_loses_is_not_repeated` has four runs, all of which must lose the retry, with the same checks. The last phase now generates its own job, instead of requiring that a random round had failures, so more random seeds run it too. |
+| `old_release_stops_before_the_leader_adopts_the_activation` ran seed 20589 | It asserted only that some old release stops, and failed when the schedule moved. `old_release_on_an_empty_disk_stops_after_the_activation` has 16 runs, of which 7 had such a stop. |
+
+The tests of seeds 4043, 5033, 7209, 20043, 41937 and 93715 assert only their scenarios, or that some round has run. They may have lost the schedule that found their bug.
+
+## Further workloads of `meshvm chaos`
+
+| Test | Change |
+|---|---|
+| `meshvm chaos` | It also runs jobs with `--inputs URL`, and imports in sorted runs. Its side workloads now derive their random streams from their names, so a seed gives them other choices. The undo and the combined job of a round had one stream, and three further pairs had one in round 0. The main workload and the faults keep their streams. |
+
+
+## A second reading of the last changes for 0.3.0
+
+The reader wrote none of these changes, and judged them by reading.
+
+| Change | Verdict |
+|---|---|
+| The scripted lost retry | Accepted, and stricter. It requires exact counts in four runs, instead of one occurrence in 200 seeds. |
+| The scripted stop of an old release | Accepted. It has the old assertion, over 16 schedules. Like the old test, it does not assert that a stop precedes the leader's adoption of the map, which was the case of B1085. |
+| The random streams of the side workloads of `meshvm chaos` | Accepted. No check, limit or distribution has changed, and workloads that shared a stream are now independent. |
+| The loss of the catalog wipes the current replicas of the metadata shard | Accepted. The recovery is still required, and the wipe now always causes the loss. |
+
+## The preview of a stop that runs out of gas
+
+The reference run of `meshvm chaos` now previews such a stop with the program's own journal entries, without which it raised a conflict that no node can see ([B1246](../bugs/B1246-chaos-rejects-a-right-gas-exhaustion.md)).
+The comparison with the result is unchanged.
+
+## Failures of the final seeds that were the simulator's
+
+A [second reader](#a-second-reading-of-the-last-changes-for-030) accepted these. Each seed passes with its change, on the commit on which it had failed.
+
+| Seeds | Defect of the check | Change |
+|---|---|---|
+| 10316 and 18824, `--beyond-promise` | The loss of the catalog wiped the founding replicas of the metadata shard, after the balancer had moved one. So no recovery was needed, which counted as a failure. | It wipes the current replicas. |
+| 70, in CI | The workload drew one pause after another without a bound, here 14, and went on for 30 s after its job had ended. That counted as a stall. | It pauses a job at most 8 times, which changes 1% of those rounds. |
+
+## A second reading before the release
+
+The reader wrote none of these changes. Seed 70 was traced on the old workload, and the others were judged by reading.
+
+| Change | Verdict |
+|---|---|
+| At most 8 pauses of a job (5d50dfec) | Accepted: the test was wrong, and the stall hides no product bug. The last `run` ended at 33.5 s. In the following 30 s only the loop of pauses ran, and each of its commands succeeded unless the simulator killed it. The check of stalls counts none of them as progress. The 30 s and the checks of each pause are unchanged. |
+| The feed is not compared after `--timeout` (131dda4f) | Accepted. The outcome of the feed is then an error, not a success. |
+| The preview of a stop that runs out of gas (f95c2033) | Accepted: the checker was wrong. A node runs the stop on the whole partition, which has the program's earlier entries, and the old copy lacked them. The preview still has to run out of gas, with the same usage apart from the gas. The saved history was not replayed again. |

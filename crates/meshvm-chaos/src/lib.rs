@@ -16,6 +16,7 @@
 //! | `backups`, `bad_programs`, `feeds`, `repeats`, `transactions`, `undo`, `url_imports`, `writers` | The other workloads, each with its checker |
 //! | `trees` | The workload with children, which it also undoes |
 //! | `combining`, `calls` | The workloads with `--combine` and with start timeouts |
+//! | `sorted_imports`, `url_inputs` | Large imports through a client, and jobs with `--inputs URL` |
 //! | `report`, `load` | The outcome of a run, and the rounds that start the workloads |
 
 mod backups;
@@ -36,12 +37,14 @@ mod peer_blocker;
 mod reference;
 mod repeats;
 mod report;
+mod sorted_imports;
 mod transactions;
 mod trees;
 mod undo;
 mod upgrade;
 mod url_exports;
 mod url_imports;
+mod url_inputs;
 mod workload;
 mod writers;
 
@@ -55,8 +58,9 @@ use meshvm_transport::Credentials;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use crate::checks::check_loop_outcome;
 pub use crate::checks::{Promise, Verdict};
-use crate::clients::Clients;
+use crate::clients::{Clients, record_timeout};
 use crate::counters::sample_counters_during;
 pub use crate::faults::FaultKind;
 use crate::faults::Injector;
@@ -119,7 +123,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     let mut report = record_history(options, &clients, &transactions, cluster.as_ref(), &monitor)?;
 
     (options.print_progress)("restoring the backups");
-    backups::restore_backups(&clients, options)?;
+    record_timeout(backups::restore_backups(&clients, options), &mut report.problems)?;
 
     (options.print_progress)("checking the history");
     let history = clients.lock_history();
@@ -133,7 +137,11 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
         .push(bad_programs::check_bad_jobs(&history.bad_jobs, history.final_records.as_deref().unwrap_or_default()));
     report.verdicts.push(undo::check_undo_rounds(&history.undo_rounds, &history.pipeline_undos));
     report.verdicts.push(writers::check_fenced_feeds(&history.fenced_feeds));
-    report.verdicts.push(url_imports::check_url_imports(history.url_import_outcome.as_ref()));
+    report.verdicts.extend([
+        check_loop_outcome(Promise::UrlImportsAreExact, history.url_import_outcome.as_ref(), "imports"),
+        check_loop_outcome(Promise::SortedImportsAreExact, history.sorted_import_outcome.as_ref(), "imports"),
+        check_loop_outcome(Promise::UrlInputsRunOnce, history.url_job_outcome.as_ref(), "jobs"),
+    ]);
     report.verdicts.push(backups::check_backup_rounds(&history.backup_rounds));
     report.verdicts.push(trees::check_tree_rounds(&history.tree_rounds));
     report.verdicts.push(combining::check_combined_rounds(&history.combined_rounds));
@@ -183,13 +191,13 @@ fn record_history(
     (options.print_progress)("reading all results and records");
     if clients.lock_history().find_first_results(clients.workload).iter().all(Option::is_some) {
         clients.set_timeout(options.timeout);
-        load::read_all_results(clients)?;
+        load::read_all_results(clients, &mut report.problems)?;
     }
     clients.set_timeout(options.timeout);
     let final_records = clients.export_records()?;
     clients.lock_history().final_records = final_records;
     clients.set_timeout(options.timeout);
-    repeats::read_run_counts(clients)?;
+    record_timeout(repeats::read_run_counts(clients), &mut report.problems)?;
     if let Some(cluster) = cluster {
         report.problems.extend(cluster.wait_until_healthy(options.timeout).err().map(|error| format!("{error:#}")));
         let is_unlocked =

@@ -171,6 +171,12 @@ impl RecoveryPlan {
         Ok(has_forgotten_jobs)
     }
 
+    /// Returns the shards that this recovery, or an interrupted one before it, may have restarted from a survivor.
+    pub fn list_restarted_shards(&self) -> Vec<ShardId> {
+        let is_restarted = |shard| self.iter_all_survivors().any(|survivor| survivor.state.shard == shard);
+        self.map.all_shards().filter(|&shard| self.is_repeated || is_restarted(shard)).collect()
+    }
+
     fn iter_all_survivors(&self) -> impl Iterator<Item = &Survivor> {
         self.survivors.iter().chain(&self.unconfirmed_survivors)
     }

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use meshvm_core::{Effects, FatalError, Input, Lane, Node, PeerMessage, RequestId};
-use meshvm_protocol::{ClusterId, ClusterMap, NodeId, NodeStatus, ReplicaRole};
+use meshvm_protocol::{ClusterId, ClusterMap, INSTALLED_CLUSTER_VERSION, NodeId, NodeStatus, ReplicaRole};
 use rand::Rng;
 use twox_hash::XxHash3_64;
 
@@ -27,14 +27,16 @@ use crate::scheduler::{Event, Scheduler, WakeFlag};
 use crate::violation::{require, violation};
 use crate::{Fault, Promise, Scenario, Violation, checks};
 
-/// After the healing, a cluster that commits no launch, stop, result or output of a new task for this long has stalled.
+/// After the healing, a cluster that commits no launch, stop or result for this long has stalled. While it holds no stop,
+/// the output of a new task also counts. Each operation must have such an output of its own within the same timeout.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const PROGRESS_COUNTERS: &[&str] = &["programs_launched", "stops_committed", "results_committed"];
+const PENDING_STOP_GAUGES: &[&str] = &["inbox_bytes", "outbox_length", "blocked_stops"];
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after the healing the clients may take, whatever is committed.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(90);
 /// The least `--memory-budget` of a node. In a scenario with a smaller budget, programs wait for many slow checkpoints,
-/// so poll intervals with a checkpoint do not count toward `COMPLETION_TIMEOUT`.
+/// so poll intervals with a checkpoint count neither toward `COMPLETION_TIMEOUT` nor toward the stall of one operation.
 const NODE_MEMORY_BUDGET_BYTES_MIN: usize = 16 << 20;
 /// The completion limit, including the intervals with a checkpoint.
 const RUN_DURATION_MAX: Duration = Duration::from_secs(900);
@@ -109,8 +111,10 @@ fn run_cluster(
 ) -> Result<(Report, History, bool), Violation> {
     let members = (1..=scenario.node_count).map(|index| scenario.build_founder(index));
     let map = ClusterMap::new(ClusterId(1), members.collect(), Some(scenario.data_shard_count));
+    let mut map = map.expect("the scenario has a valid cluster");
+    map.activated_version = if scenario.upgrade_time.is_some() { 0 } else { INSTALLED_CLUSTER_VERSION };
     let scheduler = Scheduler::new(scenario.seed, is_tracing);
-    let context = Context::new(scheduler, scenario, map.expect("the scenario has a valid cluster"));
+    let context = Context::new(scheduler, scenario, map);
     let mut simulation = Simulation::new(scenario, &context);
     let result = run_phases(&mut simulation);
     for status in simulation.list_statuses() {
@@ -209,7 +213,7 @@ impl<'a> Simulation<'a> {
             has_exceeded_promise: false,
             has_restart_during_loss: false,
             has_had_outage: false,
-            is_upgraded: false,
+            is_upgraded: scenario.upgrade_time.is_none(),
             phase: Phase::Faulty,
             rollbacks: Rollbacks::default(),
             move_fault_stage: MoveFaultStage::AwaitingPromotion,
@@ -270,6 +274,7 @@ impl<'a> Simulation<'a> {
     fn run_recovery(&mut self) -> Result<(), Violation> {
         let (scenario, context) = (self.scenario, self.context);
         self.recover_cluster()?;
+        self.finish_clients(context.repeat_purges())?;
         let backup = context.history.borrow_mut().backup.take();
         if backup.is_some() {
             return self.restore_after_recovery(&History { backup, ..History::default() });
@@ -289,7 +294,7 @@ impl<'a> Simulation<'a> {
         let (scenario, mut workload) = (self.scenario, pin!(workload));
         let mut now = scenario.heal_time;
         let (mut stall_deadline, mut completion_deadline) = (now + STALL_TIMEOUT, now + COMPLETION_TIMEOUT);
-        let (mut last_commit_count, mut last_checkpoint_count) = (0, 0);
+        let (mut last_commit_count, mut last_task_count, mut last_checkpoint_count) = (0, 0, 0);
         while now <= stall_deadline.min(completion_deadline).min(scenario.heal_time + RUN_DURATION_MAX) {
             match self.run_clients(workload.as_mut(), now)? {
                 // The report stalls the shard, which the recovery then requires. Only old copies can make a shard serve
@@ -309,18 +314,26 @@ impl<'a> Simulation<'a> {
             let sum_counters = |names: &[&str]| -> u64 {
                 statuses.iter().flat_map(|status| names.iter().map(|&name| status.counters[name])).sum()
             };
-            let commit_count =
-                sum_counters(PROGRESS_COUNTERS) + self.context.history.borrow().finished_tasks.len() as u64;
+            let commit_count = sum_counters(PROGRESS_COUNTERS);
+            let task_count = self.context.history.borrow().operations.count_finished_tasks();
+            let has_pending_stops =
+                statuses.iter().any(|status| PENDING_STOP_GAUGES.iter().any(|&name| status.gauges[name] > 0));
             let checkpoint_count = sum_counters(&["checkpoints_written"]);
-            if commit_count != last_commit_count {
+            if commit_count != last_commit_count || (task_count != last_task_count && !has_pending_stops) {
                 stall_deadline = now + STALL_TIMEOUT;
+            }
+            let operations = &mut self.context.history.borrow_mut().operations;
+            if operations.find_stalled_operation(STALL_TIMEOUT).is_some() {
+                break;
             }
             if checkpoint_count > last_checkpoint_count
                 && scenario.config.memory_budget_bytes < NODE_MEMORY_BUDGET_BYTES_MIN
             {
                 completion_deadline += PROGRESS_POLL_INTERVAL;
+            } else {
+                operations.record_interval(PROGRESS_POLL_INTERVAL);
             }
-            (last_commit_count, last_checkpoint_count) = (commit_count, checkpoint_count);
+            (last_commit_count, last_task_count, last_checkpoint_count) = (commit_count, task_count, checkpoint_count);
             now += PROGRESS_POLL_INTERVAL;
         }
         Ok(None)
@@ -363,8 +376,11 @@ impl<'a> Simulation<'a> {
     }
 
     pub(crate) fn describe_stall(&self) -> Violation {
-        let lost = checks::check_no_program_is_lost(self.scenario, &self.context.history.borrow());
-        let errors = self.context.last_errors.borrow();
+        let (history, errors) = (self.context.history.borrow(), self.context.last_errors.borrow());
+        if let Some(id) = history.operations.find_stalled_operation(STALL_TIMEOUT) {
+            return violation!(NoProgramIsLost, "the operation {id} has stalled; last errors: {errors:?}");
+        }
+        let lost = checks::check_no_program_is_lost(self.scenario, &history);
         let stall =
             violation!(NoProgramIsLost, "the clients did not finish after the healing; last errors: {errors:?}");
         lost.err().unwrap_or(stall)
@@ -477,7 +493,10 @@ impl<'a> Simulation<'a> {
         let (is_expected, event_name) = match error {
             FatalError::Io(_) => (disk.reads.lock().has_injected_error, "stops after a disk error"),
             FatalError::Damaged(_) => (disk.reads.lock().has_injected_damage, "stops after a damaged read"),
-            FatalError::Version(_) => (self.is_upgraded && disk.image.format_version == 0, "stops of an old release"),
+            FatalError::Version(_) => {
+                let is_activated = self.is_upgraded || self.machines[&node].has_applied_activation();
+                (is_activated && disk.image.format_version == 0, "stops of an old release")
+            }
             _ => (is_superseded, "new machines superseded"),
         };
         require!(is_expected, NodesStayHealthy, "node {node} stopped: {error:?}");

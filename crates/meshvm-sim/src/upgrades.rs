@@ -1,18 +1,19 @@
-//! A rolling upgrade to a release that has the next cluster version, and its checks.
+//! A rolling upgrade from the oldest supported cluster version to the installed one, and its checks.
 //!
 //! Both releases run the same code. So the checks follow what depends on the activation: a process that has handled a
 //! message of the new version or has its map, and the log that such a process has written.
 
 use std::time::Duration;
 
-use meshvm_protocol::{INSTALLED_CLUSTER_VERSION, NodeId};
+use meshvm_protocol::{INSTALLED_CLUSTER_VERSION, NodeId, OLDEST_CLUSTER_VERSION};
 
 use crate::disk::DiskState;
+use crate::machine::Machine;
 use crate::simulation::Simulation;
 use crate::violation::require;
 use crate::{Scenario, Violation};
 
-pub(crate) const NEXT_VERSION: u32 = INSTALLED_CLUSTER_VERSION + 1;
+pub(crate) const NEXT_VERSION: u32 = INSTALLED_CLUSTER_VERSION;
 /// One of this many starts has the old release, or one of two with a disk that has lost data.
 const OLD_RELEASE_PERIOD: u64 = 4;
 
@@ -40,9 +41,9 @@ impl Installation {
         let period = if has_lost_data { 2 } else { OLD_RELEASE_PERIOD };
         let goes_back = now < scenario.heal_time && (random >> 32).is_multiple_of(period);
         let is_refused = std::mem::take(&mut self.is_outdated) || format_version == NEXT_VERSION;
-        self.is_next_release = scenario.upgrade_time.is_some() && (is_refused || !goes_back);
+        self.is_next_release = scenario.upgrade_time.is_none() || is_refused || !goes_back;
         self.has_run_next_release |= self.is_next_release;
-        INSTALLED_CLUSTER_VERSION + u32::from(self.is_next_release)
+        if self.is_next_release { NEXT_VERSION } else { OLDEST_CLUSTER_VERSION }
     }
 }
 
@@ -55,6 +56,14 @@ impl DiskState {
                 self.report_misuse("the old release has data of the next version, or could open it".to_owned());
             }
         }
+    }
+}
+
+impl Machine {
+    /// A follower with the old release can stop for a committed activation before any node has adopted that map.
+    pub(crate) fn has_applied_activation(&self) -> bool {
+        let map = self.get_node().and_then(|node| node.decode_applied_map().expect("an applied map is valid"));
+        map.is_some_and(|map| map.activated_version == NEXT_VERSION)
     }
 }
 

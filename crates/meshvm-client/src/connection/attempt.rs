@@ -48,6 +48,8 @@ pub(super) enum Retry {
     Reconnected,
     /// The node answers nothing, but this follower still hears it.
     CutOff(NodeId),
+    /// The attempt's connection is silent, and another request has begun or ended a detour to the node.
+    PathChanged,
 }
 
 impl Retry {
@@ -56,7 +58,9 @@ impl Retry {
             Self::NotLeader(Some(_)) => "not the leader",
             Self::NotLeader(None) => "knows no leader",
             Self::Busy { reason: cause, .. } | Self::Disconnected(cause) | Self::GatewayFailed(cause) => cause,
-            Self::Unreachable | Self::Superseded(_) | Self::Reconnected | Self::CutOff(_) => "no response",
+            Self::Unreachable | Self::Superseded(_) | Self::Reconnected | Self::CutOff(_) | Self::PathChanged => {
+                "no response"
+            }
         }
     }
 }
@@ -71,8 +75,8 @@ pub(super) struct Attempt<'a> {
     pub detour: Option<NodeId>,
     /// Whether unanswered probes end the attempt. A repeated one waits, in case the client's own network is slow.
     pub detects_disconnection: bool,
-    /// Whether the attempt may end with [`Retry::CutOff`].
-    pub may_seek_detour: bool,
+    /// How much longer than a first attempt it waits before it ends with [`Retry::CutOff`] or [`Retry::PathChanged`].
+    pub path_change_delay: Duration,
     /// Whether an earlier attempt has lost its connection to a replacement. The request then counts as large, because on
     /// a slow link it would otherwise be aborted on every new connection.
     pub has_reconnected: bool,
@@ -112,9 +116,7 @@ impl Attempt<'_> {
         let is_long_poll = request.is_long_poll();
         let delay =
             if is_long_poll { request.get_hold_time(client.map()) + LONG_POLL_PROBE_DELAY } else { PROBE_DELAY };
-        let may_seek_detour = self.may_seek_detour
-            && self.detour.is_none()
-            && request.estimate_batch_bytes() <= CUT_OFF_REQUEST_BYTES_MAX;
+        let is_small = request.estimate_batch_bytes() <= CUT_OFF_REQUEST_BYTES_MAX;
         let (channel, first_node, request) = match self.detour {
             Some(gateway) => {
                 (topology.get_channel(shard, gateway, &request), gateway, Request::Forward(node, shard, request))
@@ -124,8 +126,8 @@ impl Attempt<'_> {
         let _pending_request = self.has_reconnected.then(|| channel.add_pending_bytes(CUT_OFF_REQUEST_BYTES_MAX + 1));
         let has_missed_probe = &AtomicBool::new(false);
         let probe_node = async {
-            sleep(delay).await;
-            if !may_seek_detour {
+            sleep(delay + self.path_change_delay).await;
+            if !is_small || self.detour.is_some() {
                 return pending().await;
             }
             loop {
@@ -136,8 +138,18 @@ impl Attempt<'_> {
                     has_missed_probe.store(true, Relaxed);
                     status = Some(probe.await);
                 }
-                has_missed_probe.fetch_and(status.flatten().is_none(), Relaxed);
+                has_missed_probe.store(status.flatten().is_none(), Relaxed);
                 sleep(KEEPALIVE_INTERVAL).await;
+            }
+        };
+        let path_change = async {
+            sleep(delay + self.path_change_delay).await;
+            loop {
+                channel.wait_for_silence(CUT_OFF_TIMEOUT).await;
+                if topology.get_detour(node) != self.detour && !self.is_transferring(TRANSFER_IDLE_TIMEOUT) {
+                    return;
+                }
+                sleep(PROBE_INTERVAL).await;
             }
         };
         // A node that answers other requests would also answer this one if it no longer led the shard.
@@ -196,6 +208,7 @@ impl Attempt<'_> {
             }
             retry = successor => Err(retry),
             retry = probe_node => Err(retry),
+            () = path_change, if is_small => Err(Retry::PathChanged),
             () = replacement => Err(match self.detour {
                 // A node whose core hangs still accepts connections, so a new one is no reason to keep the detour.
                 Some(_) => Retry::Disconnected("no response".to_owned()),

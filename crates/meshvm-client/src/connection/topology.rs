@@ -68,6 +68,12 @@ impl Topology {
         if shard == ShardId::METADATA || is_renewal { &channels.control } else { &channels.data }
     }
 
+    /// Returns the member that forwards the requests for `node` at present.
+    pub(super) fn get_detour(&self, node: NodeId) -> Option<NodeId> {
+        let (gateway, end) = (*self.nodes[&node].detour.lock().unwrap())?;
+        (end > Instant::now() && self.nodes.contains_key(&gateway)).then_some(gateway)
+    }
+
     pub(super) fn describe_causes(&self, causes: &BTreeMap<NodeId, String>) -> String {
         let describe = |(node, cause)| Some(format!("node {node} ({}): {cause}", self.map.members.get(node)?.address));
         causes.iter().filter_map(describe).collect::<Vec<_>>().join("; ")

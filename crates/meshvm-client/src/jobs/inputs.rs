@@ -260,6 +260,10 @@ impl Inputs {
         self.single_input_hash
     }
 
+    pub(crate) fn share_ids(&self) -> Arc<IdSet> {
+        self.ids.clone()
+    }
+
     pub(crate) fn iter_ids(&self) -> impl Iterator<Item = &String> {
         self.ids.iter()
     }

@@ -1,6 +1,7 @@
 //! Selects the programs of a job whose latest result is final and unsuccessful, and plans the run that launches them.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::num::NonZeroUsize;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
@@ -312,7 +313,9 @@ impl Client {
     pub async fn plan_retry(&self, request: &JobRetry) -> Result<Option<RunPlan>> {
         let mut plan = self.select_retry(request).await?;
         if let Some(plan) = &mut plan {
-            plan.options.numbered_retry = request.number.map(|_| Box::new(request.clone()));
+            let claim = plan.options.retry_claim.as_ref();
+            let number = claim.and_then(|claim| NonZeroUsize::new(claim.earlier_retry_count + 1));
+            plan.options.numbered_retry = Some(Box::new(JobRetry { number, ..request.clone() }));
         }
         Ok(plan)
     }

@@ -338,6 +338,9 @@ impl<'a> Command<'a> {
         completion.map(move |response| {
             let response = response.ok()??;
             self.observe_request(&mut request, Some(&response));
+            if let Some((_, request)) = find_shard_request(&mut request) {
+                context.history.borrow_mut().operations.observe_response(request, &response);
+            }
             if let Request::Shard(shard, request) | Request::Forward(_, shard, request) = &request
                 && !matches!(response, Response::Error(_))
             {

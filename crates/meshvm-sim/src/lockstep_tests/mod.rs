@@ -151,7 +151,9 @@ impl Cluster {
 
     fn build_map(&self) -> ClusterMap {
         let members = (1..=3).map(build_member).chain(self.other_founders.clone());
-        ClusterMap::new(ClusterId(1), members.collect(), Some(self.data_shard_count)).unwrap()
+        let mut map = ClusterMap::new(ClusterId(1), members.collect(), Some(self.data_shard_count)).unwrap();
+        map.activated_version = meshvm_protocol::INSTALLED_CLUSTER_VERSION;
+        map
     }
 
     fn start_node(&mut self, id: NodeId) {

@@ -49,12 +49,24 @@ fn choose_number(least: JobNumber, is_colocated: bool) -> JobNumber {
     JobNumber(least.0 + u64::from(least.is_colocated()))
 }
 
+/// `last_history` is the history in which `last_job` was assigned.
+fn choose_next_number(
+    last_job: JobNumber,
+    last_history: HistoryId,
+    process: LeaderProcess,
+    is_colocated: bool,
+) -> JobNumber {
+    // The first colocated job leaves the lower half, and with it the effect of all earlier skips.
+    let base = if is_colocated && process.history.is_some() { last_job.advance_to_upper_half() } else { last_job };
+    let is_skipping = last_history != process.history || base != last_job;
+    let skipped_count = if is_skipping { compute_skipped_count(base, process.boot_id) } else { 0 };
+    choose_number(JobNumber(base.0 + skipped_count + 1), is_colocated)
+}
+
 impl Catalog<'_> {
     pub(super) fn assign_job_number(&mut self, is_colocated: bool) -> Result<JobNumber> {
-        let last_job = read_last_job(self.shard, &self.reader)?;
-        let is_new_history = read_counter(&self.reader)?.1 != self.process.history;
-        let skipped_count = if is_new_history { compute_skipped_count(last_job, self.process.boot_id) } else { 0 };
-        let number = choose_number(JobNumber(last_job.0 + skipped_count + 1), is_colocated);
+        let (last_job, last_history) = (read_last_job(self.shard, &self.reader)?, read_counter(&self.reader)?.1);
+        let number = choose_next_number(last_job, last_history, self.process, is_colocated);
         self.writes.put(keys::encode_job_counter(), encode(&(number, self.process.history))[..].into());
         Ok(number)
     }
@@ -81,4 +93,18 @@ fn numbers_ascend_within_their_incarnation_and_have_the_requested_colocation() {
     assert_eq!(Incarnation::from_number(last_job.0), Incarnation(1));
     let late_number = JobNumber(Incarnation(2).get_first_number() - 5);
     assert_eq!(choose_number(late_number, true), late_number);
+}
+
+#[test]
+fn first_colocated_job_does_not_get_the_number_of_a_lost_one() {
+    for has_plain_job in [false, true] {
+        let numbers = [None, Some(1), Some(2)].map(|history| {
+            let process = LeaderProcess { boot_id: history.unwrap_or_default(), history };
+            let plain_job = choose_next_number(JobNumber(0), None, process, false);
+            let (last_job, last_history) = if has_plain_job { (plain_job, history) } else { (JobNumber(0), None) };
+            choose_next_number(last_job, last_history, process, true)
+        });
+        assert!(numbers.iter().all(|number| number.is_colocated()), "{numbers:?}");
+        assert_eq!(std::collections::BTreeSet::from(numbers).len(), numbers.len(), "{numbers:?}");
+    }
 }
