@@ -41,6 +41,8 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [The dependency audit](decisions/dependencies.md)
 - [The format of records, inputs and results](decisions/documents.md)
 - [Failover under full load](decisions/failover.md)
+- [The last runs on many machines before release 0.3.0](decisions/final-runs-0-3-0.md)
+- [The seeds and the model searches for 0.3.0](decisions/final-seeds-0-3-0.md)
 - [The demo's first run](decisions/first-run.md)
 - [What the correctness fixes cost](decisions/fix-costs.md)
 - [Admission and the hot partition](decisions/flow-control.md)
@@ -71,6 +73,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Moving replicas when no disk can be trusted](decisions/membership.md)
 - [Holding a node within its memory budget](decisions/memory-budget.md)
 - [Exhaustive models of custody transfer and of rejoin](decisions/model.md)
+- [Release 0.3.0 on one machine](decisions/one-machine-0-3-0.md)
 - [One machine: `scan`, `hot` and the other shapes](decisions/one-machine.md)
 - [Replacing an output file](decisions/output-files.md)
 - [Parquet and compressed files](decisions/parquet.md)
@@ -80,18 +83,22 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Retries, parameters, the job list and profiles](decisions/pipelines.md)
 - [Moving the state or fetching the partition](decisions/placement.md)
 - [Priorities and pauses](decisions/priorities.md)
+- [The check of the promises for 0.3.0](decisions/promise-check-0-3-0.md)
 - [The Python client as an extension module](decisions/python-binding.md)
 - [Read caches: stops without writes on a hot partition](decisions/read-caches.md)
 - [The sorted files of the record store](decisions/record-files.md)
 - [Records in sorted files](decisions/record-store.md)
 - [Leaving the input at the home](decisions/remote-input.md)
 - [Raft groups without Raft's timers](decisions/replication.md)
+- [The reproducers and the upgrades before 0.3.0](decisions/reproducers.md)
+- [Resharding with one switch of the whole layout](decisions/resharding.md)
 - [Restarts beside a dead node](decisions/restarts.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Routing: a grid, two-way connections and a shared schedule](decisions/routing.md)
 - [Run-ahead: the home finds the parts of an input before the stops need them](decisions/run-ahead.md)
 - [Scale: relays and retry rates](decisions/scale.md)
 - [Scans, the library, and the three interfaces](decisions/scans-and-library.md)
+- [The operations scenarios before release 0.3.0](decisions/scenarios-0-3-0.md)
 - [Several input files](decisions/several-files.md)
 - [Launch inputs in shared memory](decisions/shared-inputs.md)
 - [The deterministic simulator](decisions/simulator.md)
@@ -112,7 +119,6 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [Names that may be unbound](decisions/unbound-names.md)
 - [Unconfirmed shards](decisions/unconfirmed-shards.md)
 - [Undoing jobs in reverse order](decisions/undo-in-reverse-order.md)
-- [Resharding is built, but not released](decisions/unreleased-resharding.md)
 - [Backups at a URL](decisions/url-backups.md)
 - [VM: the interpreter](decisions/vm-interpreter.md)
 - [VM: packed images](decisions/vm-packed-images.md)
@@ -240,6 +246,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1019: Leaders oscillate under a constant load](bugs/B1019-leaders-oscillate-under-a-constant-load.md)
 - [B102: a replica with a hung log counted as healthy](bugs/B102-status-ignores-hung-log.md)
 - [B103: `ok-to-stop` ignored a cut link](bugs/B103-ok-to-stop-cut-link.md)
+- [B1035: The target of a reshard takes custody before the switch](bugs/B1035-target-of-a-reshard-takes-custody.md)
 - [B104: After a snapshot, an older store stops a node at every start](bugs/B104-old-store.md)
 - [B1045: The snapshots of restored feeds take all cuts](bugs/B1045-restored-feeds-take-all-cuts.md)
 - [B105: one cut link stopped log truncation](bugs/B105-cut-link-retains-log.md)
@@ -249,24 +256,54 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1070: an overloaded node with an old disk repeats its takeover without end](bugs/B1070-endless-takeover.md)
 - [B1071: a restore loads the id blocks of a job that its backup lacks](bugs/B1071-id-blocks-of-later-jobs.md)
 - [B108: a client took no detour while another replica was down](bugs/B108-client-detour-second-replica.md)
+- [B1085: The simulator rejects an early stop of the old release](bugs/B1085-simulator-rejects-an-early-stop-of-the-old-release.md)
 - [B109: a client stayed blocked after a partition had healed](bugs/B109-client-late-after-partition.md)
 - [B110: A delayed duplicate of a rejoin answer stalls a shard that has lost nothing](bugs/B110-duplicate-rejoin-answer.md)
+- [B1100: A restart forgets `--no-auto-reshard`](bugs/B1100-restart-forgets-no-auto-reshard.md)
+- [B1101: An automatic reshard depends on the leader, and starts at a bad time](bugs/B1101-automatic-reshard-depends-on-the-leader.md)
 - [B111: uploads used up the readers of the store](bugs/B111-snapshot-readers.md)
+- [B1115: The hold of a layout outlives its command](bugs/B1115-hold-outlives-its-command.md)
+- [B1116: A client uses its layout in another cluster](bugs/B1116-layout-index-repeats.md)
+- [B1117: Restored traces name wrong shards](bugs/B1117-restored-traces-name-wrong-shards.md)
+- [B1118: A sweep fails after a reshard](bugs/B1118-sweep-fails-after-a-reshard.md)
+- [B1119: Each backup uploads the same job files again](bugs/B1119-backup-repeats-job-files.md)
 - [B112: a node that received no large packets kept its shards](bugs/B112-mtu-black-hole.md)
 - [B113: a drain did not end if the new node was slow](bugs/B113-slow-learner.md)
+- [B1130: A later job or map hides a loss of the metadata shard](bugs/B1130-later-job-or-map-hides-a-loss.md)
+- [B1131: The first colocated job reuses the number of a lost one](bugs/B1131-first-colocated-job-reuses-a-lost-number.md)
+- [B1132: A repeated sweep reports the results of other runs](bugs/B1132-repeated-sweep-reports-other-runs.md)
+- [B1133: DuckDB refuses the export of a dict whose only key is empty](bugs/B1133-duckdb-refuses-a-struct-without-a-name.md)
+- [B1134: The deletion of a separate retry silently prevents an undo](bugs/B1134-deletion-of-a-retry-prevents-an-undo.md)
+- [B1135: A recovery omits a lost shard whose old replica still rejoins](bugs/B1135-recovery-omits-a-shard-that-still-rejoins.md)
 - [B114: the first placement on unequal hosts stayed unbalanced](bugs/B114-first-placement.md)
 - [B115: the rotation of credentials ended a running command](bugs/B115-rotation-ends-running-client.md)
 - [B116: a removed node was ready after a restart](bugs/B116-removed-node-is-ready.md)
 - [B117: `/readyz` was 200 on a node that was far behind](bugs/B117-ready-while-behind.md)
+- [B1175: the floor of a learner stalls its shard after the loss of the leader's disk](bugs/B1175-floor-of-a-learner-stalls-the-shard.md)
+- [B1176: an old map founds a reshard's new shard again](bugs/B1176-old-map-founds-a-new-shard-again.md)
 - [B118: compiling 500 KB of source took gigabytes](bugs/B118-compiler-memory-exhaustion.md)
 - [B119: a Parquet download of one nested record took 2 GiB](bugs/B119-parquet-output-memory.md)
+- [B1195: an import or a run of a URL waits twice its timeout for a paused node](bugs/B1195-page-timeout-counts-twice.md)
 - [B120: catching up took memory without a limit](bugs/B120-catch-up-memory.md)
+- [B1205: a request waited 10 s for a leader that was cut off, although a follower could reach it](bugs/B1205-one-detour-per-request.md)
+- [B1206: the log did not shrink with a small `--checkpoint-log-size`](bugs/B1206-log-segment-exceeds-checkpoint-size.md)
+- [B1207: `run` copied all program ids for their upload](bugs/B1207-copy-of-all-ids.md)
 - [B121: `repr` of a cyclic exception took gigabytes](bugs/B121-cyclic-exception-repr-memory.md)
 - [B122: one stop on a partition with a long name took 2 GiB](bugs/B122-partition-name-not-counted.md)
+- [B1220: A sweep waits for the gas of earlier jobs](bugs/B1220-sweep-waits-for-the-gas-of-earlier-jobs.md)
 - [B123: finished jobs kept their pooled heaps](bugs/B123-finished-jobs-keep-heaps.md)
+- [B1235: Messages call the shard count fixed](bugs/B1235-messages-call-the-shard-count-fixed.md)
+- [B1236: A power cut during a reshard stalls all shards while a node is missing (open)](bugs/B1236-power-cut-during-a-reshard-fails-chaos.md)
+- [B1237: `meshvm chaos` checks the output of commands that have timed out](bugs/B1237-chaos-checks-the-output-of-timed-out-commands.md)
 - [B124: uploads are admitted by their size on the wire, and take over 1 GiB](bugs/B124-http-upload-memory.md)
+- [B1245: A failed bulk operation discards the report of `bench full-size`](bugs/B1245-failed-bulk-operation-discards-the-benchmark-report.md)
+- [B1246: `meshvm chaos` rejects a right `gas_exhausted` result](bugs/B1246-chaos-rejects-a-right-gas-exhaustion.md)
 - [B125: 150 stalled downloads take seven times the budget](bugs/B125-http-stalled-downloads.md)
+- [B1255: a lost deletion hides a lost retry](bugs/B1255-purged-origin-of-a-lost-retry.md)
+- [B1256: the repeat of a killed `job retry` is refused](bugs/B1256-repeated-retry-is-refused.md)
 - [B126: a failover indexed millions of small records](bugs/B126-failover-indexing.md)
+- [B1260: an old disk makes a running peer repeat its rejoin](bugs/B1260-old-disk-restarts-a-running-peer.md)
+- [B1265: the finalizer of a pool's worker revokes the delivery that it has recorded](bugs/B1265-finalizer-revokes-a-delivery.md)
 - [B127: 520 waiting compressed downloads block a node's HTTP API](bugs/B127-http-compressed-downloads-block.md)
 - [B128: 64 slow HTTP feeds block every other import on their node](bugs/B128-http-slow-feeds-block-imports.md)
 - [B129: five long calls with large inputs block all calls on their node](bugs/B129-http-large-calls-block-calls.md)

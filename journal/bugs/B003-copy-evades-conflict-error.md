@@ -1,6 +1,6 @@
 # B3: copies of a stale record overwrote a committed change
 
-Found by the independent test of the language; the limit of four merged records was the project's own find (K8).
+Found by the independent test of the language; the limit of four merged records was the project's own find.
 `put(key, stale[::-1])`, `items += stale`, `OrderedDict(stale)` and others raised no `ConflictError`.
 
 ## Cause

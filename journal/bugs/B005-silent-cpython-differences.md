@@ -1,6 +1,6 @@
 # B5: programs completed with another value than CPython's
 
-Found by the independent test of the language, with 17 small programs, and as the leads L9.
+Found by the independent test of the language, with 17 small programs.
 
 | Case | Cause | Now |
 |---|---|---|

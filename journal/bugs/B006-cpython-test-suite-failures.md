@@ -1,6 +1,6 @@
 # B6: some of CPython's own tests failed other than by `UnsupportedError`
 
-The project's own find (K16). The list of its 38 tests was not kept, so 6,497 test methods of CPython 3.11.7 were turned into programs
+The project's own find. The list of its 38 tests was not kept, so 6,497 test methods of CPython 3.11.7 were turned into programs
 anew. 1,981 passed, and 61 that pass under CPython failed without a refusal.
 
 | Cause | Now |
@@ -19,7 +19,7 @@ The fixes cost nothing.
 |---|---|
 | The names of the methods, and the `__slots__`, that `dataclass` generates; `repr(MISSING)` | As in CPython |
 | A field's `metadata` could be changed | `UnsupportedError` |
-| A circular import read a constant or function before its assignment (lead L9) | An error: the definitions of such modules stay variables |
+| A circular import read a constant or function before its assignment | An error: the definitions of such modules stay variables |
 
 Tests: `unsupported.rs`. Cost: modules in a cycle of imports get no constant folding across statements.
 

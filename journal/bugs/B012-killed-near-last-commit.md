@@ -1,6 +1,6 @@
 # B12: a run that was killed near its last commit ran again (fixed for Python), and B140
 
-Found by the project itself (K3, K29). A caller that got SIGKILL before `launch` had returned applied 20,000 writes twice
+Found by the project itself. A caller that got SIGKILL before `launch` had returned applied 20,000 writes twice
 when it was repeated.
 
 **Cause.** The release preceded the return.

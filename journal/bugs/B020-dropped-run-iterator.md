@@ -1,6 +1,6 @@
 # B20: a script that dropped a `run` iterator executed its job only once
 
-Found by the project itself (K15). Three runs of a script with `return client.run(...)` exited with 0 and added 1 cent.
+Found by the project itself. Three runs of a script with `return client.run(...)` exited with 0 and added 1 cent.
 
 **Cause.** An unread run stayed resumable, and so did each unread call that resumed it.
 

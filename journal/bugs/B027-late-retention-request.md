@@ -1,7 +1,7 @@
 # B27: a late copy of `job retention` reverted a later setting
 
 Found by the independent test of delayed messages. The first copy of `job retention 5s` arrived after a confirmed `job
-retention off`, and jobs were deleted. A paused sweeper could likewise delete by an outdated setting (lead L3).
+retention off`, and jobs were deleted. A paused sweeper could likewise delete by an outdated setting.
 
 **Cause.** `SetRetention` was an unconditional write, and `Expire` did not name the setting.
 

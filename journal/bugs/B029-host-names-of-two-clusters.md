@@ -1,6 +1,6 @@
 # B29: host names of different clusters were accepted
 
-- **Found by:** the project (K10); the independent check of known limits showed that its fix missed host names.
+- **Found by:** the project; the independent check of known limits showed that its fix missed host names.
 - **Symptom:** With `localhost:P1,localhost:P2`, a run wrote to another cluster that had taken P1.
 - **Cause:** Only literal addresses were compared, and only if the first to answer was itself a member.
 - **Fix:** Every address that the first map does not list is asked for its cluster id. The rule that refuses a silent

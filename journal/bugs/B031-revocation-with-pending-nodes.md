@@ -1,6 +1,6 @@
 # B31: `token revoke` succeeded while nodes still accepted the token
 
-- **Found by:** the project (K33), and confirmed by the independent check of known limits.
+- **Found by:** the project, and confirmed by the independent check of known limits.
 - **Symptom:** The token kept writing through a cut-off minority, after exit status 0.
 - **Cause:** Nodes that had not confirmed were only a warning.
 - **Fix:** The revocation is committed, but the command, Python and HTTP (503) fail with those nodes until a repeat reaches

@@ -1,6 +1,6 @@
 # B43: a client with one address uses whichever cluster has that port
 
-- **Found by:** the project (K10).
+- **Found by:** the project.
 - **Symptom:** A node is down, and a node of another cluster listens on its port. Neither has credentials. `run` writes to the other cluster.
 - **Cause:** The command is identical to one that is meant for the other cluster.
 

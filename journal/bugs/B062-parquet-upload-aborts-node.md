@@ -1,6 +1,6 @@
 # B62: a valid Parquet upload aborted the node
 
-- **Found by:** the independent tests of connectors and of access control; the project had listed the risk (K35).
+- **Found by:** the independent tests of connectors and of access control; the project had listed the risk.
 - **Symptom:** A categorical bool column, or a struct nested 300 deep, ended each node that received the file.
 - **Cause:** The reader followed the embedded Arrow schema into dictionary types that it does not implement, and the panic
   hook aborts the process. The `parquet` crate decodes a schema recursively without a limit.

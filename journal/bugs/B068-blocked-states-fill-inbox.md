@@ -1,6 +1,6 @@
 # B68: lock waiters deadlocked with their holders under memory pressure
 
-- **Found by:** the independent test of execution, and the project itself as K23.
+- **Found by:** the independent test of execution, and the project itself.
 - **Symptom:** No stop ran on a node, while thousands waited for locks.
 - **Cause:** Blocked states could take half of the inbox. Memory pressure then shrank its limit below that, so it admitted no holder.
 - **Fix:** Blocked states count only against their own pool. Its limit shrinks with the inbox, and states above it are dropped and

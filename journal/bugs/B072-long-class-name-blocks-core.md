@@ -5,7 +5,7 @@ Found by the independent test of the language. 10,000 calls with a `namedtuple` 
 Cause: the test for a type fetched its name, which validated all of it as UTF-8.
 
 Fix: `is_type` reads no name. A new class's name is limited to 512 bytes, and the uncharged readers of names truncate the longer
-ones of earlier modules and states. So does a traceback, which reached 25 MB with long function names (lead L13).
+ones of earlier modules and states. So does a traceback, which reached 25 MB with long function names.
 
 Tests: `class_name_is_bounded`, `traceback_is_bounded_for_any_function_name`.
 

@@ -1,6 +1,6 @@
 # B87: a slow feed changed the type of a column
 
-- **Found by:** the project (K13) and the independent test of connectors.
+- **Found by:** the project and the independent test of connectors.
 - **Symptom:** One column had `""`, 1200 and null, or both ints and floats, depending on timing.
 - **Cause:** Later blocks of the sample could change a type after rows were stored.
 - **Fix:** Stored cells fix the type. A later cell that needs another is refused with its line and the `--column-type` that

@@ -1,6 +1,6 @@
 # B89: an HTTP export and its import turn NaN and infinities into strings
 
-**Found by** the project itself (K13).
+**Found by** the project itself.
 
 **Symptom.** `GET /v1/records`, posted again, stored `"NaN"` for the float.
 

@@ -1,6 +1,6 @@
 # B98: a cut link in a grid line of two nodes stalled hops
 
-- **Found by:** the independent check of client histories; the project had excluded lasting cuts from its seeds (K41).
+- **Found by:** the independent check of client histories; the project had excluded lasting cuts from its seeds.
 - **Symptom:** Programs had no result while the status was healthy.
 - **Cause:** Detours came only from the line toward the destination.
 - **Fix:** Any other member follows as a candidate. It sends directly to the destination, because the grid would lead back

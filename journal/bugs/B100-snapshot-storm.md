@@ -1,6 +1,6 @@
 # B100: followers copied snapshots for ever
 
-- **Found by:** the simulator, in seeds 41937 and 93715 (K22).
+- **Found by:** the simulator, in seeds 41937 and 93715.
 - **Symptom:** Replicas copied snapshots for minutes, and the clients did not finish.
 - **Cause:** Seed 93715 passed with the fixes of B96 and B99, but 41937 did not. There, a leader deleted entries that a live
   follower lacked only because it waited for a checkpoint. The snapshot filled its memtables again, so its other shards fell

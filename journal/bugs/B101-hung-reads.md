@@ -1,6 +1,6 @@
 # B101: a leader whose reads hung kept its shard
 
-- **Found by:** the project (K18).
+- **Found by:** the project.
 - **Symptom:** Programs that needed cold pages waited for ever, and the status was healthy.
 - **Cause:** Only syncs and checkpoints were watched.
 - **Fix:** If a load is awaited and none finishes for 10 s, the replicas resign, do not campaign, and report it. A saturated disk

@@ -3,7 +3,7 @@
 **Found by** the independent tests of the connectors and of access and limits.
 
 **Symptom.** 40 gzip imports of 258 KB took 1,500 MiB, and 4 launches of 1.2 million inputs 1,100 MiB. 40 first calls with a
-table at the top level took 2,800 MiB (lead L17).
+table at the top level took 2,800 MiB.
 
 **Cause.** Imports needed a permit only after 256 KiB of compressed bytes, and each had its own window and set of keys. A
 launch was charged its body, a ninth of its memory. Calls and retries compiled without a permit.

@@ -1,6 +1,6 @@
 # B125: 150 stalled downloads take seven times the budget
 
-**Found by** the project itself (K24).
+**Found by** the project itself.
 
 **Symptom.** 150 clients that read nothing of 2 MB results took 1,780 MiB.
 

@@ -1,6 +1,6 @@
 # B139: an upgrade changes the semantics and gas of programs in flight
 
-- **Found by:** the project (K9).
+- **Found by:** the project.
 - **Symptom:** A program that writes back a stale list completes under 0.1.0. If it is in flight during the upgrade, it ends with
   `ConflictError`. A program that is close to its gas budget can likewise end on the other side of it.
 - **Cause:** A job stores its bytecode and its Python library, but each stop runs in the VM of the node's release.
@@ -15,7 +15,7 @@ A fix exists in principle, but each does more harm. None was built.
 
 No stop is lost or repeated; the format fixtures check that. To have one release compute a whole job, let it finish first.
 
-**Second reading.** An independent reader found that the brief's promise holds for its faults, but not across an upgrade, and that equal gas
+**Second reading.** An independent reader found that the promise holds for its faults, but not across an upgrade, and that equal gas
 needs the earlier VM. The reader named a partial fix: select the rules of `ConflictError` by the revision of a program's compiler. It is not
 built, because a job with calls keeps its bytecode for ever, and would keep the lost updates of B3.
 

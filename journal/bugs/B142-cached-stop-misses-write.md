@@ -1,6 +1,6 @@
 # B142: A stop on a read cache misses a write that precedes its arrival
 
-The project had the lead, and the independent test of the core showed it. With pauses of 200 ms, stops read a value that an acknowledged import had replaced.
+The project had suspected it, and the independent test of the core showed it. With pauses of 200 ms, stops read a value that an acknowledged import had replaced.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # B144: a corrupt gzip file stored wrong rows before it failed
 
-- **Found by:** the independent test of clients and connectors. It confirms part of L8.
+- **Found by:** the independent test of clients and connectors.
 - **Symptom:** One flipped bit overwrote a record that the file never named.
 - **Cause:** The checksum follows the data.
 - **Fix:** A regular file is verified before its first row. A stream cannot be, since a feed is stored as it arrives; its

@@ -1,6 +1,6 @@
 # B148: a failed export replaced the previous one with a valid part
 
-- **Found by:** the independent test of clients and connectors. It confirms part of L7.
+- **Found by:** the independent test of clients and connectors.
 - **Symptom:** After SIGTERM, the gzip file had 5% of the records and imported with exit status 0.
 - **Cause:** The first block truncated the file. The command also never synced it.
 - **Fix:** An export goes to an unnamed file, which replaces the path at the end and is synced. A path that a rename cannot

@@ -1,6 +1,6 @@
 # B149: flat JSON Lines and tables accepted mixed currencies
 
-- **Found by:** the independent test of clients and connectors. It confirms part of L8.
+- **Found by:** the independent test of clients and connectors.
 - **Symptom:** `15.00 USD` and `1500 JPY` were stored as plain numbers.
 - **Cause:** Each cell had a format of its own.
 - **Fix:** A declared column shares one `Currency`, as in CSV.

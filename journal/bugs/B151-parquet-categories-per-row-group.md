@@ -1,6 +1,6 @@
 # B151: a file with other categories in each row group was refused
 
-- **Found by:** the independent test of clients and connectors. It confirms part of L20.
+- **Found by:** the independent test of clients and connectors.
 - **Symptom:** "dictionary key overflow".
 - **Cause:** A batch spanned row groups, whose categories together exceeded the key type.
 - **Fix:** Dictionaries are read as their value types (B62).

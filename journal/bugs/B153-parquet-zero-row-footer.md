@@ -1,6 +1,6 @@
 # B153: a footer that counted no rows imported none
 
-- **Found by:** the independent test of clients and connectors. It confirms part of L8.
+- **Found by:** the independent test of clients and connectors.
 - **Symptom:** 0 of 6 rows, with exit status 0.
 - **Cause:** The reader limits its batches to the footer's count.
 - **Fix:** Such a file contradicts itself, and is refused.

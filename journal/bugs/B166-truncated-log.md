@@ -1,6 +1,6 @@
 # B166: A log that ends before its checkpoint is filled with zeros
 
-The project had the lead, and the independent test of the operator's tools showed it. A node whose segment was truncated started as
+The project had suspected it, and the independent test of the operator's tools showed it. A node whose segment was truncated started as
 healthy. It noticed the damage at a later read, after a second node had crashed, and every shard stalled.
 
 ## Cause

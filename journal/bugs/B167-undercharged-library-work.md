@@ -1,6 +1,6 @@
 # B167: three kinds of work far exceeded their gas
 
-Found as the lead L18 by the independent tests of the language and of execution.
+Found by the independent tests of the language and of execution.
 
 | Case | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # B168: an HTTP import accepts bodies that curl has altered
 
-**Found by** the independent test of the connectors (lead L8).
+**Found by** the independent test of the connectors.
 
 **Symptom.** `curl -F` stored the boundary line as a row, and `curl -d @file.csv` succeeded with 0 rows.
 

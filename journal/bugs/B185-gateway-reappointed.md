@@ -1,6 +1,6 @@
 # B185: a client reappointed its failed gateway
 
-- **Found by:** the independent test of membership changes and network faults, by reading (L15).
+- **Found by:** the independent test of membership changes and network faults, by reading.
 - **Symptom:** In a group of two nodes, requests for the second kept going through the failed first.
 - **Cause:** The replacement skipped the destination of the failed request, and so wrapped around.
 - **Fix:** It skips the destination only in a larger group.

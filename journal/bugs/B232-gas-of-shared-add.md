@@ -1,6 +1,6 @@
 # B232: the gas of an `add` under a shared lock matched no serial order
 
-- **Found by:** reading the code (lead L6), and confirmed on three nodes.
+- **Found by:** reading the code, and confirmed on three nodes.
 - **Symptom:** Three atomic programs that add 2^31 to a counter of 0 used 837, 839 and 839 gas one after the other. At once, and with
   `--gas 837`, all three completed, although two are exhausted in every serial order.
 - **Cause:** `add` decoded and encoded the record, and paid for its length, which depends on its ints. A program sees those without

@@ -1,6 +1,6 @@
 # B233: some aborted atomic programs lost what they had printed
 
-- **Found by:** reading the code (lead L10), and confirmed on three nodes.
+- **Found by:** reading the code, and confirmed on three nodes.
 - **Symptom:** A program that printed in two stops and then wrote 200,000 records had `TransactionTooLarge` and no `output`. Nor did
   one that ended as `conflict`, although the manual promises the output of the last attempt.
 - **Cause:** `grant_locks` and `create_final_outcome` replaced the outcome, and copied only its usage.

@@ -1,6 +1,6 @@
 # B234: an undone job with an interrupted retry counted too few results
 
-- **Found by:** lead L10 of the independent tests, confirmed on three nodes.
+- **Found by:** a suspicion of the independent tests, confirmed on three nodes.
 - **Symptom:** A retry of 500 failed programs was killed after 10 launches, and the job was undone. `job status` and `job list` had
   510 completed and no failed programs for good, while `job results` wrote 490 failures too.
 - **Cause:** The counts drop every result that a retry has selected, because its program is planned again. After an undo, the rest

@@ -1,6 +1,6 @@
 # B235: a late batch of a killed import overwrites a later write
 
-**Found by** the independent test with stalled connections (lead L5).
+**Found by** the independent test with stalled connections.
 
 **Symptom.** An import got SIGKILL or SIGHUP while a batch was in a stalled connection or waited for a lock. A later import or program
 wrote one of its keys and succeeded. Then the batch replaced that value.

@@ -1,6 +1,6 @@
 # B266: each page of the history of a large stop unpacks all of it
 
-**Found by** the independent tests (lead L16).
+**Found by** the independent tests.
 
 **Symptom.** After one stop with 433,034 writes, an undo of 4 records took 29 s.
 
@@ -8,7 +8,7 @@
 quadratic.
 
 **Fix.** The history of a program's command is split into blocks of about 256 KiB. Blocks that 0.2.0 has written keep their size.
-The other half of the lead, old values that are read on the core's thread, needed no change here: `WritePrefetch` loads those of
+The other half of the suspicion, old values that are read on the core's thread, needed no change here: `WritePrefetch` loads those of
 long stops and large commits first.
 
 **Test.** `history_of_a_large_stop_has_bounded_blocks` in `crates/meshvm/tests/export/history.rs`.

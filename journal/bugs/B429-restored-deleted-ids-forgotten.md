@@ -1,6 +1,6 @@
 # B429: a recovery forgot the restored ids of deleted jobs without `--forget-jobs`
 
-- **Found by:** the trace of a lead from the independent test of retries and restores.
+- **Found by:** following a suspicion from the independent test of retries and restores.
 - **Symptom:** A backup had one job, which was deleted. After its restore, shard 0 was recovered from an earlier replica.
   `cluster recover` asked for no option, and the repeated job committed 53 of 60 payments twice. [The guard of
   B390](B390-abandon-drops-catalog-of-loaded-records.md) missed the same backup.

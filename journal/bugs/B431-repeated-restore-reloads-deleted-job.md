@@ -1,6 +1,6 @@
 # B431: a repeated restore loaded the results and history of a deleted job
 
-- **Found by:** the trace of a lead from the independent test of retries and restores.
+- **Found by:** following a suspicion from the independent test of retries and restores.
 - **Symptom:** A recovery returned a shard to its load, the job was deleted, and the restore was repeated. Later backups had
   no job and 6,709 of its results, which no command could delete.
 - **Cause:** [The repeat of B310](B310-repeated-restore-omits-jobs.md) loads every program of the backup, and the catalog had

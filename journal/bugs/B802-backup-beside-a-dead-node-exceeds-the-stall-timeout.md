@@ -7,3 +7,6 @@
 - **Fix:** The first stored output of a task also counts as progress. Polls, pages and repeated tasks do not, and both timeouts are unchanged.
 - **What users still see:** An export or a backup ends 10 s later if a node that may have one of its tasks is silent. Each change of the metadata leader starts that wait again.
 - **Second reading:** A task that is redone for a new cut or import round has a new key, and so does count as progress ([changed tests](../decisions/changed-tests.md)).
+- **Per operation:** Each operation now has its own timeout of 30 s, which only its own new tasks reset (`operation_monitor.rs`). A task resets the cluster's timeout only while no node holds a stop.
+  The first version failed seed 20299, which has a memory budget of 5 KB. The metadata leader refused the outputs of an export and an import as `Busy` from the healing on, while it followed the data shards through back-to-back checkpoints.
+  A real node reserves a third of its memtables for small writers, but here that is 355 bytes. So below the least real budget, a second with a checkpoint does not count toward an operation's timeout, as it does not toward the 90 s.

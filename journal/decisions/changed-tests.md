@@ -1,6 +1,6 @@
 # Second reading of tests that were changed after they failed
 
-The reader wrote none of these tests or changes. K36, K37 and K41 belong to the fixes of B38, B131 and B98, and were not read,
+The reader wrote none of these tests or changes. A label such as K36 numbers one finding, which can have several rows. K36, K37 and K41 belong to the fixes of B38, B131 and B98, and were not read,
 except for the two rows that name them.
 
 ## Restored or tightened
@@ -195,7 +195,6 @@ The count of described HTTP operations includes the four new ones.
 A second reader accepted, by reading, the changes for running programs in backups, for exports to a URL and for imports on the nodes. Each is as strict as the test that it replaces.
 `test_export_is_read_back_exactly_and_only_if_it_is_complete` expects the new wording of its message, and the simulator's check of a manifest also requires each file's checksum.
 
-
 `operator_ends_the_stall_that_ok_to_stop_predicts` now starts its nodes with `--pin-delay=86400`, because pins would end that stall without the operator; its assertions are the same. `promises_hold_under_every_kind_of_fault` has a 16th round,
 for `restart-while-pinned`. The fault `restart-beside-dead` no longer waits for a stall if the restarted node has used a pin. In the model's `restart_survivor`, the peer renews its pin after the restarted node has caught up, as rule 3 now requires.
 The simulator's final outage begins only once no replica is pinned, and its operator releases the pins of replaced and removed holders.
@@ -219,6 +218,9 @@ equal backlogs move no leader. The assertion that B398's test has lost follows f
 
 A run has stalled if nothing is committed for 30 s. That now includes the first output of each task of a persisted operation, beside launches, stops and results ([B802](../bugs/B802-backup-beside-a-dead-node-exceeds-the-stall-timeout.md)).
 The 30 s, and the 90 s in which all clients must finish, are unchanged.
+
+The check has since become stricter, and accepts no run that it rejected before. A task counts for the cluster only while no node holds a stop, and each operation also needs a new task of its own every 30 s.
+With a memory budget below that of a real node, seconds with a checkpoint do not count toward the latter. A task that is redone for a new cut still counts for its own operation.
 
 ## The `detach` keyword, and the late upload of an abandoned cut
 
@@ -273,6 +275,8 @@ The model's test `deferred_comparison_also_detects_what_an_uncertain_disk_has_lo
 **Second reading: the check of rollbacks was rejected, and the other changes accepted.** It excused any number of nodes, also running ones that no replica waited for, and so hid wrong answers that the earlier code had prevented ([B993](../bugs/B993-shards-serve-without-several-nodes.md)).
 It now excuses one node, only if all stalled shards wait for that node alone, and only among five or more. That much is needed by any design that serves without the node. It still does not check the detection after that node's return.
 
+`shards_with_all_their_disks_serve_and_keep_their_transfers_for_the_stalled_ones` launched job number 1, which the catalog had skipped. That [now proves a loss](../bugs/B1130-later-job-or-map-hides-a-loss.md), so the test also creates that job before the power cut. Its assertions are the same.
+
 Four nodes now wait. So the lockstep tests of `missing_nodes.rs` set `outside_peer_count_min` to 0 and keep their assertions, and a new one has the default. On four nodes, as in `promises_hold_under_every_kind_of_fault`,
 the fault `power-cut-without-node` waits until the stalled shards name the node. The test of real processes has six nodes, and is unchanged.
 
@@ -316,3 +320,121 @@ The reader wrote none of these changes, and accepts all of them.
 | `groups_follow_the_failure_domains_and_displaced_nodes_are_no_gateways` | It sets the 20 gateways that were the default, since 50 groups do not divide its four domains. The two other tests of gateways follow the groups of 8. |
 
 A second reader accepted the changes of the idle and the balancing test, by reading. The first is weaker per seed. The second ignores the direction of a change, so one fall and rise during the load could pass.
+## The simulator's check of a stop of the old release
+
+It required that some node had adopted the map with the activation. It now also accepts that the stopping node has applied that map, which proves the same commit ([B1085](../bugs/B1085-simulator-rejects-an-early-stop-of-the-old-release.md)).
+A stop before the commit, or with a prepared disk, still fails.
+
+## Resharding
+
+| Test | Change |
+|---|---|
+| The simulator's seeds | 15 of 43 consecutive ones reshard, unless their nodes write less than 64 kB of checkpoints per second: one such seed was still copying after 180 s. Those seeds have no rounds of installations, whose client addresses shards by number. |
+| The simulator's clients | Those that send raw requests follow a partition to its new shard. `ShardRetired` counts as a timeout of a command, because it follows an expired hold of the layout. |
+| The simulator's `is_balanced` | It ignores retired shards, which weigh nothing. |
+| `meshvm chaos` | It finds the hot shard by its partition for each fault. |
+| `every_node_is_replaced_under_load`, `an_empty_founder_without_replicas_gets_the_map_from_members_that_it_does_not_know` | Their nodes have `--no-auto-reshard`, because they count the replicas of a few shards. |
+
+## A second reading of the stall timeout, the balance, the gateways and the sorted imports
+
+The reader wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| A stall timeout per operation | Accepted. The cluster's timeout is reset in fewer cases than before, and the operation's own one only adds failures. |
+| The stop of the old release (B1085) | Accepted. An applied activation is committed, and the disk must still be unprepared. |
+| `is_balanced` with weights, full nodes and retired shards | Accepted. If all weights are 1, a node with two more replicas has a shard that the other lacks, and the exemption for a full node cannot apply, so the counts still differ by at most 1. But the check took its weights from the product, and ignored any shard of weight 0. It now requires a weight for each shard that owns partitions. |
+| The sorted imports of the simulator, whose sizes grow with the row count | Accepted. No check has changed, and imports of fewer than 256 rows keep their sizes. Half of the imports no longer test plain batches. |
+| `missing_nodes.rs` with `outside_peer_count_min` 0 | Accepted. No assertion has changed, and the setting only makes more shards serve. The default has its own test and planted bug. |
+| The gateway test with 20 groups | Weaker, because it no longer ran the default. It now runs both, and with the default exactly 4 of 400 nodes have a gateway in another domain although their own has candidates. |
+| The gateways' rows and columns | Weaker, because it required only that each column is used. It now requires 6 or 7 gateways in each. |
+| The small window of the stopped import | Weaker, because no stop met the default number of parts in flight. A third case has the default window, and requires exactly the reported rows, also if the stop comes too late. |
+
+## Coverage that depended on one seed
+
+A second reader accepted these. Every seed that ran the last phase before still runs it, with the same checks, and the scripted test asserts exact counts.
+
+| Test | Replacement |
+|---|---|
+| `some_seeds_lose_a_retry_that_has_written` reached its case in 1 of 200 seeds | `retry_that_has_written_and_that_the_catalog_loses_is_not_repeated` has four runs, all of which must lose the retry, with the same checks. The last phase now generates its own job, instead of requiring that a random round had failures, so more random seeds run it too. |
+| `old_release_stops_before_the_leader_adopts_the_activation` ran seed 20589 | It asserted only that some old release stops, and failed when the schedule moved. `old_release_on_an_empty_disk_stops_after_the_activation` has 16 runs, of which 7 had such a stop. |
+| `map_of_format_version_1_is_decoded` truncated a map at one length | It truncates it at every length. |
+
+The tests of seeds 4043, 5033, 7209, 20043, 41937 and 93715 assert only their scenarios, or that some round has run. They may have lost the schedule that found their bug.
+
+## Sweeps
+
+| Test | Change |
+|---|---|
+| `meshvm chaos` | It also runs jobs with `--inputs URL`, and imports in sorted runs. Its side workloads now derive their random streams from their names, so a seed gives them other choices. The undo and the combined job of a round had one stream, and three further pairs had one in round 0. The main workload and the faults keep their streams. |
+| The simulator's seeds | 30% of those with client rounds also run sweeps whose programs mostly only read. That changes the schedules of all seeds with client rounds. |
+
+A second reader accepted both, the changes for resharding, and the job that B1130 added to a test of `missing_nodes.rs`, by reading. None removes a check.
+
+## Tests that had stopped catching their planted bugs
+
+In each case a later rule had begun to cover the test's schedule. The switches were not the cause. No test became weaker.
+
+| Planted bug | Cause | Repair |
+|---|---|---|
+| `stalled-load-starts-no-probe` | A record of watermarks was still waiting for its sync, which starts the probe too. | The disk stalls after the nodes have stopped logging. |
+| `resumed-shard-serves-before-it-was-heard` | Rule 12 of [stalled witnesses](stalled-witnesses.md) covers rule 10 once every shard has a leader. | A new test keeps two further shards stalled. |
+| `rejoin-ignores-watermarks` | Rejoin messages also carry each old disk's watermarks to the other, which returns them in the audit. | The bug names the test with one old disk, in which only the rejoin can detect it. |
+| `silent-voter-counts-as-current` | The shard waited for the operator anyway, but an acceptance without `--force` would have ended that. | The test requires the state `RolledBack`. |
+
+## Planted bugs that few seeds reach
+
+Twenty-four planted bugs of cuts, locks, reshards, upgrades, caches and local results now name a lockstep or unit test. Most had been missed by 40 seeds or more, and the rest were new or need a build of their own. Each test passes without its bug and fails with it.
+The seeds and their checks are unchanged, but `check_planted_bugs.py` no longer shows whether seeds still find these bugs.
+
+## A power cut without a node during a reshard
+
+With five nodes or more, the fault `power-cut-without-node` required that all shards without a replica on the missing node serve. The manual promises the opposite while that node has a new shard of a reshard ([B1236](../bugs/B1236-power-cut-during-a-reshard-fails-chaos.md)).
+In that case the fault now has the check of four nodes: each stalled shard names `--without-node`. As before, half of the faults then require that `accept-disks --without-node` succeeds, and the others start the node. The timeout and the random choices are unchanged.
+
+**Second reading: accepted after a correction.** The first version also relaxed the check if that new shard had a leader, although the audit then does not wait. The shard must now be leaderless and name the option.
+It also missed a new shard with a replica that is moving to the missing node, which failed one run with seed 2. That counts now. The reader wrote this correction, and [another reader](#a-second-reading-before-the-release) has accepted it.
+
+## A second reading of the last changes for 0.3.0
+
+The reader wrote none of these changes, and judged them by reading.
+
+| Change | Verdict |
+|---|---|
+| The simulator's final export does not wait for an automatic reshard while the members run two releases | Accepted. The product starts none until all installed versions are equal, so the old wait could not end. A reshard that has begun is still awaited, and the checks of the export are unchanged. |
+| `request_kinds.rs` exempts `CloseSeries` | Accepted. The request is new, so no coverage is lost, and `successor_closes_the_cuts_of_coordinators_that_failed_while_opening_them` requires it. That test has mock shards, and a lockstep test in `lost_cuts.rs` sends the request to real ones. |
+| The scripted lost retry | Accepted, and stricter. It requires exact counts in four runs, instead of one occurrence in 200 seeds. |
+| The scripted stop of an old release | Accepted. It has the old assertion, over 16 schedules. Like the old test, it does not assert that a stop precedes the leader's adoption of the map, which was the case of B1085. |
+| The random streams of the side workloads of `meshvm chaos` | Accepted. No check, limit or distribution has changed, and workloads that shared a stream are now independent. |
+| The final export does not wait for an automatic reshard while fewer than three usable nodes leave a move unfinished | Accepted. The product starts none while a move is pending. With three usable nodes, a stuck move still fails the run. |
+| Seconds in which a reshard sends records do not count toward the simulator's stall timeout | Accepted, although it is weaker in that case. It needs a budget below that of a real node, a checkpoint in the same second and no pending stop, and it pauses the timeout without resetting it. A copy that restarts for ever fails only at the limit of 900 s. |
+| The loss of the catalog wipes the current replicas of the metadata shard | Accepted. The recovery is still required, and the wipe now always causes the loss. |
+
+## The preview of a stop that runs out of gas
+
+The reference run of `meshvm chaos` now previews such a stop with the program's own journal entries, without which it raised a conflict that no node can see ([B1246](../bugs/B1246-chaos-rejects-a-right-gas-exhaustion.md)).
+The comparison with the result is unchanged.
+
+## Failures of the final seeds that were the simulator's
+
+A [second reader](#a-second-reading-of-the-last-changes-for-030) accepted all three. Each seed passes with its change, on the commit on which it had failed ([final seeds](final-seeds-0-3-0.md)).
+
+| Seeds | Defect of the check | Change |
+|---|---|---|
+| 10316 and 18824, `--beyond-promise` | The loss of the catalog wiped the founding replicas of the metadata shard, after the balancer had moved one. So no recovery was needed, which counted as a failure. | It wipes the current replicas. |
+| 11867 | The last export waited for an automatic reshard. With one node dead and one being removed, two remained, so the moves could not end, and the reshard waits for those as the manual says. | The export does not wait while fewer than three nodes are usable and a move is pending. |
+| 70, in CI | The workload drew one pause after another without a bound, here 14, and went on for 30 s after its job had ended. That counted as a stall. | It pauses a job at most 8 times, which changes 1% of those rounds. |
+| 12899 and 13060 | A reshard copied pages of under 1 KB between checkpoints of up to 0.35 s, and advanced throughout. It was the only work for 30 s, which counted as a stall. | Below the least real memory budget, a second with a checkpoint and with copied bytes, and without a pending stop, does not count. A copy that repeats itself for ever now fails after 900 s instead of 30 s. |
+
+## A second reading before the release
+
+The reader wrote none of these changes. Seed 70 was traced on the old workload, and the others were judged by reading.
+
+| Change | Verdict |
+|---|---|
+| At most 8 pauses of a job (5d50dfec) | Accepted: the test was wrong, and the stall hides no product bug. The last `run` ended at 33.5 s. In the following 30 s only the loop of pauses ran, and each of its commands succeeded unless the simulator killed it. The check of stalls counts none of them as progress. The 30 s and the checks of each pause are unchanged. |
+| A power cut without a node during a reshard (b09d9231, 131dda4f) | Accepted. It is weaker only where the audit waits by its documented rule: a new shard is leaderless, has the missing node, and names `--without-node`. The wait itself remains a limit of the product (B1236). |
+| The feed is not compared after `--timeout` (131dda4f) | Accepted. The outcome of the feed is then an error, not a success. |
+| The preview of a stop that runs out of gas (f95c2033) | Accepted: the checker was wrong. A node runs the stop on the whole partition, which has the program's earlier entries, and the old copy lacked them. The preview still has to run out of gas, with the same usage apart from the gas. The saved history was not replayed again. |
+| `stalled_loads::stall_leader` waits 4 s instead of 1 s (0a39044a) | Accepted, and stricter. The wait precedes the stall, so that only the load can start the probe. No assertion or timeout has changed. |
+| `voter_that_fails_after_its_rejoin_is_judged_by_its_timeline` (0a39044a) | Accepted, and stricter. It requires the state `RolledBack` instead of any audit. |

@@ -18,7 +18,7 @@ and lacks only the relayed watermarks of B700 and the fixes B701, B720 and B721.
 | `lone --programs 100`, median of a program of 20 hops (ms) | 45.3, 43.1, 41.1, 45.8 | 33.3, 30.1, 41.4, 33.0 |
 | `atomic-counter --programs 50000`, CPU per stop (µs) | 128, 127, 121, 130 | 125, 120, 128, 121 |
 
-The times of `main` are equal within their spread. The states send 13% more bytes in `main` and 20% more in `scan`; the study of the read set had predicted 14% for `main`.
+The times of `main` are equal within their spread. The states send 13% more bytes in `main` and 20% more in `scan`; an earlier estimate for the read set had predicted 14% for `main`.
 That matters more between machines, where it is not measured yet.
 
 Builds without link-time optimization had shown 25 to 55% more CPU time for atomic adds than the release build of `027f131`. With equal builds there is no difference.

@@ -45,7 +45,7 @@ With the changes to the relays alone, 150 nodes took 459, 1,736 and 1,377 ms. A 
 ## What failed
 
 - A detour through the third zone first returned to the grid, which led it back into the cut. That job took 3.3 s. The node in the third zone is now the last relay, and a relay reports a lost channel.
-- The client's early detour first made the recovery from a complete partition slower, because the follower's connection was in TCP's backoff too. It is now tried only at a node's first silence, and replaces silent connections meanwhile.
+- The client's early detour first made the recovery from a complete partition slower, because the follower's connection was in TCP's backoff too. It was then tried only at a node's first silence (until [B1205](../bugs/B1205-one-detour-per-request.md)), and replaces silent connections meanwhile.
 
 ## Load or cause
 
@@ -67,4 +67,4 @@ as the first run. So these runs show neither a remaining cause nor that the targ
 ## Open
 
 While a zone is away for 2 s of every 6 s, calls to the nodes of that zone must wait 2 s, and TCP's next retransmission comes after 3 s. Calls of up to 12.7 s were not traced. Their probable cause is
-[fixed](../bugs/B980-silent-client-connections.md).
+[fixed](../bugs/B980-silent-client-connections.md). [The quiet runs](scenarios-0-3-0.md) have the later figures.

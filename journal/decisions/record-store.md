@@ -21,7 +21,7 @@ A node of the main job has 22.5 million parcels, one core, 4 GiB and 3,000 IOPS.
 | Who writes a snapshot's files? | The receiver's checkpoints. The bytes count as a memtable, so the limits on memory and on slow disks, and the crash rules, apply unchanged. | A second channel to the store thread, with its own flow control |
 | What does a repeated snapshot reuse? | Complete files, by hash: the replica's own, and those of an abandoned attempt for 30 s, also across a restart | Parts of files, which have at most 16 MiB |
 | Which thread merges? | The store thread, in steps. All transactions have one writer, and the core sees states in commit order. | A third thread, which on one core gains nothing |
-| When is an old store converted? | At the start, before the node serves | While it serves, with LMDB as the base, as the study proposed. That keeps a second read path for good. |
+| When is an old store converted? | At the start, before the node serves | While it serves, with LMDB as the base, as a first design proposed. That keeps a second read path for good. |
 | How do the old records leave LMDB? | A compaction that skips them, so the time follows the other keys | Deleting 22.5 million keys, which frees no space |
 | How much free space must a conversion have? | The store's used pages, checked before `node.json` changes, so that the old release still starts after a refusal | An estimate from a sample. Parcels need a thirteenth of that space, but a wrong estimate would strand the directory between two releases. |
 
@@ -78,7 +78,7 @@ at random moments of their conversions, and the export was then equal to the one
 
 ## An independent test
 
-The tester wrote none of the record store. [The second reading](changed-tests.md#the-record-store) has the tests that it changed. No run lost, resurrected or changed a record.
+This test was written independently of the record store. [The second reading](changed-tests.md#the-record-store) has the tests that it changed. No run lost, resurrected or changed a record.
 
 | Run | Extent |
 |---|---|

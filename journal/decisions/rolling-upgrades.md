@@ -7,8 +7,8 @@ separated the nodes. The handshake negotiated a wire version, but no encoder rea
 
 ## The gate
 
-The design is that of the replication study: a release supports two cluster versions, produces the active one, and `cluster upgrade` marks all directories before the metadata shard activates the next.
-These parts differ from the study.
+The design was first modelled on its own: a release supports two cluster versions, produces the active one, and `cluster upgrade` marks all directories before the metadata shard activates the next.
+These parts differ from that first design.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -19,10 +19,10 @@ These parts differ from the study.
 | Who drives the phases? | The client. Both requests are idempotent, and the second names the last node that the client has seen. | A pending version in the map. It would activate the version at some later restart, without an operator. |
 | How does a new cluster get the newest version? | `cluster init` and `cluster up` run `cluster upgrade`. | Activation in `Initialize`: publishing it changes the map, which the other nodes of an unfinished initialization take for data. |
 
-The study also links the previous VM, so that a program keeps the results and gas of the release that started it. That is not built. The contract stays that later stops use the new rules. The first release that
+The first design also links the previous VM, so that a program keeps the results and gas of the release that started it. That is not built. The contract stays that later stops use the new rules. The first release that
 raises `VM_VERSION` must pass the active version to the VM and the compiler, and one that changes the Unicode tables or a pinned library must keep the old ones until the activation.
 
-`UpgradeModel` has 2,108 states, and fails without any of its five rules. It was written after the code, because the study's model already covered the two phases, and it found nothing new.
+`UpgradeModel` has 2,108 states, and fails without any of its five rules. It was written after the code, because the first design's model already covered the two phases, and it found nothing new.
 In the simulator, 12 of 37 consecutive seeds mix two releases. Of 150 seeds, 19 activated the version, 39 had a refused command, and in 6 the old release exited on a lost disk.
 
 ## Golden files

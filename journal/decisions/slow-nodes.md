@@ -34,7 +34,7 @@ Debug builds on a 32-core machine with a load average of 70 to 140 from other wo
 | Syncs of 200 ms | 0.22 | 1.15, 0.65 |
 | Is killed, as a control | 1.25 | 1.17, 0.56 |
 
-The second run missed the target of 0.7. The slow node led nothing in it either, and its control was lower still, which points to the other load. A quiet machine has not confirmed that.
+The second run missed the target of 0.7. The slow node led nothing in it either, and its control was lower still, which points to the other load. [A quiet machine](scenarios-0-3-0.md) later gave at least 0.80.
 
 In the simulator, a job on 18 nodes took 276 ms without a fault, 266 ms beside a node that runs 20% of the time, and 272 ms beside syncs of 200 ms, once the verdict was in effect.
 

@@ -1,6 +1,6 @@
 # An audit beside a stalled shard
 
-The model is `meshvm-model/src/stalled_witness.rs`, and the code `meshvm-core/src/recovery/stall.rs`. A [review](#review) added rules 8 to 10, and the search for [a simpler design](#what-was-built) changed how rules 2 and 6 to 8 are met. A [review of the code](#review-of-the-code) added rules 11 to 13.
+The model is `meshvm-model/src/stalled_witness.rs`, and the code `meshvm-core/src/recovery/stall.rs`. A [review](#review) added rules 8 to 10, and the search for [a simpler design](#what-was-built) changed how rules 2 and 6 to 8 are met. A [review of the code](#review-of-the-code) added rules 11 to 13, and [late evidence against shard 0](#jobs-and-maps-of-a-provisional-metadata-shard) rules 14 and 15.
 
 ## Problem
 
@@ -80,9 +80,6 @@ damaged the evidence, only the missing node has it, which is the case above. So 
 
 The replicas wait 5 s before they answer, so that an ordinary start hears all nodes first. No promise depends on that time.
 
-The metadata shard's last job and map version are compared with their current values, not with logged ones. A paused leader of W can log the launch of a new job, which would then be a false alarm, and only `cluster recover` ends that.
-The number of a lost job is [not reused](job-identity.md#a-lost-jobs-number-b450) either way.
-
 In one run of a development build with 18 nodes under two jobs, of which 17 returned, 61 of 73 shards served without an operator, where none had. `cluster accept-disks --without-node 18` brought back
 the other 12 in 0.9 s, and all 25,000 writes were correct.
 
@@ -144,6 +141,27 @@ What remains needs all of these. Before this design, the node of the last item h
 3. The one node that has such evidence is missing for 5 s after the restart.
 
 Rules 11 and 13 only remove confirmations, and rule 12 only adds a wait. The model has one missing node and one audited shard, so it has none of the three.
+
+## Jobs and maps of a provisional metadata shard
+
+The deferred comparison first used the current last job and map version of shard 0, so anything that it created meanwhile hid a loss ([B1130](../bugs/B1130-later-job-or-map-hides-a-loss.md)). The options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Compare with the values at the confirmation, as rule 6 does | Refuted. The missing node adopts the new map as soon as it returns, and a paused leader of W can log the launch of a new job. Both would be false alarms, which only `cluster recover` ends. |
+| Also accept everything that was created since | Not enough. A new map has the version of the lost one, and the witness keeps only its highest job and its latest map. |
+| Look the witness's job up in the catalog | Rejected. A deleted job is not there. |
+| The missing node refuses a map that has skipped its own | Rejected. Shard 0 may have moved to nodes that only the new map names, which would then never hear the evidence. |
+| **Skip numbers, record the skips, and let the witness keep what preceded them** | Chosen. It needs no message or commit of its own unless something is lost. |
+
+14. **Jobs.** While shard 0 has a list, its job counter stores each range that it [skips](job-identity.md#a-lost-jobs-number-b450), and each skip is at least twice the largest ordinary one. A job in such a range contradicts it.
+    Every shard keeps the values of its last job before its latest 16 increases of 2^20 or more, and reports them too.
+15. **Maps.** While shard 0 has a list, the first map of each epoch skips 2^20 to 2^21 versions. All later maps name that range, until a recovery restarts shard 0. A node that adopts a map which has skipped its own
+    keeps the old version, also across restarts. It answers audits with that version, and sends it to the leader at each heartbeat, because the last round need not hear that node.
+
+Both rules report only numbers that the surviving history has never assigned, so a power cut without a loss cannot trigger them. They rest on random numbers only if the lost history had such a skip too, or more than two ordinary ones.
+A paused leader could also displace a lost job from its 16 values, by logging 16 new jobs that are each 2^20 numbers apart before it learns that it is deposed.
+The model has neither jobs nor maps, so three lockstep tests and five planted bugs check these rules.
 
 ## What the model omits
 

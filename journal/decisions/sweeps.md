@@ -54,9 +54,46 @@ The changes were not measured one by one. A profile of 16 records per partition,
 
 The rest has no part above 3%.
 
-## What remains
+## What remained
 
-- The 100 µs are not shown. The next step would be one command for a program whose stops are all on its home, instead of three with two transfers.
+- The 100 µs are not shown. The next section adds one command for a program that only reads its home, instead of three with two transfers.
 - Retained bytes still grow with the number of partitions: each program keeps its input hash, its id, its counts and its trace. Store sizes suggest about 150 bytes per replica. Ranges of statuses
   would end `program trace` and `job profile` for such jobs.
 - On that loaded machine, 100 programs of 10 hops took 0.3 s alone, and a median of 2.0 s beside the client's sweep and 1.9 s beside the nodes' one. That misses the limit of twice the time, and needs a quiet machine.
+
+## One command per reader, a larger window, and yielding
+
+**Problem.** The sweep took 185 s on 400 machines, with a third of each core in use. A large job runs 1,024 programs per node, and each took three commits in sequence. A commit first waits for the one in flight.
+At about 90 ms per commit that allows 2,500 programs per second and node, which is the measured rate.
+
+Four local nodes with `--spans-hosts` and 35 ms added to each `fdatasync` show the same: 1,750 programs per second and node, with a quarter of a core. They had 400,000 partitions of `bench full-size`.
+The rows are single runs of one build without LTO, with a switch per change. The nodes were not pinned, and the load average was 140 to 170 on 32 cores. So times below 20 s are limited by the CPU.
+
+| Change | Time (s) | CPU time per program (µs) |
+|---|---|---|
+| None | 57.4 | 147 |
+| One command for a reader of its home | 26.0 | 102 |
+| That, and 2,048 running programs per node (chosen) | 19.0 | 94 |
+| 4,096 | 19.5 | 96 |
+| 4,096, and pages of 4,000 names instead of 1,000 | 20.9 | 99 |
+
+With all changes, and alternating with the build before them, which had LTO, the sweep took 31.6, 21.2 and 24.4 s against 64.9 and 52.4 s, and 103, 101 and 103 µs against 127 and 121. The load averages were 90 to 170.
+
+Admitting a local transfer before its commit would also help programs that write. It was not built, because the leader would have to predict sequence numbers and log indexes.
+
+Of the remaining CPU time, the fold has 28%, the stop 17%, checkpoints 12%, applying entries 11% and listing 4%. Sorting has 13%, because the top 100 have equal weights, which the comparison of first ints does not decide.
+
+**Small jobs.** 100 programs of 10 hops took 0.13 to 0.17 s alone on those nodes, without the added delay. The first four rows have pauses of 0.5 s between them, and the others of 0.05 s and a tenth of the partitions.
+
+| The sweep | Median beside it (s) | Ratio | Programs per second and node |
+|---|---|---|---|
+| Before | 1.52 | 10 | 3,400 |
+| One command, no yielding | 0.80 | 6.2 | 5,300 |
+| Yields, with 60 gas per µs | 0.66 | 3.9 | 3,700 |
+| 30 | 0.47 | 3.6 | 3,000 |
+| 30, and one start per step | 0.33 | 2.7 | 1,400 |
+| 15 (16 was chosen) | 0.24 | 1.7 | 840 |
+| 4 | 0.17 | 1.2 | 240 |
+
+So the guard costs a sweep most of its speed for as long as other jobs keep a node busy. A stop therefore makes it yield for only 20 ms, and a higher priority ends the yielding. A limit on the running programs
+was rejected for this, because its effect depends on the commit latency. The listing does not yield, and one small job of each run took 0.7 s near the start of the sweep.

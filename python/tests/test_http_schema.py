@@ -206,6 +206,8 @@ def test_every_operation_matches_its_schema(api: Api, tmp_path: Path) -> None:
     api.send_request("DELETE /v1/jobs/all")
     upgrade = api.send_request("POST /v1/cluster/upgrade")
     assert upgrade["previous_version"] == upgrade["cluster_version"]
+    shard_count = api.send_request("GET /v1/cluster")["data_shard_count"]
+    assert api.send_request(f"POST /v1/cluster/reshard?shards={shard_count}")["kind"] == "reshard"
     api.send_request("POST /v1/tokens", {"name": "unchecked", "role": "reader"}, 400)
     # These need credentials; see test_tokens.py.
     assert set(api.operations) - api.succeeded_operations == {("post", "/v1/tokens"), ("delete", "/v1/tokens/{name}")}

@@ -42,6 +42,13 @@ def test_upgrade_needs_the_admin_role(admin: Client, address: str, credentials: 
     assert report["previous_version"] == report["cluster_version"] >= 4
 
 
+def test_reshard_needs_the_admin_role(admin: Client, address: str, credentials: Path) -> None:
+    writer = Client(address, credentials=credentials, token=admin.create_token("no-reshards", role="writer"))
+    with pytest.raises(MeshvmError, match="needs the role admin"):
+        writer.reshard_cluster(5)
+    assert admin.reshard_cluster(5)["state"] == "succeeded"
+
+
 def test_python_client_has_its_role_until_revocation(admin: Client, address: str, credentials: Path) -> None:
     reader = Client(address, credentials=credentials, token=admin.create_token("notebook", role="reader"))
     assert ("notebook", "reader") in [(token["name"], token["role"]) for token in admin.list_tokens()]
@@ -83,6 +90,7 @@ def test_each_http_operation_needs_its_role(admin: Client, address: str, credent
         (anonymous, reader, "POST /v1/feeds/roles/changes", {}),
         (writer, root, "POST /v1/feeds", {"name": "changes"}),
         (writer, root, "DELETE /v1/feeds/changes", None),
+        (writer, root, "POST /v1/cluster/reshard?shards=12", None),
         (writer, root, "GET /v1/tokens", None),
         (writer, root, "POST /v1/tokens", {"name": "other", "role": "admin"}),
         (writer, root, "DELETE /v1/tokens/root", None),

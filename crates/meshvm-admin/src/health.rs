@@ -24,6 +24,10 @@ pub struct ClusterHealth {
     /// is incomplete.
     pub is_healthy: bool,
     pub cluster_version: u32,
+    /// The shards that own partitions.
+    pub data_shard_count: u32,
+    /// Whether a reshard is running or about to start, or its old shards still have records.
+    pub is_resharding: bool,
     /// The shards with a replica that is moving to another node.
     pub move_count: usize,
     /// The shards that must replace a replica, for which no node has the disk space.
@@ -123,10 +127,16 @@ impl ClusterHealth {
                 }
             })
             .collect();
+        // An automatic reshard waits for the upgrade, whose steps wait for this.
+        let is_upgrading = nodes.iter().filter_map(|node| node.installed_version).collect::<BTreeSet<_>>().len() > 1;
         let mut health = Self {
             is_available: shards.iter().all(|shard| shard.leader.is_some()),
             is_healthy: false,
             cluster_version: map.get_cluster_version(),
+            data_shard_count: map.data_shard_count(),
+            is_resharding: (map.resharding.is_due && !is_upgrading)
+                || map.resharding.plan.is_some()
+                || nodes.iter().any(|node| node.gauges.get("resharding_shards") > Some(&0)),
             move_count: map.count_moves(),
             shards_without_space,
             nodes,
@@ -159,9 +169,10 @@ impl ClusterHealth {
         ))
     }
 
-    /// Whether no replica is moving or waits for disk space, and no changed failure domain is about to move any.
+    /// Whether no reshard is running, no replica is moving or waits for disk space, and no changed failure domain is about to move any.
     pub fn has_final_placement(&self) -> bool {
         self.move_count == 0
+            && !self.is_resharding
             && self.shards_without_space.is_empty()
             && self.nodes.iter().all(|node| node.pending_failure_domain.is_none())
     }

@@ -1,5 +1,6 @@
 //! Runs the `meshvm` executable as a user would, and records what it is asked and what it answers.
 
+use std::fmt;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::PathBuf;
@@ -275,21 +276,38 @@ impl Clients<'_> {
     }
 }
 
-/// Repeats a command until its exit code is at most `exit_code_max`, and returns whether that was before the deadline.
+/// The command with this command line has not succeeded before the deadline, so its output is incomplete.
+#[derive(Debug)]
+pub(crate) struct CommandTimeout(String);
+
+impl fmt::Display for CommandTimeout {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "`meshvm {}` has not succeeded within --timeout", self.0)
+    }
+}
+
+impl std::error::Error for CommandTimeout {}
+
+/// Moves a [`CommandTimeout`] to `problems`, so that the other workloads are still checked, and returns any other error.
+pub(crate) fn record_timeout(outcome: Result<()>, problems: &mut Vec<String>) -> Result<()> {
+    outcome.or_else(|error| error.downcast::<CommandTimeout>().map(|timeout| problems.push(timeout.to_string())))
+}
+
+/// Repeats a command until its exit code is at most `exit_code_max`. Fails with [`CommandTimeout`] at the deadline.
 pub(crate) fn retry_command<T: DeserializeOwned + Send>(
     clients: &Clients<'_>,
     command_line: &str,
     exit_code_max: i32,
     mut receive: impl FnMut(Vec<(Duration, T)>),
-) -> Result<bool> {
+) -> Result<()> {
     while !clients.is_past_deadline() {
         let Execution { exit_code, lines, .. } =
             clients.execute(&Vec::from_iter(command_line.split_whitespace()), None)?;
         receive(lines);
         if exit_code.is_some_and(|code| code <= exit_code_max) {
-            return Ok(true);
+            return Ok(());
         }
         thread::sleep(RETRY_DELAY);
     }
-    Ok(false)
+    Err(CommandTimeout(command_line.to_owned()).into())
 }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use meshvm_admin::{LocalCluster, LocalNode, QUERY_TIMEOUT, wait_until};
-use meshvm_protocol::{AuditState, NodeId, REPLICA_COUNT, ShardId};
+use meshvm_protocol::{AuditState, NodeId, REPLICA_COUNT};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -106,7 +106,7 @@ pub(crate) struct Injector<'a> {
     pub peer_blocker: PeerBlocker,
     /// Holds the old copy of a data directory.
     pub directory: &'a Path,
-    pub hot_shard: ShardId,
+    pub hot_partition: String,
     pub recovery_timeout: Duration,
     pub rng: SmallRng,
 }
@@ -116,7 +116,9 @@ impl<'a> Injector<'a> {
     pub(crate) fn prepare_fault(&mut self, kind: FaultKind) -> Result<Fault> {
         let random_node = self.cluster.nodes().choose(&mut self.rng).expect("a cluster has nodes").id;
         let shards = self.cluster.monitor().get_health().map(|health| health.shards).unwrap_or_default();
-        let hot_leader = shards.iter().find(|shard| shard.id == self.hot_shard).and_then(|shard| shard.leader);
+        let hot_shard =
+            self.cluster.monitor().get_cluster_map().ok().map(|map| map.locate_partition(&self.hot_partition));
+        let hot_leader = shards.iter().find(|shard| Some(shard.id) == hot_shard).and_then(|shard| shard.leader);
         let node = if self.rng.random() { hot_leader.unwrap_or(random_node) } else { random_node };
         let has_old_copy = matches!(kind, FaultKind::Rollback | FaultKind::RollbackBesideRestart);
         if has_old_copy {
@@ -254,13 +256,23 @@ impl<'a> Injector<'a> {
             FaultKind::PowerCutWithoutNode => {
                 cluster.kill()?;
                 self.restart_nodes(peers(), duration)?;
-                // A shard also needs a running node besides its own three.
-                let may_serve = peers().count() > REPLICA_COUNT;
+                let names_node = |shard: &meshvm_admin::ShardHealth| {
+                    shard.problems.iter().any(|problem| problem.contains("--without-node"))
+                };
                 let result = wait_until("the shards serve or name the missing node", self.recovery_timeout, || {
-                    Ok(cluster.get_health().shards.iter().all(|shard| {
-                        let names_node = shard.problems.iter().any(|problem| problem.contains("--without-node"));
+                    let (map, health) = (cluster.monitor().get_latest_statuses(cluster.map()).0, cluster.get_health());
+                    let has_stalled_new_shard = map.resharding.plan.is_some_and(|plan| {
+                        let mut new_shards = health.shards.iter().filter(|shard| plan.target.has_shard(shard.id));
+                        // A replica that is moving to `node` stalls its shard too.
+                        new_shards.any(|shard| {
+                            shard.leader.is_none() && map.get_replica_set(shard.id).has_node(node) && names_node(shard)
+                        })
+                    });
+                    // A shard needs a running node besides its own three, and waits for the new shards of a reshard.
+                    let may_serve = peers().count() > REPLICA_COUNT && !has_stalled_new_shard;
+                    Ok(health.shards.iter().all(|shard| {
                         let is_stalled = shard.replicas.contains(&node);
-                        shard.leader.is_some() || if may_serve { is_stalled } else { !is_stalled || names_node }
+                        shard.leader.is_some() || if may_serve { is_stalled } else { !is_stalled || names_node(shard) }
                     }))
                 });
                 thread::sleep(duration);

@@ -49,7 +49,7 @@ pub(crate) fn run_consumers(
 ) -> Result<Vec<FeedConsumer>> {
     thread::sleep(rng.random_range(Duration::ZERO..READ_DURATION_MAX));
     let command = format!("feed create {FEED_NAME} --snapshot --json");
-    ensure!(retry_command::<Value>(clients, &command, 0, drop)?, "the feed was not created before the deadline");
+    retry_command::<Value>(clients, &command, 0, drop)?;
     let mut consumers = Vec::from_iter((0..PART_COUNT).map(|_| FeedConsumer::new(is_in_ticket_order)));
     while !is_finished.load(Ordering::Relaxed) {
         let (index, kill_delay) =
@@ -73,10 +73,9 @@ pub(crate) fn compare_with_export(
         }
         consumer.counts_by_kind.iter().for_each(|(kind, count)| *counts.entry(kind.clone()).or_default() += count);
     }
-    let is_exported = retry_command::<Record>(clients, "export", 0, |lines| {
+    retry_command::<Record>(clients, "export", 0, |lines| {
         exported = lines.into_iter().map(|(_, record)| ((record.partition, record.key), record.value)).collect();
     })?;
-    ensure!(is_exported, "no export has succeeded before the deadline");
     compare_replica(&consumers, &exported).map(|()| counts).map_err(Error::msg)
 }
 

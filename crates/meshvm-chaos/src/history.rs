@@ -21,6 +21,12 @@ pub(crate) struct History {
     pub fenced_feeds: Vec<FencedFeed>,
     /// The number of imports of URLs, or the violation that has ended them.
     pub url_import_outcome: Option<Result<usize, String>>,
+    /// The same for imports in sorted runs.
+    pub sorted_import_outcome: Option<Result<usize, String>>,
+    /// The same for jobs with inputs at a URL.
+    pub url_job_outcome: Option<Result<usize, String>>,
+    /// The same for the reshards that have succeeded.
+    pub reshard_outcome: Option<Result<usize, String>>,
     /// The number of the feed's changes of each kind, or its first violation.
     pub feed_outcome: Option<Result<std::collections::BTreeMap<String, u64>, String>>,
     pub backup_rounds: Vec<BackupRound>,

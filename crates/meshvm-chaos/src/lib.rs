@@ -13,9 +13,10 @@
 //! | `workload`, `history`, `checks` | The main workload, what its clients received, and its checkers |
 //! | `clients` | Runs commands, and records them in the history |
 //! | `url_exports` | Exports that the nodes write, for the checker of `transactions` |
-//! | `backups`, `bad_programs`, `feeds`, `repeats`, `transactions`, `undo`, `url_imports`, `writers` | The other workloads, each with its checker |
+//! | `backups`, `bad_programs`, `feeds`, `repeats`, `reshards`, `transactions`, `undo`, `url_imports`, `writers` | The other workloads, each with its checker |
 //! | `trees` | The workload with children, which it also undoes |
 //! | `combining`, `calls` | The workloads with `--combine` and with start timeouts |
+//! | `sorted_imports`, `url_inputs` | Large imports through a client, and jobs with `--inputs URL` |
 //! | `report`, `load` | The outcome of a run, and the rounds that start the workloads |
 
 mod backups;
@@ -36,12 +37,15 @@ mod peer_blocker;
 mod reference;
 mod repeats;
 mod report;
+mod reshards;
+mod sorted_imports;
 mod transactions;
 mod trees;
 mod undo;
 mod upgrade;
 mod url_exports;
 mod url_imports;
+mod url_inputs;
 mod workload;
 mod writers;
 
@@ -55,8 +59,9 @@ use meshvm_transport::Credentials;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use crate::checks::check_loop_outcome;
 pub use crate::checks::{Promise, Verdict};
-use crate::clients::Clients;
+use crate::clients::{Clients, record_timeout};
 use crate::counters::sample_counters_during;
 pub use crate::faults::FaultKind;
 use crate::faults::Injector;
@@ -119,7 +124,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     let mut report = record_history(options, &clients, &transactions, cluster.as_ref(), &monitor)?;
 
     (options.print_progress)("restoring the backups");
-    backups::restore_backups(&clients, options)?;
+    record_timeout(backups::restore_backups(&clients, options), &mut report.problems)?;
 
     (options.print_progress)("checking the history");
     let history = clients.lock_history();
@@ -133,11 +138,16 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
         .push(bad_programs::check_bad_jobs(&history.bad_jobs, history.final_records.as_deref().unwrap_or_default()));
     report.verdicts.push(undo::check_undo_rounds(&history.undo_rounds, &history.pipeline_undos));
     report.verdicts.push(writers::check_fenced_feeds(&history.fenced_feeds));
-    report.verdicts.push(url_imports::check_url_imports(history.url_import_outcome.as_ref()));
+    report.verdicts.extend([
+        check_loop_outcome(Promise::UrlImportsAreExact, history.url_import_outcome.as_ref(), "imports"),
+        check_loop_outcome(Promise::SortedImportsAreExact, history.sorted_import_outcome.as_ref(), "imports"),
+        check_loop_outcome(Promise::UrlInputsRunOnce, history.url_job_outcome.as_ref(), "jobs"),
+    ]);
     report.verdicts.push(backups::check_backup_rounds(&history.backup_rounds));
     report.verdicts.push(trees::check_tree_rounds(&history.tree_rounds));
     report.verdicts.push(combining::check_combined_rounds(&history.combined_rounds));
     report.verdicts.push(calls::check_call_rounds(&history.call_rounds));
+    report.verdicts.push(check_loop_outcome(Promise::ReshardsAreWhole, history.reshard_outcome.as_ref(), "reshards"));
     report.verdicts.push(feeds::check_feed(history.feed_outcome.as_ref()));
     report.passed = report.problems.is_empty() && report.verdicts.iter().all(|verdict| verdict.violation_count == 0);
     report.log_directory = options.log_directory.clone();
@@ -172,7 +182,7 @@ fn record_history(
         cluster,
         peer_blocker: PeerBlocker::new(clients.scope.directory()),
         directory: clients.scope.directory(),
-        hot_shard: map.locate_partition(&clients.workload.format_partition(0)),
+        hot_partition: clients.workload.format_partition(0),
         recovery_timeout: options.timeout,
         rng: SmallRng::seed_from_u64(options.seed.rotate_left(32) ^ 1),
     });
@@ -183,13 +193,13 @@ fn record_history(
     (options.print_progress)("reading all results and records");
     if clients.lock_history().find_first_results(clients.workload).iter().all(Option::is_some) {
         clients.set_timeout(options.timeout);
-        load::read_all_results(clients)?;
+        load::read_all_results(clients, &mut report.problems)?;
     }
     clients.set_timeout(options.timeout);
     let final_records = clients.export_records()?;
     clients.lock_history().final_records = final_records;
     clients.set_timeout(options.timeout);
-    repeats::read_run_counts(clients)?;
+    record_timeout(repeats::read_run_counts(clients), &mut report.problems)?;
     if let Some(cluster) = cluster {
         report.problems.extend(cluster.wait_until_healthy(options.timeout).err().map(|error| format!("{error:#}")));
         let is_unlocked =

@@ -1,10 +1,11 @@
 //! The course of a run: rounds of launches with one fault each, then the final reads.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use meshvm_admin::{LocalCluster, wait_until};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -13,16 +14,19 @@ use rand::{Rng, SeedableRng};
 use crate::backups::{BACKUP_PERIOD, run_backup_round};
 use crate::bad_programs::run_bad_job;
 use crate::calls::run_call_round;
-use crate::clients::Clients;
+use crate::clients::{Clients, record_timeout};
 use crate::combining::run_combined_round;
 use crate::faults::{FaultKind, Injector};
 use crate::feeds::{compare_with_export, run_consumers};
-use crate::history::{CommandKind, FaultRun, Operation, RepeatedCommand};
+use crate::history::{CommandKind, FaultRun, History, Operation, RepeatedCommand};
+use crate::reshards::run_reshards;
+use crate::sorted_imports::run_sorted_imports;
 use crate::transactions::Transactions;
 use crate::trees::run_tree_round;
 use crate::undo::run_undo_round;
 use crate::upgrade::RollingUpgrade;
 use crate::url_imports::run_url_imports;
+use crate::url_inputs::run_url_jobs;
 use crate::writers::run_fenced_feed;
 use crate::{ChaosOptions, Report};
 
@@ -34,6 +38,25 @@ const HEAD_READER_COUNT: usize = 2;
 const RESULT_READER_COUNT: usize = 8;
 
 type JobThread<'scope> = ScopedJoinHandle<'scope, Result<()>>;
+type RunLoop = fn(&Clients<'_>, SmallRng, &AtomicBool) -> Result<usize>;
+type SelectOutcome = fn(&mut History) -> &mut Option<Result<usize, String>>;
+type RunRound = fn(&str, &Clients<'_>, SmallRng) -> Result<()>;
+
+/// The workloads that repeat and check one command throughout the load of a temporary cluster.
+const LOOPS: [(&str, RunLoop, SelectOutcome); 4] = [
+    ("url-imports", run_url_imports, |history| &mut history.url_import_outcome),
+    ("sorted-imports", run_sorted_imports, |history| &mut history.sorted_import_outcome),
+    ("url-inputs", run_url_jobs, |history| &mut history.url_job_outcome),
+    ("reshards", run_reshards, |history| &mut history.reshard_outcome),
+];
+/// The workloads that start once in each round, with the suffixes of their names.
+const ROUND_WORKLOADS: [(&str, RunRound); 4] =
+    [("undo-", run_undo_round), ("tree", run_tree_round), ("combined", run_combined_round), ("calls", run_call_round)];
+
+/// Returns an independent generator for each `stream`.
+fn derive_rng(seed: u64, stream: impl Hash) -> SmallRng {
+    SmallRng::seed_from_u64(BuildHasherDefault::<DefaultHasher>::new().hash_one((seed, stream)))
+}
 
 /// Runs the whole workload, with faults if there is an `injector`, until every job has finished or timed out.
 pub(crate) fn run_load(
@@ -56,17 +79,19 @@ pub(crate) fn run_load(
         readers.push(scope.spawn(move || transactions.run_exports(clients, is_finished)));
         // The nodes of an existing cluster may not see this machine's directories.
         if injector.is_some() {
-            let rng = SmallRng::seed_from_u64(options.seed.rotate_left(48));
+            let rng = derive_rng(options.seed, "url-exports");
             readers.push(scope.spawn(move || transactions.run_url_exports(clients, rng, is_finished)));
-            let rng = SmallRng::seed_from_u64(options.seed.rotate_left(40));
-            readers.push(scope.spawn(move || {
-                let outcome = run_url_imports(clients, rng, is_finished).map_err(|error| format!("{error:#}"));
-                clients.lock_history().url_import_outcome = Some(outcome);
-                Ok(())
-            }));
+            for (name, run_loop, select_outcome) in LOOPS {
+                let rng = derive_rng(options.seed, name);
+                readers.push(scope.spawn(move || {
+                    let outcome = run_loop(clients, rng, is_finished).map_err(|error| format!("{error:#}"));
+                    *select_outcome(&mut clients.lock_history()) = Some(outcome);
+                    Ok(())
+                }));
+            }
         }
         // The snapshot of an existing cluster could have any size.
-        let feed_rng = SmallRng::seed_from_u64(options.seed.rotate_left(24));
+        let feed_rng = derive_rng(options.seed, "feed");
         let consumers = injector.is_some().then(|| scope.spawn(move || run_consumers(clients, feed_rng, is_finished)));
         let started_at = Instant::now();
         let repeat_rng = SmallRng::seed_from_u64(options.seed.rotate_left(16));
@@ -75,14 +100,21 @@ pub(crate) fn run_load(
                 .run(scope);
         let rounds_ended_at = Instant::now();
         clients.set_timeout(options.timeout);
-        let outcome = join_threads(jobs);
+        let outcome = join_threads(jobs, &mut report.problems);
         report.load_seconds = started_at.elapsed().as_secs_f64();
         report.drain_seconds = rounds_ended_at.elapsed().as_secs_f64();
         is_finished.store(true, Ordering::Relaxed);
-        let outcome = outcome.and(join_threads(readers));
+        let outcome = outcome.and(join_threads(readers, &mut report.problems));
         if let Some(consumers) = consumers.map(|thread| thread.join().expect("no thread panics")) {
+            let has_timed_out = clients.is_past_deadline();
             clients.set_timeout(options.timeout);
-            let counts = consumers.and_then(|consumers| compare_with_export(clients, consumers));
+            let counts = consumers.and_then(|consumers| {
+                ensure!(
+                    !has_timed_out,
+                    "the feed was not compared, because the writes have not ended within --timeout"
+                );
+                compare_with_export(clients, consumers)
+            });
             clients.lock_history().feed_outcome = Some(counts.map_err(|error| format!("{error:#}")));
         }
         outcome
@@ -90,14 +122,14 @@ pub(crate) fn run_load(
 }
 
 /// Reads every job's results once more, so that a result that a later fault lost or changed is noticed.
-pub(crate) fn read_all_results(clients: &Clients<'_>) -> Result<()> {
+pub(crate) fn read_all_results(clients: &Clients<'_>, problems: &mut Vec<String>) -> Result<()> {
     let next_index = AtomicUsize::new(0);
     let read_results = || {
         std::iter::repeat_with(|| next_index.fetch_add(1, Ordering::Relaxed))
             .take_while(|&job_index| job_index < clients.workload.jobs.len())
             .try_for_each(|job_index| clients.retry_operation(job_index, Operation::RereadResults, None).map(drop))
     };
-    thread::scope(|scope| join_threads((0..RESULT_READER_COUNT).map(|_| scope.spawn(read_results)).collect()))
+    thread::scope(|scope| join_threads((0..RESULT_READER_COUNT).map(|_| scope.spawn(read_results)).collect(), problems))
 }
 
 /// Reports and restarts the nodes that exited by themselves.
@@ -111,9 +143,10 @@ fn restart_exited_nodes(cluster: &LocalCluster, problems: &mut Vec<String>) -> R
     Ok(())
 }
 
-/// Waits for all threads, and returns the first error.
-fn join_threads(threads: Vec<JobThread<'_>>) -> Result<()> {
-    let outcomes: Vec<_> = threads.into_iter().map(|thread| thread.join().expect("no thread panics")).collect();
+/// Waits for all threads, adds their timeouts to `problems`, and returns the first other error.
+fn join_threads(threads: Vec<JobThread<'_>>, problems: &mut Vec<String>) -> Result<()> {
+    let outcomes = threads.into_iter().map(|thread| thread.join().expect("no thread panics"));
+    let outcomes: Vec<_> = outcomes.map(|outcome| record_timeout(outcome, problems)).collect();
     outcomes.into_iter().collect()
 }
 
@@ -183,19 +216,11 @@ impl<'a> Rounds<'a, '_> {
             threads.push(scope.spawn(move || command.run(clients, &faults, rng)));
         }
 
-        let undo_prefix = format!("{}{round_index}-undo-", clients.repeat_prefix);
-        let undo_rng = SmallRng::seed_from_u64(self.options.seed.rotate_left(48) ^ round_index as u64);
-        threads.push(scope.spawn(move || run_undo_round(&undo_prefix, clients, undo_rng)));
-
-        let tree_name = format!("{}{round_index}-tree", clients.repeat_prefix);
-        let tree_rng = SmallRng::seed_from_u64(self.options.seed.rotate_left(40) ^ round_index as u64);
-        threads.push(scope.spawn(move || run_tree_round(&tree_name, clients, tree_rng)));
-        let combined_name = format!("{}{round_index}-combined", clients.repeat_prefix);
-        let combined_rng = SmallRng::seed_from_u64(self.options.seed.rotate_left(48) ^ round_index as u64);
-        threads.push(scope.spawn(move || run_combined_round(&combined_name, clients, combined_rng)));
-        let call_name = format!("{}{round_index}-calls", clients.repeat_prefix);
-        let call_rng = SmallRng::seed_from_u64(self.options.seed.rotate_left(24) ^ round_index as u64);
-        threads.push(scope.spawn(move || run_call_round(&call_name, clients, call_rng)));
+        for (suffix, run_workload) in ROUND_WORKLOADS {
+            let name = format!("{}{round_index}-{suffix}", clients.repeat_prefix);
+            let rng = derive_rng(self.options.seed, (suffix, round_index));
+            threads.push(scope.spawn(move || run_workload(&name, clients, rng)));
+        }
 
         let writer = format!("{}{round_index}-feed-", clients.repeat_prefix);
         threads.push(scope.spawn(move || run_fenced_feed(writer, clients)));
@@ -236,4 +261,40 @@ impl<'a> Rounds<'a, '_> {
         thread::sleep(ROUND_DURATION.saturating_sub(started_at.elapsed()));
         Ok(())
     }
+}
+
+#[test]
+fn each_workload_and_round_has_its_own_random_stream() {
+    let rounds =
+        ROUND_WORKLOADS.iter().flat_map(|(suffix, _)| (0..4_usize).map(move |index| derive_rng(1, (suffix, index))));
+    let generators = rounds.chain(LOOPS.map(|(name, ..)| derive_rng(1, name)));
+    let first_numbers = std::collections::BTreeSet::from_iter(generators.map(|mut rng| rng.random::<u64>()));
+    assert_eq!(first_numbers.len(), 4 * ROUND_WORKLOADS.len() + LOOPS.len());
+}
+
+#[test]
+fn workloads_report_a_timeout_and_record_no_incomplete_output() {
+    let clients = Clients {
+        workload: &crate::workload::Workload::generate("test", 1, 10, 1).unwrap(),
+        executables: Vec::new(),
+        addresses: Vec::new(),
+        credentials: None,
+        scope: &meshvm_admin::TemporaryScope::new().unwrap(),
+        repeat_prefix: String::new(),
+        is_killing_enabled: false,
+        started_at: Instant::now(),
+        deadline: Some(Instant::now() - Duration::from_millis(1)).into(),
+        history: Default::default(),
+    };
+    let (clients, mut problems) = (&clients, Vec::new());
+    thread::scope(|scope| {
+        let rounds = ROUND_WORKLOADS.map(|(name, run)| scope.spawn(move || run(name, clients, derive_rng(1, name))));
+        let mut threads = Vec::from(rounds);
+        threads.push(scope.spawn(|| run_bad_job("bad".to_owned(), clients)));
+        threads.push(scope.spawn(|| run_backup_round("backup".to_owned(), false, clients)));
+        join_threads(threads, &mut problems).unwrap();
+    });
+    assert_eq!(problems.len(), ROUND_WORKLOADS.len() + 2);
+    assert!(problems.iter().all(|problem| problem.ends_with("within --timeout")), "{problems:?}");
+    assert_eq!(serde_json::json!(*clients.lock_history()), serde_json::json!(History::default()));
 }

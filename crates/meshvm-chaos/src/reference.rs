@@ -59,12 +59,21 @@ impl Reference {
         Ok(finish_stop(&mut self.machine, records))
     }
 
-    /// Runs a stop against a copy of its partition's head, and discards its writes.
-    pub(crate) fn preview_stop(&mut self, state: &State, budget: Budget, is_atomic: bool) -> Result<Progress> {
+    /// Runs a stop against a copy of its partition's head and of the program's journal entries, and discards its writes.
+    pub(crate) fn preview_stop(
+        &mut self,
+        program_index: usize,
+        state: &State,
+        budget: Budget,
+        is_atomic: bool,
+    ) -> Result<Progress> {
         self.machine.resume(&self.modules[usize::from(is_atomic)], budget, state)?;
         let records = self.partitions.get(read_summary(&state.image)?.partition);
         let head = records.and_then(|records| records.get_key_value("head"));
-        let mut copy = head.map(|(key, value)| (key.clone(), value.clone())).into_iter().collect();
+        // Without the entries that the program has scanned in an earlier stop, its first write would be a conflict.
+        let key_range = format!("stop/{program_index}/")..format!("stop/{program_index}0");
+        let entries = records.into_iter().flat_map(|records| records.range(key_range.clone()));
+        let mut copy = head.into_iter().chain(entries).map(|(key, value)| (key.clone(), value.clone())).collect();
         Ok(finish_stop(&mut self.machine, &mut copy))
     }
 

@@ -161,7 +161,9 @@ fn wait_for_exit(clients: &Clients<'_>, mut process: Child, barrier: &Barrier) -
 /// Reads how often each program of the commands has written.
 pub(crate) fn read_run_counts(clients: &Clients<'_>) -> Result<()> {
     let mut records: Vec<(Duration, Record)> = Vec::new();
-    retry_command(clients, &format!("export --partitions {}", clients.repeat_prefix), 0, |lines| records = lines)?;
+    // Without their counts, the commands would seem to have run no program.
+    retry_command(clients, &format!("export --partitions {}", clients.repeat_prefix), 0, |lines| records = lines)
+        .inspect_err(|_| clients.lock_history().repeated_commands.clear())?;
     for command in &mut clients.lock_history().repeated_commands {
         let prefix = format!("{}/", command.name);
         let parse_count = |(_, record): &(Duration, Record)| {
@@ -178,7 +180,7 @@ pub(crate) fn check_commands(commands: &[RepeatedCommand]) -> Verdict {
     for command @ RepeatedCommand { name, outputs, run_counts, .. } in commands {
         let ids = BTreeSet::from_iter(command.list_program_ids());
         if outputs.is_empty() {
-            verdict.report(format!("{name} never succeeded"));
+            verdict.report(format!("{name} has not succeeded within --timeout"));
         }
         if command.unnamed_success_count > 1 {
             verdict.report(format!("{name}: two runs without a job id succeeded"));
@@ -190,7 +192,8 @@ pub(crate) fn check_commands(commands: &[RepeatedCommand]) -> Verdict {
         }
         for id in BTreeSet::from_iter(ids.iter().chain(run_counts.keys())) {
             let (count, expected_count) = (run_counts.get(id).copied().unwrap_or(0), u64::from(ids.contains(id)));
-            if count != expected_count {
+            // A command that has timed out may not have launched every program.
+            if count > expected_count || (count < expected_count && !outputs.is_empty()) {
                 verdict.report(format!("program {id} ran {count} times instead of {expected_count}"));
             }
         }

@@ -34,7 +34,7 @@ pub struct Report {
     /// The nodes' counters, summed. Those that start with `fenced_` count rejections of stale epochs.
     pub counters: BTreeMap<String, u64>,
     pub verdicts: Vec<Verdict>,
-    /// Nodes that exited by themselves or did not recover.
+    /// Nodes that exited by themselves or did not recover, and commands that timed out.
     pub problems: Vec<String>,
     /// Where the logs and the history were saved.
     pub log_directory: Option<PathBuf>,
@@ -85,7 +85,10 @@ fn describe_promise(promise: Promise) -> &'static str {
         Promise::BadProgramsAreCancelled => "Endless programs can be cancelled",
         Promise::UndoIsExact => "An undo reverts only its job, once",
         Promise::LowerEpochsStoreNothing => "A superseded import stores no row",
+        Promise::ReshardsAreWhole => "A reshard is whole or changes nothing",
         Promise::UrlImportsAreExact => "A URL is imported whole or not at all",
+        Promise::SortedImportsAreExact => "A sorted import stores each last row",
+        Promise::UrlInputsRunOnce => "Each input at a URL runs once",
         Promise::RestoredProgramsContinueOnce => "Restored programs continue once",
         Promise::TreesRunOnce => "Each child runs exactly once",
         Promise::ValuesAreCombinedOnce => "Each value is combined exactly once",

@@ -103,7 +103,7 @@ impl TransactionJob {
                 }
             }
         };
-        retry_command(clients, &command_line, 1, store_results).map(drop)
+        retry_command(clients, &command_line, 1, store_results)
     }
 
     fn describe_program<'a>(&self, input: &'a Input) -> Option<Program<'a>> {
@@ -226,8 +226,8 @@ impl Transactions {
                 final_records
                     .extend(lines.into_iter().map(|(_, record)| ((record.partition, record.key), record.value)));
             };
-            let is_read = retry_command(clients, &format!("scan {partition}"), 0, store_records)?;
-            anyhow::ensure!(is_read, "{partition} could not be read, so it may still be locked");
+            retry_command(clients, &format!("scan {partition}"), 0, store_records)
+                .with_context(|| format!("{partition} could not be read, so it may still be locked"))?;
         }
         let aborted_count = programs.iter().flat_map(|program| &program.ending).filter(|end| end.is_aborted).count();
         let history = History { programs, reads: &lock(&self.reads), exports: &lock(&self.exports), final_records };

@@ -21,7 +21,7 @@ pub(crate) const SPIN_COUNT: u32 = 600_000;
 const KILL_COUNT: usize = 3;
 const KILL_DELAY_MAX: Duration = Duration::from_millis(300);
 
-/// Returns the output of the last attempt, which is incomplete if the deadline has passed.
+/// Returns the output of the attempt that has succeeded.
 pub(crate) fn read_output<T: DeserializeOwned + Send>(
     clients: &Clients<'_>,
     command_line: &str,
@@ -32,7 +32,7 @@ pub(crate) fn read_output<T: DeserializeOwned + Send>(
     Ok(lines.into_iter().map(|(_, line)| line).collect())
 }
 
-fn import_values(clients: &Clients<'_>, file_name: &str, values: Vec<(RecordName, Value)>) -> Result<()> {
+pub(crate) fn import_values(clients: &Clients<'_>, file_name: &str, values: Vec<(RecordName, Value)>) -> Result<()> {
     let format_line = |(RecordName { partition, key }, value)| json!(Record { partition, key, value }).to_string();
     clients.write_lines(file_name, values.into_iter().map(format_line))?;
     read_output::<Value>(clients, &format!("import --json {file_name}"), 0).map(drop)

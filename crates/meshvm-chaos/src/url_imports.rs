@@ -9,7 +9,6 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use serde_json::json;
 
-use crate::checks::{Promise, Verdict};
 use crate::clients::{Clients, RETRY_DELAY, retry_command};
 use crate::lines::Record;
 use crate::url_exports::{add_location, run_operation};
@@ -24,10 +23,10 @@ const CANCELLATION_PROBABILITY: f64 = 0.3;
 const INVALID_ROW_PROBABILITY: f64 = 0.2;
 
 /// Each round has every key twice, and its second row has the value `[round, 1, ...]`.
-fn format_rows(round: usize) -> String {
+pub(crate) fn format_rows(prefix: &str, round: usize) -> String {
     let padding = "x".repeat(PADDING_BYTES);
     let rows = (0..2 * RECORD_COUNT).map(|index| {
-        let (partition, key) = (format!("{PREFIX}{}", index % PARTITION_COUNT), (index % RECORD_COUNT).to_string());
+        let (partition, key) = (format!("{prefix}{}", index % PARTITION_COUNT), (index % RECORD_COUNT).to_string());
         format!("{}\n", json!({"partition": partition, "key": key, "value": [round, index / RECORD_COUNT, padding]}))
     });
     rows.collect()
@@ -43,6 +42,14 @@ fn check_records(records: &[Record], stored_round: Option<usize>) -> Result<()> 
         counts[1]
     );
     Ok(())
+}
+
+/// Requires the rows of `format_rows(prefix, stored_round)`, or none.
+pub(crate) fn check_stored_rows(clients: &Clients<'_>, prefix: &str, stored_round: Option<usize>) -> Result<()> {
+    let mut records = Vec::new();
+    let receive = |lines: Vec<(Duration, Record)>| records = lines.into_iter().map(|(_, record)| record).collect();
+    retry_command(clients, &format!("export --allow-inconsistent --partitions {prefix}"), 0, receive)?;
+    check_records(&records, stored_round)
 }
 
 /// Returns the last status. An import that a full disk has stopped may have stored some rows, so it is repeated to its end.
@@ -75,7 +82,7 @@ pub(crate) fn run_url_imports(clients: &Clients<'_>, mut rng: SmallRng, is_finis
     while !is_finished.load(Ordering::Relaxed) {
         let (id, is_invalid) = (format!("import-{round}"), rng.random_bool(INVALID_ROW_PROBABILITY));
         let path = directory.join(format!("{id}.jsonl"));
-        fs_err::write(&path, format_rows(round) + if is_invalid { "{" } else { "" })?;
+        fs_err::write(&path, format_rows(PREFIX, round) + if is_invalid { "{" } else { "" })?;
         let is_cancelled = rng.random_bool(CANCELLATION_PROBABILITY);
         let Some(status) = import_file(clients, &id, &format!("{url}/{id}.jsonl"), is_cancelled, &mut rng)? else {
             break;
@@ -89,29 +96,15 @@ pub(crate) fn run_url_imports(clients: &Clients<'_>, mut rng: SmallRng, is_finis
         stored_round = if status["state"] == "succeeded" { Some(round) } else { stored_round };
         fs_err::remove_file(path)?;
         thread::sleep(IMPORT_INTERVAL);
-        let mut records = Vec::new();
-        let receive = |lines: Vec<(Duration, Record)>| records = lines.into_iter().map(|(_, record)| record).collect();
-        if retry_command(clients, &format!("export --allow-inconsistent --partitions {PREFIX}"), 0, receive)? {
-            check_records(&records, stored_round)?;
-        }
+        check_stored_rows(clients, PREFIX, stored_round)?;
         round += 1;
     }
     Ok(round)
 }
 
-/// `outcome` is that of `run_url_imports`, if it has run.
-pub(crate) fn check_url_imports(outcome: Option<&Result<usize, String>>) -> Verdict {
-    let mut verdict = Verdict::new(Promise::UrlImportsAreExact);
-    match outcome.cloned().unwrap_or(Ok(0)) {
-        Ok(import_count) => verdict.evidence = format!("{import_count} imports"),
-        Err(violation) => verdict.report(violation),
-    }
-    verdict
-}
-
 #[test]
 fn checker_reports_missing_replaced_and_unexpected_rows() {
-    let records: Vec<Record> = format_rows(1).lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let records: Vec<Record> = format_rows(PREFIX, 1).lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(check_records(&records[RECORD_COUNT..], Some(1)).is_ok() && check_records(&[], None).is_ok());
     for (start, length, round) in [(1, 0, Some(1)), (0, 1, Some(1)), (0, 0, Some(2)), (0, 0, None)] {
         assert!(check_records(&records[RECORD_COUNT - start..][..RECORD_COUNT - length], round).is_err());

@@ -78,6 +78,9 @@ pub struct Config {
     /// The newest cluster version that the node supports. The simulator raises it to mix two releases.
     pub installed_version: u32,
     pub balancing: BalancingConfig,
+    /// How long all nodes must be ready before a cluster that has outgrown its shards reshards itself. The longest of all
+    /// nodes applies, and with `None` on any node it never does.
+    pub automatic_reshard_delay: Option<Duration>,
 }
 
 /// When a shard counts as large or hot (see `membership::weights`).
@@ -121,6 +124,7 @@ impl Default for Config {
             spans_hosts: false,
             compresses_transfers: true,
             installed_version: meshvm_protocol::INSTALLED_CLUSTER_VERSION,
+            automatic_reshard_delay: None,
             balancing: BalancingConfig {
                 sample_interval: Duration::from_secs(5),
                 hot_stop_count_min: 10_000,

@@ -77,6 +77,8 @@ define_counters! {
     stops_committed,
     /// Final results that this node has committed as their home.
     results_committed,
+    /// The part of `results_committed` whose program took one command, without a transfer.
+    local_results_committed,
     /// Final results with the status `completed`.
     programs_completed,
     /// Final results with the status `gas_exhausted`.
@@ -237,6 +239,14 @@ define_counters! {
     maps_proposed,
     /// Those of them that have changed the weight of a large or hot shard.
     weight_changes,
+    /// Those of them that have frozen the data shards for a reshard.
+    reshard_freezes,
+    /// Those of them that have completed a reshard.
+    layout_switches,
+    /// The bytes of records and history that this node has sent to the new shards of a reshard.
+    reshard_bytes_sent,
+    /// Hops that have arrived at a shard which no longer owns their partition.
+    late_hops_forwarded,
     /// Replicas that were deleted after a move.
     replicas_deleted,
     /// Client requests that were refused with a retry hint.

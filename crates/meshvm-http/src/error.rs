@@ -59,6 +59,7 @@ impl From<ClientError> for ApiError {
             | ClientError::Refused(
                 RequestError::CatalogReplaced
                 | RequestError::RestoreIncomplete
+                | RequestError::ShardRetired { .. }
                 | RequestError::CutClosed(_)
                 | RequestError::ImportClosed(_)
                 | RequestError::ImportLost(_),

@@ -111,6 +111,7 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .route("/v1/overview", get(overview::get_overview))
         .route("/v1/cluster", get(nodes::get_cluster))
         .route("/v1/cluster/upgrade", post(nodes::upgrade_cluster))
+        .route("/v1/cluster/reshard", post(nodes::start_reshard))
         .route("/v1/record", get(records::get_record))
         .route("/v1/records", get(records::read_records).post(records::import_records))
         .route("/v1/check", post(launches::check_program))

@@ -3,7 +3,8 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
 use futures_util::future::join_all;
 use meshvm_client::UpgradeReport;
 use meshvm_protocol::{ClusterMap, HotPartition, NodeStatus};
@@ -74,4 +75,17 @@ pub(crate) async fn get_cluster(State(api): ApiState) -> Result<Json<Value>, Api
 
 pub(crate) async fn upgrade_cluster(State(api): ApiState) -> Result<Json<UpgradeReport>, ApiError> {
     Ok(Json(api.get_client().await?.upgrade_cluster().await?))
+}
+
+#[derive(serde::Deserialize)]
+pub(crate) struct ReshardQuery {
+    shards: u32,
+}
+
+/// Returns once the operation has started.
+pub(crate) async fn start_reshard(
+    State(api): ApiState,
+    query: Result<Query<ReshardQuery>, QueryRejection>,
+) -> Result<Json<meshvm_client::OperationStatus>, ApiError> {
+    Ok(Json(api.get_client().await?.start_reshard(query?.shards).await?))
 }

@@ -58,7 +58,7 @@ pub(crate) async fn get_overview(State(api): ApiState) -> Result<Json<Overview>,
         });
     Ok(Json(Overview {
         nodes: nodes.collect(),
-        shards: collect_shards(statuses.iter().flatten(), map.data_shard_count() as usize + 1),
+        shards: collect_shards(statuses.iter().flatten(), &Vec::from_iter(map.all_shards())),
         hot_partitions: HotPartition::merge_statuses(statuses.iter().flatten()),
         feeds: FeedUsage::merge_usages(statuses.iter().flatten().flat_map(|status| status.feeds.clone())),
     }))
@@ -88,12 +88,12 @@ fn select_metrics(NodeStatus { counters, gauges, .. }: &NodeStatus, sampled_at_m
 /// Describes each shard by the replica that leads it in the highest epoch.
 fn collect_shards<'a>(
     statuses: impl Iterator<Item = &'a NodeStatus>,
-    shard_count: usize,
+    ids: &[meshvm_protocol::ShardId],
 ) -> Vec<Option<ShardOverview>> {
-    let mut shards = vec![None::<ShardOverview>; shard_count];
+    let mut shards = vec![None::<ShardOverview>; ids.len()];
     for status in statuses {
         for replica in status.replicas.iter().filter(|replica| replica.role == ReplicaRole::Leader) {
-            if let Some(shard) = shards.get_mut(replica.shard.0 as usize)
+            if let Some(shard) = ids.binary_search(&replica.shard).ok().map(|index| &mut shards[index])
                 && shard.as_ref().is_none_or(|known| known.epoch < replica.epoch)
             {
                 let (epoch, stop_count, outbox_length) = (replica.epoch, replica.stop_count, replica.outbox_length);

@@ -101,7 +101,7 @@ async fn every_described_operation_is_routed() {
             operation_count += 1;
         }
     }
-    assert_eq!(operation_count, 54);
+    assert_eq!(operation_count, 55);
 }
 
 #[tokio::test]

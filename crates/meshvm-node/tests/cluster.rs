@@ -182,6 +182,21 @@ async fn records_survive_failover_and_a_full_restart_over_tls() {
 }
 
 #[tokio::test]
+async fn checkpoints_free_the_log_if_their_interval_is_less_than_the_default_segment() {
+    let mut cluster = Cluster::start(false).await;
+    cluster.wait_until_caught_up().await;
+    // 12 MB, which is 11 times `checkpoint_log_bytes`.
+    for _ in 0..40 {
+        cluster.import_record().await;
+    }
+    for node in NODES {
+        let path = cluster.build_path(node, &format!("wal/{:020}.v4.log", 0));
+        retry(async || if path.exists() { Err(format!("{} still exists", path.display())) } else { Ok(()) }).await;
+    }
+    cluster.assert_records_are_stored().await;
+}
+
+#[tokio::test]
 async fn a_node_with_a_damaged_store_keeps_the_files_and_rebuilds() {
     let mut cluster = Cluster::start(false).await;
     for _ in 0..10 {
@@ -356,7 +371,7 @@ async fn a_batch_of_launches_whose_log_entry_might_exceed_a_frame_is_refused() {
             launches,
             run_id: None,
             planned_count: 0,
-            confirmed_history: None,
+            confirmed_continuity_id: None,
         }),
     );
     let message = retry(async || {

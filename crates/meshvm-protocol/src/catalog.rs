@@ -48,7 +48,7 @@ pub struct JobRecord {
     /// The name of the token that created the job.
     pub submitter: Option<String>,
     /// Oldest first. Each has a record of its own, which is not listed.
-    pub retries: Vec<RetryLink>,
+    pub retries: Vec<RetryReference>,
     /// The job in whose `retries` this record is.
     pub retried_job: Option<String>,
     /// The independent job that has taken over the unsuccessful programs.
@@ -143,7 +143,7 @@ pub struct UndoCounts {
 pub const RETRY_COUNT_MAX: usize = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RetryLink {
+pub struct RetryReference {
     pub name: String,
     /// The earlier results that the retry replaces.
     pub replaced_counts: BTreeMap<Status, u64>,
@@ -186,7 +186,7 @@ impl JobCounts {
     }
 
     /// Replaces the results that `link` names with the programs of that retry.
-    pub fn apply_retry(&mut self, link: &RetryLink, retry: &Self) {
+    pub fn apply_retry(&mut self, link: &RetryReference, retry: &Self) {
         for (status, replaced_count) in &link.replaced_counts {
             self.status_counts.entry(*status).and_modify(|count| *count = count.saturating_sub(*replaced_count));
             self.launched_count = self.launched_count.saturating_sub(*replaced_count);
@@ -622,7 +622,7 @@ pub struct RetryClaim {
     pub job_name: String,
     /// The length of that job's `retries` when the programs were selected.
     pub earlier_retry_count: usize,
-    /// See [`RetryLink`]. `None` makes the retry an independent job.
+    /// See [`RetryReference`]. `None` makes the retry an independent job.
     pub replaced_counts: Option<BTreeMap<Status, u64>>,
     /// For an independent job, whether some of the programs had written.
     pub has_partial_writes: bool,

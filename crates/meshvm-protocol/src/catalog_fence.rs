@@ -28,19 +28,46 @@ pub struct FencedRequest {
 pub(crate) fn deserialize_unnested<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     deserializer: D,
 ) -> Result<T, D::Error> {
-    thread_local!(static IS_NESTED: Cell<bool> = const { Cell::new(false) });
-    if IS_NESTED.replace(true) {
+    deserialize_at_depth(2, deserializer)
+}
+
+/// The same for `ShardRequest::InLayout`, which may contain a fenced request.
+pub(crate) fn deserialize_outer<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    deserialize_at_depth(1, deserializer)
+}
+
+fn deserialize_at_depth<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    depth: u8,
+    deserializer: D,
+) -> Result<T, D::Error> {
+    thread_local!(static DEPTH: Cell<u8> = const { Cell::new(0) });
+    if DEPTH.get() >= depth {
         return Err(D::Error::custom("a fenced request contains another one"));
     }
+    let outer_depth = DEPTH.replace(depth);
     let request = T::deserialize(deserializer);
-    IS_NESTED.set(false);
+    DEPTH.set(outer_depth);
     request
 }
 
 impl ShardRequest {
-    /// Returns the request without its `Fenced` or `InFounding`.
+    /// Returns the request as a client with `map` sends it.
+    pub fn add_layout_id(self, map: &crate::ClusterMap) -> Self {
+        match map.get_layout_index() {
+            0 => self,
+            index => {
+                let (operation_nonce, founding) = (map.get_layout().operation_nonce, map.founding);
+                Self::InLayout(crate::LayoutId { index, operation_nonce, founding }, Box::new(self))
+            }
+        }
+    }
+
+    /// Returns the request without its `InLayout`, `Fenced` or `InFounding`.
     pub fn strip_fence(&self) -> &Self {
         match self {
+            Self::InLayout(_, request) => request.strip_fence(),
             Self::Fenced(fenced) => &fenced.request,
             Self::InFounding(_, request) => request,
             _ => self,
@@ -49,6 +76,7 @@ impl ShardRequest {
 
     pub fn strip_fence_mut(&mut self) -> &mut Self {
         match self {
+            Self::InLayout(_, request) => request.strip_fence_mut(),
             Self::Fenced(fenced) => &mut fenced.request,
             Self::InFounding(_, request) => request,
             _ => self,

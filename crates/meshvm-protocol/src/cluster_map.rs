@@ -1,15 +1,19 @@
 //! Membership, the placement of shards on nodes, and the mapping of partitions and programs to shards.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::{ClusterId, JobNumber, NodeId, ReplicaSet, ShardId, ShardWeight, TokenTable};
+use crate::{
+    ClusterId, Incarnation, JobNumber, Layout, NodeId, ReplicaSet, ReshardPhase, ReshardPlan, Resharding, ShardId,
+    ShardWeight, TokenTable,
+};
 
 pub const REPLICA_COUNT: usize = 3;
-const DEFAULT_SHARDS_PER_NODE: u32 = 4;
+pub const DEFAULT_SHARDS_PER_NODE: u32 = 4;
 const SHARD_COUNT_MAX: u32 = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +50,7 @@ pub enum ClusterMapError {
 pub struct ClusterMap {
     pub cluster_id: ClusterId,
     pub members: BTreeMap<NodeId, Member>,
-    /// The number of changes that the metadata shard has committed.
+    /// Increases with each change that the metadata shard commits.
     pub version: u64,
     /// The highest id that was ever assigned. Ids are not reused.
     pub last_node: NodeId,
@@ -54,7 +58,7 @@ pub struct ClusterMap {
     pub node_states: BTreeMap<NodeId, NodeState>,
     /// The members that were silent for the rebuild timeout and have not reported since.
     pub dead_nodes: BTreeSet<NodeId>,
-    /// Indexed by shard id.
+    /// Indexed by shard id. The shards of a plan that was dropped keep their entries, so no id is used twice.
     replicas: Vec<ReplicaSet>,
     #[serde(default, deserialize_with = "crate::format::deserialize_since::<2, _, _>")]
     pub tokens: TokenTable,
@@ -67,10 +71,11 @@ pub struct ClusterMap {
     /// Of the shards that are far larger or busier than the others.
     #[serde(default, deserialize_with = "crate::format::deserialize_since::<4, _, _>")]
     pub weights: BTreeMap<ShardId, ShardWeight>,
-}
-
-pub(crate) fn hash_partition(partition: &str) -> u64 {
-    XxHash3_64::oneshot(partition.as_bytes())
+    #[serde(default, deserialize_with = "crate::format::deserialize_since::<4, _, _>")]
+    pub resharding: Resharding,
+    /// The versions that the metadata shard has omitted while a node was missing after a power cut. A map with one of them proves a loss.
+    #[serde(default, deserialize_with = "crate::format::deserialize_since::<4, _, _>")]
+    pub skipped_versions: Box<[Range<u64>]>,
 }
 
 impl ClusterMap {
@@ -108,8 +113,20 @@ impl ClusterMap {
             founding: None,
             activated_version: 0,
             weights: BTreeMap::new(),
+            resharding: Resharding::default(),
+            skipped_versions: Box::default(),
             members,
         })
+    }
+
+    pub fn skip_versions(&mut self, count: u64) {
+        let versions = self.version..self.version + count;
+        self.version = versions.end;
+        self.skipped_versions = self.skipped_versions.iter().cloned().chain([versions]).collect();
+    }
+
+    pub fn has_skipped_version(&self, version: u64) -> bool {
+        self.skipped_versions.iter().any(|versions| versions.contains(&version))
     }
 
     /// A client sends only the requests of this version.
@@ -117,8 +134,90 @@ impl ClusterMap {
         self.activated_version.max(crate::FIRST_CLUSTER_VERSION)
     }
 
+    /// The number of shards that own partitions.
     pub fn data_shard_count(&self) -> u32 {
-        self.replicas.len().saturating_sub(1) as u32
+        self.get_layout().shard_count
+    }
+
+    /// The shards that own the partitions.
+    pub fn get_layout(&self) -> Layout {
+        let layout = self.resharding.layouts.last().copied();
+        layout.unwrap_or(Layout::create_first(self.replicas.len().saturating_sub(1) as u32))
+    }
+
+    /// The number of reshards so far.
+    pub fn get_layout_index(&self) -> u32 {
+        self.resharding.layouts.len().saturating_sub(1) as u32
+    }
+
+    /// From the first to the current one.
+    pub fn iter_layouts(&self) -> impl DoubleEndedIterator<Item = Layout> + Clone {
+        self.resharding.layouts[..self.get_layout_index() as usize].iter().copied().chain([self.get_layout()])
+    }
+
+    /// Also finds the target of the plan.
+    pub fn find_layout(&self, shard: ShardId) -> Option<Layout> {
+        self.iter_layouts().chain(self.resharding.plan.map(|plan| plan.target)).find(|layout| layout.has_shard(shard))
+    }
+
+    pub fn get_reshard_phase(&self) -> Option<ReshardPhase> {
+        self.resharding.plan.map(|plan| plan.phase)
+    }
+
+    /// Whether `shard` has owned partitions before a reshard. It is still the home of the jobs of that time.
+    pub fn is_retired(&self, shard: ShardId) -> bool {
+        shard != ShardId::METADATA && shard < self.get_layout().first_shard
+    }
+
+    /// Whether `shard` is among `data_shards`. Only those may take custody, because the target of a plan can be dropped.
+    pub fn is_data_shard(&self, shard: ShardId) -> bool {
+        self.is_retired(shard) || self.get_layout().has_shard(shard)
+    }
+
+    /// Whether `shard` may read and write records.
+    pub fn serves_records(&self, shard: ShardId) -> bool {
+        self.get_layout().has_shard(shard) && self.may_run_stops(shard)
+    }
+
+    pub fn may_run_stops(&self, shard: ShardId) -> bool {
+        self.resharding.plan.is_none_or(|plan| plan.phase != ReshardPhase::Frozen && !plan.target.has_shard(shard))
+    }
+
+    /// Whether `shard` may start without any entry.
+    pub fn is_founding(&self, shard: ShardId) -> bool {
+        self.resharding.plan.is_some_and(|plan| plan.phase == ReshardPhase::Founding && plan.target.has_shard(shard))
+    }
+
+    /// Exceeds the id of every shard.
+    pub fn get_shard_id_end(&self) -> u32 {
+        self.replicas.len() as u32
+    }
+
+    /// Places `shard_count` new shards on `nodes`, as the target of a plan that begins with the next version.
+    pub fn begin_reshard(
+        &mut self,
+        shard_count: u32,
+        nodes: &BTreeSet<NodeId>,
+        (incarnation, generation): (Incarnation, u64),
+        operation_nonce: u64,
+    ) {
+        if self.resharding.layouts.is_empty() {
+            self.resharding.layouts.push(self.get_layout());
+        }
+        let first_shard = ShardId(self.get_shard_id_end());
+        let members = nodes.iter().map(|node| (*node, self.members[node].clone())).collect();
+        let ring = build_ring(&members);
+        self.replicas.extend((1..=shard_count as usize).map(|index| ReplicaSet::new(choose_replicas(&ring, index))));
+        let target = Layout { first_shard, shard_count, first_job: JobNumber(0), incarnation, operation_nonce };
+        let plan = ReshardPlan { target, generation, phase: ReshardPhase::Founding, phase_version: self.version + 1 };
+        (self.resharding.plan, self.resharding.is_due) = (Some(plan), false);
+    }
+
+    /// Makes the target of the plan the owner of all partitions, and the home of the jobs from `first_job` on.
+    pub fn switch_layout(&mut self, first_job: JobNumber) {
+        self.resharding.layouts.extend(self.resharding.plan.take().map(|plan| Layout { first_job, ..plan.target }));
+        self.resharding.base_node_count = self.count_active_nodes();
+        self.weights.clear();
     }
 
     /// How long a leader holds a `ReadResults` request. A client has one waiting at every shard, so this keeps its
@@ -137,18 +236,29 @@ impl ClusterMap {
         (count_per_node * self.members.len() as u64).div_ceil(self.data_shard_count().into())
     }
 
-    pub fn data_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (1..=self.data_shard_count()).map(ShardId)
+    /// The shards of all layouts, so also the retired ones.
+    pub fn data_shards(&self) -> impl DoubleEndedIterator<Item = ShardId> + Clone + use<> {
+        Vec::from_iter(self.iter_layouts()).into_iter().flat_map(Layout::iter_shards)
     }
 
     /// The metadata shard and the data shards.
+    pub fn iter_serving_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        [ShardId::METADATA].into_iter().chain(self.data_shards())
+    }
+
+    /// The same, and the target of a reshard once its shards have begun.
     pub fn all_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..=self.data_shard_count()).map(ShardId)
+        let plan = self.resharding.plan.filter(|plan| plan.phase > ReshardPhase::Founding);
+        self.iter_serving_shards().chain(plan.into_iter().flat_map(|plan| plan.target.iter_shards()))
+    }
+
+    pub fn has_shard(&self, shard: ShardId) -> bool {
+        shard == ShardId::METADATA || self.find_layout(shard).is_some()
     }
 
     /// Returns the replicas of `shard`, the preferred leader first, or none if there is no such shard.
     pub fn get_replicas(&self, shard: ShardId) -> &[NodeId] {
-        self.replicas.get(shard.0 as usize).map_or(&[], |replicas| &replicas.configuration.voters)
+        if self.has_shard(shard) { &self.get_replica_set(shard).configuration.voters } else { &[] }
     }
 
     /// `shard` must exist.
@@ -161,13 +271,19 @@ impl ClusterMap {
         &mut self.replicas[shard.0 as usize]
     }
 
+    /// A shard that is retired, or is about to be, weighs nothing.
     pub fn get_weight(&self, shard: ShardId) -> ShardWeight {
+        let layout = self.resharding.plan.map_or(self.get_layout(), |plan| plan.target);
+        if shard != ShardId::METADATA && !layout.has_shard(shard) {
+            return ShardWeight { replica: 0, leader: 0 };
+        }
         self.weights.get(&shard).copied().unwrap_or_default()
     }
 
     /// The shards of which `node` has a replica or should get one.
     pub fn iter_shards_of(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
-        self.all_shards().filter(move |&shard| self.get_replica_set(shard).has_node(node))
+        let shards = (0..self.get_shard_id_end()).map(ShardId);
+        shards.filter(move |&shard| self.get_replica_set(shard).has_node(node) && self.has_shard(shard))
     }
 
     /// Returns the members of each failure domain. Both levels are in the order of the lowest id.
@@ -183,8 +299,13 @@ impl ClusterMap {
         self.members.values().map(|member| extract_host(&member.address)).collect::<BTreeSet<_>>().len()
     }
 
+    /// Includes the dead ones.
+    pub fn count_active_nodes(&self) -> u32 {
+        (self.members.len() - self.node_states.len()) as u32
+    }
+
     pub fn count_moves(&self) -> usize {
-        self.replicas.iter().filter(|replicas| replicas.is_moving()).count()
+        self.all_shards().filter(|&shard| self.get_replica_set(shard).is_moving()).count()
     }
 
     pub fn get_node_state(&self, node: NodeId) -> NodeState {
@@ -201,24 +322,26 @@ impl ClusterMap {
     }
 
     pub fn locate_partition(&self, partition: &str) -> ShardId {
-        self.locate_hash(hash_partition(partition))
+        self.get_layout().locate_partition(partition)
+    }
+
+    /// The shards that are the homes of `job`.
+    pub fn get_home_layout(&self, job: JobNumber) -> Layout {
+        self.iter_layouts().rfind(|layout| layout.first_job <= job).expect("the first layout begins with job 0")
     }
 
     /// Returns the home shard of a program, which stores its launch record and its result.
     pub fn locate_program(&self, job: JobNumber, program_id: &str) -> ShardId {
         if job.is_colocated() {
-            return self.locate_partition(program_id);
+            return self.get_home_layout(job).locate_partition(program_id);
         }
-        self.locate_hash(XxHash3_64::oneshot_with_seed(job.0, program_id.as_bytes()))
+        self.get_home_layout(job).locate_hash(XxHash3_64::oneshot_with_seed(job.0, program_id.as_bytes()))
     }
 
-    /// Returns the shard that stores the program ids which `origin` has listed. It differs only after a restore into fewer shards.
-    pub fn locate_id_list(&self, origin: ShardId) -> ShardId {
-        ShardId(1 + origin.0.saturating_sub(1) % self.data_shard_count())
-    }
-
-    pub(crate) fn locate_hash(&self, hash: u64) -> ShardId {
-        ShardId(1 + ((u128::from(hash) * u128::from(self.data_shard_count())) >> 64) as u32)
+    /// Returns the shard that stores the program ids which `origin` has listed. It differs only after a restore or a reshard.
+    pub fn locate_id_list(&self, job: JobNumber, origin: ShardId) -> ShardId {
+        let Layout { first_shard, shard_count, .. } = self.get_home_layout(job);
+        ShardId(first_shard.0 + (i64::from(origin.0) - i64::from(first_shard.0)).rem_euclid(shard_count.into()) as u32)
     }
 }
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::cluster_map::hash_partition;
-use crate::{ClusterMap, CutId, FullDisk, HistoryPosition, JobNumber, ShardId};
+use crate::layout::{compute_hash_range, hash_partition};
+use crate::{CutId, FullDisk, HistoryPosition, JobNumber, Layout, ShardId};
 
 pub const FEED_COUNT_MAX: usize = 32;
 /// The limit on the jobs of one `FeedRequest::GetJobIds`.
@@ -36,6 +36,8 @@ pub struct Feed {
     pub cut: Option<CutId>,
     /// All shards have the feed and its snapshot.
     pub is_ready: bool,
+    /// That of the shards which have its first changes and its snapshot.
+    pub first_layout_index: u32,
 }
 
 /// The feeds that the shards must have. The metadata shard stores it, and any client copies it to the data shards.
@@ -103,8 +105,7 @@ impl FeedPart {
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
     fn get_hash_range(self) -> RangeInclusive<u64> {
-        let get_bound = |index: u32| (u128::from(index) << 64).div_ceil(self.count.into());
-        get_bound(self.index) as u64..=(get_bound(self.index + 1) - 1) as u64
+        compute_hash_range(self.index, self.count)
     }
 
     /// Returns a predicate for the names of partitions.
@@ -119,9 +120,8 @@ impl FeedPart {
     }
 
     /// Iterates over the shards that have partitions of this part.
-    pub fn iter_shards(self, map: &ClusterMap) -> impl Iterator<Item = ShardId> + use<> {
-        let range = self.get_hash_range();
-        (map.locate_hash(*range.start()).0..=map.locate_hash(*range.end()).0).map(ShardId)
+    pub fn iter_shards(self, layout: Layout) -> impl Iterator<Item = ShardId> + use<> {
+        layout.iter_shards_in(self.get_hash_range())
     }
 }
 
@@ -197,6 +197,8 @@ pub struct FeedOpening {
     pub has_more: bool,
     /// Otherwise the shard has the writes of all atomic programs that have committed.
     pub has_locks: bool,
+    /// The shard has no further changes.
+    pub is_retired: bool,
 }
 
 /// How far a shard has started a feed.

@@ -51,9 +51,12 @@ impl JobNumber {
 
     /// Returns the least number from this one on that `is_colocated`.
     pub fn find_colocated(self) -> Self {
-        let number = self.0.next_multiple_of(Self::COLOCATED_STRIDE);
-        let first_number = number & !(Self::UPPER_HALF_BIT - 1) | Self::UPPER_HALF_BIT;
-        Self(number.max(first_number))
+        Self(self.0.next_multiple_of(Self::COLOCATED_STRIDE)).advance_to_upper_half()
+    }
+
+    /// Returns the least number from this one on that is in the half of its incarnation that has the colocated numbers.
+    pub fn advance_to_upper_half(self) -> Self {
+        Self(self.0.max(self.0 & !(Self::UPPER_HALF_BIT - 1) | Self::UPPER_HALF_BIT))
     }
 }
 

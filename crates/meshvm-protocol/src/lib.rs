@@ -21,6 +21,7 @@ mod history;
 mod ids;
 mod installation;
 mod job;
+mod layout;
 mod operation;
 mod packing;
 mod receipt;
@@ -43,12 +44,14 @@ pub use backup::{
 pub use catalog::{
     HistoryState, ID_BLOCK_BYTES_MAX, IdBlock, IdBlockAddress, IdList, IdUpload, JobClaim, JobCounts, JobEvent,
     JobPhase, JobRecord, JobSource, JobVersion, LAUNCH_PAGE_LENGTH, LaunchOperation, LaunchSelection, ProgramIdentity,
-    RETRY_COUNT_MAX, RetentionSetting, RetryClaim, RetryLink, RetryOrigin, RunPhase, ShardIdList, Submission,
+    RETRY_COUNT_MAX, RetentionSetting, RetryClaim, RetryOrigin, RetryReference, RunPhase, ShardIdList, Submission,
     SubmissionKey, SubmissionOpening, SubmissionRequest, UndoCounts,
 };
 pub use catalog_fence::{CatalogId, FencedRequest};
 pub use children::{ChildPosition, ChildRange, ChildSummary, ProgramPath};
-pub use cluster_map::{ClusterMap, ClusterMapError, Member, NodeState, REPLICA_COUNT, extract_host};
+pub use cluster_map::{
+    ClusterMap, ClusterMapError, DEFAULT_SHARDS_PER_NODE, Member, NodeState, REPLICA_COUNT, extract_host,
+};
 pub use combining::{
     CombineFailure, CombinedValue, ProgramTotals, encode_operands, extract_combined_document, is_folded,
 };
@@ -78,6 +81,7 @@ pub use job::{
     INPUT_BYTES_MAX, JobDefinition, JobProgress, LOCK_WAIT_COUNT_MAX, Launch, LockWait, NAME_BYTES_MAX, Placement,
     ProgramResult,
 };
+pub use layout::{Layout, LayoutId, ReshardPhase, ReshardPlan, Resharding, SHARDS_PER_NODE_MAX};
 pub use meshvm_vm::{
     AttemptSummary, Budget, KEY_BYTES_MAX, Outcome, PARTITION_BYTES_MAX, ProgramError, RECORD_BYTES_MAX, Status,
     TracebackFrame, Usage, VM_VERSION,
@@ -91,16 +95,17 @@ pub use operation::{
 pub use packing::{UnpackError, decompress_frame, pack, pack_quickly, pack_raw, unpack};
 pub use receipt::Receipt;
 pub use recovery::{
-    Incarnation, NodeRecoveryState, RecoveryHistory, RecoveryProgress, RecoveryStep, ReplicaRecoveryState,
+    Incarnation, NodeRecoveryState, RecoveryLineage, RecoveryProgress, RecoveryStep, ReplicaRecoveryState,
     ShardOverride,
 };
 pub use recovery_procedure::{RecoveryError, RecoveryPlan, RecoveryTransport, Survivor};
 pub use replica_set::{Configuration, Joiner, ReplicaSet, ShardWeight};
 pub use requests::{
-    BATCH_BYTES, Call, CatalogRequest, CatalogResponse, ClusterRequest, ClusterResponse, FORWARDED_PAGE_BYTES,
-    HistoryId, ImagePage, JobRequest, JobResponse, MembershipChange, OPEN_IMPORT_COUNT_MAX, OperationRequest,
-    OperationResponse, PageOrigin, Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse, Request,
-    RequestError, Response, ShardRequest, WRITER_COUNT_MAX, WRITER_NAME_BYTES_MAX, WriterEpoch,
+    BATCH_BYTES, Call, CatalogRequest, CatalogResponse, ClusterRequest, ClusterResponse, ContinuityId,
+    FORWARDED_PAGE_BYTES, ImagePage, ImportPosition, JobRequest, JobResponse, LAYOUT_HOLD_DURATION, MembershipChange,
+    OPEN_IMPORT_COUNT_MAX, OperationRequest, OperationResponse, PageVersion, Record, RecordCursor, RecordQuery,
+    RecordRequest, RecordResponse, Request, RequestError, Response, ShardRequest, WRITER_COUNT_MAX,
+    WRITER_NAME_BYTES_MAX, WriterEpoch,
 };
 pub use requests::{FeedRequest, FeedResponse, FeedTableRequest};
 pub use schedule::{JobSchedule, Priority};

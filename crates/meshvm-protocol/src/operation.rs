@@ -28,6 +28,8 @@ pub enum OperationKind {
     Launch,
     /// Validates the inputs of a job that does not exist yet.
     InputCheck,
+    /// Its plan is the new shard count.
+    Reshard,
 }
 
 /// Two operations whose URLs overlap exclude each other if one writes, and the other reads or writes.
@@ -47,13 +49,13 @@ impl OperationKind {
             Self::Export | Self::Import | Self::Backup | Self::Digest | Self::Launch | Self::InputCheck => {
                 AccessRole::Writer
             }
-            Self::Restore | Self::BackupPrune => AccessRole::Admin,
+            Self::Restore | Self::BackupPrune | Self::Reshard => AccessRole::Admin,
         }
     }
 
     pub fn get_url_access(self) -> UrlAccess {
         match self {
-            Self::BackupList | Self::Digest => UrlAccess::None,
+            Self::BackupList | Self::Digest | Self::Reshard => UrlAccess::None,
             Self::Import | Self::Restore | Self::Launch | Self::InputCheck => UrlAccess::Read,
             Self::Export | Self::Backup | Self::BackupPrune => UrlAccess::Write,
         }

@@ -31,9 +31,9 @@ impl Incarnation {
 /// An id is above all earlier ones that any disk had. It is also at least the Unix time in milliseconds at which the last node had
 /// started, which orders two recoveries of which the second had no disk of the first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RecoveryHistory(Vec<u64>);
+pub struct RecoveryLineage(Vec<u64>);
 
-impl RecoveryHistory {
+impl RecoveryLineage {
     pub fn get_incarnation(&self) -> Incarnation {
         Incarnation(self.0.len().try_into().unwrap_or(u16::MAX))
     }
@@ -54,7 +54,7 @@ impl RecoveryHistory {
         JobNumber(self.get_incarnation().get_first_number() + offset)
     }
 
-    /// Whether neither history continues the other.
+    /// Whether neither lineage continues the other.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         self.0.iter().zip(&other.0).any(|(own_id, other_id)| own_id != other_id)
     }
@@ -70,7 +70,7 @@ pub struct NodeRecoveryState {
     /// Of the process, since the Unix epoch.
     pub start_time: Duration,
     pub founding: FoundingState,
-    pub history: RecoveryHistory,
+    pub lineage: RecoveryLineage,
     pub map_version: u64,
     /// The highest id that a message has named, whether or not the map has it.
     pub last_observed_node: NodeId,
@@ -92,6 +92,8 @@ pub struct ReplicaRecoveryState {
     pub has_uncertain_tail: bool,
     /// The latest one that the replica knows to be committed.
     pub configuration: Configuration,
+    /// The replica has restarted and does not vote yet, so it may still find that the shard has lost entries.
+    pub is_rejoining: bool,
     /// The replica has evidence that the shard has lost committed entries.
     pub has_seen_loss: bool,
     /// The disk has committed entries that the other replicas have lost.
@@ -119,7 +121,7 @@ pub struct ShardOverride {
     /// A new one if all disks are empty.
     pub founding: FoundingId,
     /// Ends with this recovery.
-    pub history: RecoveryHistory,
+    pub lineage: RecoveryLineage,
     pub voters: [NodeId; REPLICA_COUNT],
     /// The recipient must know at least this version of the cluster map.
     pub map_version: u64,

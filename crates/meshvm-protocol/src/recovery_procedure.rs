@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use crate::{
     AcceptanceOptions, AuditState, ClusterMap, ClusterRequest, ClusterResponse, DiskAcceptance, FoundingConflict,
-    FoundingId, Incarnation, JobNumber, NodeId, NodeRecoveryState, RecoveryHistory, RecoveryProgress, RecoveryStep,
+    FoundingId, Incarnation, JobNumber, NodeId, NodeRecoveryState, RecoveryLineage, RecoveryProgress, RecoveryStep,
     ReplicaRecoveryState, Request, RequestError, Response, ShardId, ShardOverride, ShardRequest, select_founding,
 };
 
@@ -98,10 +98,10 @@ impl RecoveryPlan {
         let replicas = || states.values().flat_map(|state| &state.replicas);
         let latest = replicas().map(|replica| replica.incarnation).max().unwrap_or_default();
         // The map of a join may be all that remains of a recovery.
-        let history = extend_history(&states, latest.max(Incarnation::from_number(map.version)));
-        let incarnation = history.get_incarnation();
+        let lineage = extend_history(&states, latest.max(Incarnation::from_number(map.version)));
+        let incarnation = lineage.get_incarnation();
         let survivors =
-            map.all_shards().filter_map(|shard| find_survivor(&map, shard, &states, &history, false).transpose());
+            map.all_shards().filter_map(|shard| find_survivor(&map, shard, &states, &lineage, false).transpose());
         let mut survivors = survivors.collect::<Result<Vec<_>, _>>()?;
         let is_finished = replicas().any(|replica| (replica.shard, replica.incarnation) == (ShardId::METADATA, latest));
         let is_overridden = |shard| survivors.iter().any(|survivor| survivor.state.shard == shard);
@@ -120,12 +120,12 @@ impl RecoveryPlan {
         }
         // Only an override skips the versions of the maps that the metadata shard may have lost.
         if unconfirmed_leaders.extract_if(.., |leader| leader.shard == ShardId::METADATA).count() > 0 {
-            survivors.splice(..0, find_survivor(&map, ShardId::METADATA, &states, &history, true)?);
+            survivors.splice(..0, find_survivor(&map, ShardId::METADATA, &states, &lineage, true)?);
         }
         // Only an override makes a disk that returns with the lost entries copy the shard, instead of proving the loss again.
         let unconfirmed_survivors = unconfirmed_leaders
             .iter()
-            .filter_map(|leader| find_survivor(&map, leader.shard, &states, &history, true).transpose())
+            .filter_map(|leader| find_survivor(&map, leader.shard, &states, &lineage, true).transpose())
             .collect::<Result<_, _>>()?;
         let pin_releases = states
             .iter()
@@ -152,7 +152,7 @@ impl RecoveryPlan {
         may_forget_jobs: bool,
     ) -> Result<bool, RecoveryError> {
         let is_metadata = |survivor: &&Survivor| survivor.state.shard == ShardId::METADATA;
-        let data_shards: Vec<_> = self.map.data_shards().collect();
+        let data_shards: Vec<_> = self.map.all_shards().filter(|&shard| shard != ShardId::METADATA).collect();
         for (node, acceptance) in &self.pin_releases {
             self.call_until_done(transport, *node, Request::AcceptDisks(acceptance.clone())).await?;
         }
@@ -169,6 +169,12 @@ impl RecoveryPlan {
         self.override_shards(transport, catalog).await?;
         self.commit_step(transport, vec![ShardId::METADATA], RecoveryStep::DropLocks).await?;
         Ok(has_forgotten_jobs)
+    }
+
+    /// Returns the shards that this recovery, or an interrupted one before it, may have restarted from a survivor.
+    pub fn list_restarted_shards(&self) -> Vec<ShardId> {
+        let is_restarted = |shard| self.iter_all_survivors().any(|survivor| survivor.state.shard == shard);
+        self.map.all_shards().filter(|&shard| self.is_repeated || is_restarted(shard)).collect()
     }
 
     fn iter_all_survivors(&self) -> impl Iterator<Item = &Survivor> {
@@ -280,14 +286,14 @@ fn find_founding(states: &BTreeMap<NodeId, NodeRecoveryState>) -> Result<Option<
     select_founding(states.iter().map(|(&node, state)| (node, state.founding)))
 }
 
-/// Returns the latest history of `states`, with a new recovery that follows `last_incarnation`.
-fn extend_history(states: &BTreeMap<NodeId, NodeRecoveryState>, last_incarnation: Incarnation) -> RecoveryHistory {
-    let histories = states.values().map(|state| &state.history);
-    let latest = histories.reduce(|latest, next| if next.is_later_than(latest) { next } else { latest });
-    let mut history = latest.cloned().unwrap_or_default();
-    history.pad_to(last_incarnation);
-    history.add_recovery(states.values().map(|state| state.start_time).max().unwrap_or_default());
-    history
+/// Returns the latest lineage of `states`, with a new recovery that follows `last_incarnation`.
+fn extend_history(states: &BTreeMap<NodeId, NodeRecoveryState>, last_incarnation: Incarnation) -> RecoveryLineage {
+    let lineages = states.values().map(|state| &state.lineage);
+    let latest = lineages.reduce(|latest, next| if next.is_later_than(latest) { next } else { latest });
+    let mut lineage = latest.cloned().unwrap_or_default();
+    lineage.pad_to(last_incarnation);
+    lineage.add_recovery(states.values().map(|state| state.start_time).max().unwrap_or_default());
+    lineage
 }
 
 fn is_unconfirmed_leader(state: &ReplicaRecoveryState) -> bool {
@@ -299,7 +305,7 @@ fn find_survivor(
     map: &ClusterMap,
     shard: ShardId,
     states: &BTreeMap<NodeId, NodeRecoveryState>,
-    history: &RecoveryHistory,
+    lineage: &RecoveryLineage,
     is_forced: bool,
 ) -> Result<Option<Survivor>, RecoveryError> {
     let find_replica = |node| Some((node, states.get(&node)?.replicas.iter().find(|state| state.shard == shard)?));
@@ -342,8 +348,10 @@ fn find_survivor(
         .iter()
         .any(|(_, state)| state.audit == Some(AuditState::Contradicted) && Some(state.last_entry) == last_entry);
     let is_lost = is_forced || has_unreported_loss || !has_candidate || is_contradicted;
-    // An empty replica may not have learned of the loss yet, while the last leader has not resigned.
-    let has_quorum = members.iter().filter(|(_, state)| !state.has_seen_loss && state.last_entry.1 > 0).count() >= 2;
+    // An empty or rejoining replica may not have learned of the loss yet, while the last leader has not resigned.
+    let is_intact =
+        |state: &ReplicaRecoveryState| !state.has_seen_loss && !state.is_rejoining && state.last_entry.1 > 0;
+    let has_quorum = members.iter().filter(|(_, state)| is_intact(state)).count() >= 2;
     if !is_lost && has_quorum && has_leader {
         return Ok(None);
     }
@@ -366,7 +374,7 @@ fn find_survivor(
         boot_id: states[&node].boot_id,
         shard,
         founding: find_founding(states)?.expect("the survivor has answered"),
-        history: history.clone(),
+        lineage: lineage.clone(),
         voters,
         map_version: map.version,
         salvageable_entry: members.iter().map(|(_, state)| state.salvageable_entry).max().unwrap_or_default(),
@@ -394,6 +402,7 @@ mod tests {
             pin: None,
             has_uncertain_tail: false,
             configuration: map.get_replica_set(shard).configuration,
+            is_rejoining: false,
             has_seen_loss: false,
             holds_lost_entries: false,
             is_unconfirmed: true,
@@ -406,12 +415,12 @@ mod tests {
     }
 
     fn build_node_state(node: NodeId, replica: ReplicaRecoveryState) -> NodeRecoveryState {
-        let (start_time, history) = Default::default();
+        let (start_time, lineage) = Default::default();
         NodeRecoveryState {
             boot_id: 1,
             founding: crate::FoundingState::Bound(FoundingId(1)),
             start_time,
-            history,
+            lineage,
             map_version: 0,
             last_observed_node: node,
             replicas: vec![replica],
@@ -447,8 +456,8 @@ mod tests {
             (replica.last_entry.1, replica.salvageable_entry.1) = (last_index, salvageable_index);
             (NodeId(id), build_node_state(NodeId(id), replica))
         }));
-        let history = extend_history(&states, Incarnation(0));
-        let survivor = find_survivor(&map, shard, &states, &history, true).unwrap().unwrap();
+        let lineage = extend_history(&states, Incarnation(0));
+        let survivor = find_survivor(&map, shard, &states, &lineage, true).unwrap().unwrap();
         assert_eq!((survivor.node, survivor.request.salvageable_entry), (NodeId(1), (Epoch(4), 10)));
     }
 
@@ -482,6 +491,25 @@ mod tests {
         }));
         let survivor = find_survivor(&map, shard, &states, &extend_history(&states, Incarnation(0)), false);
         assert!(matches!(survivor, Err(RecoveryError::ShardNotReady { .. })), "{survivor:?}");
+    }
+
+    #[test]
+    fn follower_beside_an_empty_disk_shows_that_its_shard_is_intact_only_after_its_rejoin() {
+        let (map, shard) = (build_map(), ShardId(1));
+        for is_rejoining in [true, false] {
+            let states = BTreeMap::from([1, 2, 3].map(|id| {
+                let mut replica = build_unconfirmed_replica(&map, shard, AuditState::AwaitingLeader);
+                (replica.audit, replica.is_unconfirmed, replica.is_leader) = (None, false, id == 1);
+                replica.is_rejoining = id == 3 || (id == 2 && is_rejoining);
+                replica.last_entry.1 = [11, 5, 0][id as usize - 1];
+                (NodeId(id), build_node_state(NodeId(id), replica))
+            }));
+            match find_survivor(&map, shard, &states, &extend_history(&states, Incarnation(0)), false) {
+                Err(RecoveryError::ShardNotReady { .. }) if is_rejoining => {}
+                Ok(None) if !is_rejoining => {}
+                survivor => panic!("{survivor:?} while is_rejoining is {is_rejoining}"),
+            }
+        }
     }
 
     #[test]

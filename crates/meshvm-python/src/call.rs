@@ -170,6 +170,19 @@ impl Call {
         running.run.lock().unwrap().as_ref().filter(|run| run.1 >= stage).map(|run| run.0.clone())
     }
 
+    fn stop_command(&mut self, py: Python<'_>) -> PyResult<()> {
+        if let Some(state @ State::Running(_)) = self.0.get_mut()
+            && let State::Running(Running { task, deliveries, confirmation, .. }) =
+                std::mem::replace(state, State::Closed)
+        {
+            drop((deliveries, confirmation));
+            if !task.is_finished() {
+                let _ = wait_for(py, task)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Waits until the command has failed for its truncated input, and notes in `error` what it has done.
     pub(crate) fn end_after_input_error(&mut self, py: Python<'_>, error: &PyErr) -> PyResult<()> {
         let Some(state) = self.0.get_mut() else { return Ok(()) };
@@ -226,7 +239,8 @@ impl Call {
     /// Ends a run whose programs are all launched, and whose results Python will not read.
     fn discard_results(&mut self, py: Python<'_>) -> PyResult<()> {
         let Some(run) = self.find_run(RunStage::Working) else { return Ok(()) };
-        self.close(py)?;
+        // `close` would revoke a recorded delivery, and the process can be killed before the next commit.
+        self.stop_command(py)?;
         if let Some(state) = self.0.get_mut() {
             *state = State::Discarded(run.clone().into());
         }
@@ -252,15 +266,7 @@ impl Call {
             Some(State::Discarded(run)) => Some(RunEnding::clone(run)),
             _ => self.find_run(RunStage::Confirming),
         };
-        if let Some(state @ State::Running(_)) = self.0.get_mut()
-            && let State::Running(Running { task, deliveries, confirmation, .. }) =
-                std::mem::replace(state, State::Closed)
-        {
-            drop((deliveries, confirmation));
-            if !task.is_finished() {
-                let _ = wait_for(py, task)?;
-            }
-        }
+        self.stop_command(py)?;
         if let Some(run) = confirmed_run {
             let revocation = async move { tokio::time::timeout(REVOCATION_TIMEOUT, run.revoke_delivery()).await };
             let _ = wait_for(py, Process::get_current(py)?.runtime.spawn(revocation))?;

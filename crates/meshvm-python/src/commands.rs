@@ -45,6 +45,11 @@ pub(crate) enum Command {
         role: AccessRole,
     },
     UpgradeCluster,
+    ReshardCluster {
+        shard_count: u32,
+        #[arg(long)]
+        no_wait: bool,
+    },
     ListTokens,
     RevokeToken {
         name: String,
@@ -220,6 +225,12 @@ impl Command {
             }
             Self::CreateToken { name, role } => {
                 output.send_summary(client.await?.create_token(name, role).await?).await
+            }
+            Self::ReshardCluster { shard_count, no_wait } => {
+                let client = client.await?;
+                output
+                    .send_summary(client.follow_operation(client.start_reshard(shard_count).await?, no_wait).await?)
+                    .await
             }
             Self::UpgradeCluster => output.send_summary(client.await?.upgrade_cluster().await?).await,
             Self::ListTokens => output.send_summary(client.await?.list_tokens().await?).await,

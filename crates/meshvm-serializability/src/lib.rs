@@ -5,7 +5,7 @@
 //! the dependencies, and requires the same reads and the same final records. So a history that passes is strictly
 //! serializable, whatever the first step may have missed. Each export is a further transaction that reads all records.
 //!
-//! [`undo`], [`trees`] and [`combining`] are further workloads, each with its own checker. [`feeds`] checks a change feed.
+//! [`undo`], [`trees`], [`combining`] and [`sweeps`] are further workloads, each with its own checker. [`feeds`] checks a change feed.
 
 pub mod calls;
 pub mod combining;
@@ -13,6 +13,7 @@ pub mod feeds;
 mod history;
 mod order;
 mod replay;
+pub mod sweeps;
 #[cfg(test)]
 mod tests;
 mod transaction;

@@ -15,9 +15,7 @@ def plant_for_export_test(test_name: str, path: str, old: str, new: str) -> Bug:
 
 
 BUGS = {
-    "fold-ignores-the-tail": plant(
-        FOLDS, "get_program(), self.tail.read(shard))", "get_program(), shard.table.read())"
-    ),
+    "fold-ignores-the-tail": plant(FOLDS, "let reader = self.tail.read(shard);", "let reader = shard.table.read();"),
     "entry-lacks-its-combined-value": plant("leader/tail/proposals.rs", "batch.add_deferred_writes();", ""),
     "folded-result-keeps-its-value": plant(FOLDS, "(outcome.value, outcome.output) = Default::default();", ""),
     "failed-fold-drops-the-value": plant(

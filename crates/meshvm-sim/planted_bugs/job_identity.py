@@ -13,8 +13,12 @@ def plant_in_client(path: str, old: str, new: str, test_name: str) -> Bug:
 
 BUGS = {
     "job-number-is-reused-after-a-rollback": Bug(
-        (Edit("leader/jobs/catalog/job_numbers.rs", "if is_new_history {", "if is_new_history && false {"),),
+        (Edit("leader/jobs/catalog/job_numbers.rs", "if is_skipping {", "if is_skipping && false {"),),
         test_name="no_job_gets_the_number_of_one_that_a_rollback_has_lost",
+    ),
+    "first-colocated-job-skips-nothing": Bug(
+        (Edit("leader/jobs/catalog/job_numbers.rs", "if is_colocated && continuity_id.is_some() {", "if false {"),),
+        test_name="first_colocated_job_does_not_get_the_number_of_a_lost_one",
     ),
     "call-launches-a-lost-job": Bug(
         (Edit("leader/requests/jobs.rs", "|| may_be_lost)", "|| (may_be_lost && false))"),),
@@ -29,6 +33,12 @@ BUGS = {
         "record_retry_origins(job.list_retry_origins())",
         "record_retry_origins(Vec::new())",
         "failures_that_a_forgotten_retry_has_replaced_are_unknown",
+    ),
+    "purged-origin-counts-as-no-retry": plant_in_client(
+        "jobs/lost_retries.rs",
+        "numbers.contains(&job.number.0))",
+        "numbers.contains(&job.number.0) && false)",
+        "lost_retry_whose_origin_an_interrupted_deletion_has_purged_does_not_run_again",
     ),
     "separate-retry-without-writes-loses-its-origin": Bug(
         (Edit("leader/jobs/retry_origins.rs", "if origin.is_separate ||", "if"),),

@@ -46,7 +46,7 @@ BUGS = {
         test_name="offer_of_a_lost_history_is_fenced_although_that_history_had_an_election",
     ),
     "unrelated-recovery-counts": Bug(
-        (Edit("recovery/history.rs", "history.conflicts_with(&context.recovery_history)", "false"),),
+        (Edit("recovery/lineage.rs", "lineage.conflicts_with(&context.recovery_lineage)", "false"),),
         test_name="of_two_unrelated_recoveries_only_the_earlier_one_gives_up_its_disk",
     ),
     "empty-disks-start-a-shard": plant_in_recovery(
@@ -123,10 +123,10 @@ BUGS = {
         self.has_intact_witness = true;""",
     ),
     "audit-ignores-contradictions": plant_in_audit(
-        "recovery/audit.rs", "find_contradiction(&evidence, map_version)", "find_contradiction(&[], map_version)"
+        "recovery/audit.rs", "find_contradiction(&evidence, map_version,", "find_contradiction(&[], map_version,"
     ),
     "recovery-reuses-serials": plant_in_recovery(
-        "state/incarnation.rs", "ledger.next_serial = incarnation.get_first_number();", ""
+        "state/incarnation.rs", "self.next_serial = incarnation.get_first_number();", ""
     ),
     "recovery-keeps-queued-launches": plant_in_recovery(
         "state/incarnation.rs", "(job.progress.queued_count, job.queued_serials) = Default::default();", ""
@@ -140,7 +140,10 @@ BUGS = {
     "recovery-reuses-sequence-numbers": plant_in_recovery(
         "state/outbox.rs", "sequence_min.max(*next_sequence)", "*next_sequence"
     ),
-    "recovery-keeps-locks": plant_in_recovery("state/incarnation.rs", "step == RecoveryStep::DropLocks", "false"),
+    "recovery-keeps-locks": Bug(
+        (Edit("state/incarnation.rs", "step == RecoveryStep::DropLocks", "false"),),
+        test_name="recovery_releases_the_locks_of_abandoned_programs",
+    ),
     "recovery-keeps-recent-locks": Bug(
         (Edit("state/incarnation.rs", "self.table.index_footprints(); self.delete_prefix", "self.delete_prefix"),),
         test_name="recovery_drops_the_locks_that_no_checkpoint_has_indexed",

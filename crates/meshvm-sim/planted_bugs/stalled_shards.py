@@ -4,6 +4,8 @@ from . import Bug, Edit
 
 QUORUM_TEST = "stalled_shard_is_consistent_if_all_of_a_quorum_are_current_and_one_is_not_contradicted"
 RETURN_TEST = "transfer_that_only_the_missing_disk_has_stalls_its_source_once_that_disk_returns"
+JOB_TEST = "later_job_does_not_hide_a_lost_one_that_only_the_missing_node_knows"
+MAP_TEST = "later_map_does_not_hide_a_lost_one_that_only_the_missing_node_has"
 
 
 def plant_for_test(test_name: str, path: str, old: str, new: str) -> Bug:
@@ -73,7 +75,7 @@ BUGS = {
     # Rule 10
     "resumed-shard-serves-before-it-was-heard": Bug(
         (Edit("node/messages.rs", "led_shards.push(shard);", "led_shards.extend(Some(shard).filter(|_| false));"),),
-        test_name="stalled_shard_serves_only_after_the_others_have_heard_its_leader",
+        test_name="resumed_shard_waits_for_the_others_to_hear_its_leader_while_further_shards_are_stalled",
     ),
     # Rule 11
     "shard-serves-beside-two-silent-members": plant_for_test(
@@ -95,5 +97,22 @@ BUGS = {
         "config.rs",
         "outside_peer_count_min: 1,",
         "outside_peer_count_min: 0,",
+    ),
+    # Rule 14
+    "skipped-job-counts-as-assigned": plant_for_test(
+        JOB_TEST, "leader/jobs/catalog/job_numbers.rs", ".filter(|_| is_provisional)", ".filter(|_| false)"
+    ),
+    "later-launch-hides-a-lost-job": plant_for_test(
+        JOB_TEST, "state/incarnation.rs", ".truncate(JOB_SKIP_COUNT_MAX)", ".truncate(0)"
+    ),
+    # Rule 15
+    "provisional-map-reuses-a-version": plant_for_test(
+        MAP_TEST, "membership/authority.rs", "&& self.proposal.0 != replica.group.epoch() {", "&& false {"
+    ),
+    "restart-forgets-a-lost-map": plant_for_test(
+        MAP_TEST, "node/startup.rs", "context.lost_map_version = self.lost_map_version;", ""
+    ),
+    "lost-map-is-not-reported": plant_for_test(
+        MAP_TEST, "membership/mod.rs", "= context.lost_map_version {", "= context.lost_map_version.filter(|_| false) {"
     ),
 }

@@ -12,8 +12,8 @@ BUGS = {
         (
             Edit(
                 "records/import/session.rs",
-                "self.client.map().data_shards().collect(), request",
-                "Vec::new(), request",
+                "broadcast_to_data_shards(request)",
+                "broadcast_request(Vec::new(), request)",
                 crate="meshvm-client",
             ),
         ),

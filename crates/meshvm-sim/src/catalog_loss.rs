@@ -16,15 +16,17 @@ impl Simulation<'_> {
     /// Follows a run that has passed all checks.
     pub(crate) fn run_catalog_loss(&mut self) -> Result<(), Violation> {
         let (scenario, context) = (self.scenario, self.context);
-        // Otherwise the founding replicas may have moved, or a node may be dead.
-        let has_founding_replicas = scenario.operations.is_empty() && scenario.outage.is_none();
+        // Otherwise a node may have been removed, or be dead.
+        let has_founding_nodes = scenario.operations.is_empty() && scenario.outage.is_none();
+        let is_enabled = scenario.mode == Mode::BeyondPromise && scenario.has_client_rounds;
         // With three nodes, the data shards would lose the retries too.
-        if scenario.mode != Mode::BeyondPromise || scenario.node_count <= 3 || !has_founding_replicas {
+        if !is_enabled || scenario.node_count <= 3 || !has_founding_nodes {
             return Ok(());
         }
-        let Some(round) = context.choose_retried_round() else { return Ok(()) };
+        let round = context.generate_retried_round(scenario.seed);
         self.finish_clients(context.launch_retried_round(&round))?;
-        let replicas = context.map.get_replicas(ShardId::METADATA);
+        // The balancer also moves replicas without a change of the members.
+        let replicas = context.latest_map.borrow().get_replicas(ShardId::METADATA).to_vec();
         self.inject_fault(replicas[0], FaultKind::Crash, DOWNTIME);
         self.finish_clients(context.run_retries(&round))?;
         replicas[1..].iter().for_each(|&node| self.inject_fault(node, FaultKind::WipeDisk, DOWNTIME));

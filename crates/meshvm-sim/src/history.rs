@@ -11,6 +11,7 @@ use tempfile::TempDir;
 
 use crate::JobPlan;
 use crate::clients::{CombinedRound, JobRound, TreeRound};
+use crate::operation_monitor::OperationMonitor;
 
 pub(crate) type PartitionRecords = BTreeMap<String, Bytes>;
 
@@ -32,8 +33,7 @@ pub(crate) struct History {
     pub(crate) exports: Vec<ExportHistory>,
     /// The names and contents of the files at the URL of each operation, when it had ended.
     pub(crate) final_directories: Vec<(StorageUrl, Vec<(String, Bytes)>)>,
-    /// The operation id, the step and the index of each task whose output is stored.
-    pub(crate) finished_tasks: BTreeSet<(String, String, u32)>,
+    pub(crate) operations: OperationMonitor,
     /// The rounds of the undo workload that have passed their checks.
     pub(crate) undo_count: u64,
     /// The index of the last round of `clients/settings.rs` whose changes are confirmed, and its token.
@@ -64,6 +64,7 @@ pub(crate) struct History {
     pub(crate) replayed_count: u64,
     /// The operator has begun `cluster recover`.
     pub(crate) has_recovery: bool,
+    pub restarted_shards: Vec<meshvm_protocol::ShardId>,
     /// The operator has passed `--forget-jobs`, and so repeats no earlier job.
     pub(crate) has_forgotten_jobs: bool,
     pub(crate) job_after_recovery: Option<JobPlan>,

@@ -17,6 +17,7 @@ mod membership;
 mod move_faults;
 mod network;
 mod object_store;
+mod operation_monitor;
 mod read_monitor;
 mod replacements;
 mod request_kinds;

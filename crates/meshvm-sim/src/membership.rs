@@ -66,6 +66,12 @@ impl Simulation<'_> {
         if map.version > latest.version {
             *latest = map.clone();
         }
+        if latest.resharding.is_due {
+            let machines = latest.members.keys().filter(|&&node| Some(node) != self.get_dead_node());
+            let machines = machines.filter_map(|node| self.machines.get(node));
+            let releases = BTreeSet::from_iter(machines.map(|machine| machine.installation.is_next_release));
+            self.context.has_mixed_releases.set(releases.len() > 1);
+        }
         // Every node is given the same first map, and comparing it would dominate the run of a large cluster.
         require!(
             map.version < latest.version.max(1) || *map == *latest,
@@ -118,6 +124,13 @@ impl Simulation<'_> {
             require!(is_spread(map, &usable_nodes), NodesStayHealthy, "replicas share a failure domain: {map:?}");
             return Ok(());
         }
+        // `is_balanced` ignores the shards without a weight.
+        let unweighted_shard = map.get_layout().iter_shards().find(|&shard| map.get_weight(shard).replica == 0);
+        require!(
+            map.resharding.plan.is_some() || unweighted_shard.is_none(),
+            NodesStayHealthy,
+            "{unweighted_shard:?} has no weight in {map:?}"
+        );
         let is_first_placement = map.version == map.tokens.change_count;
         require!(is_first_placement || is_balanced(map, &usable_nodes), NodesStayHealthy, "unbalanced: {map:?}");
         Ok(())
@@ -130,14 +143,18 @@ fn is_balanced(map: &ClusterMap, nodes: &[NodeId]) -> bool {
     let get_weight = |shard| u32::from(map.get_weight(shard).replica);
     let weights =
         Vec::from_iter(nodes.iter().map(|&node| (node, map.iter_shards_of(node).map(get_weight).sum::<u32>())));
-    let count_replicas = |node| map.iter_shards_of(node).count();
-    let total_count = REPLICA_COUNT * map.all_shards().count();
+    let count_replicas = |node| map.iter_shards_of(node).filter(|&shard| get_weight(shard) > 0).count();
+    let total_count = REPLICA_COUNT * map.all_shards().filter(|&shard| get_weight(shard) > 0).count();
     weights.iter().all(|&(node, weight)| {
         weights.iter().all(|&(other, other_weight)| {
             let mut shards = map.iter_shards_of(node).filter(|&shard| !map.get_replica_set(shard).has_node(other));
             let is_full = 4 * count_replicas(other) * nodes.len() >= 5 * total_count
                 && count_replicas(node) <= count_replicas(other) + 1;
-            shards.all(|shard| weight <= other_weight + get_weight(shard) || (is_full && get_weight(shard) == 1))
+            shards.all(|shard| {
+                get_weight(shard) == 0
+                    || weight <= other_weight + get_weight(shard)
+                    || (is_full && get_weight(shard) == 1)
+            })
         })
     })
 }

@@ -88,7 +88,7 @@ impl Simulation<'_> {
                 self.count_event("old machines superseded");
                 Ok(())
             }
-            Err(FatalError::Version(_)) if self.is_upgraded => {
+            Err(FatalError::Version(_)) if self.is_upgraded || old_machine.has_applied_activation() => {
                 self.replacement = None;
                 Ok(())
             }

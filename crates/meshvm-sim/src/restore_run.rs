@@ -11,7 +11,8 @@ impl Scenario {
     /// Returns the scenario of the new cluster, which usually has another number of shards.
     pub(crate) fn derive_restore_scenario(&self) -> Self {
         let data_shard_count = 1 + (self.seed / 13 % 5) as u32;
-        let mut scenario = Self { seed: !self.seed, data_shard_count, has_late_requests: false, ..self.clone() };
+        let mut scenario =
+            Self { seed: !self.seed, data_shard_count, has_late_requests: false, has_reshards: false, ..self.clone() };
         (scenario.operations, scenario.move_fault_duration, scenario.outage) = Default::default();
         scenario
             .faults

@@ -13,6 +13,9 @@ use rand::{Rng, SeedableRng};
 
 use crate::{Fault, FaultKind, JobEnding, JobPlan, NetworkConditions, Operation, ProgramInput, ProgramKind, Target};
 
+/// The memory budget in bytes, divided by the longest checkpoint in seconds.
+const RESHARD_CHECKPOINT_RATE_MIN: f64 = 64e3;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
     /// A disk is lost only once the replicas of the previous one have recovered. Every promise is checked.
@@ -69,6 +72,8 @@ pub struct Scenario {
     pub move_fault_duration: Option<Duration>,
     /// If set, starts choose between two releases, and the operator runs `cluster upgrade` from this time on.
     pub upgrade_time: Option<Duration>,
+    /// The operator changes the shard count a few times.
+    pub has_reshards: bool,
     /// No fault begins after this time, and the network becomes reliable.
     pub heal_time: Duration,
     /// A fault that begins once all nodes have recovered from the others, and lasts until the clients have finished.
@@ -132,6 +137,7 @@ impl Scenario {
             operations: Vec::new(),
             move_fault_duration: None,
             upgrade_time: None,
+            has_reshards: seed % 43 >= 28,
         };
         if seed % 4 >= 2 {
             generator.add_operations(&mut scenario, launch_period);
@@ -161,6 +167,11 @@ impl Scenario {
         if seed % 31 < 10 {
             generator.add_full_disks(&mut scenario);
         }
+        // With one checkpoint for each part of the copy, such a node needs minutes.
+        let checkpoint_rate =
+            scenario.config.memory_budget_bytes as f64 / scenario.checkpoint_duration_max.as_secs_f64();
+        scenario.has_reshards &= checkpoint_rate >= RESHARD_CHECKPOINT_RATE_MIN;
+        scenario.config.automatic_reshard_delay = scenario.has_reshards.then_some(Duration::from_millis(300));
         if seed % 41 < 14 {
             scenario.config.balancing = BalancingConfig {
                 sample_interval: Duration::from_millis(100),

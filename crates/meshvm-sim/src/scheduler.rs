@@ -1,6 +1,7 @@
 //! Virtual time, the event queue, and the one source of randomness of a run.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -13,6 +14,8 @@ use meshvm_core::{LogPosition, RequestId};
 use meshvm_protocol::{ClusterMap, NodeId, Response};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rustc_hash::{FxHashMap, FxHashSet};
+use slab::Slab;
 
 use crate::faults::FaultKind;
 use crate::network::ConnectionEnd;
@@ -97,7 +100,7 @@ pub(crate) struct WakeFlag(AtomicBool);
 
 impl WakeFlag {
     pub(crate) fn take(&self) -> bool {
-        self.0.swap(false, Relaxed)
+        self.0.load(Relaxed) && self.0.swap(false, Relaxed)
     }
 }
 
@@ -113,12 +116,13 @@ pub(crate) struct Scheduler {
     pub(crate) random: SmallRng,
     /// The simulation starts these after the current event.
     pub(crate) new_workers: Vec<crate::clients::NewWorker>,
-    /// Keyed by due time, then by the order of scheduling.
-    events: BTreeMap<(Duration, u64), Event>,
+    /// The due time, the sequence number and the key in `events` of each event.
+    queue: BinaryHeap<Reverse<(Duration, u64, usize)>>,
+    events: Slab<Event>,
     event_count: u64,
-    calls: BTreeMap<RequestId, oneshot::Sender<Option<Response>>>,
+    calls: FxHashMap<RequestId, oneshot::Sender<Option<Response>>>,
     /// Those of `calls` that are on a connection.
-    connection_calls: BTreeSet<RequestId>,
+    connection_calls: FxHashSet<RequestId>,
     call_count: u64,
     is_tracing: bool,
 }
@@ -130,10 +134,11 @@ impl Scheduler {
             now: Duration::ZERO,
             random: SmallRng::seed_from_u64(!seed),
             new_workers: Vec::new(),
-            events: BTreeMap::new(),
+            queue: BinaryHeap::new(),
+            events: Slab::new(),
             event_count: 0,
-            calls: BTreeMap::new(),
-            connection_calls: BTreeSet::new(),
+            calls: FxHashMap::default(),
+            connection_calls: FxHashSet::default(),
             call_count: 0,
             is_tracing,
         }
@@ -141,14 +146,16 @@ impl Scheduler {
 
     pub(crate) fn schedule_event(&mut self, delay: Duration, event: Event) {
         self.event_count += 1;
-        self.events.insert((self.now + delay, self.event_count), event);
+        self.queue.push(Reverse((self.now + delay, self.event_count, self.events.insert(event))));
     }
 
     /// Advances to the next event, unless it is due after `deadline`.
     pub(crate) fn pop_event(&mut self, deadline: Duration) -> Option<Event> {
-        let entry = self.events.first_entry().filter(|entry| entry.key().0 <= deadline);
-        self.now = entry.as_ref().map_or(deadline, |entry| entry.key().0);
-        entry.map(|entry| entry.remove())
+        self.now = deadline;
+        let &Reverse((due_time, _, key)) = self.queue.peek().filter(|Reverse((due_time, ..))| *due_time <= deadline)?;
+        self.queue.pop();
+        self.now = due_time;
+        Some(self.events.remove(key))
     }
 
     /// Opens a call that the first [`Event::Completion`] with its id ends, after `timeout` at the latest.

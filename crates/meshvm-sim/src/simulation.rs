@@ -27,14 +27,17 @@ use crate::scheduler::{Event, Scheduler, WakeFlag};
 use crate::violation::{require, violation};
 use crate::{Fault, Promise, Scenario, Violation, checks};
 
-/// After the healing, a cluster that commits no launch, stop, result or output of a new task for this long has stalled.
+/// After the healing, a cluster that commits no launch, stop or result for this long has stalled. While it holds no stop,
+/// the output of a new task also counts. Each operation must have such an output of its own within the same timeout.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const PROGRESS_COUNTERS: &[&str] = &["programs_launched", "stops_committed", "results_committed"];
+const PENDING_STOP_GAUGES: &[&str] = &["inbox_bytes", "outbox_length", "blocked_stops"];
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after the healing the clients may take, whatever is committed.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(90);
 /// The least `--memory-budget` of a node. In a scenario with a smaller budget, programs wait for many slow checkpoints,
-/// so poll intervals with a checkpoint do not count toward `COMPLETION_TIMEOUT`.
+/// so poll intervals with a checkpoint count neither toward `COMPLETION_TIMEOUT` nor toward the stall of one operation.
+/// Those in which a reshard also sends records, while no stop is pending, do not count toward `STALL_TIMEOUT` either.
 const NODE_MEMORY_BUDGET_BYTES_MIN: usize = 16 << 20;
 /// The completion limit, including the intervals with a checkpoint.
 const RUN_DURATION_MAX: Duration = Duration::from_secs(900);
@@ -48,6 +51,7 @@ const RECOVERY_CRASH_PERIOD: Duration = Duration::from_millis(1500);
 const LEAK_GAUGES: &[&str] = &[
     "stored_footprints",
     "stored_cuts",
+    "resharding_shards",
     "feed_shards",
     "lock_bytes",
     "blocked_stops",
@@ -270,6 +274,7 @@ impl<'a> Simulation<'a> {
     fn run_recovery(&mut self) -> Result<(), Violation> {
         let (scenario, context) = (self.scenario, self.context);
         self.recover_cluster()?;
+        self.finish_clients(context.repeat_purges())?;
         let backup = context.history.borrow_mut().backup.take();
         if backup.is_some() {
             return self.restore_after_recovery(&History { backup, ..History::default() });
@@ -289,7 +294,8 @@ impl<'a> Simulation<'a> {
         let (scenario, mut workload) = (self.scenario, pin!(workload));
         let mut now = scenario.heal_time;
         let (mut stall_deadline, mut completion_deadline) = (now + STALL_TIMEOUT, now + COMPLETION_TIMEOUT);
-        let (mut last_commit_count, mut last_checkpoint_count) = (0, 0);
+        let (mut last_commit_count, mut last_task_count, mut last_checkpoint_count) = (0, 0, 0);
+        let mut last_copied_bytes = 0;
         while now <= stall_deadline.min(completion_deadline).min(scenario.heal_time + RUN_DURATION_MAX) {
             match self.run_clients(workload.as_mut(), now)? {
                 // The report stalls the shard, which the recovery then requires. Only old copies can make a shard serve
@@ -309,18 +315,31 @@ impl<'a> Simulation<'a> {
             let sum_counters = |names: &[&str]| -> u64 {
                 statuses.iter().flat_map(|status| names.iter().map(|&name| status.counters[name])).sum()
             };
-            let commit_count =
-                sum_counters(PROGRESS_COUNTERS) + self.context.history.borrow().finished_tasks.len() as u64;
+            let commit_count = sum_counters(PROGRESS_COUNTERS);
+            let task_count = self.context.history.borrow().operations.count_finished_tasks();
+            let has_pending_stops =
+                statuses.iter().any(|status| PENDING_STOP_GAUGES.iter().any(|&name| status.gauges[name] > 0));
             let checkpoint_count = sum_counters(&["checkpoints_written"]);
-            if commit_count != last_commit_count {
+            let copied_bytes = sum_counters(&["reshard_bytes_sent"]);
+            let is_copying = copied_bytes > std::mem::replace(&mut last_copied_bytes, copied_bytes);
+            if commit_count != last_commit_count || (task_count != last_task_count && !has_pending_stops) {
                 stall_deadline = now + STALL_TIMEOUT;
+            }
+            let operations = &mut self.context.history.borrow_mut().operations;
+            if operations.find_stalled_operation(STALL_TIMEOUT).is_some() {
+                break;
             }
             if checkpoint_count > last_checkpoint_count
                 && scenario.config.memory_budget_bytes < NODE_MEMORY_BUDGET_BYTES_MIN
             {
                 completion_deadline += PROGRESS_POLL_INTERVAL;
+                if is_copying && !has_pending_stops {
+                    stall_deadline = (stall_deadline + PROGRESS_POLL_INTERVAL).min(now + STALL_TIMEOUT);
+                }
+            } else {
+                operations.record_interval(PROGRESS_POLL_INTERVAL);
             }
-            (last_commit_count, last_checkpoint_count) = (commit_count, checkpoint_count);
+            (last_commit_count, last_task_count, last_checkpoint_count) = (commit_count, task_count, checkpoint_count);
             now += PROGRESS_POLL_INTERVAL;
         }
         Ok(None)
@@ -363,8 +382,11 @@ impl<'a> Simulation<'a> {
     }
 
     pub(crate) fn describe_stall(&self) -> Violation {
-        let lost = checks::check_no_program_is_lost(self.scenario, &self.context.history.borrow());
-        let errors = self.context.last_errors.borrow();
+        let (history, errors) = (self.context.history.borrow(), self.context.last_errors.borrow());
+        if let Some(id) = history.operations.find_stalled_operation(STALL_TIMEOUT) {
+            return violation!(NoProgramIsLost, "the operation {id} has stalled; last errors: {errors:?}");
+        }
+        let lost = checks::check_no_program_is_lost(self.scenario, &history);
         let stall =
             violation!(NoProgramIsLost, "the clients did not finish after the healing; last errors: {errors:?}");
         lost.err().unwrap_or(stall)
@@ -477,7 +499,10 @@ impl<'a> Simulation<'a> {
         let (is_expected, event_name) = match error {
             FatalError::Io(_) => (disk.reads.lock().has_injected_error, "stops after a disk error"),
             FatalError::Damaged(_) => (disk.reads.lock().has_injected_damage, "stops after a damaged read"),
-            FatalError::Version(_) => (self.is_upgraded && disk.image.format_version == 0, "stops of an old release"),
+            FatalError::Version(_) => {
+                let is_activated = self.is_upgraded || self.machines[&node].has_applied_activation();
+                (is_activated && disk.image.format_version == 0, "stops of an old release")
+            }
             _ => (is_superseded, "new machines superseded"),
         };
         require!(is_expected, NodesStayHealthy, "node {node} stopped: {error:?}");

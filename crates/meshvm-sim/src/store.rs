@@ -6,7 +6,6 @@ use std::ops::Bound;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use meshvm_core::{
     Checkpoint, FatalError, LoadSequence, RecordWriter, StoreCursor, StoreSink, StoreState, StoreView, StoreWrite,
 };
@@ -21,7 +20,8 @@ const TABLE_PREFIX_BYTES: usize = 5;
 /// A crash interrupts the writes of record files after at most 2 to this power operations.
 const CRASH_OPERATION_EXPONENT_MAX: u32 = 7;
 
-type StoreEntries = BTreeMap<Bytes, Bytes>;
+/// Each commit clones the map, so the reference counts are not atomic.
+type StoreEntries = BTreeMap<Rc<[u8]>, Rc<[u8]>>;
 
 #[derive(Default)]
 pub(crate) struct StoreImage {
@@ -126,11 +126,15 @@ impl Disk {
                 StoreWrite::Put { key, .. } if !(1..=KEY_BYTES_MAX).contains(&key.len()) => {
                     return report_misuse(format!("store key of {} bytes", key.len()));
                 }
-                StoreWrite::Put { key, value } => {
-                    entries.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
-                }
+                StoreWrite::Put { key, value } => drop(entries.insert(key.into(), value.into())),
                 StoreWrite::Delete { key } => drop(entries.remove(key)),
-                StoreWrite::DeletePrefix { prefix } => entries.retain(|key, _| !key.starts_with(prefix)),
+                StoreWrite::DeletePrefix { prefix } => {
+                    let keys =
+                        entries.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded)).map(|(key, _)| key);
+                    for key in Vec::from_iter(keys.take_while(|key| key.starts_with(prefix)).cloned()) {
+                        entries.remove(&key);
+                    }
+                }
                 StoreWrite::Commit => self.0.borrow_mut().image.store.entries = Rc::new(std::mem::take(&mut entries)),
             }
             Ok(())

@@ -8,6 +8,7 @@ use std::time::Duration;
 use meshvm_protocol::{INSTALLED_CLUSTER_VERSION, NodeId};
 
 use crate::disk::DiskState;
+use crate::machine::Machine;
 use crate::simulation::Simulation;
 use crate::violation::require;
 use crate::{Scenario, Violation};
@@ -55,6 +56,14 @@ impl DiskState {
                 self.report_misuse("the old release has data of the next version, or could open it".to_owned());
             }
         }
+    }
+}
+
+impl Machine {
+    /// A follower with the old release can stop for a committed activation before any node has adopted that map.
+    pub(crate) fn has_applied_activation(&self) -> bool {
+        let map = self.get_node().and_then(|node| node.decode_applied_map().expect("an applied map is valid"));
+        map.is_some_and(|map| map.activated_version == NEXT_VERSION)
     }
 }
 

@@ -113,11 +113,6 @@ fn some_seeds_serve_beside_the_shards_of_a_missing_node() {
 }
 
 #[test]
-fn some_seeds_lose_a_retry_that_has_written() {
-    assert!((0..200).any(|seed| run_seed(seed, Mode::BeyondPromise).counters.contains_key("jobs with a lost retry")));
-}
-
-#[test]
 fn only_a_rollback_without_evidence_breaks_a_promise() {
     let mut regression_count = 0;
     // Fewer than one seed in 100 has a rollback with evidence.

@@ -169,6 +169,23 @@ fn full_size_case_checks_bulk_operations_after_jobs_beside_an_import_and_merges(
 }
 
 #[test]
+fn full_size_case_keeps_its_report_if_bulk_operations_fail() {
+    let sandbox = Sandbox::new();
+    // No directory can be created below a regular file.
+    let path = sandbox.get_path("location");
+    std::fs::write(&path, "").unwrap();
+    let options = "--json --nodes 3 --manifests 400 --jobs 2 --programs 5 --operations backup,export,sweep,import";
+    let output = sandbox.run_meshvm(&format!("bench full-size {options} --location file://{}", path.display()));
+    assert_eq!(output.code, Some(2), "{}", output.stderr);
+    let report = output.parse_json();
+    let failures = report["failed_operations"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(failures.iter().map(|failure| &failure["name"])), ["backup", "export", "parquet_import"]);
+    assert!(failures[1]["error"].as_str().unwrap().contains(path.to_str().unwrap()), "{report}");
+    assert!(report["verdict"]["program_count"] == 10 && report["verdict"]["violation_count"] == 0, "{report}");
+    assert!(report["details"]["sweep"]["wall_seconds"].is_f64(), "{report}");
+}
+
+#[test]
 fn files_of_a_remote_run_are_loaded_into_empty_clusters_and_checked() {
     let source = TestCluster::start(ClusterOptions::new(3));
     let options = format!("--manifests 400 --jobs 1 --export-digits 3 --location {}", create_location(&source.sandbox));

@@ -50,6 +50,12 @@ fn assert_exported_value(sandbox: &Sandbox, options: &str, expected: u64) {
 }
 
 #[test]
+fn help_of_the_initial_shard_count_names_the_command_that_changes_it() {
+    let help = Sandbox::new().run_meshvm("node start --help").assert_success().stdout;
+    assert!(help.split_whitespace().collect::<Vec<_>>().join(" ").contains("meshvm cluster reshard"), "{help}");
+}
+
+#[test]
 fn data_survives_down_and_up() {
     let _ports = lock_localhost_ports();
     let sandbox = Sandbox::new();
@@ -66,7 +72,8 @@ fn data_survives_down_and_up() {
     // During a transfer of leadership, a shard has no leader for a moment.
     wait_until("the leaders are final", TIMEOUT, || Ok(cluster.get_health().has_preferred_leaders())).unwrap();
     assert_eq!(run_json(&format!("cluster status {address}"))["is_available"], true);
-    sandbox.run_meshvm("cluster up --data-dir cluster --nodes 4").assert_error("has 3 nodes");
+    sandbox.run_meshvm("cluster up --data-dir cluster --nodes 4").assert_error("was created with 3 nodes");
+    sandbox.run_meshvm("cluster up --data-dir cluster --shards 5").assert_error("meshvm cluster reshard");
     sandbox.run_meshvm("cluster up --data-dir cluster --credentials unused").assert_error("without credentials");
 
     assert_eq!(run_json("cluster down --data-dir cluster")["stopped_node_count"], 3);
@@ -158,6 +165,7 @@ fn nodes_of_a_host_restart_with_only_their_directories_and_require_credentials()
     sandbox.run_meshvm("node start --data-dir host/node-1").assert_error("in use");
     let other_cluster = format!("node start --data-dir host/node-1 --peers {peers} --shards 5");
     sandbox.run_meshvm(&other_cluster).assert_error("belongs to node 1 of cluster");
+    sandbox.run_meshvm(&other_cluster).assert_error("meshvm cluster reshard");
 }
 
 #[test]

@@ -8,6 +8,10 @@ mod failure_domains;
 mod full_disks;
 #[path = "operations/outages.rs"]
 mod outages;
+#[path = "operations/resharding.rs"]
+mod resharding;
+#[path = "operations/resharding_clients.rs"]
+mod resharding_clients;
 mod support;
 #[path = "operations/upgrades.rs"]
 mod upgrades;
@@ -25,6 +29,7 @@ const PROGRAM_COUNT: usize = 6000;
 const LAUNCH_RATE: &str = "--rate=20";
 /// A cluster that grows from 3 nodes starts to relay, and stops when it shrinks again.
 const RELAY_THRESHOLD: &str = "--relay-threshold=3";
+const FIXED_SHARD_COUNT: &str = "--no-auto-reshard";
 
 /// A reconciliation job that launches slowly until `finish`.
 struct Load<'a> {
@@ -101,7 +106,7 @@ fn find_free_address(test: &TestCluster) -> String {
 
 fn start_joining_node(test: &TestCluster, seeds: &str, directory: &str, address: &str) -> Child {
     let arguments = ["--log=error", "node", "start", "--data-dir", directory, "--join", seeds, "--advertise", address];
-    let node = test.spawn_client(&[&arguments[..], &[RELAY_THRESHOLD]].concat());
+    let node = test.spawn_client(&[&arguments[..], &[RELAY_THRESHOLD, FIXED_SHARD_COUNT]].concat());
     wait_until("the node serves", TIMEOUT, || Ok(test.cluster.monitor().get_node_status(address, TIMEOUT).is_ok()))
         .unwrap();
     node
@@ -113,7 +118,7 @@ fn list_replica_counts(health: &ClusterHealth) -> Vec<usize> {
 
 #[test]
 fn every_node_is_replaced_under_load() {
-    let node_arguments = vec![RELAY_THRESHOLD.to_owned()];
+    let node_arguments = vec![RELAY_THRESHOLD.to_owned(), FIXED_SHARD_COUNT.to_owned()];
     let test = &TestCluster::start(ClusterOptions { node_arguments, shard_count: Some(3), ..ClusterOptions::new(3) });
     let load = Load::start(test);
     test.run_client(&["node", "remove", "1"]).assert_error("add a node first");

@@ -204,6 +204,10 @@ class Client:
         """Activate the version that all nodes have installed. Return `previous_version` and `cluster_version`."""
         return self._start_call("upgrade-cluster").read_summary()
 
+    def reshard_cluster(self, shard_count: int, *, no_wait: bool = False) -> dict[str, Any]:
+        """Change the number of shards that own partitions. Return the status of that operation."""
+        return self._start_call("reshard-cluster", str(shard_count), options={"no_wait": no_wait}).read_summary()
+
     def create_backup(self, url: str, **options: Unpack[OperationOptions]) -> dict[str, Any]:
         """Make the nodes add a restore point to `url`. Return the operation's status, with `restore_point`."""
         return self._start_call("create-backup", url, options=options).read_summary()

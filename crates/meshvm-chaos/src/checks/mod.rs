@@ -37,6 +37,9 @@ pub enum Promise {
     UndoIsExact,
     LowerEpochsStoreNothing,
     UrlImportsAreExact,
+    SortedImportsAreExact,
+    UrlInputsRunOnce,
+    ReshardsAreWhole,
     RestoredProgramsContinueOnce,
     TreesRunOnce,
     ValuesAreCombinedOnce,
@@ -65,6 +68,16 @@ impl Verdict {
             self.violations.push(violation);
         }
     }
+}
+
+/// `outcome` is that of a workload that checks itself, if it has run: its number of `unit`, or its first violation.
+pub(crate) fn check_loop_outcome(promise: Promise, outcome: Option<&Result<usize, String>>, unit: &str) -> Verdict {
+    let mut verdict = Verdict::new(promise);
+    match outcome.cloned().unwrap_or(Ok(0)) {
+        Ok(count) => verdict.evidence = format!("{count} {unit}"),
+        Err(violation) => verdict.report(violation),
+    }
+    verdict
 }
 
 /// The history, with the indexes that several checkers use.

@@ -73,8 +73,25 @@ fn describe_suspension(
     state: &State,
 ) -> Result<ReplayEnd> {
     let job = evidence.workload.get_job(program_index);
-    let preview = reference.preview_stop(state, job.budget, job.is_atomic())?;
+    let preview = reference.preview_stop(program_index, state, job.budget, job.is_atomic())?;
     let exhausts_gas_in_next_stop =
         matches!(preview, Progress::Finished(outcome) if outcome.status == Status::GasExhausted);
     Ok(ReplayEnd::Suspended { usage: read_summary(&state.image)?.usage, exhausts_gas_in_next_stop })
+}
+
+#[test]
+fn preview_of_a_return_to_a_partition_has_no_conflict_in_its_first_write() {
+    let workload = crate::workload::Workload::generate("test", 1, 10, 1).unwrap();
+    let mut reference = Reference::new(workload.build_initial_records()).unwrap();
+    let mut input: serde_json::Value = serde_json::from_str(&workload.build_input(0)).unwrap();
+    (input["stop_count"], input["ending"]) = (40.into(), "return".into());
+    let budget = meshvm_vm::Budget { gas: 10_000_000, hops: 100 };
+    let mut progress = reference.start_program(&input.to_string(), budget, false).unwrap();
+    for _ in 0..39 {
+        let Progress::Suspended(state) = progress else { panic!("the program has ended early") };
+        if let Progress::Finished(outcome) = reference.preview_stop(0, &state, budget, false).unwrap() {
+            assert!(!outcome.error.as_ref().unwrap().message.contains("stop/0/"), "{outcome:?}");
+        }
+        progress = reference.run_stop(&state, budget, false).unwrap();
+    }
 }

@@ -29,6 +29,8 @@ const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(450);
 /// A larger request is not repeated on a mere suspicion.
 const CUT_OFF_REQUEST_BYTES_MAX: usize = 64 << 10;
 
+const MAP_REFRESH_DELAY: Duration = Duration::from_millis(5);
+
 /// Why an attempt must be repeated.
 pub(super) enum Retry {
     NotLeader(Option<NodeId>),
@@ -48,6 +50,8 @@ pub(super) enum Retry {
     Reconnected,
     /// The node answers nothing, but this follower still hears it.
     CutOff(NodeId),
+    /// The attempt's connection is silent, and another request has begun or ended a detour to the node.
+    PathChanged,
 }
 
 impl Retry {
@@ -56,7 +60,9 @@ impl Retry {
             Self::NotLeader(Some(_)) => "not the leader",
             Self::NotLeader(None) => "knows no leader",
             Self::Busy { reason: cause, .. } | Self::Disconnected(cause) | Self::GatewayFailed(cause) => cause,
-            Self::Unreachable | Self::Superseded(_) | Self::Reconnected | Self::CutOff(_) => "no response",
+            Self::Unreachable | Self::Superseded(_) | Self::Reconnected | Self::CutOff(_) | Self::PathChanged => {
+                "no response"
+            }
         }
     }
 }
@@ -71,8 +77,8 @@ pub(super) struct Attempt<'a> {
     pub detour: Option<NodeId>,
     /// Whether unanswered probes end the attempt. A repeated one waits, in case the client's own network is slow.
     pub detects_disconnection: bool,
-    /// Whether the attempt may end with [`Retry::CutOff`].
-    pub may_seek_detour: bool,
+    /// How much longer than a first attempt it waits before it ends with [`Retry::CutOff`] or [`Retry::PathChanged`].
+    pub path_change_delay: Duration,
     /// Whether an earlier attempt has lost its connection to a replacement. The request then counts as large, because on
     /// a slow link it would otherwise be aborted on every new connection.
     pub has_reconnected: bool,
@@ -89,15 +95,20 @@ impl Attempt<'_> {
     }
 
     pub(super) async fn send_request(&self, request: &ShardRequest) -> Result<Response, Retry> {
+        let stamped = request.clone().add_layout_id(&self.topology.map);
         let response = if self.uses_gateway {
-            let forwarded = Request::Forward(self.node, self.shard, request.clone());
+            let forwarded = Request::Forward(self.node, self.shard, stamped);
             let response = self.topology.gateways.send(self.node, &forwarded, request.estimate_batch_bytes());
             response.await.map_err(Retry::GatewayFailed)?
         } else {
-            self.send_to_replica(request.clone()).await?
+            self.send_to_replica(stamped).await?
         };
         match response {
             Response::Error(RequestError::NotLeader { leader, .. }) => Err(Retry::NotLeader(leader)),
+            Response::Error(error @ RequestError::LayoutOutdated) => {
+                self.client.refresh_map(self.node);
+                Err(Retry::Busy { reason: error.to_string(), delay: MAP_REFRESH_DELAY, progress: None })
+            }
             Response::Error(RequestError::Unreachable(_)) => Err(Retry::Unreachable),
             Response::Error(RequestError::Busy { reason, retry_after_ms, progress }) => {
                 Err(Retry::Busy { reason, delay: Duration::from_millis(retry_after_ms.max(1).into()), progress })
@@ -112,9 +123,7 @@ impl Attempt<'_> {
         let is_long_poll = request.is_long_poll();
         let delay =
             if is_long_poll { request.get_hold_time(client.map()) + LONG_POLL_PROBE_DELAY } else { PROBE_DELAY };
-        let may_seek_detour = self.may_seek_detour
-            && self.detour.is_none()
-            && request.estimate_batch_bytes() <= CUT_OFF_REQUEST_BYTES_MAX;
+        let is_small = request.estimate_batch_bytes() <= CUT_OFF_REQUEST_BYTES_MAX;
         let (channel, first_node, request) = match self.detour {
             Some(gateway) => {
                 (topology.get_channel(shard, gateway, &request), gateway, Request::Forward(node, shard, request))
@@ -124,8 +133,8 @@ impl Attempt<'_> {
         let _pending_request = self.has_reconnected.then(|| channel.add_pending_bytes(CUT_OFF_REQUEST_BYTES_MAX + 1));
         let has_missed_probe = &AtomicBool::new(false);
         let probe_node = async {
-            sleep(delay).await;
-            if !may_seek_detour {
+            sleep(delay + self.path_change_delay).await;
+            if !is_small || self.detour.is_some() {
                 return pending().await;
             }
             loop {
@@ -136,8 +145,18 @@ impl Attempt<'_> {
                     has_missed_probe.store(true, Relaxed);
                     status = Some(probe.await);
                 }
-                has_missed_probe.fetch_and(status.flatten().is_none(), Relaxed);
+                has_missed_probe.store(status.flatten().is_none(), Relaxed);
                 sleep(KEEPALIVE_INTERVAL).await;
+            }
+        };
+        let path_change = async {
+            sleep(delay + self.path_change_delay).await;
+            loop {
+                channel.wait_for_silence(CUT_OFF_TIMEOUT).await;
+                if topology.get_detour(node) != self.detour && !self.is_transferring(TRANSFER_IDLE_TIMEOUT) {
+                    return;
+                }
+                sleep(PROBE_INTERVAL).await;
             }
         };
         // A node that answers other requests would also answer this one if it no longer led the shard.
@@ -196,6 +215,7 @@ impl Attempt<'_> {
             }
             retry = successor => Err(retry),
             retry = probe_node => Err(retry),
+            () = path_change, if is_small => Err(Retry::PathChanged),
             () = replacement => Err(match self.detour {
                 // A node whose core hangs still accepts connections, so a new one is no reason to keep the detour.
                 Some(_) => Retry::Disconnected("no response".to_owned()),
@@ -210,7 +230,7 @@ impl Attempt<'_> {
         let &Self { client, topology, shard, .. } = self;
         let replicas = topology.nodes[&node].control.probe_status(&client.shared.probe_pacer).await?;
         let replica = replicas.iter().find(|replica| replica.shard == shard)?;
-        let known_epoch = client.shared.routes[shard.0 as usize].epoch.fetch_max(replica.epoch.0, Relaxed);
+        let known_epoch = client.get_routes()[shard.0 as usize].epoch.fetch_max(replica.epoch.0, Relaxed);
         let leader = if replica.role == ReplicaRole::Leader {
             Some(node)
         } else {

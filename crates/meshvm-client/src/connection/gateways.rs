@@ -283,8 +283,9 @@ mod tests {
         assert_eq!(sizes.map(|(hosts, nodes)| create_gateways(hosts, nodes).count_groups()), [0, 0, 20, 50, 50]);
         let groups = create_gateways(400, 400).groups;
         let indexes = groups.iter().map(|group| group.members[group.get_gateway().member_index].0.0 - 1);
-        let (rows, columns): (BTreeSet<_>, BTreeSet<_>) = indexes.map(|index| (index / 8, index % 8)).unzip();
-        assert_eq!((rows.len(), columns.len()), (50, 8));
+        let (rows, columns): (BTreeSet<_>, Vec<_>) = indexes.map(|index| (index / 8, index % 8)).unzip();
+        let column_sizes = (0..8).map(|column| columns.iter().filter(|&&other| other == column).count());
+        assert_eq!((rows.len(), BTreeSet::from_iter(column_sizes)), (50, [6, 7].into()));
     }
 
     #[tokio::test]
@@ -304,15 +305,17 @@ mod tests {
             |index: u32| Member { address: format!("host{index}:1"), failure_domain: (index % 4).to_string() };
         let map = ClusterMap::new(ClusterId(1), (1..=400).map(create_member).collect(), Some(1)).unwrap();
         let is_displaced = |node: &NodeId| node.0 % 4 == 1 || !node.0.is_multiple_of(3);
-        let displaced_nodes = map.members.keys().copied().filter(is_displaced).collect();
-        // With this count, no group spans two domains.
-        let options = ClientOptions { gateway_count: Some(20), ..ClientOptions::default() };
-        let gateways = Gateways::new(&map, displaced_nodes, &options);
-        for &node in map.members.keys() {
-            let group = &gateways.groups[gateways.choose_group(node, 0)];
-            let gateway_node = group.members[group.get_gateway().member_index].0;
-            assert!(!is_displaced(&gateway_node), "{gateway_node} serves {node}");
-            assert_eq!(gateway_node.0 % 4 == node.0 % 4, node.0 % 4 != 1, "{gateway_node} serves {node}");
+        // By default, one group of 8 spans two domains that both have candidates.
+        for (gateway_count, expected_count) in [(Some(20), 0), (None, 4)] {
+            let displaced_nodes = map.members.keys().copied().filter(is_displaced).collect();
+            let gateways = Gateways::new(&map, displaced_nodes, &ClientOptions { gateway_count, ..Default::default() });
+            let has_foreign_gateway = |&&node: &&NodeId| {
+                let group = &gateways.groups[gateways.choose_group(node, 0)];
+                let gateway_node = group.members[group.get_gateway().member_index].0;
+                assert!(!is_displaced(&gateway_node), "{gateway_node} serves {node}");
+                gateway_node.0 % 4 != node.0 % 4 && node.0 % 4 != 1
+            };
+            assert_eq!(map.members.keys().filter(has_foreign_gateway).count(), expected_count, "{gateway_count:?}");
         }
     }
 

@@ -7,6 +7,7 @@ mod catalog_fence;
 mod channel;
 mod discovery;
 mod gateways;
+mod layout_hold;
 mod read_ahead;
 mod routes;
 mod shard_requests;
@@ -28,7 +29,7 @@ use self::call_targets::CallTargets;
 use self::catalog_fence::CatalogView;
 use self::channel::{Channel, ProbePacer};
 use self::discovery::{Discovery, discover_cluster};
-use self::routes::{Route, list_displaced_nodes};
+use self::routes::{Route, ShardDirectory, list_displaced_nodes};
 pub(crate) use self::stopwatch::Stopwatch;
 use self::topology::Topology;
 use crate::connection::window::Window;
@@ -112,13 +113,12 @@ pub struct Client {
 }
 
 struct Shared {
-    map: ClusterMap,
+    directory: ShardDirectory,
     connect_time: Instant,
     seed_addresses: Vec<String>,
     topology: Mutex<Arc<Topology>>,
     last_refresh_at: Mutex<Option<Instant>>,
-    /// Indexed by shard id.
-    routes: Vec<Route>,
+
     options: ClientOptions,
     launch_window: Arc<Window>,
     probe_pacer: ProbePacer,
@@ -170,16 +170,15 @@ impl Client {
     /// Gets the cluster map from whichever of `addresses` answers first. Other connections are opened on demand.
     pub async fn connect(addresses: &[String], options: ClientOptions) -> Result<Self> {
         let Discovery { map, leaders } = discover_cluster(addresses, &options).await?;
-        let routes = Vec::from_iter(map.all_shards().map(|shard| Route::new(leaders.get(&shard).copied())));
+        let directory = ShardDirectory::new(map.clone(), &leaders, &[]);
         let catalog = Arc::<CatalogView>::default();
         let shared = Arc::new(Shared {
-            topology: Mutex::new(Topology::new(map.clone(), &BTreeMap::new(), &routes, &options)),
+            topology: Mutex::new(Topology::new(map.clone(), &BTreeMap::new(), &directory.routes, &options)),
             last_refresh_at: Mutex::default(),
             connect_time: Instant::now(),
             seed_addresses: addresses.to_vec(),
-            routes,
             launch_window: Window::new(map.members.len(), map.count_hosts(), options.unacknowledged_bytes_max as usize),
-            map,
+            directory,
             options,
             probe_pacer: ProbePacer::default(),
             current_catalog: Mutex::new(catalog.clone()),
@@ -211,7 +210,7 @@ impl Client {
     /// Asks every node to free its memtables, and waits briefly for that. Nothing depends on the outcome.
     pub async fn request_checkpoints(&self) {
         let topology = self.get_topology();
-        let displaced_nodes = list_displaced_nodes(&topology.map, &self.shared.routes);
+        let displaced_nodes = list_displaced_nodes(&topology.map, self.get_routes());
         let requests = topology.nodes.iter().map(|(node, channels)| {
             let timeout = if displaced_nodes.contains(node) { DISPLACED_NODE_TIMEOUT } else { CHECKPOINT_TIMEOUT };
             channels.data.send_within(&Request::Checkpoint, timeout)
@@ -234,9 +233,13 @@ impl Client {
         channels.control.send_within(request, time_limit).await
     }
 
-    /// The map at the time of `connect`. Its members may be outdated, but its shards are not.
+    /// Its members may be outdated. Its shards are those of a time after the client has sent its last answered request.
     pub fn map(&self) -> &ClusterMap {
-        &self.shared.map
+        &self.shared.directory.get_latest().map
+    }
+
+    fn get_routes(&self) -> &[Arc<Route>] {
+        &self.shared.directory.get_latest().routes
     }
 
     pub fn options(&self) -> &ClientOptions {

@@ -32,6 +32,10 @@ const GATEWAY_FAILURE_COUNT_MAX: u32 = 3;
 /// Longer than an election, so a node that is still the leader after this time is cut off from the client only.
 const DETOUR_DELAY: Duration = Duration::from_secs(1);
 const DETOUR_DURATION: Duration = Duration::from_secs(30);
+/// A request's delay before a change of path grows to `PATH_CHANGE_DELAY_FACTOR` times itself plus this with each change,
+/// so that an attempt on a slow link is eventually not interrupted.
+const PATH_CHANGE_DELAY_STEP: Duration = Duration::from_millis(250);
+const PATH_CHANGE_DELAY_FACTOR: u32 = 4;
 /// The number of concurrent requests of an operation on every shard, without gateways.
 const BROADCAST_CONCURRENCY: usize = 256;
 
@@ -70,17 +74,17 @@ fn compute_backoff(failure_count: u32, elapsed: Duration) -> Duration {
 impl Client {
     /// `send_request` without the fence.
     pub(super) async fn send_to_leader(&self, shard: ShardId, request: &ShardRequest) -> Result<Response> {
-        let route = self.shared.routes.get(shard.0 as usize);
-        let route = route.ok_or_else(|| ClientError::InvalidArgument(format!("there is no shard {shard}")))?;
         let mut stopwatch = Stopwatch::start();
         let mut attempt_timeout = INITIAL_ATTEMPT_TIMEOUT;
         let (mut causes, mut progress_by_node) = (BTreeMap::new(), BTreeMap::new());
         let (mut failure_count, mut gateway_failure_count) = (0, 0);
-        let (mut disconnected_nodes, mut has_sought_detour) = (BTreeSet::new(), false);
+        let (mut disconnected_nodes, mut path_change_delay) = (BTreeSet::new(), Duration::ZERO);
         let mut has_reconnected = false;
         loop {
             let topology = self.get_topology();
             let replicas = topology.map.get_replicas(shard);
+            let route = self.get_routes().get(shard.0 as usize).filter(|_| !replicas.is_empty());
+            let route = route.ok_or_else(|| ClientError::InvalidArgument(format!("there is no shard {shard}")))?;
             let presumed_leader = route.leader.load(Relaxed);
             let node =
                 Some(NodeId(presumed_leader)).filter(|node| topology.nodes.contains_key(node)).unwrap_or(replicas[0]);
@@ -88,17 +92,16 @@ impl Client {
                 attempt_timeout.min(self.shared.options.request_timeout.saturating_sub(stopwatch.read_elapsed()));
             let uses_gateway =
                 self.uses_gateways && shard != ShardId::METADATA && gateway_failure_count < GATEWAY_FAILURE_COUNT_MAX;
-            let detour = *topology.nodes[&node].detour.lock().unwrap();
-            let detour = detour.filter(|(gateway, end)| *end > Instant::now() && topology.nodes.contains_key(gateway));
+            let detour = topology.get_detour(node);
             let attempt = Attempt {
                 client: self,
                 topology: &topology,
                 shard,
                 node,
                 uses_gateway,
-                detour: detour.map(|(gateway, _)| gateway),
-                detects_disconnection: !disconnected_nodes.contains(&detour.map_or(node, |(gateway, _)| gateway)),
-                may_seek_detour: !has_sought_detour && !disconnected_nodes.contains(&node),
+                detour,
+                detects_disconnection: !disconnected_nodes.contains(&detour.unwrap_or(node)),
+                path_change_delay,
                 has_reconnected,
                 connection: Default::default(),
             };
@@ -115,6 +118,9 @@ impl Client {
                         Retry::Disconnected("no response".to_owned())
                     }
                 };
+            if matches!(retry, Retry::CutOff(_) | Retry::PathChanged) {
+                path_change_delay = path_change_delay * PATH_CHANGE_DELAY_FACTOR + PATH_CHANGE_DELAY_STEP;
+            }
             let (suggested_node, busy_delay) = match retry {
                 Retry::NotLeader(leader) => {
                     if leader.is_some_and(|leader| disconnected_nodes.contains(&leader))
@@ -126,10 +132,10 @@ impl Client {
                     (leader, None)
                 }
                 Retry::CutOff(follower) => {
-                    has_sought_detour = true;
                     begin_trial_detour(topology.nodes[&node].clone(), follower);
                     (Some(node), None)
                 }
+                Retry::PathChanged => (Some(node), None),
                 Retry::Superseded(leader) => (Some(leader), None),
                 Retry::Reconnected => {
                     has_reconnected = true;
@@ -154,7 +160,6 @@ impl Client {
                     let has_lost_detour = !uses_gateway
                         && matches!(retry, Retry::Disconnected(_))
                         && attempt.detour.is_some_and(|gateway| disconnected_nodes.insert(gateway));
-                    has_sought_detour &= !has_lost_detour;
                     (has_lost_detour.then_some(node), None)
                 }
             };
@@ -205,6 +210,18 @@ impl Client {
             async move { Ok((shard, client.send_request(shard, request).await?)) }
         });
         requests.buffer_unordered(concurrency.max(1)).try_collect().await
+    }
+
+    /// Like `broadcast_request`, for all data shards. Those of a reshard that ends meanwhile get the request too.
+    pub async fn broadcast_to_data_shards(&self, request: ShardRequest) -> Result<Vec<(ShardId, Response)>> {
+        let mut responses = Vec::new();
+        loop {
+            let shards = Vec::from_iter(self.map().data_shards().skip(responses.len()));
+            if shards.is_empty() {
+                return Ok(responses);
+            }
+            responses.extend(self.broadcast_request(shards, request.clone()).await?);
+        }
     }
 
     fn is_warning_due(&self) -> bool {

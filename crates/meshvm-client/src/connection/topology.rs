@@ -48,7 +48,7 @@ impl Topology {
     pub(super) fn new(
         map: ClusterMap,
         old_nodes: &BTreeMap<NodeId, Arc<NodeChannels>>,
-        routes: &[Route],
+        routes: &[Arc<Route>],
         options: &ClientOptions,
     ) -> Arc<Self> {
         let nodes = map.members.iter().map(|(&node, member)| {
@@ -66,6 +66,12 @@ impl Topology {
             ShardRequest::Operations(OperationRequest::Cut(_, CutRequest::Renew | CutRequest::RenewStalled))
         );
         if shard == ShardId::METADATA || is_renewal { &channels.control } else { &channels.data }
+    }
+
+    /// Returns the member that forwards the requests for `node` at present.
+    pub(super) fn get_detour(&self, node: NodeId) -> Option<NodeId> {
+        let (gateway, end) = (*self.nodes[&node].detour.lock().unwrap())?;
+        (end > Instant::now() && self.nodes.contains_key(&gateway)).then_some(gateway)
     }
 
     pub(super) fn describe_causes(&self, causes: &BTreeMap<NodeId, String>) -> String {
@@ -88,7 +94,8 @@ impl Client {
     pub(crate) fn adopt_map(&self, map: ClusterMap) {
         let mut topology = self.shared.topology.lock().unwrap();
         if map.cluster_id == topology.map.cluster_id && map.version > topology.map.version {
-            *topology = Topology::new(map, &topology.nodes, &self.shared.routes, &self.shared.options);
+            self.shared.directory.adopt_map(&map);
+            *topology = Topology::new(map, &topology.nodes, self.get_routes(), &self.shared.options);
         }
     }
 

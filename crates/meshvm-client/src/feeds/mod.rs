@@ -22,8 +22,7 @@ impl Client {
     }
 
     async fn broadcast_feed_request(&self, request: FeedRequest) -> Result<Vec<Response>> {
-        let responses =
-            self.broadcast_request(self.map().data_shards().collect(), ShardRequest::Feeds(request)).await?;
+        let responses = self.broadcast_to_data_shards(ShardRequest::Feeds(request)).await?;
         Ok(responses.into_iter().map(|(_, response)| response).collect())
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
     FEED_JOB_COUNT_MAX, Feed, FeedId, FeedOpening, FeedPage, FeedPart, FeedPosition, FeedRequest, FeedResponse,
-    JobNumber, RequestError, ShardId, ShardRequest,
+    JobNumber, Layout, RequestError, ShardId, ShardRequest,
 };
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout};
@@ -74,19 +74,27 @@ impl Client {
         let FeedReadOptions { after, follow, part } = options;
         let (after, part) = (after.as_deref().map(FeedCursor::parse).transpose()?, part.unwrap_or(FeedPart::WHOLE));
         let feed = self.wait_for_feed(name, after.as_ref(), part).await?;
-        let client = self.prepare_fan_out(part.iter_shards(self.map()).count() as u64);
+        let client = self.prepare_fan_out(part.iter_shards(self.map().get_layout()).count() as u64);
+        let first_shard = after.as_ref().and_then(|cursor| cursor.positions.keys().next());
+        let layout = match first_shard {
+            Some(&shard) => self.map().iter_layouts().find(|layout| layout.has_shard(shard)),
+            None => self.map().iter_layouts().nth(feed.first_layout_index as usize),
+        };
+        let layout =
+            layout.ok_or_else(|| ClientError::InvalidArgument("the cursor names an unknown shard".to_owned()))?;
         let find_position = |shard| match after.as_ref().map(|cursor| cursor.positions.get(&shard)) {
             Some(None) => Err(ClientError::InvalidArgument(format!("the cursor has no position of shard {shard}"))),
             position => Ok((shard, position.flatten().copied())),
         };
-        let positions = part.iter_shards(self.map()).map(find_position).collect::<Result<_>>()?;
-        let mut openings = client.open_shards(feed.id, positions).await?;
-        let locked_shards = openings.iter().filter(|(_, opening)| opening.has_locks && !follow);
-        let locked_shards = Vec::from_iter(locked_shards.map(|(&shard, opening)| (shard, Some(opening.position))));
-        // An atomic program has its result before its participants have its writes.
-        if !locked_shards.is_empty() {
-            client.broadcast_feed_request(FeedRequest::AwaitDecisions).await?;
-            openings.extend(client.open_shards(feed.id, locked_shards).await?);
+        let positions = part.iter_shards(layout).map(find_position).collect::<Result<_>>()?;
+        let (mut layout, mut openings) = (layout, client.open_layout(feed.id, positions, follow).await?);
+        // Without a cursor, the read begins with the first layout that retains a change.
+        while after.is_none()
+            && openings.values().all(|opening| opening.is_retired && !opening.has_more)
+            && let Some(next_layout) = client.find_next_layout(layout)
+        {
+            let positions = part.iter_shards(next_layout).map(|shard| (shard, None)).collect();
+            (layout, openings) = (next_layout, client.open_layout(feed.id, positions, follow).await?);
         }
         let positions = openings.iter().map(|(&shard, opening)| (shard, opening.position)).collect();
         let cursor = FeedCursor::new(&feed, part, positions);
@@ -103,7 +111,7 @@ impl Client {
             uncovered_changes: Notify::new(),
             job_ids: Mutex::default(),
         };
-        blocks.spawn(async move { reader.send_changes(openings).await });
+        blocks.spawn(async move { reader.send_changes(layout, openings).await });
         Ok(blocks)
     }
 
@@ -124,6 +132,27 @@ impl Client {
         }
     }
 
+    fn find_next_layout(&self, layout: Layout) -> Option<Layout> {
+        self.map().iter_layouts().find(|later| later.first_shard > layout.first_shard)
+    }
+
+    async fn open_layout(
+        &self,
+        feed: FeedId,
+        positions: Vec<(ShardId, Option<FeedPosition>)>,
+        follow: bool,
+    ) -> Result<BTreeMap<ShardId, FeedOpening>> {
+        let mut openings = self.open_shards(feed, positions).await?;
+        let locked_shards = openings.iter().filter(|(_, opening)| opening.has_locks && !follow);
+        let locked_shards = Vec::from_iter(locked_shards.map(|(&shard, opening)| (shard, Some(opening.position))));
+        // An atomic program has its result before its participants have its writes.
+        if !locked_shards.is_empty() {
+            self.broadcast_feed_request(FeedRequest::AwaitDecisions).await?;
+            openings.extend(self.open_shards(feed, locked_shards).await?);
+        }
+        Ok(openings)
+    }
+
     async fn open_shards(
         &self,
         feed: FeedId,
@@ -140,20 +169,46 @@ impl Client {
 }
 
 impl FeedReader {
-    async fn send_changes(&self, openings: BTreeMap<ShardId, FeedOpening>) -> Result<()> {
-        let iter_shards = || stream::iter(openings.clone()).map(Ok);
-        let read_shards = async {
+    /// A partition's changes at a retired shard precede those at its successor, so the layouts are read in turn.
+    async fn send_layouts(&self, mut layout: Layout, mut openings: BTreeMap<ShardId, FeedOpening>) -> Result<()> {
+        loop {
+            let next_layout = self.client.find_next_layout(layout);
+            let iter_shards = || stream::iter(openings.clone()).map(Ok);
             // The snapshots of all shards precede any change.
             iter_shards().try_for_each_concurrent(None, |(shard, _)| self.send_snapshot(shard)).await?;
             // Tells a follower that the read has begun, or that the snapshot is complete.
             if self.follow {
                 self.send_cursor().await;
             }
-            iter_shards().try_for_each_concurrent(None, |(shard, opening)| self.send_history(shard, opening)).await
-        };
+            if next_layout.is_none() {
+                iter_shards()
+                    .try_for_each_concurrent(None, |(shard, opening)| self.send_history(shard, opening))
+                    .await?;
+                if !self.follow {
+                    return Ok(());
+                }
+            }
+            iter_shards().try_for_each_concurrent(None, |(shard, _)| self.send_final_pages(shard)).await?;
+            layout = self.client.find_next_layout(layout).expect("the shards are retired");
+            let start = FeedPosition::History(Default::default());
+            let positions = self.part.iter_shards(layout).map(|shard| (shard, Some(start))).collect();
+            openings = self.client.open_layout(self.feed, positions, self.follow).await?;
+            let progress = &mut *self.progress.lock().unwrap();
+            (progress.cursor.positions, progress.is_cursor_written) =
+                (openings.keys().map(|&shard| (shard, start)).collect(), false);
+        }
+    }
+
+    /// `shard` is retired.
+    async fn send_final_pages(&self, shard: ShardId) -> Result<()> {
+        while self.send_page(shard).await? {}
+        Ok(())
+    }
+
+    async fn send_changes(&self, layout: Layout, openings: BTreeMap<ShardId, FeedOpening>) -> Result<()> {
         let outcome = tokio::select! {
             biased;
-            outcome = read_shards => outcome,
+            outcome = self.send_layouts(layout, openings) => outcome,
             () = self.send_delayed_cursors() => unreachable!("the cursors do not end"),
         };
         if outcome.is_ok() || self.progress.lock().unwrap().uncovered_bytes > 0 {
@@ -176,7 +231,11 @@ impl FeedReader {
     async fn send_history(&self, shard: ShardId, opening: FeedOpening) -> Result<()> {
         let mut has_more = opening.has_more;
         while let FeedPosition::History(after) = self.get_position(shard) {
-            if !self.follow && (!has_more || after.position >= opening.end) {
+            let is_complete = match self.follow {
+                true => self.client.map().is_retired(shard),
+                false => !has_more || after.position >= opening.end,
+            };
+            if is_complete {
                 return Ok(());
             }
             if has_more {

@@ -176,8 +176,9 @@ impl Client {
                 Response::Jobs(JobResponse::Results(results, _)) if results.len() == 1 => {
                     return ResultBatch::unpack_from(&mut results.into_iter().map(|result| (result, None)).collect());
                 }
-                Response::Jobs(JobResponse::CallPending { searched_indexes, history }) => {
-                    (call.request.searched_indexes, call.request.history) = (Some(searched_indexes), history)
+                Response::Jobs(JobResponse::CallPending { searched_indexes, continuity_id }) => {
+                    (call.request.searched_indexes, call.request.continuity_id) =
+                        (Some(searched_indexes), continuity_id)
                 }
                 _ => return Err(ClientError::unexpected_response("the result of a call")),
             }
@@ -200,14 +201,14 @@ impl Client {
                 continue;
             }
             match self.explain_closed_job(job_id, response).await? {
-                Response::Jobs(JobResponse::UnknownJob { history })
-                    if request.definition.is_none() || request.history != history =>
+                Response::Jobs(JobResponse::UnknownJob { continuity_id })
+                    if request.definition.is_none() || request.continuity_id != continuity_id =>
                 {
-                    if history.is_some() {
+                    if continuity_id.is_some() {
                         Box::pin(self.get_numbered_job(job_id, *job)).await?;
                     }
                     (request.definition, request.searched_indexes) = (Some(definition.clone()), None);
-                    request.history = history;
+                    request.continuity_id = continuity_id;
                 }
                 response => return Ok(response),
             }

@@ -77,9 +77,12 @@ impl Client {
         let (output, mut blocks) = self.create_page_stream();
         let (client, job_id) = (self.clone(), job_id.to_owned());
         blocks.spawn(async move {
-            let shards: Vec<_> = client.map().data_shards().collect();
-            let reads = stream::iter(shards).map(|shard| client.send_changes(shard, &job_id, jobs.clone(), is_finished, &ids, &output));
-            let omitted_counts: Vec<_> = reads.buffer_unordered(EXPORT_CONCURRENCY).try_collect().await?;
+            let read_shards = |layout: meshvm_protocol::Layout| {
+                let shards = stream::iter(Vec::from_iter(layout.iter_shards()));
+                let reads = shards.map(|shard| client.send_changes(shard, &job_id, jobs.clone(), is_finished, &ids, &output));
+                reads.buffer_unordered(EXPORT_CONCURRENCY).try_collect()
+            };
+            let omitted_counts: Vec<_> = client.hold_layout(None, read_shards).await?;
             // A shard that has purged the job reports no changes.
             refuse_deleted(client.get_job(&job_id).await?)?;
             match omitted_counts.into_iter().sum::<u64>() {
@@ -135,7 +138,7 @@ impl Client {
     pub(crate) async fn list_other_jobs(&self, job: JobNumber) -> Result<(BTreeSet<JobNumber>, HashSet<Range<u64>>)> {
         let request = ShardRequest::Jobs(JobRequest::History(HistoryRequest::ListOtherJobs { job }));
         let (mut all_jobs, mut all_incomplete_jobs) = (BTreeSet::new(), HashSet::new());
-        for (_, response) in self.broadcast_request(self.map().data_shards().collect(), request).await? {
+        for (_, response) in self.broadcast_to_data_shards(request).await? {
             let Response::Jobs(JobResponse::History(HistoryResponse::Jobs { jobs, incomplete_jobs })) = response else {
                 return Err(ClientError::unexpected_response("a list of job numbers"));
             };

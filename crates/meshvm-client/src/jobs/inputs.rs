@@ -260,6 +260,10 @@ impl Inputs {
         self.single_input_hash
     }
 
+    pub(crate) fn share_ids(&self) -> Arc<IdSet> {
+        self.ids.clone()
+    }
+
     pub(crate) fn iter_ids(&self) -> impl Iterator<Item = &String> {
         self.ids.iter()
     }
@@ -330,6 +334,7 @@ impl Inputs {
                         return Err(RequestError::NoPartition(prefix).into());
                     }
                     names.sort_unstable();
+                    names.dedup();
                     let _ = sender.send(create_partition_launches(names)?).await;
                     Ok(())
                 });

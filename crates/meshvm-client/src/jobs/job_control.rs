@@ -14,6 +14,8 @@ use tokio::time::sleep;
 use crate::jobs::catalog::{JOB_POLL_INTERVAL, refuse_deleted, refuse_retry};
 use crate::{Client, ClientError, Result};
 
+const CONCURRENT_PURGE_COUNT: usize = 32;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct JobStatus {
     pub id: String,
@@ -240,9 +242,7 @@ impl Client {
     }
 
     pub(crate) async fn cancel_on_shards(&self, job: JobNumber) -> Result<()> {
-        self.collect_progress(self.map().data_shards().collect(), ShardRequest::Jobs(JobRequest::CancelJob { job }))
-            .await
-            .map(drop)
+        self.broadcast_to_data_shards(ShardRequest::Jobs(JobRequest::CancelJob { job })).await.map(drop)
     }
 
     /// Cancels the job, waits for its programs to end, and removes its launches, results and retries. If it is
@@ -253,7 +253,39 @@ impl Client {
         if job.history == HistoryState::Undoing && job.phase < JobPhase::Deleting {
             tracing::warn!("the undo of job {job_id} is incomplete, so some records keep its writes");
         }
+        if let Some(warning) = self.describe_lost_undo(&job).await? {
+            tracing::warn!("{warning}");
+        }
         self.complete_deletion(&self.update_job(job_id, JobEvent::Advance(JobPhase::Deleting)).await?).await
+    }
+
+    /// Returns a warning if the deletion of `job`, a separate retry with writes, makes the undo of a retried job impossible.
+    pub async fn describe_lost_undo(&self, job: &JobRecord) -> Result<Option<String>> {
+        let is_reverted =
+            job.history == HistoryState::Undone && job.undo_counts.is_none_or(|counts| counts.conflict_count == 0);
+        if job.phase >= JobPhase::Deleting || job.retried_numbers.is_empty() || is_reverted {
+            return Ok(None);
+        }
+        let mut retried_ids = Vec::new();
+        for &number in &job.retried_numbers {
+            let retried = self.stream_job_records(Some(JobNumber(number.0 + 1))).try_next().await?;
+            retried_ids.extend(retried.filter(|retried| retried.number == number).map(|retried| retried.name));
+        }
+        if retried_ids.is_empty() || !self.may_have_writes(job, &self.get_retries(job).await?).await? {
+            return Ok(None);
+        }
+        Ok(Some(format!(
+            "job {0} has retried {1} and has written, so {1} cannot be undone once {0} is deleted",
+            job.name,
+            retried_ids.join(" and ")
+        )))
+    }
+
+    async fn may_have_writes(&self, job: &JobRecord, retries: &[JobRecord]) -> Result<bool> {
+        let writing_jobs = self.list_other_writing_jobs(JobNumber(u64::MAX)).await?;
+        Ok(job.history == HistoryState::Missing
+            || retries.iter().chain([job]).any(|record| writing_jobs.contains(&record.number))
+            || self.may_lack_catalog_entries(job).await?)
     }
 
     pub(crate) async fn complete_deletion(&self, job: &JobRecord) -> Result<()> {
@@ -288,10 +320,7 @@ impl Client {
             return Ok(());
         }
         self.close_job(job.number).await?;
-        let writing_jobs = self.list_other_writing_jobs(JobNumber(u64::MAX)).await?;
-        let had_writes = job.history == HistoryState::Missing
-            || retries.iter().chain([job]).any(|record| writing_jobs.contains(&record.number))
-            || self.may_lack_catalog_entries(job).await?;
+        let had_writes = self.may_have_writes(job, retries).await?;
         self.update_job(&job.name, JobEvent::RecordWrites(had_writes)).await.map(drop)
     }
 
@@ -311,11 +340,24 @@ impl Client {
         Ok(())
     }
 
+    /// Repeats the purges of all deleted jobs on `shards`, which a recovery has restarted from disks that may lack them.
+    pub async fn repeat_purges(&self, shards: &[ShardId]) -> Result<()> {
+        let shards = &Vec::from_iter(self.map().data_shards().filter(|shard| shards.contains(shard)));
+        let purge_job = |JobRecord { number: job, phase, .. }| async move {
+            if phase == JobPhase::Deleted {
+                // The recovery has abandoned the job's programs, so none is unfinished.
+                for request in [JobRequest::CloseJob { job }, JobRequest::PurgeJob { job }] {
+                    self.broadcast_request(shards.clone(), ShardRequest::Jobs(request)).await?;
+                }
+            }
+            Ok(())
+        };
+        self.stream_all_job_records().try_for_each_concurrent(CONCURRENT_PURGE_COUNT, purge_job).await
+    }
+
     pub(crate) async fn purge_on_shards(&self, job: JobNumber) -> Result<()> {
         self.close_job(job).await?;
-        self.broadcast_request(self.map().data_shards().collect(), ShardRequest::Jobs(JobRequest::PurgeJob { job }))
-            .await
-            .map(drop)
+        self.broadcast_to_data_shards(ShardRequest::Jobs(JobRequest::PurgeJob { job })).await.map(drop)
     }
 
     /// Makes all shards cancel the job and refuse its launches, and waits for its last result.
@@ -325,15 +367,15 @@ impl Client {
 
     /// Repeats `request`, which ends the launches of a job, until each of its programs has a result.
     pub(crate) async fn wait_for_last_result(&self, request: ShardRequest) -> Result<()> {
-        let mut unfinished_shards: Vec<_> = self.map().data_shards().collect();
+        let mut shards = extract_progress(self.broadcast_to_data_shards(request.clone()).await?)?;
         loop {
-            let mut shards = self.collect_progress(unfinished_shards, request.clone()).await?;
             shards.retain(|(_, progress)| progress.finished_count() < progress.get_final_result_count());
-            unfinished_shards = shards.into_iter().map(|(shard, _)| shard).collect();
+            let unfinished_shards: Vec<_> = shards.into_iter().map(|(shard, _)| shard).collect();
             if unfinished_shards.is_empty() {
                 return Ok(());
             }
             sleep(JOB_POLL_INTERVAL).await;
+            shards = self.collect_progress(unfinished_shards, request.clone()).await?;
         }
     }
 
@@ -350,10 +392,14 @@ impl Client {
         shards: Vec<ShardId>,
         request: ShardRequest,
     ) -> Result<Vec<(ShardId, JobProgress)>> {
-        let extract_progress = |(shard, response)| match response {
-            Response::Jobs(JobResponse::JobProgress(progress)) => Ok((shard, progress)),
-            _ => Err(ClientError::unexpected_response("the progress of a job")),
-        };
-        self.broadcast_request(shards, request).await?.into_iter().map(extract_progress).collect()
+        extract_progress(self.broadcast_request(shards, request).await?)
     }
+}
+
+fn extract_progress(responses: Vec<(ShardId, Response)>) -> Result<Vec<(ShardId, JobProgress)>> {
+    let extract_one = |(shard, response)| match response {
+        Response::Jobs(JobResponse::JobProgress(progress)) => Ok((shard, progress)),
+        _ => Err(ClientError::unexpected_response("the progress of a job")),
+    };
+    responses.into_iter().map(extract_one).collect()
 }

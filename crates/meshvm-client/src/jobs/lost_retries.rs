@@ -1,6 +1,7 @@
 //! Finds the retries that a recovery has removed from the catalog, by their `RetryOrigin`s on the data shards.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
+use std::ops::Range;
 
 use futures_util::TryStreamExt;
 use meshvm_protocol::{
@@ -14,19 +15,22 @@ use crate::{Client, ClientError, FinishedProgram, Result, ResultBatch};
 /// The retries of one job that the catalog does not link to it, except those that are not separate and have not written.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct LostRetries {
-    /// The latest one whose results had replaced those of the job.
+    /// The latest one whose results had replaced those of the job, or an upper bound of its number.
     last_replacing: Option<JobNumber>,
-    has_separate: bool,
+    /// Whether an origin, or for a job of an earlier release any lost job, indicates such a retry.
+    has_evidence: bool,
     /// Whether a failed program of the job may have left writes in another job, by a lost link in either direction.
     pub(crate) may_hide_writes: bool,
 }
 
-/// What the data shards report about lost retries. It serves many jobs with one request to each shard.
+/// What the data shards report about lost retries. It serves many jobs with the same requests to each shard.
 #[derive(Default)]
 pub(crate) struct RetryEvidence {
     /// The only job that it serves, if there is one.
     job: Option<JobNumber>,
     origins: OnceCell<BTreeSet<RetryOrigin>>,
+    /// Read after `origins`, because a shard records a purge before it deletes them.
+    incomplete_jobs: OnceCell<HashSet<Range<u64>>>,
     last_forgotten_job: OnceCell<Option<JobNumber>>,
 }
 
@@ -46,7 +50,7 @@ impl LostRetries {
     }
 
     pub(crate) fn has_any_retry(self) -> bool {
-        self.has_replaced_results() || self.has_separate
+        self.has_evidence
     }
 
     /// `job` is the job itself or one of its retries.
@@ -90,7 +94,7 @@ impl Client {
         const BATCH_LENGTH: usize = 1000;
         for origins in origins.chunks(BATCH_LENGTH) {
             let request = ShardRequest::Jobs(JobRequest::RecordRetryOrigins(origins.to_vec()));
-            self.broadcast_request(self.map().data_shards().collect(), request).await?;
+            self.broadcast_to_data_shards(request).await?;
         }
         Ok(())
     }
@@ -111,11 +115,18 @@ impl Client {
             let find_job = || self.find_last_forgotten_job(evidence.job.unwrap_or_default());
             let last_job = *evidence.last_forgotten_job.get_or_try_init(find_job).await?;
             let last_replacing = last_job.filter(|&last_job| last_job > job.number);
-            return Ok(LostRetries { last_replacing, may_hide_writes: true, ..lost });
+            return Ok(LostRetries { last_replacing, has_evidence: last_replacing.is_some(), may_hide_writes: true });
         }
         let origins = evidence.origins.get_or_try_init(|| self.list_retry_origins(evidence.job)).await?;
         let origins =
             Vec::from_iter(origins.iter().filter(|origin| [origin.retry, origin.retry_of].contains(&job.number)));
+        let list_jobs = async || self.list_other_jobs(job.number).await.map(|(_, incomplete_jobs)| incomplete_jobs);
+        let incomplete_jobs = evidence.incomplete_jobs.get_or_try_init(list_jobs).await?;
+        // A deletion that the catalog has lost may have purged the origin of any retry before the recovery.
+        if incomplete_jobs.iter().any(|numbers| numbers.contains(&job.number.0)) {
+            lost.last_replacing = self.get_first_intact_job().await?.0.checked_sub(1).map(JobNumber);
+            lost.may_hide_writes = true;
+        }
         if origins.is_empty() {
             return Ok(lost);
         }
@@ -128,8 +139,9 @@ impl Client {
         for origin in origins.into_iter().filter(|origin| !known_origins.contains(origin)) {
             lost.may_hide_writes = true;
             if origin.is_separate {
-                lost.has_separate |= origin.retry_of == job.number;
+                lost.has_evidence |= origin.retry_of == job.number;
             } else {
+                lost.has_evidence = true;
                 lost.last_replacing = lost.last_replacing.max(Some(origin.retry));
             }
         }
@@ -138,12 +150,14 @@ impl Client {
 
     /// Whether a recovery may have lost entries of the catalog since `job` began.
     pub(crate) async fn may_lack_catalog_entries(&self, job: &JobRecord) -> Result<bool> {
-        if !job.is_abandoned() {
-            return Ok(false);
-        }
+        Ok(job.is_abandoned() && job.number < self.get_first_intact_job().await?)
+    }
+
+    /// The catalog has lost no entry of this job or a later one.
+    async fn get_first_intact_job(&self) -> Result<JobNumber> {
         match self.send_request(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::GetIntactIncarnation)).await? {
             Response::Catalog(CatalogResponse::Incarnation(incarnation)) => {
-                Ok(job.number.0 < incarnation.get_first_number())
+                Ok(JobNumber(incarnation.get_first_number()))
             }
             _ => Err(ClientError::unexpected_response("an incarnation")),
         }
@@ -151,7 +165,7 @@ impl Client {
 
     async fn list_retry_origins(&self, job: Option<JobNumber>) -> Result<BTreeSet<RetryOrigin>> {
         let (request, mut origins) = (ShardRequest::Jobs(JobRequest::ListRetryOrigins { job }), BTreeSet::new());
-        for (_, response) in self.broadcast_request(self.map().data_shards().collect(), request).await? {
+        for (_, response) in self.broadcast_to_data_shards(request).await? {
             let Response::Jobs(JobResponse::RetryOrigins(shard_origins)) = response else {
                 return Err(ClientError::unexpected_response("the origins of retries"));
             };

@@ -1,30 +1,36 @@
 //! The stored partitions as the inputs of a job.
 
 use futures_util::future::try_join_all;
-use meshvm_protocol::{RecordCursor, RecordQuery, ShardId};
+use meshvm_protocol::{RecordCursor, RecordQuery, RequestError, ShardId};
 
-use crate::{Client, Result};
+use crate::{Client, ClientError, Result};
 
 /// The names in the pages of all shards together.
 const NAME_COUNT_MAX: u64 = 1 << 17;
 
-/// Lists the partitions that have a record and start with a prefix.
+/// Lists the partitions that have a record and start with a prefix. After the switch of a reshard it starts again at the new
+/// shards, and so repeats names.
 pub(crate) struct PartitionLister {
     client: Client,
     prefix: String,
     /// The shards that may have more, and the last partition of each.
     cursors: Vec<(ShardId, Option<String>)>,
+    has_all_shards: bool,
+}
+
+fn create_cursors(client: &Client) -> Vec<(ShardId, Option<String>)> {
+    client.map().get_layout().iter_shards().map(|shard| (shard, None)).collect()
 }
 
 impl PartitionLister {
     pub(crate) fn new(client: &Client, prefix: &str) -> Self {
-        let cursors = client.map().data_shards().map(|shard| (shard, None)).collect();
-        Self { client: client.prepare_broadcast(), prefix: prefix.to_owned(), cursors }
+        let cursors = create_cursors(client);
+        Self { client: client.prepare_broadcast(), prefix: prefix.to_owned(), cursors, has_all_shards: true }
     }
 
     /// Returns a lister of the partitions of `shard` alone.
     pub(crate) fn for_shard(client: &Client, prefix: &str, shard: ShardId) -> Self {
-        Self { client: client.clone(), prefix: prefix.to_owned(), cursors: vec![(shard, None)] }
+        Self { client: client.clone(), prefix: prefix.to_owned(), cursors: vec![(shard, None)], has_all_shards: false }
     }
 
     /// Reads at most one name from each shard.
@@ -39,6 +45,17 @@ impl PartitionLister {
     }
 
     async fn read_pages(&mut self, page_length: u64) -> Result<Vec<String>> {
+        loop {
+            match self.read_pages_at_cursors(page_length).await {
+                Err(ClientError::Refused(RequestError::ShardRetired { .. })) if self.has_all_shards => {
+                    self.cursors = create_cursors(&self.client)
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn read_pages_at_cursors(&mut self, page_length: u64) -> Result<Vec<String>> {
         let (client, prefix, limit) = (&self.client, &self.prefix, Some(page_length));
         let requests = self.cursors.drain(..).map(|(shard, last)| {
             let start_after = last.map(|partition| RecordCursor { partition, key: String::new() });

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use meshvm_protocol::{
-    BATCH_BYTES, CombineFailure, JobNumber, JobRequest, JobResponse, Outcome, PageOrigin, ProgramError, ProgramResult,
+    BATCH_BYTES, CombineFailure, JobNumber, JobRequest, JobResponse, Outcome, PageVersion, ProgramError, ProgramResult,
     Response, ShardId, ShardRequest, Status,
 };
 use serde::Serialize;
@@ -224,7 +224,7 @@ impl Client {
         shard: ShardId,
         job: JobNumber,
         first_index: u64,
-    ) -> Result<(Vec<ProgramResult>, Option<PageOrigin>)> {
+    ) -> Result<(Vec<ProgramResult>, Option<PageVersion>)> {
         match self.send_request(shard, ShardRequest::Jobs(JobRequest::ReadResults { job, first_index })).await? {
             Response::Jobs(JobResponse::Results(results, origin)) => Ok((results, origin)),
             _ => Err(ClientError::unexpected_response("results")),

@@ -1,13 +1,14 @@
 //! Selects the programs of a job whose latest result is final and unsuccessful, and plans the run that launches them.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::num::NonZeroUsize;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use meshvm_compiler::Entry;
 use meshvm_protocol::{
     JobCounts, JobDefinition, JobPhase, JobProgress, JobRecord, JobSource, NAME_BYTES_MAX, RequestError, RetryClaim,
-    RetryLink, RunPhase, Status,
+    RetryReference, RunPhase, Status,
 };
 
 use crate::jobs::catalog::{generate_job_id, refuse_deleted, refuse_retry};
@@ -284,13 +285,13 @@ impl Client {
 
     /// Returns the link to `retries[index]`, whose programs `counts` has. After an undo of `job`, an interrupted retry
     /// cannot be resumed, so it replaces only the results of the programs that it has launched.
-    pub(crate) async fn read_retry_link(
+    pub(crate) async fn read_retry_reference(
         &self,
         job: &JobRecord,
         retries: &[JobRecord],
         index: usize,
         counts: &JobCounts,
-    ) -> Result<RetryLink> {
+    ) -> Result<RetryReference> {
         let mut link = job.retries[index].clone();
         if !job.is_closed_by_undo() || counts.is_launch_complete || counts.unknown_count > 0 {
             return Ok(link);
@@ -312,7 +313,9 @@ impl Client {
     pub async fn plan_retry(&self, request: &JobRetry) -> Result<Option<RunPlan>> {
         let mut plan = self.select_retry(request).await?;
         if let Some(plan) = &mut plan {
-            plan.options.numbered_retry = request.number.map(|_| Box::new(request.clone()));
+            let claim = plan.options.retry_claim.as_ref();
+            let number = claim.and_then(|claim| NonZeroUsize::new(claim.earlier_retry_count + 1));
+            plan.options.numbered_retry = Some(Box::new(JobRetry { number, ..request.clone() }));
         }
         Ok(plan)
     }

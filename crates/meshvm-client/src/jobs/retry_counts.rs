@@ -28,7 +28,7 @@ impl Client {
                 || retries.iter().any(|retry| retry.open_submission_count > 0);
         let mut abandoned = if may_lack_results { self.read_abandoned_results(job, retries).await? } else { None };
         for (index, retry_counts) in retry_counts.iter().enumerate() {
-            counts.apply_retry(&self.read_retry_link(job, retries, index, retry_counts).await?, retry_counts);
+            counts.apply_retry(&self.read_retry_reference(job, retries, index, retry_counts).await?, retry_counts);
             if let Some(AbandonedResults { mut latest, missing_count, .. }) =
                 abandoned.take_if(|abandoned| abandoned.retry_count == index + 1)
             {

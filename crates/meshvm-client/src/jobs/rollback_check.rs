@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use meshvm_protocol::{
-    ClusterRequest, Epoch, HistoryId, JobNumber, JobRequest, PageOrigin, ProgramResult, Receipt, RequestError,
+    ClusterRequest, ContinuityId, Epoch, JobNumber, JobRequest, PageVersion, ProgramResult, Receipt, RequestError,
     Response, ShardId, ShardRequest,
 };
 use twox_hash::XxHash3_64;
@@ -14,9 +14,9 @@ use twox_hash::XxHash3_64;
 use crate::{Client, ClientError, Result, TaskStream};
 
 #[derive(Clone, Copy, Default)]
-struct CheckedHistories {
-    results: HistoryId,
-    launches: HistoryId,
+struct CheckedContinuityIds {
+    results: ContinuityId,
+    launches: ContinuityId,
 }
 
 #[derive(Clone, Default)]
@@ -25,7 +25,7 @@ pub(crate) struct RollbackCheck {
     pub launch_count: u64,
     result_count: u64,
     result_hash: u64,
-    checked: Arc<Mutex<CheckedHistories>>,
+    checked: Arc<Mutex<CheckedContinuityIds>>,
     /// The latest one of each epoch, until a leader of a later epoch has verified it.
     receipts: Arc<Mutex<BTreeMap<Epoch, Receipt>>>,
 }
@@ -64,21 +64,21 @@ impl RollbackCheck {
         self.result_hash = fields.fold(self.result_hash, XxHash3_64::oneshot_with_seed);
     }
 
-    /// Fails unless `page`, which is from `origin`, continues the results so far.
+    /// Fails unless `page`, which is from `page_version`, continues the results so far.
     pub(crate) async fn verify_page(
         &self,
         client: &Client,
         shard: ShardId,
         job: JobNumber,
         page: &[ProgramResult],
-        origin: Option<PageOrigin>,
+        page_version: Option<PageVersion>,
     ) -> Result<()> {
-        let PageOrigin { history, receipt } = origin.unwrap_or_default();
+        let PageVersion { continuity_id, receipt } = page_version.unwrap_or_default();
         self.verify_receipt(client, shard, receipt).await?;
         let mut checked = *self.checked.lock().unwrap();
-        let checks_results = self.result_count > 0 && checked.results != history;
-        if let Some(boot_id) = history
-            && (checks_results || (page.is_empty() && checked.launches != history))
+        let checks_results = self.result_count > 0 && checked.results != continuity_id;
+        if let Some(boot_id) = continuity_id
+            && (checks_results || (page.is_empty() && checked.launches != continuity_id))
         {
             // Unlike a page, the counts are confirmed by a quorum.
             let (_, progress) = client
@@ -104,9 +104,9 @@ impl RollbackCheck {
                     create_rollback_error(shard)
                 });
             }
-            checked.launches = history;
+            checked.launches = continuity_id;
         }
-        *self.checked.lock().unwrap() = CheckedHistories { results: history, ..checked };
+        *self.checked.lock().unwrap() = CheckedContinuityIds { results: continuity_id, ..checked };
         Ok(())
     }
 

@@ -36,7 +36,8 @@ pub struct RunOptions {
     pub input_job: Option<String>,
     /// Set by `Client::plan_retry`.
     pub retry_claim: Option<RetryClaim>,
-    /// Set by `Client::plan_retry` for a request with a number, which is planned again if another client is faster.
+    /// Set by `Client::plan_retry`: its request, with the number of the planned retry. It is planned again if another client
+    /// begins that retry first.
     pub numbered_retry: Option<Box<JobRetry>>,
     /// Launches only the inputs that failed in an earlier job. `job_id` then defaults to that job's id and `-retry`.
     pub retry: Option<RetryOptions>,

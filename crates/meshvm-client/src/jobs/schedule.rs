@@ -97,6 +97,6 @@ impl Client {
 
     pub(crate) async fn send_schedule(&self, job: JobNumber, schedule: JobSchedule) -> Result<()> {
         let request = ShardRequest::Jobs(JobRequest::ScheduleJob { job, schedule });
-        self.broadcast_request(self.map().data_shards().collect(), request).await.map(drop)
+        self.broadcast_to_data_shards(request).await.map(drop)
     }
 }

@@ -117,7 +117,7 @@ impl ProgramTrace {
     /// Sets `stops`, `gaps` and `finished_at_us`.
     pub(crate) fn add_stops(&mut self, trace: &[u8], map: &ClusterMap) {
         let entries: Vec<_> = read_trace(trace).collect();
-        let has_known_shards = !has_unknown_shards(trace);
+        let has_known_shards = !has_unknown_shards(trace) && map.get_layout_index() == 0;
         for (position, &(time_us, entry)) in entries.iter().enumerate() {
             let get_neighbor = |offset: i32| {
                 let (_, neighbor) = entries.get(position.checked_add_signed(offset as isize)?)?;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use futures_util::{TryStreamExt, stream};
+use futures_util::{FutureExt, TryStreamExt, stream};
 use meshvm_protocol::{
     BATCH_BYTES, HistoryRequest, HistoryResponse, HistoryState, JobEvent, JobNumber, JobPhase, JobRecord, JobRequest,
     JobResponse, Response, ShardId, ShardRequest, UndoCounts, UndoMode, UndoRequest,
@@ -185,10 +185,13 @@ impl UndoTask {
     }
 
     async fn undo_shards(self: Arc<Self>, output: mpsc::Sender<Vec<u8>>) -> Result<()> {
-        let shards: Vec<_> = self.client.map().data_shards().map(Ok).collect();
-        stream::iter(shards)
-            .try_for_each_concurrent(EXPORT_CONCURRENCY, |shard| self.undo_shard(shard, &output))
-            .await?;
+        let undo_layout = |layout: meshvm_protocol::Layout| {
+            let shards: Vec<_> = layout.iter_shards().map(Ok).collect();
+            stream::iter(shards)
+                .try_for_each_concurrent(EXPORT_CONCURRENCY, |shard| self.undo_shard(shard, &output))
+                .boxed()
+        };
+        self.client.hold_layout(None, undo_layout).await?;
         for (index, UndoTarget { job, .. }) in self.targets.iter().enumerate() {
             let job = match self.mode {
                 UndoMode::Revert => {

@@ -59,7 +59,7 @@ impl Client {
     pub async fn close_installations(&self, installation_id: u64) -> Result<()> {
         let part = InstallationPart { installation_id, first_index: 0, content: PartContent::Close };
         let request = ShardRequest::Records(RecordRequest::Install(part));
-        self.broadcast_request(self.map().data_shards().collect(), request).await.map(drop)
+        self.broadcast_to_data_shards(request).await.map(drop)
     }
 
     /// Like [`Self::open_installation`], with the request that `build_request` makes of each part.

@@ -23,7 +23,7 @@ pub(crate) struct State {
     pub(crate) epoch: u64,
     /// This node reads requests and answers none.
     pub(crate) paused_node: Option<NodeId>,
-    /// New connections to `paused_node` get no handshake, as after SIGSTOP.
+    /// New connections to `paused_node` and `node_cut_off_from_client` get no handshake, as after SIGSTOP.
     pub(crate) pauses_handshakes: bool,
     /// The same, but it answers the requests that other nodes forward.
     pub(crate) node_cut_off_from_client: Option<NodeId>,
@@ -31,6 +31,8 @@ pub(crate) struct State {
     pub(crate) is_partitioned: bool,
     /// The connections of this many further launches stay silent from then on.
     pub(crate) silenced_launch_count: usize,
+    /// This many further launches close their connection.
+    pub(crate) closing_launch_count: usize,
     /// The node that has last forwarded a request.
     pub(crate) forwarding_node: Option<NodeId>,
     /// Delays every response. New connections then time out.
@@ -142,7 +144,8 @@ impl MockCluster {
         let is_blocked = |state: &State| {
             state.is_partitioned
                 || !state.congestion_delay.is_zero()
-                || (state.pauses_handshakes && state.paused_node == Some(node))
+                || (state.pauses_handshakes
+                    && [state.paused_node, state.node_cut_off_from_client].contains(&Some(node)))
         };
         while is_blocked(&self.lock_state()) {
             tokio::time::sleep(Duration::from_millis(10)).await;
@@ -166,6 +169,10 @@ impl MockCluster {
                 tokio::time::sleep(transfer_time).await;
             }
             let mut state = self.lock_state();
+            if is_launch && state.closing_launch_count > 0 {
+                state.closing_launch_count -= 1;
+                return Ok(());
+            }
             let is_silenced = is_launch && state.silenced_launch_count > 0;
             state.silenced_launch_count -= usize::from(is_silenced);
             is_silent |= state.is_partitioned || is_silenced;
@@ -346,7 +353,7 @@ impl State {
                 purged_shards.extend(self.results.remove(&(job, shard)).map(|_| shard));
                 Response::Jobs(JobResponse::Results(
                     Vec::new(),
-                    Some(meshvm_protocol::PageOrigin { history: Some(1), ..Default::default() }),
+                    Some(meshvm_protocol::PageVersion { continuity_id: Some(1), ..Default::default() }),
                 ))
             }
             ShardRequest::Jobs(JobRequest::ReadResults { job, first_index }) => {

@@ -76,6 +76,40 @@ async fn leader_that_is_cut_off_from_the_client_is_reached_through_a_follower() 
 }
 
 #[tokio::test]
+async fn request_that_has_lost_a_connection_still_seeks_a_detour() {
+    let cluster = MockCluster::start().await;
+    // Shorter than the attempt timeout.
+    let client = connect_with_timeout(&cluster, Duration::from_secs(9)).await;
+    launch_program(&client, "a").await.unwrap();
+    {
+        let mut state = cluster.lock_state();
+        (state.node_cut_off_from_client, state.closing_launch_count) = (Some(NodeId(1)), 1);
+    }
+    assert_eq!(launch_program(&client, "a").await.unwrap(), 0);
+    assert_eq!(cluster.lock_state().forwarded_request_count, 1);
+}
+
+#[tokio::test]
+async fn request_on_a_silent_connection_follows_the_detour_of_another_request() {
+    let cluster = MockCluster::start().await;
+    // Shorter than the attempt timeout.
+    let client = connect_with_timeout(&cluster, Duration::from_secs(9)).await;
+    launch_program(&client, "a").await.unwrap();
+    {
+        // The first launch has lost a connection, so without probes only the second one can begin a detour.
+        let mut state = cluster.lock_state();
+        (state.node_cut_off_from_client, state.closing_launch_count) = (Some(NodeId(1)), 1);
+        (state.drops_probes, state.pauses_handshakes) = (true, true);
+    }
+    let second_launch = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        launch_program(&client, "a").await
+    };
+    tokio::try_join!(launch_program(&client, "a"), second_launch).unwrap();
+    assert_eq!(cluster.lock_state().forwarded_request_count, 2);
+}
+
+#[tokio::test]
 async fn failure_of_a_direct_attempt_keeps_the_detour_of_another_request() {
     let cluster = MockCluster::start().await;
     let client = cluster.connect().await;

@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterMap, FoundingId, NodeId, RecoveryHistory, ShardId};
+use meshvm_protocol::{ClusterMap, FoundingId, NodeId, RecoveryLineage, ShardId};
 use twox_hash::XxHash3_64;
 
 use self::disk_space::SpaceTracker;
 use self::outgoing::Outgoing;
 use crate::config::{Config, Identity};
-use crate::flow::{Congestion, Memory, Pool, PriorityScheduler};
+use crate::flow::{Congestion, Memory, Pool, PriorityScheduler, SweepPacer};
 use crate::io::{LogPosition, SharedFiles, Timestamp};
 use crate::metrics::{Counters, Distributions};
 use crate::routing::{Assignments, Router, Routes};
@@ -38,12 +38,16 @@ pub(crate) struct Context {
     pub receipt_key: [u8; 32],
     /// See `node::founding`.
     pub founding: Option<FoundingId>,
-    /// See `recovery::history`.
-    pub recovery_history: RecoveryHistory,
+    /// See `recovery::lineage`.
+    pub recovery_lineage: RecoveryLineage,
     /// This process has learned of a recovery.
     pub has_seen_recovery: bool,
     pub start_time: Timestamp,
     pub map: ClusterMap,
+    /// The version of a map that this node has had, and that `map` has skipped.
+    pub lost_map_version: Option<u64>,
+    /// The version of `map` when this process first answered the survey that precedes each plan of a reshard.
+    pub surveyed_map_version: Option<u64>,
     /// The node produces nothing that a later version has added. It may be ahead of the map's (see `membership::versions`).
     pub cluster_version: u32,
     pub config: Config,
@@ -62,12 +66,18 @@ pub(crate) struct Context {
     pub assignments: Assignments,
     pub congestion: Congestion,
     pub priorities: PriorityScheduler,
+    pub sweep_pacer: SweepPacer,
     outgoing: Outgoing,
     random_count: u64,
     last_sequence: u64,
 }
 
 impl Context {
+    /// The version with which an audit compares the metadata shard.
+    pub(crate) fn get_witnessed_map_version(&self) -> u64 {
+        self.lost_map_version.unwrap_or(self.map.version)
+    }
+
     pub(crate) fn new(identity: Identity, config: Config, disk: Disk, now: Timestamp) -> Self {
         Self {
             node: identity.node,
@@ -76,7 +86,7 @@ impl Context {
             host_locks: None,
             processes: BTreeMap::new(),
             processes_position: 0,
-            recovery_history: RecoveryHistory::default(),
+            recovery_lineage: RecoveryLineage::default(),
             has_seen_recovery: false,
             founding: None,
             start_time: now,
@@ -85,6 +95,8 @@ impl Context {
             has_seen_mark: false,
             receipt_key: [0; 32],
             map: identity.map,
+            lost_map_version: None,
+            surveyed_map_version: None,
             cluster_version: meshvm_protocol::FIRST_CLUSTER_VERSION,
             now,
             disk,
@@ -97,6 +109,7 @@ impl Context {
             assignments: Assignments::default(),
             congestion: Congestion::default(),
             priorities: PriorityScheduler::default(),
+            sweep_pacer: SweepPacer::default(),
             outgoing: Outgoing::default(),
             random_count: 0,
             last_sequence: 0,
@@ -117,7 +130,7 @@ impl Context {
     }
 
     /// A process never loses what it has applied, and a shard that loses entries is marked.
-    pub(crate) fn get_history_id(&self) -> meshvm_protocol::HistoryId {
+    pub(crate) fn get_continuity_id(&self) -> meshvm_protocol::ContinuityId {
         self.has_seen_mark.then_some(self.boot_id)
     }
 
@@ -126,10 +139,9 @@ impl Context {
     }
 
     pub(crate) fn has_shard(&self, shard: ShardId) -> bool {
-        !self.map.get_replicas(shard).is_empty()
+        self.map.has_shard(shard)
     }
 
-    /// `shard` must exist.
     pub(crate) fn get_presumed_leader(&self, shard: ShardId) -> NodeId {
         self.routes.get(shard, &self.map).leader
     }

@@ -141,7 +141,7 @@ impl Context {
             process: self.process,
             recipient: self.get_process(node),
             map_version: self.map.version,
-            recovery_history: self.recovery_history.clone(),
+            recovery_lineage: self.recovery_lineage.clone(),
             is_stopping,
             is_idle: self.outgoing.is_idle,
             is_lagging: self.outgoing.is_lagging,

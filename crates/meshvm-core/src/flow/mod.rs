@@ -6,6 +6,7 @@ mod congestion;
 mod memory;
 mod priorities;
 mod quotas;
+mod sweep_pacing;
 mod throttle;
 mod workers;
 
@@ -16,5 +17,6 @@ pub use self::memory::{CHECKPOINT_STALL_TIMEOUT, MEMORY_PRESSURE_PERCENT};
 pub(crate) use self::memory::{Memory, Pool, Reservation};
 pub(crate) use self::priorities::{PriorityScheduler, Rank};
 pub(crate) use self::quotas::JobQuotas;
+pub(crate) use self::sweep_pacing::SweepPacer;
 pub(crate) use self::throttle::Throttle;
 pub(crate) use self::workers::{TaskId, WorkerScheduler};

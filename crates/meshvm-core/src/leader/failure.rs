@@ -5,6 +5,8 @@ use meshvm_protocol::{RequestError, ShardId, SpaceUse};
 use crate::context::Context;
 use crate::error::{FatalError, create_busy_error};
 
+pub(crate) const RESHARD_REASON: &str = "the cluster is switching to its new shards";
+
 pub(crate) enum Failure {
     /// Follows from the request or from this node's load, so it is sent at once.
     Immediate(RequestError),

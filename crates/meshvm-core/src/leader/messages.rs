@@ -77,6 +77,13 @@ impl Leader {
             CustodyMessage::CommitQuery { query, reply_to } => {
                 self.coordinator.handle_commit_query(query, reply_to, &mut self.tail, shard, context)?
             }
+            CustodyMessage::CopyPart(part) => {
+                super::resharding::apply_part(sender, *part, &mut self.tail, shard, context)?
+            }
+            CustodyMessage::CopyAcknowledgement(acknowledgement) => {
+                self.reshard_source.record_acknowledgement(*acknowledgement, context);
+                self.advance_reshard(shard, context)?
+            }
             CustodyMessage::NotCommitted(query) => self.reads.unblock_reads(query, self.tail.epoch),
             CustodyMessage::DelayedStop(job) => announce_delay(job, services, context),
         }

@@ -23,6 +23,7 @@
 //! | `export` | Cuts, backups and restores |
 //! | `operations` | Locations, and the records of persisted operations |
 //! | `feeds` | Change feeds: their table, reads, snapshots and retention |
+//! | `resharding` | Copies the partitions to new shards, and removes them afterwards |
 //! | `messages`, `requests` | Dispatch |
 
 mod atomic;
@@ -41,6 +42,7 @@ mod operations;
 mod payloads;
 mod records;
 mod requests;
+mod resharding;
 mod services;
 mod tail;
 
@@ -58,10 +60,11 @@ use self::execution::{Executor, RemoteInputs, StartableStop, StopRunner};
 use self::export::{CutRequests, TransferRequests};
 use self::feeds::{FeedMaintenance, FeedWaiters};
 use self::history::Undos;
-pub(crate) use self::jobs::read_last_job;
+pub(crate) use self::jobs::{AssignedJobs, read_last_job};
 use self::jobs::{Calls, DelayMonitor, Launcher, Purger, ResultReaders};
 use self::payloads::PayloadRequests;
 use self::records::{Imports, Reads};
+pub(crate) use self::requests::ReshardState;
 pub(crate) use self::services::LeaderServices;
 use self::tail::{Completion, StoredRestore, Tail};
 use crate::context::Context;
@@ -99,6 +102,12 @@ pub(crate) struct Leader {
     feed_maintenance: FeedMaintenance,
     feed_waiters: FeedWaiters,
     operation_start_count: u64,
+    reshard_source: resharding::Source,
+    reshard_cleanup: resharding::Cleanup,
+    /// By id, the expiry of each `ShardRequest::HoldLayout`.
+    layout_holds: std::collections::BTreeMap<u64, Timestamp>,
+    /// Until then no operation starts, so that a reshard finds a time without any.
+    pub operation_deferral_end: Timestamp,
 }
 
 impl Leader {
@@ -135,6 +144,11 @@ impl Leader {
             feed_maintenance: FeedMaintenance::default(),
             feed_waiters: FeedWaiters::default(),
             operation_start_count: operations::count_initial_starts(shard)?,
+            reshard_source: Default::default(),
+            reshard_cleanup: Default::default(),
+            operation_deferral_end: context.now,
+            // A client may hold the layout at the previous leader.
+            layout_holds: [(0, context.now + meshvm_protocol::LAYOUT_HOLD_DURATION / 2)].into(),
         })
     }
 
@@ -292,6 +306,9 @@ impl Leader {
     }
 
     pub(crate) fn issue_grants(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
+        if !context.map.serves_records(shard.id) {
+            return Ok(());
+        }
         self.borrow_delegation_server(shard).issue_grants(context)
     }
 
@@ -396,7 +413,12 @@ impl Leader {
                 (Completion::Stop(stop), Applied::Stop { sequence }) => {
                     self.custody.complete_stop(stop, sequence, shard.applied.index, services, context)
                 }
-                (Completion::Result(inbound, _, end), outcome) => {
+                (Completion::Result(None, _, end), Applied::Other) => {
+                    context.counters.stops_committed += 1;
+                    context.counters.local_results_committed += 1;
+                    end.record_commit(&mut context.counters, &mut context.distributions);
+                }
+                (Completion::Result(Some(inbound), _, end), outcome) => {
                     if outcome != Applied::Fenced {
                         end.record_commit(&mut context.counters, &mut context.distributions);
                     }
@@ -430,6 +452,16 @@ impl Leader {
         self.result_readers.answer_due(shard, context)
     }
 
+    fn advance_reshard(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
+        let is_clean = self.reshard_cleanup.is_complete(shard.id, context);
+        self.reshard_source.advance_plan(is_clean, &self.participant.locks, &mut self.tail, shard, context)
+    }
+
+    /// Whether the shard still has records or history that a reshard has made obsolete.
+    pub(crate) fn has_obsolete_data(&self, context: &Context) -> bool {
+        !self.reshard_cleanup.is_complete(self.tail.shard, context)
+    }
+
     /// Returns when `handle_timeouts` and a step are due.
     pub(crate) fn get_deadline(&self, shard: &Shard, context: &Context) -> Option<Timestamp> {
         find_earliest([
@@ -452,6 +484,8 @@ impl Leader {
             self.transfer_requests.get_deadline(),
             self.feed_maintenance.get_deadline(&self.tail),
             self.feed_waiters.get_deadline(),
+            self.reshard_source.get_deadline(&self.tail, context),
+            self.reshard_cleanup.get_deadline(shard.id, context),
         ])
     }
 
@@ -481,6 +515,8 @@ impl Leader {
         self.borrow_delegation_server(shard).handle_timeouts(&services.node_load, context);
         self.transfer_requests.handle_timeouts(&mut self.tail, context);
         self.collector.sweep_links(services, &mut self.tail, shard, context)?;
+        self.advance_reshard(shard, context)?;
+        self.reshard_cleanup.run_step(&mut self.tail, shard, context)?;
         self.feed_maintenance.handle_timeouts(&mut self.tail, shard, context)?;
         self.tail.handle_timeouts(shard, context)?;
         self.feed_waiters.answer_due(&mut self.tail, shard, context)?;

@@ -11,6 +11,8 @@ use meshvm_protocol::{
 
 use super::capacity::{Capacity, SpaceSurvey};
 use super::outages::OutageDetector;
+use super::readiness::request_reshard_after_growth;
+use super::resharding::ReshardDriver;
 use super::weights::WeightChanges;
 use super::{encode_map, placement, versions};
 use crate::context::Context;
@@ -21,6 +23,8 @@ use crate::state::ControlEntry;
 use crate::wire::{Body, MembershipMessage, Report};
 
 const PATH_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A skip omits this many versions, and up to as many again at random. A rollback loses far fewer.
+const VERSION_SKIP_MIN: u64 = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Authority {
@@ -40,6 +44,7 @@ pub(crate) struct Authority {
     next_path_probe: Timestamp,
     pub(super) survey: SpaceSurvey,
     pub(super) weight_changes: WeightChanges,
+    pub(super) reshard_driver: ReshardDriver,
     /// Those that must replace a replica, for which no node has room.
     pub shards_without_space: Vec<ShardId>,
 }
@@ -71,7 +76,7 @@ impl Authority {
         replica.leader.is_some()
             && replica.group.can_propose()
             && applied_version == context.map.version
-            && self.proposal != (replica.group.epoch(), applied_version + 1)
+            && (self.proposal.0 != replica.group.epoch() || self.proposal.1 <= applied_version)
     }
 
     /// Plans on top of `base`, and proposes the result unless it equals the node's map. Returns false, without any effect on
@@ -105,6 +110,10 @@ impl Authority {
 
     fn propose_successor(&mut self, mut map: ClusterMap, replica: &mut Replica, context: &mut Context) {
         map.version += 1;
+        // The missing node may have a map that this shard has lost. A loss ends the epoch.
+        if !replica.shard.ledger.deferred_comparisons.is_empty() && self.proposal.0 != replica.group.epoch() {
+            map.skip_versions(VERSION_SKIP_MIN + context.draw_random() % VERSION_SKIP_MIN);
+        }
         map.founding = context.founding;
         tracing::info!(version = map.version, move_count = map.count_moves(), "proposing a cluster map");
         context.counters.maps_proposed += 1;
@@ -123,6 +132,19 @@ impl Authority {
                 context.send(node, Body::Membership(MembershipMessage::PathProbeRequest(reporter)));
             }
         }
+    }
+
+    pub(super) fn advance_reshard(
+        &mut self,
+        replica: Option<&mut Replica>,
+        context: &mut Context,
+    ) -> crate::error::Result<()> {
+        let Some(replica) = replica.filter(|replica| self.can_propose(replica, context)) else { return Ok(()) };
+        let Some((leader, shard)) = replica.get_working_leader() else { return Ok(()) };
+        if let Some(map) = self.reshard_driver.advance_plan(leader, shard, context)? {
+            self.propose_successor(map, replica, context);
+        }
+        Ok(())
     }
 
     pub(super) fn tick(&mut self, replica: Option<&mut Replica>, context: &mut Context) {
@@ -159,6 +181,9 @@ impl Authority {
         let mut map = context.map.clone();
         self.weight_changes.apply_changes(&mut map);
         for &(shard, configuration) in &self.configurations {
+            if !map.has_shard(shard) {
+                continue;
+            }
             let published = &mut map.get_replica_set_mut(shard).configuration;
             if configuration.version > published.version {
                 *published = configuration;
@@ -208,6 +233,9 @@ impl Authority {
                     return Response::Cluster(ClusterResponse::ClusterMap(context.map.clone()));
                 }
                 Ok(()) => {
+                    if map.last_node != context.map.last_node {
+                        request_reshard_after_growth(&mut map);
+                    }
                     if self.propose_map(map, replica, context) {
                         self.last_change = self.last_change.max(self.proposal);
                     }
@@ -290,7 +318,7 @@ fn apply_change(change: MembershipChange, map: &mut ClusterMap) -> Result<(), St
         MembershipChange::SetState(node, NodeState::Active) => drop(map.node_states.remove(&node)),
         MembershipChange::SetState(node, state) => {
             map.node_states.insert(node, state);
-            let active_count = map.members.len() - map.node_states.len();
+            let active_count = map.count_active_nodes() as usize;
             if active_count < REPLICA_COUNT {
                 return Err(format!(
                     "without node {node} the cluster has {active_count} active nodes, but needs {REPLICA_COUNT}; \

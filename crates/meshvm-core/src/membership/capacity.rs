@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshvm_protocol::{NodeId, ShardId, SpaceUse};
+use meshvm_protocol::{ClusterMap, NodeId, ShardId, SpaceUse};
 
 use crate::context::Context;
 use crate::io::Timestamp;
@@ -15,6 +15,8 @@ use crate::wire::{Body, MembershipMessage, ReplicaSize, SpaceReport};
 /// How long a plan waits for the nodes that do not answer.
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(500);
 const SURVEY_LIFETIME: Duration = Duration::from_secs(3);
+/// The copy of a reshard is first written as deltas, which compress less than the base that it is read from.
+const COPY_SIZE_FACTOR: u64 = 2;
 
 /// A node without a report, such as one that is about to join, counts as having room. Its report may cancel its copies.
 #[derive(Default)]
@@ -52,6 +54,27 @@ impl Capacity {
 
     pub(super) fn has_room(&self, node: NodeId, usage: SpaceUse, byte_count: u64) -> bool {
         self.reports.get(&node).is_none_or(|report| report.space.has_room(usage, byte_count))
+    }
+
+    /// Fails unless each node has room for its shards of the plan in `map`. A source is assumed to divide evenly.
+    pub(super) fn check_reshard_room(&self, map: &ClusterMap) -> Result<(), String> {
+        let Some(plan) = map.resharding.plan else { return Ok(()) };
+        let (layout, mut required_bytes) = (map.get_layout(), BTreeMap::<NodeId, u64>::new());
+        for (&source, size) in self.shard_sizes.iter().filter(|(shard, _)| layout.has_shard(**shard)) {
+            let targets = Vec::from_iter(layout.iter_successors(source, plan.target));
+            for &node in targets.iter().flat_map(|&target| map.get_replicas(target)) {
+                *required_bytes.entry(node).or_default() += COPY_SIZE_FACTOR * size / targets.len() as u64;
+            }
+        }
+        let shortage = required_bytes.iter().find(|&(&node, &bytes)| !self.has_room(node, SpaceUse::NewReplica, bytes));
+        let Some((node, byte_count)) = shortage else { return Ok(()) };
+        let space = self.reports[node].space;
+        Err(format!(
+            "the new shards have no room for their copy of the records: node {node} has {} free bytes, but needs {byte_count} \
+             for the copy and {} as its reserve; delete jobs or records, enlarge the disk, or add nodes",
+            space.free_bytes,
+            space.get_threshold(SpaceUse::NewReplica)
+        ))
     }
 }
 

@@ -6,8 +6,11 @@
 
 mod authority;
 mod capacity;
+mod founders;
 mod outages;
 mod placement;
+mod readiness;
+mod resharding;
 mod versions;
 mod weights;
 
@@ -27,7 +30,7 @@ use crate::io::Timestamp;
 use crate::raft::{Group, LogRecord, RaftLog, RaftServices};
 use crate::replica::Replica;
 use crate::state::{EncodedMap, Shard};
-use crate::wire::{Body, MembershipMessage, Report};
+use crate::wire::{Body, MembershipMessage, NodeReadiness, Report};
 
 /// The least time between two copies of one map to one node.
 const MAP_RESEND_INTERVAL: Duration = Duration::from_secs(1);
@@ -109,6 +112,32 @@ impl Membership {
                     self.authority.weight_changes.record_outliers(leader_weights, has_large_shard);
                 }
             }
+            MembershipMessage::Reshard(report) => {
+                if self.redirect_unless_author(sender, replicas, raft_services, context) {
+                    self.authority.reshard_driver.record_report(report, context);
+                    if self.authority.reshard_driver.has_all_reports(&context.map) {
+                        self.authority.advance_reshard(replicas.get_mut(&ShardId::METADATA), context)?;
+                    }
+                }
+            }
+            MembershipMessage::LostMap(version) => {
+                if self.redirect_unless_author(sender, replicas, raft_services, context)
+                    && let Some(replica) = replicas.get_mut(&ShardId::METADATA)
+                {
+                    replica.check_map_version(version, raft_services, context);
+                }
+            }
+            MembershipMessage::ReadinessRequest if self.is_disk_stalled(context) => {}
+            MembershipMessage::ReadinessRequest => {
+                context.surveyed_map_version.get_or_insert(context.map.version);
+                let answer = NodeReadiness {
+                    space: capacity::create_report(replicas, context),
+                    automatic_reshard_delay: context.config.automatic_reshard_delay,
+                    installed_version: context.config.installed_version,
+                };
+                context.send(sender, Body::Membership(MembershipMessage::Readiness(Box::new(answer))));
+            }
+            MembershipMessage::Readiness(answer) => self.authority.reshard_driver.survey.record_answer(sender, *answer),
             MembershipMessage::ReportRequest => self.is_report_requested = true,
             MembershipMessage::Report(report) => {
                 self.compare_versions(sender, report.map_version, context);
@@ -176,7 +205,7 @@ impl Membership {
         }
         self.map_recipients.insert(node, context.now);
         let map = self.encoded_map.get_or_insert_with(|| encode_map(&context.map));
-        context.send(node, Body::Membership(MembershipMessage::Map(map.clone(), context.recovery_history.clone())));
+        context.send(node, Body::Membership(MembershipMessage::Map(map.clone(), context.recovery_lineage.clone())));
     }
 
     fn adopt_map(
@@ -191,7 +220,7 @@ impl Membership {
         }
         let map = decode_map(&encoded.data)?;
         adopt_version(map.activated_version, context)?;
-        let old = mem::replace(&mut context.map, map);
+        let old = replace_map(&mut context.map, map, &mut context.lost_map_version);
         LogRecord::Map.append_to(&context.disk.log, encoded.data.clone());
         self.encoded_map = Some(encoded);
         self.map_recipients.clear();
@@ -210,6 +239,20 @@ impl Membership {
         Ok(())
     }
 
+    /// Call after the replicas have applied entries, so that the metadata shard's leader never acts on an earlier map.
+    pub(crate) fn adopt_applied_map(
+        &mut self,
+        replicas: &mut Replicas,
+        raft_services: &mut RaftServices,
+        context: &mut Context,
+    ) -> Result<()> {
+        let applied_map = replicas.get(&ShardId::METADATA).and_then(|replica| replica.shard.ledger.map.as_ref());
+        match applied_map.filter(|map| map.version > context.map.version) {
+            Some(map) => self.adopt_map(map.clone(), replicas, raft_services, context),
+            None => Ok(()),
+        }
+    }
+
     /// Call at each heartbeat, with the `interval` until the next.
     pub(crate) fn tick(
         &mut self,
@@ -221,13 +264,15 @@ impl Membership {
         let now = context.now;
         self.map_recipients.retain(|_, sent| now - *sent < MAP_RESEND_INTERVAL);
         self.version_recipients.clear();
-        let applied_map = replicas.get(&ShardId::METADATA).and_then(|replica| replica.shard.ledger.map.clone());
-        if let Some(map) = applied_map {
-            self.adopt_map(map, replicas, raft_services, context)?;
-        }
+        self.adopt_applied_map(replicas, raft_services, context)?;
+        self.authority.advance_reshard(replicas.get_mut(&ShardId::METADATA), context)?;
         self.authority.tick(replicas.get_mut(&ShardId::METADATA), context);
         self.watch_peers(interval, replicas, raft_services, context);
         self.send_report(interval, replicas, context);
+        // The last round of an audit need not hear this node.
+        if let Some(version) = context.lost_map_version {
+            context.route(ShardId::METADATA, Body::Membership(MembershipMessage::LostMap(version)));
+        }
         self.sampler.tick(replicas, context);
         self.is_outdated |= self.announcement.0 > context.map.version && now < self.announcement.1;
         if self.is_outdated || now >= *self.next_poll.get_or_insert(now + MAP_POLL_INTERVAL) {
@@ -281,6 +326,10 @@ impl Membership {
         self.silences = silences;
     }
 
+    fn is_disk_stalled(&self, context: &Context) -> bool {
+        self.disk_stall_duration >= context.config.rebuild_timeout / 2
+    }
+
     fn send_report(&mut self, interval: Duration, replicas: &Replicas, context: &mut Context) {
         let committed = replicas.iter().map(|(&shard, replica)| (shard, *replica.group.get_committed_configuration()));
         let configurations: Vec<_> = committed
@@ -297,7 +346,7 @@ impl Membership {
             true => self.disk_stall_duration + interval,
             false => Duration::ZERO,
         };
-        let is_disk_stalled = self.disk_stall_duration >= timeout / 2;
+        let is_disk_stalled = self.is_disk_stalled(context);
         let is_silence_due = (is_disk_stalled || !silent_nodes.is_empty()) && context.now >= self.next_silence_report;
         let is_suspected = mem::take(&mut self.is_report_requested) || context.map.dead_nodes.contains(&context.node);
         let member = context.map.members.get(&context.node);
@@ -319,6 +368,13 @@ impl Membership {
     }
 }
 
+/// Returns the old map. Its version remains as evidence for as long as the later maps have skipped it.
+pub(crate) fn replace_map(map: &mut ClusterMap, new_map: ClusterMap, lost_version: &mut Option<u64>) -> ClusterMap {
+    *lost_version =
+        lost_version.iter().copied().chain([map.version]).find(|&version| new_map.has_skipped_version(version));
+    mem::replace(map, new_map)
+}
+
 pub(crate) fn encode_map(map: &ClusterMap) -> EncodedMap {
     EncodedMap { version: map.version, data: encode(map).into() }
 }
@@ -334,9 +390,21 @@ pub(crate) fn decode_map(data: &[u8]) -> Result<ClusterMap> {
 }
 
 fn list_affected_nodes(old: &ClusterMap, new: &ClusterMap) -> BTreeSet<NodeId> {
+    if old.resharding.plan != new.resharding.plan {
+        return new.members.keys().copied().collect();
+    }
     let pairs = new.all_shards().map(|shard| (old.get_replica_set(shard), new.get_replica_set(shard)));
     let nodes = pairs.filter(|(old, new)| old != new).flat_map(|(old, new)| old.iter_nodes().chain(new.iter_nodes()));
     nodes.chain(old.members.keys().copied().filter(|node| !new.members.contains_key(node))).collect()
+}
+
+fn delete_replica(replica: &mut Replica, raft_services: &mut RaftServices, context: &mut Context) {
+    let shard = replica.shard.id;
+    tracing::info!(%shard, "deleting the replica");
+    context.counters.replicas_deleted += 1;
+    LogRecord::Removal { shard }.append_to(&context.disk.log, Default::default());
+    replica.snapshots.cancel_download(raft_services, context);
+    context.disk.tables.dropped.push(replica.shard.table.id);
 }
 
 /// Creates the replicas that the map assigns to this node, and deletes those that it shows to be removed.
@@ -347,6 +415,12 @@ pub(crate) fn reconcile_replicas(replicas: &mut Replicas, raft_services: &mut Ra
     context.routes.update_node_count(&context.map);
     context.router.update_members(&context.map, &context.config);
     replicas.retain(|&shard, replica| {
+        // The shards of a plan that has ended without a switch have never served.
+        if !context.has_shard(shard) {
+            replica.dismiss_leader(raft_services, context);
+            delete_replica(replica, raft_services, context);
+            return false;
+        }
         let published = *context.map.get_replica_set(shard);
         replica.group.learn_configuration(&published.configuration);
         replica.check_leadership(raft_services, context);
@@ -356,19 +430,22 @@ pub(crate) fn reconcile_replicas(replicas: &mut Replicas, raft_services: &mut Ra
             && !replica.group.is_member(context.node)
             && replica.group.get_committed_configuration().version == published.configuration.version;
         if is_removed {
-            tracing::info!(%shard, "deleting the replica");
-            context.counters.replicas_deleted += 1;
-            LogRecord::Removal { shard }.append_to(&context.disk.log, Default::default());
-            replica.snapshots.cancel_download(raft_services, context);
-            context.disk.tables.dropped.push(replica.shard.table.id);
+            delete_replica(replica, raft_services, context);
         }
         !is_removed
     });
+    // A process that has started after the survey may have an old map and an old disk, while the new shards have records.
+    let is_surveyed = context
+        .surveyed_map_version
+        .is_some_and(|version| context.map.resharding.plan.is_some_and(|plan| version < plan.phase_version));
     for shard in context.map.iter_shards_of(context.node).collect::<Vec<_>>() {
-        replicas.entry(shard).or_insert_with(|| {
-            let state = Shard::create_empty(shard, context.disk.tables.create());
+        let replica = replicas.entry(shard).or_insert_with(|| {
+            let state = Shard::create_initial(shard, context.disk.tables.create(), &context.map);
             Replica::new(Group::new(shard, RaftLog::new(state.applied), None, context), state)
         });
+        if context.map.find_layout(shard).is_some_and(|layout| layout.first_shard.0 > 1) {
+            replica.group.set_initialization_permit(is_surveyed && context.map.is_founding(shard));
+        }
     }
 }
 
@@ -378,9 +455,13 @@ fn map_of_format_version_1_is_decoded() {
         ["a", "b", "c"].map(|name| meshvm_protocol::Member { address: name.into(), failure_domain: name.into() });
     let map = ClusterMap::new(Default::default(), members.into(), None).unwrap();
     let data = encode(&map);
-    let fields = [encode(&map.tokens), encode(&map.founding), encode(&(map.activated_version, &map.weights))];
-    for later_fields in (0..fields.len()).map(|index| fields[index..].concat()) {
-        assert_eq!(decode_map(data.strip_suffix(&later_fields[..]).unwrap()).unwrap(), map);
+    let fields = [
+        encode(&map.tokens),
+        encode(&map.founding),
+        encode(&(map.activated_version, &map.weights, &map.resharding, &map.skipped_versions)),
+    ];
+    let prefixes = [0, 1, 2].map(|index| data.strip_suffix(&fields[index..].concat()[..]).unwrap());
+    for prefix in (0..data.len()).map(|length| &data[..length]) {
+        assert_eq!(decode_map(prefix).ok().as_ref(), prefixes.contains(&prefix).then_some(&map), "{prefix:?}");
     }
-    assert!(decode_map(&data[..data.len() - 4]).is_err());
 }

@@ -64,7 +64,10 @@ pub(super) fn plan_moves(map: &mut ClusterMap, faults: &Faults, capacity: &Capac
         planner.cancel_copies_without_room(shard);
         planner.repair_shard(shard);
     }
-    planner.balance_replicas();
+    // The new shards of a reshard count only once they have begun.
+    if planner.map.get_reshard_phase() != Some(meshvm_protocol::ReshardPhase::Founding) {
+        planner.balance_replicas();
+    }
     for shard in planner.map.all_shards() {
         planner.balance_leader(shard);
     }
@@ -129,7 +132,7 @@ impl<'a> MovePlanner<'a> {
         let add = |sum: &mut usize, value: u16| *sum = sum.saturating_add_signed(sign * value as isize);
         for (index, node) in replicas.target.into_iter().enumerate() {
             let Some(load) = self.loads.get_mut(&node) else { continue };
-            add(&mut load.replica_count, 1);
+            add(&mut load.replica_count, weight.replica.min(1));
             add(&mut load.replica_weight, weight.replica);
             add(&mut load.leader_weight, if index == 0 { weight.leader } else { 0 });
             add(&mut load.incoming_count, u16::from(!replicas.configuration.voters.contains(&node)));
@@ -250,7 +253,8 @@ impl<'a> MovePlanner<'a> {
     /// Takes a replica from a node that then still weighs more than `node` does now. Prefers light shards, then those whose nodes are peers already.
     fn choose_move_to(&self, node: NodeId) -> Option<(ShardId, [NodeId; REPLICA_COUNT])> {
         let Load { replica_weight: own_weight, replica_count: own_count, .. } = self.loads[&node];
-        let total_count = REPLICA_COUNT * self.map.all_shards().count();
+        let total_count =
+            REPLICA_COUNT * self.map.all_shards().filter(|&shard| self.map.get_weight(shard).replica > 0).count();
         let is_below_count_max = 100 * own_count * self.loads.len() < REPLICA_PERCENT_MAX * total_count;
         let shards = self.map.all_shards().map(|shard| (shard, self.map.get_replica_set(shard)));
         let movable_shards = shards.filter(|&(shard, replicas)| {
@@ -264,7 +268,8 @@ impl<'a> MovePlanner<'a> {
                 let old_weight = self.loads[&old].replica_weight;
                 let shard_weight = usize::from(self.map.get_weight(shard).replica);
                 let target = self.substitute_node(shard, old, node);
-                let is_better = old_weight > own_weight + shard_weight
+                let is_better = shard_weight > 0
+                    && old_weight > own_weight + shard_weight
                     && (is_below_count_max || shard_weight > 1 || self.loads[&old].replica_count > own_count + 1)
                     && self.count_conflicts(target) <= self.count_conflicts(replicas.target);
                 is_better
@@ -280,7 +285,8 @@ impl<'a> MovePlanner<'a> {
         let get_weight = |index: usize| self.loads.get(&target[index]).map_or(usize::MAX, |load| load.leader_weight);
         let best_index = (1..REPLICA_COUNT).min_by_key(|&index| get_weight(index)).expect("a shard has followers");
         // The leader of a hot shard measures its weight. Another node could measure a lower one, and so return the shard.
-        let is_pinned = self.map.get_weight(shard).leader > 1 && self.loads.contains_key(&target[0]);
+        let weight = self.map.get_weight(shard).leader;
+        let is_pinned = weight == 0 || (weight > 1 && self.loads.contains_key(&target[0]));
         if !replicas.is_moving() && !is_pinned && get_weight(0).saturating_sub(get_weight(best_index)) > 1 {
             target.swap(0, best_index);
             self.set_target(shard, target);

@@ -69,7 +69,11 @@ impl ShardSampler {
         let settings = context.config.balancing;
         self.next_sample_time = context.now + settings.sample_interval;
         self.loads.retain(|shard, _| replicas.contains_key(shard));
-        let data_replicas = || replicas.range(ShardId(1)..);
+        if context.map.resharding.plan.is_some() {
+            return self.loads.clear();
+        }
+        let first_shard = context.map.get_layout().first_shard;
+        let data_replicas = || replicas.range(first_shard..);
         let mut stop_counts = Vec::new();
         for (&shard, replica) in data_replicas() {
             let (last_count, _) = self.loads.entry(shard).or_insert((replica.shard.stop_count, VecDeque::new()));
@@ -126,13 +130,14 @@ impl WeightChanges {
 
     pub(super) fn is_size_sample_due(&self, context: &Context) -> bool {
         context.now >= self.next_sample_time
+            && context.map.resharding.plan.is_none()
             && (self.has_large_shard || context.map.weights.values().any(|weight| weight.replica > 1))
     }
 
     pub(super) fn sample_sizes(&mut self, capacity: &Capacity, context: &Context) {
         let settings = context.config.balancing;
         (self.next_sample_time, self.has_large_shard) = (context.now + settings.sample_interval, false);
-        let sizes = context.map.data_shards().map(|shard| Some((shard, capacity.get_file_bytes(shard)?)));
+        let sizes = context.map.get_layout().iter_shards().map(|shard| Some((shard, capacity.get_file_bytes(shard)?)));
         if let Some(sizes) = sizes.collect::<Option<Vec<_>>>() {
             self.record_sizes(&sizes, &context.map, settings.large_shard_bytes_min);
         }
@@ -163,7 +168,8 @@ impl WeightChanges {
         for (&shard, &weight) in &self.replica_weights {
             map.weights.entry(shard).or_default().replica = weight;
         }
-        map.weights.retain(|_, weight| *weight != Default::default());
+        let layout = map.get_layout();
+        map.weights.retain(|&shard, weight| layout.has_shard(shard) && *weight != Default::default());
     }
 
     pub(super) fn clear_changes(&mut self) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{ClusterMap, FoundingId, NodeId, RecoveryHistory, Response, ShardId, SpaceUse};
+use meshvm_protocol::{ClusterMap, FoundingId, NodeId, RecoveryLineage, Response, ShardId, SpaceUse};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::encode;
@@ -68,13 +68,15 @@ pub(crate) struct Manifest {
     #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<3, _, _>")]
     pub processes: BTreeMap<NodeId, ProcessId>,
     #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<3, _, _>")]
-    pub recovery_history: RecoveryHistory,
+    pub recovery_lineage: RecoveryLineage,
     #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<3, _, _>")]
     pub founding: Option<FoundingId>,
     #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<4, _, _>")]
     pub timeline: Timeline,
     #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<4, _, _>")]
     pub watermarks: WatermarkTable,
+    #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<4, _, _>")]
+    pub lost_map_version: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -304,7 +306,8 @@ impl Checkpointer {
             || end - self.log_position >= log_bytes_max
             || context.memory.memtable_bytes >= context.memory.memtable_limit
             || count_entries(replicas) >= self.retained_entry_count + NEW_ENTRY_COUNT_MAX
-            || replicas.values().any(|replica| replica.durability == Durability::NeedsCheckpoint);
+            || replicas.values().any(|replica| replica.durability == Durability::NeedsCheckpoint)
+            || replicas.values().any(|replica| replica.shard.table.has_dropped_records());
         if !is_due {
             return;
         }
@@ -410,10 +413,11 @@ fn freeze(
         next_table: context.disk.tables.next_id,
         map: (context.map.version > 0).then(|| context.map.clone()),
         processes: context.processes.clone(),
-        recovery_history: context.recovery_history.clone(),
+        recovery_lineage: context.recovery_lineage.clone(),
         founding: context.founding,
         timeline: raft_services.watermarks.timeline.clone(),
         watermarks: raft_services.watermarks.table.clone(),
+        lost_map_version: context.lost_map_version,
         ..Manifest::default()
     };
     let mut tables = Vec::new();

@@ -40,7 +40,7 @@ impl Node {
                 self.context.discard_group_messages();
                 self.reset_rejoins(None);
                 self.context.routes = Routes::new(&self.context.map);
-                self.context.recovery_history = Default::default();
+                self.context.recovery_lineage = Default::default();
                 self.raft_services.watermarks.clear_watermarks();
             }
         }
@@ -55,7 +55,7 @@ impl Node {
         if self.get_bound_founding().is_none() && self.requested_founding != Some(id) {
             self.reset_rejoins(Some(id));
         }
-        self.replicas.values_mut().for_each(|replica| replica.group.permit_initialization());
+        self.replicas.values_mut().for_each(|replica| replica.group.set_initialization_permit(true));
     }
 
     /// Answers and the permission of `cluster init` are valid in one founding only.
@@ -78,7 +78,7 @@ impl Node {
                 return Ok(false);
             }
         }
-        let has_recovered = self.context.recovery_history != Default::default();
+        let has_recovered = self.context.recovery_lineage != Default::default();
         let refusal = FoundingRefusal { has_leader: self.has_any_leader(), has_recovered };
         self.context.send(peer, Body::FoundingRefusal(refusal));
         Ok(false)

@@ -28,7 +28,11 @@ impl Node {
     pub fn find_contradiction(&self, shard: ShardId, witness: &Self) -> Result<Option<String>, FatalError> {
         let evidence: Vec<_> =
             witness.replicas.values().map(|replica| replica.collect_evidence(&[shard], &[])).collect();
-        self.replicas[&shard].find_contradiction(&evidence, witness.context.map.version)
+        self.replicas[&shard].find_contradiction(
+            &evidence,
+            witness.context.get_witnessed_map_version(),
+            &self.context.map,
+        )
     }
 
     /// Whether `witness` has a watermark of this node that its disk lacks.

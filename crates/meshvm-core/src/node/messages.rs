@@ -7,7 +7,7 @@ use super::prefetch::Delivery;
 use crate::error::FatalError;
 use crate::placement::divert_offer;
 use crate::raft::answer_without_replica;
-use crate::recovery::{admit_history, resume_audits};
+use crate::recovery::{admit_lineage, resume_audits};
 use crate::replica::Replica;
 use crate::wire::{
     AuditResponse, Body, DelegateMessage, GroupMessage, Lane, MembershipMessage, PeerMessage, RunAheadMessage,
@@ -66,9 +66,9 @@ impl Node {
     }
 
     fn handle_message(&mut self, sender: NodeId, body: Body) -> Result<(), FatalError> {
-        if let Body::Consensus { recovery_history, .. } | Body::Membership(MembershipMessage::Map(_, recovery_history)) =
+        if let Body::Consensus { recovery_lineage, .. } | Body::Membership(MembershipMessage::Map(_, recovery_lineage)) =
             &body
-            && !admit_history(sender, recovery_history, &self.replicas, &mut self.context)?
+            && !admit_lineage(sender, recovery_lineage, &self.replicas, &mut self.context)?
         {
             self.membership.send_map(sender, &mut self.context);
             return Ok(());

@@ -42,7 +42,7 @@ use crate::context::Context;
 use crate::error::FatalError;
 use crate::io::{LogPosition, SharedFiles, Timestamp, find_earliest};
 use crate::leader::{Leader, LeaderServices};
-use crate::membership::Membership;
+use crate::membership::{Membership, decode_map};
 use crate::raft::RaftServices;
 use crate::recovery::Auditor;
 use crate::replica::Replica;
@@ -169,6 +169,7 @@ impl Node {
         for replica in self.replicas.values_mut() {
             replica.advance(&mut self.services, &self.raft_services, &mut self.context)?;
         }
+        self.membership.adopt_applied_map(&mut self.replicas, &mut self.raft_services, &mut self.context)?;
         self.handle_local_messages()?;
         let has_more_work = self.run_programs(&mut effects.tasks)?;
         for replica in self.replicas.values_mut() {
@@ -177,6 +178,7 @@ impl Node {
             }
             replica.advance(&mut self.services, &self.raft_services, &mut self.context)?;
         }
+        self.membership.adopt_applied_map(&mut self.replicas, &mut self.raft_services, &mut self.context)?;
         self.update_timeline();
         let context = &mut self.context;
         if let Some(checkpoint) = self.checkpointer.poll(&mut self.replicas, &self.raft_services, context) {
@@ -287,6 +289,12 @@ impl Node {
     /// The configuration in effect on each replica, which may not be committed yet.
     pub fn iter_configurations(&self) -> impl Iterator<Item = (ShardId, Configuration)> {
         self.replicas.iter().map(|(&shard, replica)| (shard, *replica.group.get_effective_configuration()))
+    }
+
+    /// Returns the map that the node's replica of the metadata shard has applied. The node adopts it at its next heartbeat.
+    pub fn decode_applied_map(&self) -> Result<Option<ClusterMap>, FatalError> {
+        let encoded = self.replicas.get(&ShardId::METADATA).and_then(|replica| replica.shard.ledger.map.as_ref());
+        encoded.map(|encoded| decode_map(&encoded.data)).transpose()
     }
 
     /// Returns a key that a data shard stores for a job or an export, so that the simulator can find leaks.

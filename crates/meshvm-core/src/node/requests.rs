@@ -23,6 +23,13 @@ impl Node {
     }
 
     pub(super) fn dispatch_request(&mut self, id: RequestId, request: Request) -> Result<(), FatalError> {
+        let request = match self.check_layout(request) {
+            Ok(request) => request,
+            Err(error) => {
+                self.context.refuse(id, error);
+                return Ok(());
+            }
+        };
         let response = match request {
             Request::Ping => Response::Done,
             Request::PrepareVersion(version) => prepare_version(version, &self.context)?,
@@ -149,13 +156,44 @@ impl Node {
         Ok(())
     }
 
+    /// Removes the `InLayout` of `request`. A client with an earlier map lacks shards, and a node with one does not know its role.
+    fn check_layout(&self, request: Request) -> Result<Request, RequestError> {
+        let Request::Shard(shard, request) = request else { return Ok(request) };
+        let (client_layout, request) = match request {
+            ShardRequest::InLayout(id, request) => (Some(id), *request),
+            request => (None, request),
+        };
+        let (client_index, node_index) = (client_layout.map_or(0, |id| id.index), self.context.map.get_layout_index());
+        let is_replaced = client_layout.is_some_and(|id| {
+            let node_layout = self.context.map.iter_layouts().nth(id.index as usize);
+            id.founding.zip(self.context.founding).is_some_and(|(client_id, node_id)| client_id != node_id)
+                || node_layout.is_some_and(|layout| layout.operation_nonce != id.operation_nonce)
+        });
+        let is_leader = self.replicas.get(&shard).is_some_and(|replica| replica.leader.is_some());
+        match client_index.cmp(&node_index) {
+            // The client's shard may not exist here, so the leader of any shard answers.
+            _ if is_replaced && self.replicas.values().any(|replica| replica.leader.is_some()) => {
+                Err(RequestError::CatalogReplaced)
+            }
+            std::cmp::Ordering::Greater if !is_leader && !self.context.has_shard(shard) => {
+                Err(RequestError::NotLeader { shard, leader: None })
+            }
+            _ if !is_leader || matches!(request, ShardRequest::Cluster(_)) => Ok(Request::Shard(shard, request)),
+            std::cmp::Ordering::Equal => Ok(Request::Shard(shard, request)),
+            std::cmp::Ordering::Less => Err(RequestError::LayoutOutdated),
+            std::cmp::Ordering::Greater => {
+                Err(crate::error::create_busy_error(format!("node {} has an earlier cluster map", self.context.node)))
+            }
+        }
+    }
+
     pub fn get_recovery_state(&self) -> Result<NodeRecoveryState, FatalError> {
         let (replicas, context) = (self.replicas.values(), &self.context);
         Ok(NodeRecoveryState {
             boot_id: context.boot_id,
             founding: self.get_founding_state(),
             map_version: context.map.version,
-            history: context.recovery_history.clone(),
+            lineage: context.recovery_lineage.clone(),
             start_time: context.config.clock_origin + context.start_time.0,
             last_observed_node: self.membership.last_observed_node,
             replicas: replicas.map(|replica| replica.get_recovery_state(context)).collect::<Result<_, _>>()?,
@@ -218,7 +256,17 @@ impl Node {
             ("is_removed", (!context.map.members.contains_key(&context.node)).into()),
             ("cluster_nodes", context.map.members.len() as u64),
             ("cluster_dead_nodes", context.map.dead_nodes.len() as u64),
-            ("cluster_shards", u64::from(context.map.data_shard_count()) + 1),
+            ("cluster_shards", context.map.all_shards().count() as u64),
+            (
+                "resharding_shards",
+                sum(|replica| replica.leader.is_some().into()) * u64::from(context.map.resharding.plan.is_some())
+                    + self
+                        .replicas
+                        .values()
+                        .flat_map(|replica| &replica.leader)
+                        .filter(|leader| leader.has_obsolete_data(context))
+                        .count() as u64,
+            ),
             ("unreachable_peers", unreachable_peers.len() as u64),
             ("is_slow", self.raft_services.health.is_slow().into()),
             ("is_disk_full", full_disk.is_some().into()),

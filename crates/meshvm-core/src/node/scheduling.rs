@@ -35,7 +35,7 @@ impl Node {
         for (leader, shard) in &mut leaders {
             has_started_programs |= leader.start_programs(&mut self.services, shard, context)?;
         }
-        let led_shard = leaders.iter().map(|(_, shard)| shard.id).find(|&shard| shard != ShardId::METADATA);
+        let led_shard = leaders.iter().map(|(_, shard)| shard.id).find(|&shard| context.map.is_data_shard(shard));
         // At least one stop of a leader runs in each step.
         let mut gas = self
             .services

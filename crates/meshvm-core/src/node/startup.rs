@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use meshvm_protocol::format::decode_as_version;
-use meshvm_protocol::{ClusterMap, FoundingId, Incarnation, NodeId, RecoveryHistory, ShardId, check_installed_version};
+use meshvm_protocol::{ClusterMap, FoundingId, Incarnation, NodeId, RecoveryLineage, ShardId, check_installed_version};
 
 use super::Node;
 use super::checkpoint::{Checkpointer, MANIFEST_PREFIX, Manifest, SavedReplica, encode_partial_key};
@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::error::FatalError;
 use crate::flow::Memory;
 use crate::io::{Log, LogPosition, StoreView, Timestamp};
-use crate::membership::{adopt_version, reconcile_replicas};
+use crate::membership::{adopt_version, reconcile_replicas, replace_map};
 use crate::raft::{Group, LogRecord, PinRecord, RaftLog, RaftServices, Vote, WatermarkTracker};
 use crate::replica::Replica;
 use crate::state::{EntryId, Shard};
@@ -60,9 +60,10 @@ pub struct Startup {
     replay_position: LogPosition,
     replicas: BTreeMap<ShardId, ReplayedReplica>,
     processes: BTreeMap<NodeId, ProcessId>,
-    recovery_history: RecoveryHistory,
+    recovery_lineage: RecoveryLineage,
     founding: Option<FoundingId>,
     cluster_version: u32,
+    lost_map_version: Option<u64>,
     timeline: Timeline,
     watermarks: WatermarkTable,
     /// See [`Memory::get_apply_limit`].
@@ -100,10 +101,11 @@ impl Startup {
             replay_position: manifest.log_position,
             replicas,
             processes: manifest.processes,
-            recovery_history: manifest.recovery_history,
+            recovery_lineage: manifest.recovery_lineage,
             timeline: manifest.timeline,
             watermarks: manifest.watermarks,
             cluster_version: manifest.format_version,
+            lost_map_version: manifest.lost_map_version,
             founding: manifest.founding.or(matches!(manifest.format_version, 1 | 2).then_some(FoundingId::UPGRADED)),
         })
     }
@@ -132,7 +134,7 @@ impl Startup {
             LogRecord::Map => {
                 let map: ClusterMap = crate::membership::decode_map(data)?;
                 if map.version > self.identity.map.version {
-                    self.identity.map = map;
+                    replace_map(&mut self.identity.map, map, &mut self.lost_map_version);
                 }
             }
             LogRecord::Process { node, process } => drop(self.processes.insert(node, process)),
@@ -150,7 +152,7 @@ impl Startup {
             | LogRecord::Mark { shard, .. }
             | LogRecord::Pin { shard, .. }
             | LogRecord::MarkOfVersion2 { shard, .. }
-                if shard.0 > self.identity.map.data_shard_count() =>
+                if shard.0 >= self.identity.map.get_shard_id_end() =>
             {
                 return Err(create_error("is for a shard that the cluster does not have"));
             }
@@ -168,12 +170,12 @@ impl Startup {
             }
             LogRecord::Founding(id) => {
                 self.founding = Some(id);
-                (self.recovery_history, self.watermarks) = Default::default();
+                (self.recovery_lineage, self.watermarks) = Default::default();
             }
             LogRecord::ClusterVersion(version) => self.cluster_version = version,
             LogRecord::Timeline => self.timeline = decode(data)?,
             LogRecord::Watermarks => self.watermarks.append(&mut decode(data)?),
-            LogRecord::RecoveryHistory => self.recovery_history = decode(data)?,
+            LogRecord::RecoveryLineage => self.recovery_lineage = decode(data)?,
             LogRecord::Entry { shard, id, committed_index } | LogRecord::QuorumEntry { shard, id, committed_index } => {
                 let replica = self.open_replica(shard);
                 let entries = &mut replica.entries;
@@ -221,7 +223,13 @@ impl Startup {
     }
 
     fn open_replica(&mut self, shard: ShardId) -> &mut ReplayedReplica {
-        let create = || ReplayedReplica::new(Shard::create_empty(shard, self.tables.create()), None, Mark::default());
+        let create = || {
+            ReplayedReplica::new(
+                Shard::create_initial(shard, self.tables.create(), &self.identity.map),
+                None,
+                Mark::default(),
+            )
+        };
         self.replicas.entry(shard).or_insert_with(create)
     }
 
@@ -239,9 +247,10 @@ impl Startup {
         adopt_version(context.map.activated_version, &mut context)?;
         // Format version 2 has no history.
         for replica in self.replicas.values() {
-            self.recovery_history.pad_to(Incarnation::from_number(replica.shard.applied.index));
+            self.recovery_lineage.pad_to(Incarnation::from_number(replica.shard.applied.index));
         }
-        context.recovery_history = self.recovery_history;
+        context.recovery_lineage = self.recovery_lineage;
+        context.lost_map_version = self.lost_map_version;
         let has_vote = self.replicas.values().any(|replica| replica.vote.is_some());
         let upgraded_founding = (has_vote || context.map.version > 0).then_some(FoundingId::UPGRADED);
         context.founding = self.founding.or(context.map.founding).or(upgraded_founding);

@@ -67,8 +67,8 @@ pub(crate) enum LogRecord {
         shard: ShardId,
         index: u64,
     },
-    /// A later `RecoveryHistory` follows.
-    RecoveryHistory,
+    /// A later `RecoveryLineage` follows.
+    RecoveryLineage,
     /// Precedes all votes, maps and recoveries of this founding.
     Founding(FoundingId),
     Mark {

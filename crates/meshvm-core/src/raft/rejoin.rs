@@ -10,7 +10,7 @@
 //!
 //! Blank disks without any entry are either a new shard or one that has lost everything, and must then not start
 //! again, empty and without its deduplication state. Nothing on the disks tells the two apart, so only
-//! `meshvm cluster init` starts a shard.
+//! `meshvm cluster init` starts a shard, or a map in which a reshard is founding it, in a process that precedes that map.
 //!
 //! That is safe if one disk has lost entries. Two that are blank, or that lack an entry which all voters are known to
 //! have had, stop the shard until the operator overrides it (`shard_override`), unless they are the leaving and the
@@ -274,15 +274,25 @@ impl Group {
         self.written_position = self.written_position.max(context.processes_position);
         let members = self.iter_possible_configurations().flat_map(Configuration::iter_members);
         let processes = context.list_processes(members);
+        let disk = self.describe_disk(nonce);
         let answer = RejoinAnswer {
             round,
             processes,
+            position: self.find_learner_position(sender).filter(|_| !has_pin).unwrap_or(disk.position),
             has_diverged: self.has_diverged_from(log),
             has_pin,
             locks: context.host_locks,
-            ..self.describe_disk(nonce)
+            ..disk
         };
         self.send_when_durable(None, vec![(sender, GroupMessage::RejoinAnswer(Box::new(answer)))]);
+    }
+
+    /// If this replica leads and `node` is its learner, returns the last entry that is committed or that `node` has acknowledged.
+    /// A later one may be on this disk alone, and no voter could reach such a floor after its loss.
+    fn find_learner_position(&self, node: NodeId) -> Option<EntryId> {
+        let raft = &self.raw.raft;
+        (self.is_leader() && self.is_learner(node) && raft.commit_to_current_term())
+            .then(|| EntryId { epoch: self.epoch(), index: raft.raft_log.committed.max(self.get_match_index(node)) })
     }
 
     pub(super) fn handle_rejoin_answer(&mut self, sender: NodeId, answer: RejoinAnswer, context: &mut Context) {
@@ -516,8 +526,8 @@ impl Group {
     }
 
     /// Lets the shard start empty if no replica has an entry.
-    pub(crate) fn permit_initialization(&mut self) {
-        self.rejoin.iter_mut().for_each(|rejoin| rejoin.may_initialize = true);
+    pub(crate) fn set_initialization_permit(&mut self, may_initialize: bool) {
+        self.rejoin.iter_mut().for_each(|rejoin| rejoin.may_initialize = may_initialize);
     }
 
     fn finish_rejoin(&mut self, context: &Context) {

@@ -50,10 +50,8 @@ impl Auditor {
             poll_stalled_shards(replicas, context);
         }
         // A node without replicas is in no round, but it passes its map on. So this check also runs while the shard serves.
-        if let Some(replica) = replicas.get_mut(&ShardId::METADATA).filter(|replica| replica.can_report_regression())
-            && let Some(proof) = replica.find_lost_map(context.map.version)
-        {
-            replica.report_regression(&proof, raft_services, context);
+        if let Some(replica) = replicas.get_mut(&ShardId::METADATA) {
+            replica.check_map_version(context.map.version, raft_services, context);
         }
         let mut shards = Vec::new();
         for (&shard, replica) in replicas.iter_mut() {
@@ -74,6 +72,7 @@ impl Auditor {
             self.round = None;
             return Ok(());
         }
+        self.round.take_if(|round| round.last_shard != context.map.all_shards().last());
         let round = self.round.get_or_insert_with(|| Round::new(context.draw_random(), &context.map));
         for (node, first_witness) in round.poll_recipients(context) {
             let epochs = shards.iter().map(|shard| replicas[shard].audit.as_ref().map(|audit| audit.epoch)).collect();
@@ -115,7 +114,7 @@ impl Auditor {
         let Some(round) = self.round.as_mut().filter(|round| round.nonce == nonce) else { return Ok(()) };
         for replica in replicas.values_mut() {
             if (replica.get_audit().is_some() || replica.has_unverified_stall())
-                && let Some(proof) = replica.find_contradiction(&evidence, map_version)?
+                && let Some(proof) = replica.find_contradiction(&evidence, map_version, &context.map)?
             {
                 match replica.stall.as_mut().filter(|_| replica.group.is_rejoining()) {
                     Some(stall) => stall.is_contradicted = true,
@@ -156,6 +155,9 @@ fn advance_audit(replica: &mut Replica, round: &Round, context: &mut Context) {
     };
     // The operator decides only once all leaders have answered, because `accept_disks` ends the audit.
     let ask_operator = |state| find_wait(&round.leaderless_shards).unwrap_or(state);
+    let target = context.map.resharding.plan.map(|plan| plan.target);
+    let has_leaderless_target =
+        target.is_some_and(|target| round.leaderless_shards.iter().any(|&shard| target.has_shard(shard)));
     if round.last_incarnation > replica.shard.ledger.incarnation {
         // A recovery discards evidence.
         audit.state = AuditState::AwaitingRecovery;
@@ -171,6 +173,9 @@ fn advance_audit(replica: &mut Replica, round: &Round, context: &mut Context) {
         audit.state = ask_operator(AuditState::RolledBack);
     } else if voter_sets.iter().flatten().any(|node| get_verdict(node).is_none()) {
         audit.state = AuditState::AwaitingShards { first_shard: replica.shard.id, shard_count: 1 };
+    } else if let Some(state) = find_wait(&round.leaderless_shards).filter(|_| has_leaderless_target) {
+        // A cancellation deletes such a shard, and a deferred comparison with it would never end.
+        audit.state = state;
     } else if mark.has_unconfirmed_copies() || (mark.has_unconfirmed_loss() && !round.has_intact_witness) {
         audit.state = ask_operator(AuditState::AwaitingOperator);
     } else if replica.defer_comparisons(&round.leaderless_shards) {
@@ -201,7 +206,8 @@ impl AuditResponse {
             .map(|(_, replica)| replica.collect_evidence(audited_shards, led_shards));
         let (evidence, next_witness) = (evidence.collect(), witnesses.next().map(|(&shard, _)| shard));
         let watermarks = raft_services.watermarks.table.clone();
-        Self { nonce, first_witness, map_version: context.map.version, evidence, watermarks, next_witness }
+        let map_version = context.get_witnessed_map_version();
+        Self { nonce, first_witness, map_version, evidence, watermarks, next_witness }
     }
 }
 

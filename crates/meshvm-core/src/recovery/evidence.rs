@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 
 use itertools::Itertools;
-use meshvm_protocol::{JobNumber, ShardId};
+use meshvm_protocol::{ClusterMap, JobNumber, ShardId};
 
 use crate::error::Result;
-use crate::leader::{Leader, read_last_job};
+use crate::leader::{AssignedJobs, Leader, read_last_job};
 use crate::replica::Replica;
-use crate::state::{Ledger, Shard};
+use crate::state::Shard;
 use crate::wire::{Evidence, Exchange, LeaderEvidence, StallEvidence};
 
 fn find_last_sequences(transfers: impl Iterator<Item = (ShardId, u64)>) -> HashMap<ShardId, u64> {
@@ -23,10 +23,6 @@ pub(super) fn get_last_job(shard: &Shard) -> Result<JobNumber> {
 }
 
 impl Replica {
-    fn get_evidence_ledger(&self) -> &Ledger {
-        self.get_stall().map_or(&self.shard.ledger, |stall| &stall.ledger)
-    }
-
     /// Whether the shard has been compared with all others, and with the leaders of those that satisfy `needs_leader`.
     fn is_compared(&self, needs_leader: impl Fn(&ShardId) -> bool) -> bool {
         if !self.group.get_mark().is_unconfirmed() {
@@ -49,6 +45,7 @@ impl Replica {
             last_consumed: ledger.get_last_consumed(audited).max(admitted.get(&audited).copied()),
             last_acknowledged: ledger.get_last_acknowledged(audited).max(acknowledged.get(&audited).copied()),
         });
+        let known_jobs = [ledger.last_job].into_iter().chain(ledger.jobs_before_skips.iter().copied());
         Evidence {
             witness: self.shard.id,
             epoch: (!group.is_rejoining()).then(|| group.epoch()),
@@ -69,7 +66,7 @@ impl Replica {
                 is_consistent: !stall.is_contradicted,
             }),
             known_leader: group.get_last_leader(),
-            last_job: ledger.last_job,
+            known_jobs: known_jobs.filter(|_| audited_shards.first() == Some(&ShardId::METADATA)).collect(),
             exchanges: exchanges
                 .filter(|exchange| exchange.last_consumed.or(exchange.last_acknowledged).is_some())
                 .collect(),
@@ -78,10 +75,20 @@ impl Replica {
 
     /// The replica must be a caught-up leader, which has applied every entry on which anything outside the shard depends, or
     /// have a stall.
-    pub(crate) fn find_contradiction(&self, evidence: &[Evidence], map_version: u64) -> Result<Option<String>> {
+    pub(crate) fn find_contradiction(
+        &self,
+        evidence: &[Evidence],
+        map_version: u64,
+        own_map: &ClusterMap,
+    ) -> Result<Option<String>> {
         let (shard, ledger) = (self.shard.id, self.get_evidence_ledger());
-        let last_job = self.get_stall().map_or_else(|| get_last_job(&self.shard), |stall| Ok(stall.last_job))?;
-        let proof = evidence.iter().find(|&&Evidence { witness, ref exchanges, last_job: witnessed_job, .. }| {
+        let assigned_jobs = match self.get_stall() {
+            _ if shard != ShardId::METADATA => None,
+            Some(stall) => Some(stall.assigned_jobs.clone()),
+            None => Some(AssignedJobs::read(&self.shard)?),
+        };
+        let is_lost_job = |job: &JobNumber| assigned_jobs.as_ref().is_some_and(|jobs| !jobs.contains(*job));
+        let proof = evidence.iter().find(|&&Evidence { witness, ref exchanges, ref known_jobs, .. }| {
             let is_lost = |exchange: &Exchange| {
                 exchange.last_consumed.is_some_and(|sequence| ledger.has_lost_outbound(witness, sequence))
                     || exchange.last_acknowledged.is_some_and(|sequence| ledger.has_lost_inbound(witness, sequence))
@@ -89,15 +96,8 @@ impl Replica {
             exchanges
                 .binary_search_by_key(&shard, |exchange| exchange.audited)
                 .is_ok_and(|index| is_lost(&exchanges[index]))
-                || (shard == ShardId::METADATA && witnessed_job > last_job)
+                || known_jobs.iter().any(is_lost_job)
         });
-        Ok(proof.map(|proof| format!("{proof:?}")).or_else(|| self.find_lost_map(map_version)))
-    }
-
-    /// The replica must be a caught-up leader, because a follower can publish a map before the leader applies it.
-    pub(super) fn find_lost_map(&self, map_version: u64) -> Option<String> {
-        let is_lost = self.shard.id == ShardId::METADATA
-            && map_version > self.get_evidence_ledger().map.as_ref().map_or(0, |map| map.version);
-        is_lost.then(|| format!("version {map_version} of the cluster map"))
+        Ok(proof.map(|proof| format!("{proof:?}")).or_else(|| self.find_lost_map(map_version, own_map)))
     }
 }

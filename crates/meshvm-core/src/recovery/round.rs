@@ -83,6 +83,8 @@ impl Witness {
 
 pub(super) struct Round {
     pub nonce: u64,
+    /// The last shard of the map at the start. A reshard changes it.
+    pub last_shard: Option<ShardId>,
     /// The shards for which neither the current leader nor a stalled quorum has answered.
     uncompared_shards: BTreeSet<ShardId>,
     /// Those for which only a stalled quorum has.
@@ -112,6 +114,7 @@ impl Round {
     pub(super) fn new(nonce: u64, map: &ClusterMap) -> Self {
         Self {
             nonce,
+            last_shard: map.all_shards().last(),
             uncompared_shards: map.all_shards().collect(),
             leaderless_shards: BTreeSet::new(),
             unverified_shards: map.all_shards().collect(),
@@ -279,9 +282,9 @@ mod tests {
     /// Nodes 1 and 2 give the same answer for `shard`, but only node 1 leads.
     fn add_answers(round: &mut Round, shard: u32, leader: Option<LeaderEvidence>, stall: Option<StallEvidence>) {
         for (node, leader) in [(NodeId(1), leader), (NodeId(2), None)] {
-            let (mark, known_leader, last_job, exchanges) = Default::default();
+            let (mark, known_leader, known_jobs, exchanges) = Default::default();
             let (witness, epoch, stall) = (ShardId(shard), Some(Epoch(1)), stall.clone());
-            let evidence = Evidence { witness, epoch, mark, leader, stall, known_leader, last_job, exchanges };
+            let evidence = Evidence { witness, epoch, mark, leader, stall, known_leader, known_jobs, exchanges };
             round.add_evidence(node, &evidence);
         }
     }
@@ -372,9 +375,10 @@ mod tests {
 
     #[test]
     fn leader_that_only_a_follower_names_is_asked() {
-        let (epoch, mark, leader, stall, last_job, exchanges) = Default::default();
+        let (epoch, mark, leader, stall, known_jobs, exchanges) = Default::default();
         let known_leader = Some(NodeId(7));
-        let evidence = Evidence { witness: ShardId(1), epoch, mark, leader, stall, known_leader, last_job, exchanges };
+        let evidence =
+            Evidence { witness: ShardId(1), epoch, mark, leader, stall, known_leader, known_jobs, exchanges };
         let mut witness = Witness::default();
         witness.add_answer(NodeId(2), &evidence);
         assert_eq!(Vec::from_iter(witness.iter_named_nodes()), [NodeId(7)]);

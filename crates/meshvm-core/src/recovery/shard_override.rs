@@ -9,7 +9,7 @@ use meshvm_protocol::{
 };
 
 use super::evidence::get_last_job;
-use super::history::merge_history;
+use super::lineage::merge_lineage;
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
 use crate::membership::{decode_map, encode_map};
@@ -30,6 +30,7 @@ impl Replica {
             pin: self.group.get_pin_state(),
             has_uncertain_tail: self.group.has_uncertain_tail(),
             configuration: *self.group.get_committed_configuration(),
+            is_rejoining: self.group.is_rejoining(),
             has_seen_loss: self.group.has_seen_loss(context) || self.shard.ledger.has_regressed,
             holds_lost_entries: self.group.holds_lost_entries(),
             is_unconfirmed: self.group.get_mark().is_unconfirmed(),
@@ -47,9 +48,9 @@ impl Replica {
         raft_services: &mut RaftServices,
         context: &mut Context,
     ) -> Result<Response> {
-        let ShardOverride { boot_id, shard, history, voters, map_version, salvageable_entry: (epoch, index), .. } =
+        let ShardOverride { boot_id, shard, lineage, voters, map_version, salvageable_entry: (epoch, index), .. } =
             request;
-        let incarnation = history.get_incarnation();
+        let incarnation = lineage.get_incarnation();
         let number = incarnation.get_first_number();
         if boot_id != context.boot_id {
             return Ok(Response::Error(RequestError::Invalid(format!("node {} has restarted", context.node))));
@@ -69,7 +70,7 @@ impl Replica {
             return Ok(Response::Error(RequestError::Invalid(message)));
         }
         tracing::warn!(%shard, incarnation = incarnation.0, "restarting the shard from this replica");
-        merge_history(&history, context);
+        merge_lineage(&lineage, context);
         self.dismiss_leader(raft_services, context);
         self.snapshots.cancel_download(raft_services, context);
         let applied_map = self.shard.ledger.map.clone().filter(|map| map.version > context.map.version);
@@ -85,10 +86,13 @@ impl Replica {
             }
             (map.version, map.founding) = (number, context.founding);
             map.tokens.revoke_all(number);
+            map.skipped_versions = Box::default();
             self.shard.ledger.map = Some(encode_map(&map));
-            self.shard.ledger.last_job = history.get_job_number_base();
+            self.shard.ledger.last_job = lineage.get_job_number_base();
         }
         self.shard.apply_recovery_step(incarnation, RecoveryStep::AbandonPrograms)?;
+        // The recovery may lose the map that the fence names.
+        self.shard.ledger.map_fence = self.shard.ledger.map_fence.min(map_version);
         self.shard.applied = EntryId { epoch: Epoch(number), index: number };
         (self.shard.ledger.configuration, self.shard.ledger.has_regressed) = (Some(configuration), false);
         self.group.restart_from_snapshot(self.shard.applied, &configuration, context);

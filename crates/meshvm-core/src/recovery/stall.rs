@@ -16,6 +16,7 @@ use meshvm_protocol::ShardId;
 use super::round::Round;
 use crate::context::Context;
 use crate::error::Result;
+use crate::leader::AssignedJobs;
 use crate::raft::RaftServices;
 use crate::replica::{Replica, Stall};
 use crate::state::ControlEntry;
@@ -38,9 +39,10 @@ impl Replica {
             return Ok(false);
         }
         let shard = self.group.entries().apply_to_copy(&self.shard)?;
-        let last_job = super::evidence::get_last_job(&shard)?;
+        let assigned_jobs = AssignedJobs::read(&shard)?;
         let (ledger, is_current, is_contradicted) = (shard.ledger, false, false);
-        self.stall = Some(Box::new(Stall { voters, awaited_nodes, ledger, last_job, is_current, is_contradicted }));
+        self.stall =
+            Some(Box::new(Stall { voters, awaited_nodes, ledger, assigned_jobs, is_current, is_contradicted }));
         Ok(true)
     }
 
@@ -72,7 +74,9 @@ impl Replica {
 pub(super) fn poll_stalled_shards(replicas: &BTreeMap<ShardId, Replica>, context: &mut Context) {
     let leaders = replicas.values().filter(|replica| replica.leader.is_some());
     let shards = leaders.flat_map(|replica| replica.shard.ledger.deferred_comparisons.keys());
-    let nodes = shards.flat_map(|&shard| context.map.get_replica_set(shard).iter_nodes());
+    let nodes = shards
+        .filter(|&&shard| context.map.has_shard(shard))
+        .flat_map(|&shard| context.map.get_replica_set(shard).iter_nodes());
     for node in BTreeSet::from_iter(nodes) {
         let (nonce, shards, epochs) = Default::default();
         context.send(node, Body::AuditRequest { nonce, shards, epochs, first_witness: ShardId::METADATA });

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use meshvm_protocol::{
-    AuditState, ClusterResponse, Epoch, JobNumber, NodeId, Receipt, RequestError, Response, ShardId,
+    AuditState, ClusterMap, ClusterResponse, Epoch, JobNumber, NodeId, Receipt, RequestError, Response, ShardId,
 };
 
 use super::Replica;
 use crate::context::Context;
 use crate::error::create_busy_error;
+use crate::leader::AssignedJobs;
 use crate::raft::RaftServices;
 use crate::state::{ControlEntry, Ledger};
 
@@ -30,7 +31,7 @@ pub(crate) struct Stall {
     pub awaited_nodes: Vec<NodeId>,
     /// These two include the whole log.
     pub ledger: Ledger,
-    pub last_job: JobNumber,
+    pub assigned_jobs: AssignedJobs,
     pub is_current: bool,
     pub is_contradicted: bool,
 }
@@ -61,6 +62,28 @@ impl Replica {
 
     pub(crate) fn can_report_regression(&self) -> bool {
         self.is_caught_up_leader() && self.group.can_propose() && !self.shard.ledger.has_regressed
+    }
+
+    pub(crate) fn get_evidence_ledger(&self) -> &Ledger {
+        self.get_stall().map_or(&self.shard.ledger, |stall| &stall.ledger)
+    }
+
+    /// The replica must be a caught-up leader, because a follower can publish a map before the leader applies it.
+    /// After a recovery, the node's `own_map` may still be the earlier one, whose skips no longer count.
+    pub(crate) fn find_lost_map(&self, map_version: u64, own_map: &ClusterMap) -> Option<String> {
+        let last_version = self.get_evidence_ledger().map.as_ref().map_or(0, |map| map.version);
+        let is_skipped = own_map.version == last_version && own_map.has_skipped_version(map_version);
+        let is_lost = self.shard.id == ShardId::METADATA && (map_version > last_version || is_skipped);
+        is_lost.then(|| format!("version {map_version} of the cluster map"))
+    }
+
+    /// Stalls the metadata shard if some node's `map_version` proves a loss.
+    pub(crate) fn check_map_version(&mut self, map_version: u64, raft_services: &RaftServices, context: &mut Context) {
+        if self.can_report_regression()
+            && let Some(proof) = self.find_lost_map(map_version, &context.map)
+        {
+            self.report_regression(&proof, raft_services, context);
+        }
     }
 
     /// Only a shard that was marked can have lost entries. A recovery or a deletion removes results on purpose.

@@ -349,6 +349,7 @@ impl Replica {
             self.shard.applied.index < applicable_index && !self.group.awaits_commit_sync(context);
         if self.leader.is_none()
             && self.is_caught_up_leader()
+            && context.map.version >= self.shard.ledger.map_fence
             && self.get_audit_state().is_none()
             && (self.is_founded() || self.group.has_entry_on_every_voter())
         {

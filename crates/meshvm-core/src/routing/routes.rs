@@ -100,9 +100,13 @@ impl Routes {
         self.record_hop_latency(Duration::ZERO);
     }
 
-    /// `shard` must exist in `map`.
+    /// For a shard that `map` lacks, it names a node that may have a later map.
     pub(crate) fn get(&self, shard: ShardId, map: &ClusterMap) -> Route {
-        let get_default = || Route { leader: map.get_replicas(shard)[0], epoch: Epoch(0), is_refuted: false };
+        let get_default = || Route {
+            leader: *map.get_replicas(shard).first().unwrap_or(&map.get_replicas(ShardId::METADATA)[0]),
+            epoch: Epoch(0),
+            is_refuted: false,
+        };
         self.learned.get(&shard).copied().unwrap_or_else(get_default)
     }
 

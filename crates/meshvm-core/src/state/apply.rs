@@ -96,6 +96,13 @@ impl Shard {
                 }
                 self.store_result(program, status, block.resolve_payload(outcome)?)?;
             }
+            Command::LocalResult { program, status, outcome } => {
+                if !self.dequeue_launch(program) {
+                    return Ok(Applied::Fenced);
+                }
+                self.stop_count += 1;
+                self.store_result(program, status, block.resolve_payload(outcome)?)?;
+            }
             Command::Decide { inbound, decision, result, writes } => {
                 if !self.consume_outcome(inbound, decision.program) {
                     return Ok(Applied::Fenced);
@@ -138,9 +145,12 @@ impl Shard {
             Command::Acknowledge(keys) => keys.iter().for_each(|key| _ = self.ledger.outbox.unacknowledged.remove(key)),
             Command::CollectLinks(links) => links.into_iter().for_each(|link| self.delete_link(link)),
             Command::CancelJob { job, closes } => self.ledger.job_flags.cancel(job, closes),
+            Command::FenceMap(version) => self.ledger.map_fence = self.ledger.map_fence.max(version),
+            Command::MergeJobFlags(flags) => self.ledger.job_flags.merge_flags(&flags),
+            Command::DropRecords => self.table.drop_records(),
             Command::SealJob(job) => self.ledger.job_flags.seal(job),
             Command::ScheduleJob(job, schedule) => self.ledger.job_flags.advance_schedule(job, schedule),
-            Command::RecordLastJob(job) => self.ledger.last_job = self.ledger.last_job.max(job),
+            Command::RecordLastJob(job) => self.ledger.record_job(job),
             Command::PurgeJob(job) => {
                 self.ledger.job_flags.record_purge(job);
                 self.delete_job(job);
@@ -158,7 +168,7 @@ impl Shard {
         if !has_custody {
             return Ok(Applied::Fenced);
         }
-        self.ledger.last_job = self.ledger.last_job.max(program.job);
+        self.ledger.record_job(program.job);
         self.stop_count += u64::from(stop.inbound.is_some());
         match stop.inbound {
             Some(_) => self.table.apply_record_writes(stop.writes)?,
@@ -261,7 +271,7 @@ impl Shard {
 
     fn restore_program(&mut self, program: RestoredProgram<'_>, is_new: bool, block: &BlockReader<'_>) -> Result<()> {
         let RestoredProgram { job, program_id, result } = program;
-        self.ledger.last_job = self.ledger.last_job.max(job);
+        self.ledger.record_job(job);
         let home_job = self.load_job(job)?;
         home_job.progress.launched_count += u64::from(is_new);
         if let Some((status, outcome)) = result {
@@ -277,7 +287,7 @@ impl Shard {
         launches: Vec<LaunchRecord<'_>>,
         block: &BlockReader<'_>,
     ) -> Result<Applied> {
-        self.ledger.last_job = self.ledger.last_job.max(job);
+        self.ledger.record_job(job);
         let first_serial = self.ledger.next_serial;
         if !launches.is_empty() && self.table.read().get(&keys::encode_retains_inputs(job))?.is_some() {
             let first_program = ProgramReference { restore_count: 0, home: self.id, serial: first_serial };

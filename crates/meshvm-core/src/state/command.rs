@@ -125,6 +125,18 @@ pub(crate) enum Command<'a> {
         writes: Slice<'a>,
     },
     ScheduleJob(JobNumber, JobSchedule),
+    /// Raises `Ledger::map_fence`.
+    FenceMap(u64),
+    /// See `JobFlags::merge_flags`.
+    MergeJobFlags(Box<super::JobFlags>),
+    /// Deletes all records of a retired shard.
+    DropRecords,
+    /// At the home shard: consumes the queued launch of a program that has run to its end there, without a write.
+    LocalResult {
+        program: ProgramKey,
+        status: Status,
+        outcome: Payload<'a>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -253,7 +265,12 @@ impl Command<'_> {
     fn has_program_effects(&self) -> bool {
         matches!(
             self,
-            Self::Stop(_) | Self::Result { .. } | Self::Decide { .. } | Self::Fork(_) | Self::ChildResult { .. }
+            Self::Stop(_)
+                | Self::Result { .. }
+                | Self::LocalResult { .. }
+                | Self::Decide { .. }
+                | Self::Fork(_)
+                | Self::ChildResult { .. }
         )
     }
 

@@ -11,7 +11,20 @@ use crate::error::Result;
 use crate::store::{Key, keys};
 use crate::token::{FencingToken, TransferId, TransferKind};
 
+/// Above the distance of two colocated jobs, and far below the skip of a metadata shard that defers a comparison.
+const JOB_SKIP_MIN: u64 = 1 << 20;
+const JOB_SKIP_COUNT_MAX: usize = 16;
+
 impl Ledger {
+    /// A leader that was paused during a power cut can log a job that was created afterwards, which must not hide a lost one.
+    pub(super) fn record_job(&mut self, job: JobNumber) {
+        if job.0.saturating_sub(self.last_job.0) >= JOB_SKIP_MIN {
+            self.jobs_before_skips.push_front(self.last_job);
+            self.jobs_before_skips.truncate(JOB_SKIP_COUNT_MAX);
+        }
+        self.last_job = self.last_job.max(job);
+    }
+
     pub(crate) fn is_abandoned(&self, job: JobNumber) -> bool {
         job.0 < self.incarnation.get_first_number()
     }
@@ -52,6 +65,12 @@ impl Ledger {
         sequence >= self.incarnation.get_first_number() && !self.is_consumed(TransferId { source, sequence })
     }
 
+    pub(super) fn skip_to_incarnation(&mut self, incarnation: Incarnation) {
+        self.next_serial = incarnation.get_first_number();
+        // This lets all shards collect the links.
+        self.finished_serials.insert(0..self.next_serial);
+    }
+
     pub(crate) fn has_committed(&self, incarnation: Incarnation, step: RecoveryStep) -> bool {
         (self.incarnation, self.recovery_step) >= (incarnation, step)
     }
@@ -82,9 +101,7 @@ impl Shard {
         for job in ledger.jobs.values_mut() {
             (job.progress.queued_count, job.queued_serials) = Default::default();
         }
-        ledger.next_serial = incarnation.get_first_number();
-        // This lets all shards collect the links.
-        ledger.finished_serials.insert(0..ledger.next_serial);
+        ledger.skip_to_incarnation(incarnation);
         // The other launch inputs are retained for retries.
         for key in self.delete_prefix(&keys::get_program_id_prefix())? {
             self.table.active.delete(keys::encode_launch_input(keys::decode_first_number(&key)?));

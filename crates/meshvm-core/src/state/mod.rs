@@ -58,6 +58,16 @@ impl Shard {
     pub(crate) fn create_empty(id: ShardId, table: Table) -> Self {
         Self { id, applied: EntryId::default(), ledger: Ledger::default(), table, stop_count: 0 }
     }
+
+    /// The state before the first entry. A shard that a reshard has created begins in the incarnation of that time.
+    pub(crate) fn create_initial(id: ShardId, table: Table, map: &meshvm_protocol::ClusterMap) -> Self {
+        let mut shard = Self::create_empty(id, table);
+        if let Some(layout) = map.find_layout(id).filter(|layout| layout.incarnation.0 > 0) {
+            shard.ledger.skip_to_incarnation(layout.incarnation);
+            (shard.ledger.incarnation, shard.ledger.recovery_step) = (layout.incarnation, RecoveryStep::DropLocks);
+        }
+        shard
+    }
 }
 
 /// The part of the state that is small and changes with every stop. A checkpoint or snapshot stores it whole.
@@ -96,6 +106,12 @@ pub(crate) struct Ledger {
     /// For each shard whose leader an audit has not heard, the next sequence number at that time. No offer passes between them.
     #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<4, _, _>")]
     pub deferred_comparisons: BTreeMap<ShardId, u64>,
+    /// A replica leads only with this version of the cluster map or a later one (see `leader::resharding`).
+    #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<4, _, _>")]
+    pub map_fence: u64,
+    /// The values of `last_job` before its recent large increases, latest first.
+    #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<4, _, _>")]
+    pub jobs_before_skips: VecDeque<JobNumber>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -167,6 +183,16 @@ impl JobFlags {
         self.is_paused(transfer.program.job)
             && transfer.is_plain()
             && matches!(transfer.kind, TransferKind::Hop { .. } | TransferKind::Join { .. })
+    }
+
+    /// Adds the flags of a shard whose partitions this one takes over. A job that either has purged stays purged.
+    pub(crate) fn merge_flags(&mut self, other: &Self) {
+        let purges = Vec::from_iter(self.iter_purges().chain(other.iter_purges()));
+        self.cancelled.extend(other.cancelled.iter().cloned());
+        self.closed.extend(other.closed.iter().cloned());
+        purges.into_iter().for_each(|jobs| self.cancelled.remove(jobs));
+        other.schedules.iter().for_each(|(&job, &schedule)| self.advance_schedule(job, schedule));
+        self.schedules.retain(|job, _| !self.closed.contains(&job.0));
     }
 
     pub(crate) fn is_sealed(&self, job: JobNumber) -> bool {

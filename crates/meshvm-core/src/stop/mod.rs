@@ -4,6 +4,7 @@
 mod attempt;
 mod host;
 mod inline_slice;
+mod local_trials;
 mod locking_host;
 mod modules;
 mod panics;

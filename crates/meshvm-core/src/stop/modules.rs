@@ -15,6 +15,7 @@ use meshvm_vm::{LoadError, Module};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::inline_slice::InlineSlice;
+use super::local_trials::LocalTrials;
 use super::predicted_parts::PredictionScore;
 use super::reloads::Reloads;
 use crate::codec::{decode, encode};
@@ -48,6 +49,7 @@ pub(crate) struct LoadedJob {
     pub lacks_input_parts: Rc<Cell<bool>>,
     pub prediction_score: PredictionScore,
     pub inline_slice: Rc<InlineSlice>,
+    pub local_trials: Rc<LocalTrials>,
     pub max_attempts: Option<NonZeroU32>,
     /// Runs `JobDefinition::combiner`.
     pub combiner: Option<Rc<LoadedJob>>,
@@ -134,6 +136,7 @@ impl ModuleCache {
             lacks_input_parts: Rc::default(),
             prediction_score: PredictionScore::default(),
             inline_slice: Rc::default(),
+            local_trials: Rc::default(),
             max_attempts: definition.max_attempts,
             combiner: None,
         })

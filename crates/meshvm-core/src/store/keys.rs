@@ -39,7 +39,7 @@ enum Space {
     Catalog,
     /// Fingerprint, job name: empty. Only format version 1 wrote these.
     Fingerprint,
-    /// The last job number, and the `HistoryId` in which it was assigned.
+    /// The last job number, and the `ContinuityId` in which it was assigned.
     JobCounter,
     /// Serial: what the home knows about the doomed attempts of an unfinished program.
     Attempt,
@@ -135,6 +135,8 @@ enum Space {
     FeedData = 158,
     /// The number of a deleted job: its name.
     DeletedJob = 159,
+    /// Source shard: the `CopyPosition` up to which a new shard has that source's records and history.
+    CopyPosition = 175,
 }
 
 #[inline(always)]
@@ -440,6 +442,14 @@ pub(crate) fn encode_import(import_id: u128) -> Key {
 
 pub(crate) fn encode_installation(installation_id: u64) -> Key {
     join(Space::Installation, &[&installation_id.to_be_bytes()])
+}
+
+pub(crate) fn encode_copy_position(source: ShardId) -> Key {
+    join(Space::CopyPosition, &[&source.0.to_be_bytes()])
+}
+
+pub(crate) fn get_undo_plan_prefix() -> Key {
+    join(Space::UndoPlan, &[])
 }
 
 pub(crate) fn encode_writer(name: &str) -> Key {

@@ -111,6 +111,13 @@ impl Memtable {
         (Self { slots: SortedMap::Tree(slots), bytes, first_log_position }, values)
     }
 
+    /// Returns the writes from `first_key` on.
+    pub(super) fn copy_from(&self, first_key: &[u8]) -> Self {
+        let mut copy = Self::default();
+        self.slots.iter_from(first_key).for_each(|(key, slot)| copy.set_slot(key.clone(), slot.clone()));
+        copy
+    }
+
     /// Restores the memtable whose values `split_logged` has listed.
     pub(crate) fn from_logged(values: &[(Key, LoggedValue)]) -> Self {
         let mut memtable = Self::default();

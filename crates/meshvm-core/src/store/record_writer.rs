@@ -92,6 +92,9 @@ impl RecordWriter {
 
     /// Makes the received files of `table` durable, and its writes of records, as one delta above them.
     pub(crate) fn write_table(&mut self, table: &FrozenTable) -> Result<()> {
+        if table.drops_records {
+            self.drop_table(table.id);
+        }
         table.received_parts.iter().try_for_each(|part| self.write_received_part(table.id, part))?;
         for file in &table.installed_files {
             let files = self.tables.entry(table.id).or_default();

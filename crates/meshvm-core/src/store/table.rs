@@ -44,8 +44,11 @@ impl TableId {
 }
 
 /// What one checkpoint writes of one table.
+#[derive(Default)]
 pub(crate) struct FrozenTable {
     pub id: TableId,
+    /// The files of all earlier checkpoints are obsolete.
+    pub(super) drops_records: bool,
     /// Older than `memtable`.
     pub(super) received_parts: Vec<ReceivedPart>,
     /// Newer than `received_parts`, and below `memtable`.
@@ -96,13 +99,15 @@ pub(crate) struct Table {
     /// The deferred writes of `frozen` are in `active` too.
     is_frozen_indexed: bool,
     stored: StoredTable,
+    /// The next checkpoint removes the files of all earlier ones.
+    drops_records: bool,
     /// The files of a snapshot that the next checkpoint writes.
     received_parts: Vec<ReceivedPart>,
     /// The same for the files of log entries. `stored` has them too, and those of `frozen`.
     installed_files: Vec<Arc<SortedFile>>,
     /// The size of both.
     received_bytes: usize,
-    /// Records are written only by `apply_writes` and `install_file`, which keep this valid. It is empty while they are deferred.
+    /// Records are written only by `apply_writes`, `install_file` and `drop_records`, which keep this valid. It is empty while they are deferred.
     gaps: GapCache,
 }
 
@@ -119,6 +124,7 @@ impl Table {
             frozen: None,
             is_frozen_indexed: false,
             stored: StoredTable::new(id, store),
+            drops_records: false,
             received_parts: Vec::new(),
             installed_files: Vec::new(),
             received_bytes: 0,
@@ -161,6 +167,29 @@ impl Table {
         self.installed_files.push(file);
         self.gaps = GapCache::default();
         Ok(())
+    }
+
+    /// Deletes all records without reading any.
+    pub(crate) fn drop_records(&mut self) {
+        let first_key = keys::get_record_end();
+        self.active = self.active.copy_from(&first_key);
+        // The checkpoint in progress keeps the original.
+        self.frozen = self.frozen.as_ref().map(|frozen| {
+            Arc::new(FrozenTable { id: self.id, memtable: frozen.memtable.copy_from(&first_key), ..Default::default() })
+        });
+        self.deferred_writes.iter_mut().for_each(|writes| *writes = DeferredWrites::default());
+        (self.received_parts, self.installed_files, self.stored.records, self.gaps) = Default::default();
+        (self.drops_records, self.deferred_write_count, self.received_bytes) = (true, 0, 0);
+    }
+
+    /// Whether the next checkpoint removes the files of `drop_records`.
+    pub(crate) fn has_dropped_records(&self) -> bool {
+        self.drops_records
+    }
+
+    /// Whether `drop_records` would remove anything, if only a tombstone. The records must be indexed.
+    pub(crate) fn has_record_entries(&self) -> bool {
+        self.stored.records.iter_files().next().is_some() || self.iter_record_writes(&[]).next().is_some()
     }
 
     /// The link is visible after `finish_entry`.
@@ -288,7 +317,9 @@ impl Table {
         let deferred_writes = self.deferred_writes.as_mut().map(mem::take).unwrap_or_default();
         let (received_parts, memtable) = (mem::take(&mut self.received_parts), mem::replace(&mut self.active, kept));
         let installed_files = mem::take(&mut self.installed_files);
-        let frozen = FrozenTable { id: self.id, received_parts, installed_files, memtable, deferred_writes };
+        let drops_records = mem::take(&mut self.drops_records);
+        let frozen =
+            FrozenTable { id: self.id, drops_records, received_parts, installed_files, memtable, deferred_writes };
         (self.is_frozen_indexed, self.deferred_write_count, self.received_bytes) = (false, 0, 0);
         self.frozen.insert(Arc::new(frozen)).clone()
     }
@@ -301,6 +332,9 @@ impl Table {
 
     pub(crate) fn replace_store(&mut self, store: &StoreState) {
         self.stored = StoredTable::new(self.id, store);
+        if self.drops_records || self.frozen.as_ref().is_some_and(|frozen| frozen.drops_records) {
+            self.stored.records = FileSet::default();
+        }
         for file in self.frozen.iter().flat_map(|frozen| &frozen.installed_files).chain(&self.installed_files) {
             self.stored.records = self.stored.records.add_file(file.clone());
         }

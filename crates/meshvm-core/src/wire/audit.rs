@@ -13,6 +13,7 @@ pub(crate) struct AuditResponse {
     /// From the request.
     pub nonce: u64,
     pub first_witness: ShardId,
+    /// See `Context::get_witnessed_map_version`.
     pub map_version: u64,
     pub evidence: Vec<Evidence>,
     pub watermarks: WatermarkTable,
@@ -22,7 +23,10 @@ pub(crate) struct AuditResponse {
 
 impl AuditResponse {
     pub(crate) fn estimate_bytes(&self) -> usize {
-        self.evidence.iter().map(|evidence| size_of_val(evidence) + size_of_val(&evidence.exchanges[..])).sum()
+        let estimate_evidence = |evidence: &Evidence| {
+            size_of_val(evidence) + size_of_val(&evidence.known_jobs[..]) + size_of_val(&evidence.exchanges[..])
+        };
+        self.evidence.iter().map(estimate_evidence).sum()
     }
 }
 
@@ -38,7 +42,8 @@ pub(crate) struct Evidence {
     pub stall: Option<StallEvidence>,
     /// The leader that the replica follows, which the map may lack.
     pub known_leader: Option<NodeId>,
-    pub last_job: JobNumber,
+    /// `Ledger::last_job` and `Ledger::jobs_before_skips`, if the metadata shard is audited.
+    pub known_jobs: Vec<JobNumber>,
     /// Sorted. Omits the audited shards with which the witness has exchanged nothing.
     pub exchanges: Vec<Exchange>,
 }

@@ -1,6 +1,6 @@
 //! The messages that spread the cluster map (see `membership`).
 
-use meshvm_protocol::{Configuration, NodeId, RecoveryHistory, ShardId};
+use meshvm_protocol::{Configuration, NodeId, RecoveryLineage, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::disk_space::SpaceReport;
@@ -8,7 +8,7 @@ use crate::state::EncodedMap;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum MembershipMessage {
-    Map(EncodedMap, RecoveryHistory),
+    Map(EncodedMap, RecoveryLineage),
     /// Asks for a map that is later than this version.
     MapRequest(u64),
     Report(Report),
@@ -30,6 +30,12 @@ pub(crate) enum MembershipMessage {
         leader_weights: Vec<(ShardId, u16)>,
         has_large_shard: bool,
     },
+    Reshard(super::resharding::ReshardReport),
+    /// Tells the metadata shard the sender's `Context::lost_map_version`.
+    LostMap(u64),
+    /// From the metadata shard's leader, before a reshard. A node whose disk is stalled does not answer.
+    ReadinessRequest,
+    Readiness(Box<super::resharding::NodeReadiness>),
 }
 
 /// For the leader of the metadata shard. It also shows that its sender is alive.

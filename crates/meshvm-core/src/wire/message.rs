@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{Epoch, FoundingId, JobNumber, NodeId, RecoveryHistory, ShardId};
+use meshvm_protocol::{Epoch, FoundingId, JobNumber, NodeId, RecoveryLineage, ShardId};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -75,7 +75,7 @@ pub(crate) enum Body {
         /// The process of the recipient that the sender has admitted.
         recipient: ProcessId,
         map_version: u64,
-        recovery_history: RecoveryHistory,
+        recovery_lineage: RecoveryLineage,
         /// The sender is shutting down, and takes no leadership.
         is_stopping: bool,
         /// The sender may skip its next heartbeats.
@@ -249,6 +249,8 @@ pub(crate) enum CustodyMessage {
     NotCommitted(CommitQuery),
     /// To a home: a stop of the job has waited too long for its turn or for a lock.
     DelayedStop(JobNumber),
+    CopyPart(Box<super::resharding::CopyPart>),
+    CopyAcknowledgement(Box<super::resharding::CopyAcknowledgement>),
 }
 
 /// The start and end offsets of a part of an input; `None` is the whole input.
@@ -302,6 +304,7 @@ impl CustodyMessage {
             Self::Probe(tokens) => tokens.len() * ITEM_BYTES,
             Self::PayloadResponse { data, .. } => data.len(),
             Self::Delegation(request) => request.estimate_bytes(),
+            Self::CopyPart(part) => part.writes.len(),
             _ => 0,
         }
     }
@@ -485,6 +488,7 @@ impl PeerMessage {
             Body::Gateway(_) => "gateway",
             Body::RunAhead(message) => message.get_kind(),
             Body::Membership(_) => "membership",
+            Body::Custody(_, CustodyMessage::CopyPart(_) | CustodyMessage::CopyAcknowledgement(_)) => "reshard_copy",
             Body::AuditRequest { .. } | Body::AuditResponse(..) => "audit",
             Body::WatermarkQuery(_) | Body::WatermarkAnswer { .. } => "watermark_check",
         }

@@ -11,6 +11,7 @@ mod offered_state;
 mod pins;
 mod process;
 mod raft;
+mod resharding;
 mod run_ahead;
 mod watermark;
 
@@ -36,6 +37,9 @@ pub(crate) use self::process::{AdmissionMessage, AdmittedState, FoundingRefusal,
 pub(crate) use self::raft::{
     LogSummary, Mark, RaftKind, RaftMessage, RejoinAnswer, RejoinQuery, SnapshotChunk, SnapshotMessage, SnapshotPair,
     SnapshotPosition, SnapshotRequest,
+};
+pub(crate) use self::resharding::{
+    CopyAcknowledgement, CopyPart, CopyPosition, NodeReadiness, ReshardReport, ShardSettings,
 };
 pub(crate) use self::run_ahead::{PredictedStop, RunAheadMessage};
 pub(crate) use self::watermark::{DiskEvidence, Timeline, Watermark, WatermarkQuery, WatermarkTable, Watermarks};

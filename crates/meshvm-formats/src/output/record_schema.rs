@@ -6,7 +6,7 @@ use serde_json::Value;
 
 use super::value_type::{
     CELL_COUNT_MAX, DEPTH_MAX, EXACT_INTEGER_MAX, FIELD_COUNT_MAX, ValueType, WIDE_BATCH_ROW_COUNT, find_field,
-    read_key,
+    is_tuple, read_key,
 };
 
 /// The type of the column `value`.
@@ -161,7 +161,11 @@ fn parse_type(description: &Value, path: &str, depth: usize) -> Result<ValueType
             let parse_field = |(name, member): (&String, _)| {
                 Ok((name.clone(), parse_type(member, &format!("{path}.{name}"), depth + 1)?))
             };
-            ValueType::Struct(members.iter().map(parse_field).collect::<Result<_, String>>()?, true)
+            let fields: Vec<_> = members.iter().map(parse_field).collect::<Result<_, String>>()?;
+            if is_tuple(&fields) {
+                return Err(format!("the only field of {path} has an empty name; declare {path} as \"json\""));
+            }
+            ValueType::Struct(fields, true)
         }
         _ => {
             return Err(format!(

@@ -46,6 +46,11 @@ pub(super) fn find_field(fields: &[(String, ValueType)], key: &[u8], expected_in
     (expected_index..fields.len()).chain(0..expected_index).find(|&index| fields[index].0.as_bytes() == key)
 }
 
+/// DuckDB takes a struct whose only field has no name for a tuple, and cannot read a file in which one is nested.
+pub(super) fn is_tuple(fields: &[(String, ValueType)]) -> bool {
+    matches!(fields, [(name, _)] if name.is_empty())
+}
+
 pub(super) fn read_key<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DocumentError> {
     let Item::Str(key) = reader.read_item()? else { unreachable!("`encode_json_fields` writes only string keys") };
     Ok(key)
@@ -118,6 +123,10 @@ impl ValueType {
                 if leaf_count * value_count <= CELL_COUNT_MAX {
                     return (leaf_count, cell_count.max(leaf_count * value_count));
                 }
+                *self = Self::Json;
+                scalar_size
+            }
+            Self::Struct(fields, _) if is_tuple(fields) => {
                 *self = Self::Json;
                 scalar_size
             }

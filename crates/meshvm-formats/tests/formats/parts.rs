@@ -76,6 +76,19 @@ async fn merged_schema_and_its_declaration_hold_every_value_exactly() {
     }
 }
 
+#[tokio::test]
+async fn dict_whose_only_key_is_empty_is_json_text() {
+    let value = json!({"dict": {"": 1}, "list": [{"": {"x": 1}}], "pair": {"": 1, "b": 2}});
+    let (document, mut inference) = (encode_document(&value), SchemaInference::new(SIZES.batch_bytes));
+    inference.add_record("p", "000", &document).unwrap();
+    let schema = inference.finish();
+    assert_eq!(schema.describe(), json!({"dict": "json", "list": ["json"], "pair": {"": "int", "b": "int"}}));
+    let line = round_trip(&[document], &Arc::new(schema)).await;
+    assert_eq!(serde_json::from_str::<Value>(&line).unwrap()["value"], value);
+    let error = RecordSchema::declare(&json!({"dict": {"": "int"}})).unwrap_err();
+    assert!(error.contains(r#"declare value.dict as "json""#), "{error}");
+}
+
 #[test]
 fn value_outside_a_declared_schema_is_refused_with_its_path() {
     let wide_type = Value::from_iter((0..900).map(|index| (index.to_string(), "int")));

@@ -182,7 +182,7 @@ impl PinModel {
                 (!is_displacing || self.has_defect(HolderMayChangeItsHost)).then_some(())?;
                 let has_pin = self.pass_pin_on(&mut process.held_pins[usize::from(sender_node)], sender, pin_id);
                 (has_pin || !process.is_rejoining() || self.has_feature(PinFeature::Overlap)).then_some(())?;
-                Some(Body::Answer(self.create_answer(process, round, has_pin, membership)))
+                Some(Body::Answer(self.create_answer(process, sender_node, round, has_pin, membership)))
             }
             Body::Answer(_) if is_displacing && !self.has_defect(AnswerFromAnotherHostCounts) => None,
             Body::Answer(answer) => {

@@ -2,7 +2,7 @@
 
 use super::PinDefect::*;
 use super::state::{
-    Disk, Mark, Membership, NODE_COUNT, NodeSet, Position, Process, ProcessId, Role, collect_nodes,
+    Disk, LEARNER, Mark, Membership, NODE_COUNT, NodeSet, Position, Process, ProcessId, Role, collect_nodes,
     count_configurations,
 };
 use super::{PinFeature, PinModel};
@@ -44,7 +44,14 @@ pub(super) struct Answer {
 }
 
 impl PinModel {
-    pub(super) fn create_answer(&self, process: &Process, round: u8, has_pin: bool, membership: Membership) -> Answer {
+    pub(super) fn create_answer(
+        &self,
+        process: &Process,
+        recipient: u8,
+        round: u8,
+        has_pin: bool,
+        membership: Membership,
+    ) -> Answer {
         let Disk { mut committed_configuration, table, .. } = process.disk;
         // A configuration that an answer has reported as committed needs no apply.
         let is_from_log = committed_configuration == 1 && count_configurations(&process.disk.log) == 1;
@@ -55,6 +62,11 @@ impl PinModel {
         // A learner's log does not count, but a floor beyond it does.
         let is_learner = !membership.is_voter(process.node, process.disk.get_configuration());
         if is_learner && process.disk.floor <= process.disk.get_last_entry() {
+            promises.position = (0, 0);
+        }
+        // A leader omits its uncommitted entries for its learner. The model has no commit index, and omits all.
+        let is_to_learner = recipient == LEARNER && !membership.is_voter(recipient, process.disk.get_configuration());
+        if is_to_learner && !has_pin && matches!(process.role, Role::Leader { .. }) {
             promises.position = (0, 0);
         }
         Answer { round, has_pin, has_restarted: process.is_rejoining(), promises, committed_configuration, table }

@@ -34,7 +34,8 @@ use crate::workers::WorkerPool;
 use crate::{NodeError, NodeOptions};
 
 const DISK_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(50);
-/// Only whole segments of the log are freed, so one takes at most this part of the disk's reserve.
+/// Only whole segments of the log are freed, so one takes at most this part of the disk's reserve, and at most
+/// `Config::checkpoint_log_bytes`.
 const RESERVE_SEGMENT_COUNT: u64 = 8;
 const SEGMENT_BYTES_MIN: u64 = 1 << 20;
 
@@ -99,7 +100,9 @@ impl Driver {
         let (log_inbox, core_thread) = (inbox.clone(), std::thread::current());
         let disk_meter = DiskMeter::new(options);
         let segment_bytes = disk_meter.measure_space()?.reserve_bytes / RESERVE_SEGMENT_COUNT;
-        let appender = replay.finish(segment_bytes.clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES), move |result| {
+        let segment_bytes =
+            segment_bytes.min(options.config.checkpoint_log_bytes).clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES);
+        let appender = replay.finish(segment_bytes, move |result| {
             log_inbox.push(result.map_or_else(|error| Event::Failure(FatalError::Io(error)), Event::LogSynced));
             core_thread.unpark();
         })?;

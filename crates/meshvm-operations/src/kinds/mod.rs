@@ -5,6 +5,7 @@ mod datasets;
 mod export;
 mod import;
 mod launch;
+mod reshard;
 
 use meshvm_protocol::OperationKind;
 use serde::Serialize;
@@ -42,6 +43,7 @@ pub(crate) async fn coordinate(coordinator: &Coordinator) -> Result<String> {
         OperationKind::Import => encode_summary(&import::coordinate(coordinator).await?),
         OperationKind::Launch => encode_summary(&launch::coordinate(coordinator).await?),
         OperationKind::InputCheck => encode_summary(&launch::files::check_inputs(coordinator).await?),
+        OperationKind::Reshard => encode_summary(&reshard::coordinate(coordinator).await?),
         OperationKind::Digest => encode_summary(&datasets::coordinate(coordinator).await?),
     }
 }
@@ -50,6 +52,7 @@ pub(crate) async fn coordinate(coordinator: &Coordinator) -> Result<String> {
 pub(crate) async fn clean_up(coordinator: &Coordinator) -> Result<()> {
     match coordinator.operation.definition.kind {
         OperationKind::Backup => backup::create::clean_up(coordinator).await,
+        OperationKind::Reshard => reshard::clean_up(coordinator).await,
         OperationKind::Export => export::clean_up(coordinator).await,
         OperationKind::Import => import::clean_up(coordinator).await,
         _ => Ok(()),

@@ -16,6 +16,9 @@ use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::{BackoffConfig, ObjectStore, RetryConfig};
 
+/// Lets a node get its credentials from the metadata service of its machine, so that it needs no stored key. Off by default,
+/// because every writer can then use that identity within the locations. Turn it on if the identity allows only what the
+/// cluster needs (journal/decisions/persisted-operations.md).
 const INSTANCE_CREDENTIALS_VARIABLE: &str = "MESHVM_INSTANCE_CREDENTIALS";
 const RETRY_TIMEOUT_VARIABLE: &str = "MESHVM_STORAGE_RETRY_SECONDS";
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(30);

@@ -107,4 +107,10 @@ pub enum RequestError {
         "the job's calls wait more than 1 s for their turn or for locks, so this new call was not stored; repeat it later"
     )]
     JobOverloaded,
+    /// The client must fetch the map. The request had no effect.
+    #[error("the cluster was resharded, and the client's map is older")]
+    LayoutOutdated,
+    /// `import_position` answers a batch of an open import.
+    #[error("the cluster was resharded meanwhile, and shard {shard} no longer has records; repeat the command")]
+    ShardRetired { shard: ShardId, import_position: Option<crate::ImportPosition> },
 }

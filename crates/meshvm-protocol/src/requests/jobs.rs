@@ -26,8 +26,8 @@ pub enum JobRequest {
         run_id: Option<u64>,
         /// The programs that the run is launching at about the same time on all shards. It affects only placement.
         planned_count: u64,
-        /// If present, a home that lacks the job checks it like `Call::history`, and may return `UnknownJob`.
-        confirmed_history: Option<HistoryId>,
+        /// If present, a home that lacks the job checks it like `Call::continuity_id`, and may return `UnknownJob`.
+        confirmed_continuity_id: Option<ContinuityId>,
     },
     /// Returns `Launches`, confirmed by a quorum.
     ReadLaunches { job: JobNumber, selection: LaunchSelection },
@@ -94,16 +94,16 @@ pub enum JobResponse {
         sync_time: Duration,
         receipt: Receipt,
     },
-    Results(Vec<ProgramResult>, Option<PageOrigin>),
+    Results(Vec<ProgramResult>, Option<PageVersion>),
     /// These indexes of the shard's result list are not the call's.
     CallPending {
         searched_indexes: Range<u64>,
-        history: HistoryId,
+        continuity_id: ContinuityId,
     },
-    /// The home needs `Call::definition`. With a `history`, it may have lost the job together with the catalog, so the client
+    /// The home needs `Call::definition`. With a `continuity_id`, it may have lost the job together with the catalog, so the client
     /// first confirms that the catalog has the job.
     UnknownJob {
-        history: HistoryId,
+        continuity_id: ContinuityId,
     },
     /// `None` for an input that is not retained.
     Inputs(Vec<Option<Launch>>),
@@ -139,9 +139,9 @@ pub struct Call {
     pub definition: Option<JobDefinition>,
     /// From the last `CallPending`.
     pub searched_indexes: Option<Range<u64>>,
-    /// From the last `CallPending` or `UnknownJob`. In another history, other results may have taken `searched_indexes`,
+    /// From the last `CallPending` or `UnknownJob`. With another id, other results may have taken `searched_indexes`,
     /// and the job may be lost.
-    pub history: HistoryId,
+    pub continuity_id: ContinuityId,
     /// Counts from the arrival of the request that launches the program. Zero stores the call as expired, and so is not
     /// refused with `JobOverloaded`.
     pub start_timeout: Option<Duration>,
@@ -149,7 +149,7 @@ pub struct Call {
 
 impl Call {
     pub fn new(job: JobNumber, launch: Launch) -> Self {
-        Self { job, launch, definition: None, searched_indexes: None, history: None, start_timeout: None }
+        Self { job, launch, definition: None, searched_indexes: None, continuity_id: None, start_timeout: None }
     }
 
     /// Such an input is sent once, and not with each poll for the result.
@@ -160,12 +160,12 @@ impl Call {
 }
 
 /// A shard has lost nothing between two responses with equal ids. `None` if no two of its replicas have restarted together.
-pub type HistoryId = Option<u64>;
+pub type ContinuityId = Option<u64>;
 
 /// The state of the shard from which a page of `ReadResults` was read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct PageOrigin {
-    pub history: HistoryId,
+pub struct PageVersion {
+    pub continuity_id: ContinuityId,
     pub receipt: Receipt,
 }
 

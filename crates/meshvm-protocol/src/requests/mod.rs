@@ -19,17 +19,18 @@ pub use self::catalog::{CatalogRequest, CatalogResponse};
 pub use self::cluster::{ClusterRequest, ClusterResponse, MembershipChange};
 pub use self::error::RequestError;
 pub use self::feeds::{FeedRequest, FeedResponse, FeedTableRequest};
-pub use self::jobs::{Call, HistoryId, JobRequest, JobResponse, PageOrigin};
+pub use self::jobs::{Call, ContinuityId, JobRequest, JobResponse, PageVersion};
 pub use self::operations::{ImagePage, OperationRequest, OperationResponse};
 pub use self::records::{
-    OPEN_IMPORT_COUNT_MAX, Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse, WRITER_COUNT_MAX,
-    WRITER_NAME_BYTES_MAX, WriterEpoch,
+    ImportPosition, OPEN_IMPORT_COUNT_MAX, Record, RecordCursor, RecordQuery, RecordRequest, RecordResponse,
+    WRITER_COUNT_MAX, WRITER_NAME_BYTES_MAX, WriterEpoch,
 };
 use crate::{
-    AccessRole, CatalogId, ClusterMap, DiskAcceptance, FencedRequest, FoundingId, NodeId, ShardId, ShardOverride,
-    TaskRequest,
+    AccessRole, CatalogId, ClusterMap, DiskAcceptance, FencedRequest, FoundingId, LayoutId, NodeId, ShardId,
+    ShardOverride, TaskRequest,
 };
 
+pub const LAYOUT_HOLD_DURATION: Duration = Duration::from_secs(5);
 /// The size at which a batch of launches, records or results is closed. One item may exceed it.
 pub const BATCH_BYTES: usize = 1 << 20;
 /// The same for a page of results that passes a gateway, where the pages of many shards meet.
@@ -88,6 +89,13 @@ pub enum ShardRequest {
     /// A cluster of another founding returns `CatalogReplaced`. Unlike `Fenced`, this needs no metadata shard.
     InFounding(FoundingId, #[serde(deserialize_with = "crate::catalog_fence::deserialize_unnested")] Box<ShardRequest>),
     Feeds(FeedRequest),
+    /// From a client whose map has this layout. Any other request counts as one with the first layout.
+    InLayout(LayoutId, #[serde(deserialize_with = "crate::catalog_fence::deserialize_outer")] Box<ShardRequest>),
+    /// Returns `Done` once the shard has deleted what a reshard has moved. The metadata shard then postpones the next switch
+    /// for `LAYOUT_HOLD_DURATION`. The number is a random id of the hold.
+    HoldLayout(u64),
+    /// Ends the hold with this id, and returns `Done`.
+    ReleaseLayout(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -135,9 +143,11 @@ impl ShardRequest {
             Self::Operations(request) => request.get_required_role(),
             Self::Cluster(request) => request.get_required_role(),
             Self::Feeds(request) => request.get_required_role(),
-            Self::GetCatalogId | Self::GetFoundingId => AccessRole::Reader,
+            Self::GetCatalogId | Self::GetFoundingId | Self::HoldLayout(_) | Self::ReleaseLayout(_) => {
+                AccessRole::Reader
+            }
             Self::Fenced(fenced) => fenced.request.get_required_role(),
-            Self::InFounding(_, request) => request.get_required_role(),
+            Self::InFounding(_, request) | Self::InLayout(_, request) => request.get_required_role(),
         }
     }
 
@@ -153,6 +163,9 @@ impl ShardRequest {
             | Self::GetCatalogId
             | Self::Fenced(_)
             | Self::GetFoundingId
+            | Self::InLayout(..)
+            | Self::HoldLayout(_)
+            | Self::ReleaseLayout(_)
             | Self::InFounding(..) => false,
         }
     }

@@ -11,6 +11,13 @@ pub const OPEN_IMPORT_COUNT_MAX: usize = 1024;
 pub const WRITER_COUNT_MAX: usize = 10_000;
 pub const WRITER_NAME_BYTES_MAX: usize = 256;
 
+/// The first row that a shard has not stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportPosition {
+    pub batch_index: u64,
+    pub row_index: u64,
+}
+
 /// The fencing token of an import.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriterEpoch {

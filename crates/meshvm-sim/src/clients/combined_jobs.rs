@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::try_join3;
-use meshvm_client::{Client, ClientError, DefinitionArguments, Inputs, JobRetry, RunOptions};
+use meshvm_client::{Client, ClientError, DefinitionArguments, Inputs, JobRetry, JobRun, RunOptions};
 use meshvm_protocol::{JobSource, RequestError};
 use meshvm_serializability::combining::{CombinedJob, RETRY_PARAMETERS, RUN_PARAMETERS};
 use rand::Rng;
@@ -17,7 +17,7 @@ use crate::{Scenario, Violation};
 /// The share of the seeds that have such jobs.
 const SEED_SHARE: f64 = 0.5;
 /// Exceeds a slice, and keeps a worker busy while further results arrive.
-const SPIN_COUNT: u32 = 400_000;
+pub(super) const SPIN_COUNT: u32 = 400_000;
 const PROGRAM_COUNT_MAX: usize = 24;
 const CANCELLATION_DELAY_MAX: Duration = Duration::from_millis(400);
 
@@ -31,17 +31,21 @@ fn create_arguments(parameters: &str) -> DefinitionArguments {
     DefinitionArguments { parameters: Some(parameters.to_owned()), ..Default::default() }
 }
 
+pub(super) async fn read_output_lines(mut run: JobRun) -> Result<Vec<Value>, ClientError> {
+    let mut lines = Vec::new();
+    while let Some(batch) = run.next_batch().await? {
+        lines.extend(parse_lines::<Value>(&batch.json_lines)?);
+    }
+    run.finish().await.map(|_| lines)
+}
+
 impl CombinedRound {
     async fn run_job(&self, client: &Client) -> Result<Vec<Value>, ClientError> {
         let source = JobSource { source: self.job.build_source(), ..Default::default() };
         let (definition, source) = create_arguments(RUN_PARAMETERS).compile_run(source, None, true).await?;
         let inputs = Inputs::from_json(self.job.iter_inputs().map(|(id, input)| (id, input.to_string())))?;
         let options = RunOptions { job_id: Some(self.job.name.clone()), source: Some(source), ..Default::default() };
-        let (mut run, mut lines) = (client.start_run(definition, inputs, options).await?, Vec::new());
-        while let Some(batch) = run.next_batch().await? {
-            lines.extend(parse_lines::<Value>(&batch.json_lines)?);
-        }
-        run.finish().await.map(|_| lines)
+        read_output_lines(client.start_run(definition, inputs, options).await?).await
     }
 
     /// Completes all programs, and returns the output of `job results`.

@@ -94,6 +94,8 @@ pub(super) fn is_timeout(error: &ClientError) -> bool {
     match error {
         ClientError::Unreachable { .. } | ClientError::ShardUnavailable { .. } | ClientError::CutTimeout(_) => true,
         ClientError::Refused(RequestError::CutClosed(_) | RequestError::DiskFull(_)) => true,
+        // The hold of the layout has expired.
+        ClientError::Refused(RequestError::ShardRetired { .. }) => true,
         ClientError::ImportFailed { cause, .. } => is_timeout(cause),
         ClientError::OperationFailed { error: Some(error), .. } => {
             error.contains(crate::object_store::INJECTED_FAILURE)
@@ -123,14 +125,9 @@ fn hide_full_disk(response: Response) -> Response {
 
 fn find_shard_request(request: &mut Request) -> Option<(ShardId, &mut ShardRequest)> {
     match request {
-        Request::Shard(shard, request) | Request::Forward(_, shard, request) => Some((
-            *shard,
-            match request {
-                ShardRequest::Fenced(fenced) => &mut fenced.request,
-                ShardRequest::InFounding(_, request) => request,
-                request => request,
-            },
-        )),
+        Request::Shard(shard, request) | Request::Forward(_, shard, request) => {
+            Some((*shard, request.strip_fence_mut()))
+        }
         _ => None,
     }
 }
@@ -338,6 +335,9 @@ impl<'a> Command<'a> {
         completion.map(move |response| {
             let response = response.ok()??;
             self.observe_request(&mut request, Some(&response));
+            if let Some((_, request)) = find_shard_request(&mut request) {
+                context.history.borrow_mut().operations.observe_response(request, &response);
+            }
             if let Request::Shard(shard, request) | Request::Forward(_, shard, request) = &request
                 && !matches!(response, Response::Error(_))
             {

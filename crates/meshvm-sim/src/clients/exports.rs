@@ -118,7 +118,7 @@ impl Context {
 
     /// Fills only the last shard with cuts, as the late requests of killed clients do.
     async fn fill_last_shard(&self) {
-        let shard = self.map.data_shards().last().expect("a cluster has a data shard");
+        let shard = self.copy_latest_map().data_shards().last().expect("a cluster has a data shard");
         let send_request =
             |id, request| self.call_shard(shard, ShardRequest::Operations(OperationRequest::Cut(id, request)));
         let draw_id = || CutId(self.get_scheduler().random.random());

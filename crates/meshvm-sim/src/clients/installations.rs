@@ -80,7 +80,10 @@ async fn install_generation(
 impl Context {
     pub(super) async fn run_installation_rounds(&self, scenario: &Scenario) -> Result<(), Violation> {
         let mut final_records = BTreeMap::new();
-        for round_index in self.iter_rounds(scenario, scenario.has_client_rounds && self.draw_bool(SEED_SHARE)) {
+        // The product installs files only in an operation, which postpones a reshard.
+        for round_index in self
+            .iter_rounds(scenario, scenario.has_client_rounds && self.draw_bool(SEED_SHARE) && !scenario.has_reshards)
+        {
             let (generation, job_id) = (u64::from(round_index) + 1, format!("increments{round_index}"));
             let (reads, (), ()) = try_join3(
                 self.increment_counters(&job_id),

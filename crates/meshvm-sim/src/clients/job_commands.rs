@@ -19,6 +19,8 @@ const RESCHEDULING_PROBABILITY: f64 = 0.6;
 const PAUSE_DELAY_MAX: Duration = Duration::from_millis(100);
 const PAUSE_DURATION_MAX: Duration = Duration::from_millis(1500);
 const START_DELAY_MAX: Duration = Duration::from_millis(300);
+/// The pauses go on after the job has ended, so more of them could last longer than the timeout of a stall.
+const PAUSE_COUNT_MAX: usize = 8;
 
 impl Context {
     /// Waits until another client has created the job.
@@ -62,7 +64,7 @@ impl Context {
             return Ok(());
         }
         self.wait_for_job(job_id).await?;
-        while self.draw_bool(0.6) {
+        for _ in (0..PAUSE_COUNT_MAX).take_while(|_| self.draw_bool(0.6)) {
             self.sleep_randomly(PAUSE_DELAY_MAX).await;
             self.pause_briefly(job_id).await?;
         }

@@ -80,7 +80,7 @@ pub(super) async fn read_job_results(client: &Client, job_id: &str) -> Result<St
 }
 
 impl JobRound {
-    fn generate(index: u32, random: &mut impl Rng) -> Self {
+    pub(super) fn generate(index: u32, random: &mut impl Rng) -> Self {
         use LaunchKind::{Calls, Detached, Named, Sweep, Unnamed, UrlInputs};
         let (kind, is_atomic) =
             ([Named, Detached, Unnamed, Sweep, UrlInputs, Calls][random.random_range(0..6)], random.random());

@@ -59,7 +59,8 @@ impl Context {
     async fn run_job_directly(&self, plan: &JobPlan) -> Result<(), Violation> {
         let create = async |client: Client| client.create_job(&plan.name, plan.build_definition()).await;
         let job = self.prepare_command(format!("create {}", plan.name)).repeat(create).await?.number;
-        let requests = self.map.data_shards().flat_map(|shard| plan.batches.iter().map(move |batch| (shard, batch)));
+        let requests =
+            self.copy_latest_map().data_shards().flat_map(|shard| plan.batches.iter().map(move |batch| (shard, batch)));
         let launches = requests.map(async |(shard, (time, programs))| {
             let programs = self.select_programs(job, shard, programs);
             if programs.is_empty() {
@@ -211,7 +212,8 @@ impl Context {
         // Only a run tells the catalog that it has launched everything.
         let is_launched = counts.is_launch_complete || plan.has_direct_launches;
         require!(has_counts && is_launched, OneCorrectResult, "{expected} programs have {status:?}");
-        try_join_all(self.map.data_shards().map(|shard| self.check_home_counts(plan, job.number, shard))).await?;
+        try_join_all(self.copy_latest_map().data_shards().map(|shard| self.check_home_counts(plan, job.number, shard)))
+            .await?;
         self.check_reported_results(plan.list_programs(), self.read_results(plan).await?)?;
         self.delete_planned_job(plan, job.number).await
     }
@@ -238,7 +240,7 @@ impl Context {
             job => job?.number,
         };
         self.history.borrow_mut().deleted_jobs.insert(plan.name.clone());
-        for shard in self.map.data_shards() {
+        for shard in self.copy_latest_map().data_shards() {
             for (_, programs) in &plan.batches {
                 let programs = self.select_programs(job, shard, programs);
                 if programs.is_empty() {
@@ -278,7 +280,10 @@ impl Context {
         shard: ShardId,
         programs: impl IntoIterator<Item = &'a ProgramInput>,
     ) -> Vec<&'a ProgramInput> {
-        programs.into_iter().filter(|program| self.map.locate_program(job, &program.id) == shard).collect()
+        programs
+            .into_iter()
+            .filter(|program| self.latest_map.borrow().locate_program(job, &program.id) == shard)
+            .collect()
     }
 
     /// Sends `programs`, which have one home, without asking the catalog.
@@ -288,9 +293,16 @@ impl Context {
         let is_acknowledged =
             self.history.borrow().programs.get(&programs[0].id).is_some_and(|program| program.is_acknowledged);
         let (definition, planned_count) = ((!is_acknowledged).then(|| plan.build_definition()), self.planned_count);
-        let request =
-            JobRequest::Launch { job, definition, launches, run_id: None, planned_count, confirmed_history: None };
-        self.call_shard(self.map.locate_program(job, &programs[0].id), ShardRequest::Jobs(request)).await
+        let request = JobRequest::Launch {
+            job,
+            definition,
+            launches,
+            run_id: None,
+            planned_count,
+            confirmed_continuity_id: None,
+        };
+        let home = self.latest_map.borrow().locate_program(job, &programs[0].id);
+        self.call_shard(home, ShardRequest::Jobs(request)).await
     }
 
     /// Deletes the job, tries to purge it before its last result, and checks that late launches are refused.
@@ -318,7 +330,7 @@ impl Context {
             }
         });
         try_join(deletion, early_purges).await?;
-        let late_launches = self.map.data_shards().map(async |shard| {
+        let late_launches = self.copy_latest_map().data_shards().map(async |shard| {
             let Some(&program) = self.select_programs(job, shard, plan.list_programs()).first() else { return Ok(()) };
             let response = self.send_launches(plan, job, &[program]).await;
             // A shard may have lost a deletion that the catalog has completed.

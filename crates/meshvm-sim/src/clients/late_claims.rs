@@ -39,7 +39,7 @@ impl Context {
 
     /// Repeats an interrupted restore, writes the restored record, and then delivers every request of the run again.
     pub(crate) async fn check_late_requests(&self) -> Result<(), Violation> {
-        let shard = self.map.locate_partition(RESTORED_PARTITION);
+        let shard = self.copy_latest_map().locate_partition(RESTORED_PARTITION);
         let records = vec![build_restored_record("restored")];
         for number in [1, 2] {
             let run = RestoreRun { number, scope: RestoreScope::Records };
@@ -67,9 +67,9 @@ impl Context {
         }])
         .await?;
         self.replay_requests().await;
-        let records = self.read_records(shard, RecordQuery::for_partition(RESTORED_PARTITION, "", None, None)).await?;
+        let records = self.read_records(RecordQuery::for_partition(RESTORED_PARTITION, "", None, None)).await?;
         require!(records == expected, LateRequestsAreHarmless, "the restored partition has {records:?}");
-        for shard in self.map.all_shards() {
+        for shard in self.copy_latest_map().iter_serving_shards() {
             let response = self
                 .call_shard(
                     shard,
@@ -160,7 +160,7 @@ impl Context {
     }
 
     async fn advance_restore(&self, run: RestoreRun, phase: RestorePhase) -> Result<(), Violation> {
-        for shard in self.map.all_shards() {
+        for shard in self.copy_latest_map().iter_serving_shards() {
             let request =
                 ShardRequest::Operations(OperationRequest::Restore(BACKUP, RestoreRequest::Advance(run, phase)));
             let response = self.call_shard(shard, request).await;

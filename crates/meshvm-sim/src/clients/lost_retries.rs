@@ -33,11 +33,11 @@ async fn run_separate_retry(client: &Client, job_id: &str, retry_id: &str) -> Re
 }
 
 impl Context {
-    /// Returns `None` if the seed has had no round with failures.
-    pub(crate) fn choose_retried_round(&self) -> Option<RetriedRound> {
-        let mut round = self.history.borrow().job_rounds.iter().find(|round| round.has_failures)?.clone();
-        (round.name, round.kind) = ("retried".to_owned(), LaunchKind::Named);
-        Some(RetriedRound { round, separate_retry: self.draw_bool(0.5).then(|| "separate".to_owned()) })
+    /// An odd `seed` has a separate retry.
+    pub(crate) fn generate_retried_round(&self, seed: u64) -> RetriedRound {
+        let mut round = JobRound::generate(0, &mut self.get_scheduler().random);
+        (round.name, round.kind, round.has_failures) = ("retried".to_owned(), LaunchKind::Named, true);
+        RetriedRound { round, separate_retry: (seed % 2 == 1).then(|| "separate".to_owned()) }
     }
 
     pub(crate) async fn launch_retried_round(

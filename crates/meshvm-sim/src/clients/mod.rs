@@ -23,8 +23,10 @@ mod operator;
 mod process;
 mod records;
 mod recovery;
+mod reshards;
 mod restores;
 mod settings;
+mod sweeps;
 mod transactions;
 mod trees;
 mod undo;
@@ -72,6 +74,8 @@ pub(crate) struct Context {
     /// As the cluster was created.
     pub(crate) map: ClusterMap,
     pub(crate) latest_map: RefCell<ClusterMap>,
+    /// Of the members of `latest_map`, while that requests an automatic reshard.
+    pub(crate) has_mixed_releases: Cell<bool>,
     /// How often a request goes to the known leader. A scenario without faults has no zombie to ask instead.
     hint_probability: f64,
     has_client_faults: bool,
@@ -82,6 +86,8 @@ pub(crate) struct Context {
     leader_hints: RefCell<BTreeMap<ShardId, NodeId>>,
     /// The last error of each shard, for the report of a stall.
     pub(crate) last_errors: RefCell<BTreeMap<ShardId, RequestError>>,
+    /// By the id of their first shard.
+    raw_imports: RefCell<BTreeMap<u128, records::RawImport>>,
     /// The answered requests, if the scenario has late copies of them.
     late_requests: Option<RefCell<Vec<(ShardId, ShardRequest)>>>,
 }
@@ -96,6 +102,7 @@ impl Context {
             object_store: SimulatedStore::new(scenario.seed, !scenario.is_faultless()),
             operation_count: Cell::default(),
             latest_map: RefCell::new(map.clone()),
+            has_mixed_releases: Cell::new(false),
             map,
             planned_count: scenario.planned_count,
             silent_gateway: Cell::default(),
@@ -103,6 +110,7 @@ impl Context {
             uses_gateways: scenario.uses_gateways,
             leader_hints: RefCell::default(),
             last_errors: RefCell::default(),
+            raw_imports: RefCell::default(),
             late_requests: scenario.has_late_requests.then(RefCell::default),
         }
     }
@@ -126,6 +134,7 @@ impl Context {
             Box::pin(self.run_undo_rounds(scenario)),
             Box::pin(self.run_tree_rounds(scenario)),
             Box::pin(self.run_combined_rounds(scenario)),
+            Box::pin(self.run_sweep_rounds(scenario)),
             Box::pin(self.run_call_rounds(scenario)),
             Box::pin(self.send_late_requests(scenario)),
             Box::pin(self.change_settings(scenario)),
@@ -134,6 +143,7 @@ impl Context {
             Box::pin(self.record_long_id_list(scenario)),
             Box::pin(self.change_membership(scenario)),
             Box::pin(self.upgrade_cluster(scenario)),
+            Box::pin(self.run_reshards(scenario)),
             Box::pin(self.read_partitions(scenario)),
             Box::pin(self.import_versions(scenario)),
             Box::pin(self.restart_writer(scenario)),
@@ -175,9 +185,14 @@ impl Context {
     async fn call_shard(&self, shard: ShardId, request: ShardRequest) -> Response {
         loop {
             let recipient = self.choose_replica(shard);
+            let unstamped = match &request {
+                ShardRequest::InLayout(_, request) => request,
+                request => request,
+            };
+            let stamped = unstamped.clone().add_layout_id(&self.latest_map.borrow());
             let (first_node, node_request) = match self.choose_gateway() {
-                Some(gateway) => (gateway, Request::Forward(recipient, shard, request.clone())),
-                None => (recipient, Request::Shard(shard, request.clone())),
+                Some(gateway) => (gateway, Request::Forward(recipient, shard, stamped)),
+                None => (recipient, Request::Shard(shard, stamped)),
             };
             let encoded = postcard::to_stdvec(&node_request).expect("a request is serializable");
             match self.call_node(first_node, &encoded).await {
@@ -186,7 +201,10 @@ impl Context {
                     self.leader_hints.borrow_mut().remove(&shard);
                 }
                 Some(Response::Error(
-                    error @ (RequestError::NotLeader { .. } | RequestError::Busy { .. } | RequestError::DiskFull(_)),
+                    error @ (RequestError::NotLeader { .. }
+                    | RequestError::Busy { .. }
+                    | RequestError::DiskFull(_)
+                    | RequestError::LayoutOutdated),
                 )) => {
                     if let RequestError::NotLeader { leader: Some(leader), .. } = error {
                         self.leader_hints.borrow_mut().insert(shard, leader);
@@ -216,7 +234,11 @@ impl Context {
         let hint =
             self.leader_hints.borrow().get(&shard).copied().filter(|_| random.random_bool(self.hint_probability));
         let latest_map = self.latest_map.borrow();
-        let map = if latest_map.version > 0 && random.random_bool(0.1) { &self.map } else { &latest_map };
+        let map = if latest_map.version > 0 && random.random_bool(0.1) && self.map.has_shard(shard) {
+            &self.map
+        } else {
+            &latest_map
+        };
         hint.unwrap_or_else(|| *map.get_replicas(shard).choose(random).expect("a shard has replicas"))
     }
 

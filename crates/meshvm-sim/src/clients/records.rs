@@ -41,6 +41,16 @@ pub(super) async fn import_blocks(
     client.import_records(source, &FileOptions { is_merge, ..Default::default() }, &ImportProgress::default()).await
 }
 
+/// Where an import that bypasses the client has its next batches.
+#[derive(Clone)]
+pub(super) struct RawImport {
+    shard: ShardId,
+    import_id: u128,
+    /// The batch that `shard` knows as batch 0.
+    first_index: u64,
+    token: Option<meshvm_protocol::WriterEpoch>,
+}
+
 impl Context {
     /// Repeats `meshvm import` until it succeeds.
     pub(super) async fn import_lines(&self, lines: &[Line]) -> Result<(), Violation> {
@@ -88,6 +98,9 @@ impl Context {
 
     /// Reads every data shard in pages.
     pub(crate) async fn export_records(&self) -> Result<(), Violation> {
+        while self.is_resharding() {
+            self.sleep_randomly(READ_INTERVAL_MAX).await;
+        }
         let read_shard = async |client: &Client, shard| {
             let (mut query, mut records) = (RecordQuery { limit: Some(50), ..RecordQuery::default() }, Vec::new());
             loop {
@@ -97,8 +110,19 @@ impl Context {
                 records.extend(page);
             }
         };
-        let export =
-            async |client: Client| try_join_all(self.map.data_shards().map(|shard| read_shard(&client, shard))).await;
+        let export = async |client: Client| {
+            loop {
+                match try_join_all(client.map().get_layout().iter_shards().map(|shard| read_shard(&client, shard)))
+                    .await
+                {
+                    // The client has begun with an earlier map.
+                    Err(meshvm_client::ClientError::Refused(meshvm_protocol::RequestError::ShardRetired {
+                        ..
+                    })) => {}
+                    outcome => return outcome,
+                }
+            }
+        };
         for Record { partition, key, value } in self.prepare_command("export").run(export).await?.into_iter().flatten()
         {
             let final_records = &mut self.history.borrow_mut().final_records;
@@ -109,16 +133,25 @@ impl Context {
     }
 
     pub(super) async fn open_import(&self, partition: &str) -> Result<u128, Violation> {
-        let nonce = self.get_scheduler().random.random();
-        match self
-            .call_shard(
-                self.map.locate_partition(partition),
-                ShardRequest::Records(RecordRequest::OpenImport { nonce }),
-            )
-            .await
-        {
-            Response::Records(RecordResponse::ImportOpened { import_id }) => Ok(import_id),
-            response => Err(reject_response("OpenImport", &response)),
+        self.open_raw_import(partition, None).await.map_err(|response| reject_response("OpenImport", &response))
+    }
+
+    pub(super) async fn open_raw_import(
+        &self,
+        partition: &str,
+        token: Option<meshvm_protocol::WriterEpoch>,
+    ) -> Result<u128, Response> {
+        let (nonce, shard) =
+            (self.get_scheduler().random.random(), self.latest_map.borrow().locate_partition(partition));
+        let request = token
+            .clone()
+            .map_or(RecordRequest::OpenImport { nonce }, |token| RecordRequest::OpenFencedImport { nonce, token });
+        match self.call_shard(shard, ShardRequest::Records(request)).await {
+            Response::Records(RecordResponse::ImportOpened { import_id }) => {
+                self.raw_imports.borrow_mut().insert(import_id, RawImport { shard, import_id, first_index: 0, token });
+                Ok(import_id)
+            }
+            response => Err(response),
         }
     }
 
@@ -134,9 +167,39 @@ impl Context {
         }
     }
 
+    /// Continues the import at the new shard after a reshard, and returns the last response.
+    pub(super) async fn send_batch(&self, first_id: u128, batch_index: u64, records: Vec<Record>) -> Response {
+        use meshvm_protocol::RequestError::{ImportClosed, ShardRetired, WriterSuperseded};
+        loop {
+            let (partition, import) = (&records[0].partition, self.raw_imports.borrow().get(&first_id).cloned());
+            let shard = self.latest_map.borrow().locate_partition(partition);
+            let RawImport { shard, import_id, first_index, token } =
+                import.unwrap_or(RawImport { shard, import_id: first_id, first_index: 0, token: None });
+            match self.confirm_batch(shard, import_id, batch_index - first_index, &records).await {
+                Response::Error(ShardRetired { import_position: Some(position), .. })
+                    if first_index + position.batch_index > batch_index =>
+                {
+                    return Response::Records(RecordResponse::BatchImported {
+                        applied_index: 0,
+                        receipt: Default::default(),
+                    });
+                }
+                Response::Error(ShardRetired { .. }) => {}
+                response => return response,
+            }
+            let import = match self.open_raw_import(partition, token).await {
+                Ok(import_id) => {
+                    RawImport { first_index: batch_index, ..self.raw_imports.borrow()[&import_id].clone() }
+                }
+                Err(Response::Error(WriterSuperseded { .. })) => return Response::Error(ImportClosed(shard)),
+                Err(response) => return response,
+            };
+            self.raw_imports.borrow_mut().insert(first_id, import);
+        }
+    }
+
     /// Repeats the batch while it is outdated, and returns the last response.
-    pub(super) async fn send_batch(&self, import_id: u128, batch_index: u64, records: Vec<Record>) -> Response {
-        let shard = self.map.locate_partition(&records[0].partition);
+    async fn confirm_batch(&self, shard: ShardId, import_id: u128, batch_index: u64, records: &[Record]) -> Response {
         let (mut known_index, mut is_retained) = (0, false);
         loop {
             let request = match is_retained {
@@ -145,7 +208,7 @@ impl Context {
                     import_id,
                     batch_index,
                     known_index,
-                    records: records.clone(),
+                    records: records.to_vec(),
                 }),
             };
             match self.call_shard(shard, request).await {
@@ -161,14 +224,20 @@ impl Context {
     /// A partition of the workload fits in one response.
     async fn read_partition(&self, partition: &str) -> Result<PartitionRecords, Violation> {
         let query = RecordQuery { partition: Some(partition.to_owned()), ..RecordQuery::default() };
-        let records = self.read_records(self.map.locate_partition(partition), query).await?;
+        let records = self.read_records(query).await?;
         Ok(records.into_iter().map(|record| (record.key, record.value)).collect())
     }
 
-    pub(super) async fn read_records(&self, shard: ShardId, query: RecordQuery) -> Result<Vec<Record>, Violation> {
-        match self.call_shard(shard, ShardRequest::Records(RecordRequest::ReadRecords(query))).await {
-            Response::Records(RecordResponse::Records { records, .. }) => Ok(records),
-            response => Err(reject_response("ReadRecords", &response)),
+    /// `query` names a partition.
+    pub(super) async fn read_records(&self, query: RecordQuery) -> Result<Vec<Record>, Violation> {
+        loop {
+            let shard =
+                self.latest_map.borrow().locate_partition(query.partition.as_ref().expect("the query has a partition"));
+            match self.call_shard(shard, ShardRequest::Records(RecordRequest::ReadRecords(query.clone()))).await {
+                Response::Records(RecordResponse::Records { records, .. }) => return Ok(records),
+                Response::Error(meshvm_protocol::RequestError::ShardRetired { .. }) => {}
+                response => return Err(reject_response("ReadRecords", &response)),
+            }
         }
     }
 }

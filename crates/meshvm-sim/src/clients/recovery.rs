@@ -95,6 +95,7 @@ impl Context {
             let recovery = async {
                 let plan = RecoveryPlan::create(&transport, map).await?;
                 has_recovered.set(true);
+                self.history.borrow_mut().restarted_shards.extend(plan.list_restarted_shards());
                 let may_forget_jobs = self.history.borrow().has_forgotten_jobs;
                 plan.execute(&transport, may_forget_jobs).await
             };
@@ -114,6 +115,13 @@ impl Context {
             }
             self.sleep_until(self.get_time() + RETRY_INTERVAL).await;
         }
+    }
+
+    /// The last step of `cluster recover`.
+    pub(crate) async fn repeat_purges(&self) -> Result<(), Violation> {
+        let shards = self.history.borrow().restarted_shards.clone();
+        let command = self.prepare_command("purges after a recovery");
+        Ok(command.repeat(async |client| client.repeat_purges(&shards).await).await?)
     }
 
     /// Retries every launch of the earlier jobs, runs a new job on new partitions, and deletes all jobs.

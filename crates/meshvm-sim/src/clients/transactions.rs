@@ -49,10 +49,10 @@ impl Context {
     }
 
     async fn read_logs(&self, partition: String) -> Result<(), Violation> {
-        let (shard, sent_time) = (self.map.locate_partition(&partition), self.get_time());
+        let sent_time = self.get_time();
         let query =
             RecordQuery { partition: Some(partition.clone()), key_prefix: LOG_PREFIX.into(), ..Default::default() };
-        let keys = self.read_records(shard, query).await?.into_iter().map(|record| record.key).collect();
+        let keys = self.read_records(query).await?.into_iter().map(|record| record.key).collect();
         let read = LogRead { partition, sent_time, received_time: self.get_time(), keys };
         self.history.borrow_mut().log_reads.push(read);
         Ok(())

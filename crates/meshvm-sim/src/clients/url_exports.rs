@@ -88,13 +88,16 @@ impl Context {
             return;
         }
         self.wait_for_first_file(id).await;
-        let find_cut = |encoded: &Vec<u8>| match postcard::from_bytes(encoded).ok()? {
-            Request::Shard(_, ShardRequest::Operations(OperationRequest::ReadImages(cut, _))) => Some(cut),
-            _ => None,
+        let find_cut = |encoded: &Vec<u8>| {
+            let Request::Shard(_, request) = postcard::from_bytes(encoded).ok()? else { return None };
+            let &ShardRequest::Operations(OperationRequest::ReadImages(cut, _)) = request.strip_fence() else {
+                return None;
+            };
+            Some(cut)
         };
         let Some(cut) = self.history.borrow().client_requests.iter().rev().find_map(find_cut) else { return };
         let request = ShardRequest::Operations(OperationRequest::Cut(cut, CutRequest::Close));
-        join_all(self.map.data_shards().map(|shard| self.call_shard(shard, request.clone()))).await;
+        join_all(self.copy_latest_map().data_shards().map(|shard| self.call_shard(shard, request.clone()))).await;
     }
 
     /// No late task has changed the directory of an operation that had ended.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshvm_core::WorkerEvent;
 use meshvm_operations::{ImportSizes, WorkerOptions, run_worker};
-use meshvm_protocol::{CoordinatorRequest, NodeId, OperationRequest, Response, ShardRequest};
+use meshvm_protocol::NodeId;
 use tokio::sync::mpsc;
 
 use super::Context;
@@ -24,8 +24,7 @@ pub(crate) struct NewWorker {
 
 impl Context {
     pub(crate) async fn run_worker(&self, NewWorker { node, boot_id, events }: NewWorker, seed: u64) {
-        let observe = |_, request: &_, response: Option<&_>| self.record_finished_tasks(request, response);
-        let command = self.prepare_command(format!("worker of node {node}")).with_observer(&observe);
+        let command = self.prepare_command(format!("worker of node {node}"));
         let memory_bytes = MEMORY_BYTE_COUNTS[seed as usize / 2 % MEMORY_BYTE_COUNTS.len()];
         // An import of a few rows then has several splits, pieces, pages, sorted runs and files. The nodes differ.
         let scale = 1 + (seed as usize).wrapping_add(node.0 as usize) % 3;
@@ -64,15 +63,5 @@ impl Context {
             Ok(())
         };
         command.run_process(None, true, Box::pin(main)).await;
-    }
-
-    fn record_finished_tasks(&self, request: &ShardRequest, response: Option<&Response>) {
-        if let ShardRequest::Operations(OperationRequest::Coordinate(coordinator, request)) = request
-            && let (CoordinatorRequest::RecordOutputs { step, outputs, .. }, Some(Response::Operations(_))) =
-                (request, response)
-        {
-            let tasks = outputs.iter().map(|(index, _)| (coordinator.operation_id.clone(), step.clone(), *index));
-            self.history.borrow_mut().finished_tasks.extend(tasks);
-        }
     }
 }

@@ -4,10 +4,8 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use meshvm_client::{Client, FileOptions, ImportProgress, Source};
-use meshvm_protocol::{
-    Record, RecordQuery, RecordRequest, RecordResponse, RequestError, Response, ShardRequest, WriterEpoch,
-};
-use rand::Rng;
+use meshvm_protocol::{Record, RecordQuery, RecordResponse, RequestError, Response, WriterEpoch};
+
 use serde_json::json;
 
 use super::{Context, reject_response};
@@ -27,7 +25,7 @@ fn build_record(epoch: u64) -> Record {
 impl Context {
     /// Runs one epoch after the other until the faults end.
     pub(super) async fn restart_writer(&self, scenario: &Scenario) -> Result<(), Violation> {
-        let (shard, mut previous_id) = (self.map.locate_partition(PARTITION), None);
+        let mut previous_id = None;
         for epoch in self.iter_rounds(scenario, scenario.has_client_rounds).map(|index| u64::from(index) + 1) {
             let racing_batch = async {
                 let Some(import_id) = previous_id else { return Ok(false) };
@@ -47,7 +45,7 @@ impl Context {
             let is_imported = self.send_fenced_batch(previous_id.unwrap_or_default(), 0, epoch).await?;
             require!(is_imported, LowerEpochsStoreNothing, "the highest epoch, {epoch}, was refused");
             self.sleep_randomly(RESTART_INTERVAL_MAX).await;
-            let records = self.read_records(shard, RecordQuery::for_partition(PARTITION, "", None, None)).await?;
+            let records = self.read_records(RecordQuery::for_partition(PARTITION, "", None, None)).await?;
             require!(records == [build_record(epoch)], LowerEpochsStoreNothing, "read {records:?} in epoch {epoch}");
         }
         Ok(())
@@ -69,13 +67,11 @@ impl Context {
 
     /// Returns `None` if `epoch` is superseded.
     async fn open_fenced_import(&self, epoch: u64) -> Result<Option<u128>, Violation> {
-        let nonce = self.get_scheduler().random.random();
         let token = WriterEpoch { writer: WRITER.to_owned(), epoch };
-        let request = ShardRequest::Records(RecordRequest::OpenFencedImport { nonce, token });
-        match self.call_shard(self.map.locate_partition(PARTITION), request).await {
-            Response::Records(RecordResponse::ImportOpened { import_id }) => Ok(Some(import_id)),
-            Response::Error(RequestError::WriterSuperseded { .. }) => Ok(None),
-            response => Err(reject_response("OpenFencedImport", &response)),
+        match self.open_raw_import(PARTITION, Some(token)).await {
+            Ok(import_id) => Ok(Some(import_id)),
+            Err(Response::Error(RequestError::WriterSuperseded { .. })) => Ok(None),
+            Err(response) => Err(reject_response("OpenFencedImport", &response)),
         }
     }
 

@@ -21,7 +21,7 @@ fn build_installation(version: u64, has_snapshot: bool, cut: Option<CutId>) -> F
         retention: Duration::from_secs(600),
         has_snapshot,
     };
-    let feeds = vec![Feed { id: FEED, definition, cut, is_ready: false }];
+    let feeds = vec![Feed { first_layout_index: 0, id: FEED, definition, cut, is_ready: false }];
     FeedRequest::InstallTable(FeedTable { version, feeds, ..FeedTable::default() })
 }
 

@@ -36,13 +36,13 @@ return numbers
 ";
 
 impl Cluster {
-    fn initialize_with_large_disks(data_shard_count: u32) -> Self {
+    pub(super) fn initialize_with_large_disks(data_shard_count: u32) -> Self {
         let mut cluster = Self::initialize(data_shard_count, Config::default());
         cluster.members.iter_mut().for_each(|member| member.disk_capacity = Some(LARGE_DISK_BYTES));
         cluster
     }
 
-    fn set_free_bytes(&mut self, id: NodeId, free_bytes: u64) {
+    pub(super) fn set_free_bytes(&mut self, id: NodeId, free_bytes: u64) {
         let member = self.get_member(id);
         member.disk_capacity = Some(member.disk.0.borrow().image.measure_bytes() + free_bytes);
     }
@@ -51,7 +51,7 @@ impl Cluster {
         self.get_member(id).node.as_ref().unwrap().get_status()
     }
 
-    fn run_with_checkpoints(&mut self, duration: Duration) {
+    pub(super) fn run_with_checkpoints(&mut self, duration: Duration) {
         let end_time = self.now + duration;
         while self.now < end_time {
             self.step_nodes(|_, _, _| true);

@@ -9,6 +9,7 @@ use meshvm_protocol::{
 };
 
 use super::programs::{DATA_SHARD, HOME};
+use super::watermarks::FOUR_NODES;
 use super::*;
 
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -23,7 +24,7 @@ impl LockstepTransport<'_> {
         let mut cluster = self.cluster.borrow_mut();
         assert!(cluster.now < self.deadline, "the recovery has exceeded {RECOVERY_TIMEOUT:?}");
         cluster.run_for(Duration::from_millis(50), |_, _, _| true);
-        cluster.write_checkpoints(&ALL_NODES);
+        cluster.write_checkpoints(&FOUR_NODES);
     }
 
     fn call_node(&self, node: NodeId, request: Request) -> Response {

@@ -66,11 +66,11 @@ fn call_launches_again_after_a_rollback_only_once_its_client_has_confirmed_the_j
         assert!(matches!(response, Response::Jobs(JobResponse::Results(..))), "{response:?}");
         cluster.roll_back_disks(&images);
         let response = cluster.send_call(&call);
-        let Response::Jobs(JobResponse::UnknownJob { history: history @ Some(_) }) = response else {
+        let Response::Jobs(JobResponse::UnknownJob { continuity_id: continuity_id @ Some(_) }) = response else {
             panic!("the call of a lost job returned {response:?}")
         };
         assert_eq!(cluster.list_temporary_keys(), []);
-        call.history = history;
+        call.continuity_id = continuity_id;
     }
 }
 

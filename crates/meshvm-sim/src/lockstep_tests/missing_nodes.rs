@@ -2,9 +2,9 @@
 
 use std::cell::Cell;
 
-use meshvm_protocol::{AcceptanceOptions, AuditState, DiskAcceptance};
+use meshvm_protocol::{AcceptanceOptions, AuditState, DiskAcceptance, JobNumber, JobRequest};
 
-use super::lost_disks::create_job;
+use super::lost_disks::{create_job, recover_running_nodes};
 use super::watermarks::{FOUR_NODES, start_four_nodes, start_four_nodes_with_shards};
 use super::*;
 
@@ -42,7 +42,7 @@ impl Cluster {
 
     /// Restarts nodes 1 to 3, of which `old_nodes` start from `images`. Returns the process of the missing node.
     /// Its shards serve as in a larger cluster whose other nodes have no evidence.
-    fn restart_without_node(&mut self, old_nodes: &[NodeId], images: &[DiskImage; 3]) -> Option<Node> {
+    pub(super) fn restart_without_node(&mut self, old_nodes: &[NodeId], images: &[DiskImage; 3]) -> Option<Node> {
         self.config.outside_peer_count_min = 0;
         let process = self.get_member(MISSING_NODE).node.take();
         for id in ALL_NODES {
@@ -52,7 +52,7 @@ impl Cluster {
         process
     }
 
-    fn list_serving_shards(&self) -> Vec<ShardId> {
+    pub(super) fn list_serving_shards(&self) -> Vec<ShardId> {
         let replicas =
             self.members.iter().filter_map(|member| member.node.as_ref()).flat_map(Node::iter_applied_entries);
         let mut shards = Vec::from_iter(replicas.filter(|&(.., is_serving)| is_serving).map(|(shard, ..)| shard));
@@ -60,12 +60,54 @@ impl Cluster {
         shards
     }
 
+    /// Resumes `process`, which still leads the stalled shard, until it has logged a launch of each of `jobs` in one entry.
+    fn launch_at_paused_leader(&mut self, process: Option<Node>, jobs: &[JobNumber]) {
+        self.get_member(MISSING_NODE).node = process;
+        let get_last_index = |cluster: &Self| {
+            let state =
+                cluster.members[MISSING_NODE.0 as usize - 1].node.as_ref().unwrap().get_recovery_state().unwrap();
+            state.replicas.iter().find(|replica| replica.shard == STALLED_SHARD).unwrap().last_entry.1
+        };
+        let last_index = get_last_index(self);
+        for &job in jobs {
+            let mut launch = self.build_launch(STALLED_SHARD, "def main(value): pass", &1.into());
+            let ShardRequest::Jobs(JobRequest::Launch { job: launched_job, launches, .. }) = &mut launch else {
+                unreachable!()
+            };
+            let mut ids = (0..).map(|index| format!("i{index}"));
+            launches[0].program_id = ids.find(|id| self.build_map().locate_program(job, id) == STALLED_SHARD).unwrap();
+            *launched_job = job;
+            self.pass_input(
+                MISSING_NODE,
+                Input::Request { id: RequestId(job.0), request: Request::Shard(STALLED_SHARD, launch) },
+            );
+        }
+        self.run_until(
+            |cluster| get_last_index(cluster) > last_index,
+            |sender, recipient, _| ![sender, recipient].contains(&MISSING_NODE),
+        );
+    }
+
+    #[track_caller]
+    fn assert_metadata_shard_is_contradicted(&self, ending: &str) {
+        let mut states = ALL_NODES.iter().map(|id| self.get_shard_replica(*id, ShardId::METADATA).problem);
+        assert!(states.any(|problem| problem == Some(AuditState::Contradicted.to_string())), "after the {ending}");
+        assert!(!self.list_serving_shards().contains(&ShardId::METADATA), "after the {ending}");
+    }
+
     fn accept_missing_node(&mut self) {
+        self.accept_missing_node_in(|_| true);
+    }
+
+    fn accept_missing_node_in(&mut self, is_selected: impl Fn(ShardId) -> bool) {
         let options = AcceptanceOptions { absent_nodes: [MISSING_NODE].into(), ..Default::default() };
         for id in ALL_NODES {
-            let state = self.get_member(id).node.as_ref().unwrap().get_recovery_state().unwrap();
-            let request = Request::AcceptDisks(DiskAcceptance::select_shards(&state, &options).unwrap());
-            self.pass_input(id, Input::Request { id: RequestId(1), request });
+            let mut state = self.get_member(id).node.as_ref().unwrap().get_recovery_state().unwrap();
+            state.replicas.retain(|replica| is_selected(replica.shard));
+            if !state.replicas.is_empty() {
+                let request = Request::AcceptDisks(DiskAcceptance::select_shards(&state, &options).unwrap());
+                self.pass_input(id, Input::Request { id: RequestId(1), request });
+            }
         }
     }
 }
@@ -75,9 +117,10 @@ impl Cluster {
 fn shards_with_all_their_disks_serve_and_keep_their_transfers_for_the_stalled_ones() {
     for ending in ["restart", "resumption", "acceptance"] {
         let mut cluster = start_four_nodes();
+        create_job(&mut cluster, "job");
         let process = cluster.restart_without_node(&[], &Default::default());
         assert_eq!(cluster.list_serving_shards(), [ShardId::METADATA, COMPLETE_SHARD]);
-        create_job(&mut cluster, "job");
+        create_job(&mut cluster, "later");
         let assert_no_offer = |_, _, message: &PeerMessage| {
             assert!(!is_offer(message, STALLED_SHARD), "{message:?} precedes the comparison");
             true
@@ -154,6 +197,96 @@ fn transfer_that_only_the_missing_disk_has_stalls_its_source_once_that_disk_retu
 }
 
 #[test]
+fn later_jobs_and_maps_are_no_evidence_of_a_loss() {
+    let mut cluster = start_four_nodes();
+    create_job(&mut cluster, "earlier");
+    cluster.launch_hop([STALLED_SHARD, COMPLETE_SHARD], |_, _, _| true);
+    cluster.create_token(0);
+    cluster.run_connected();
+    let process = cluster.restart_without_node(&[], &Default::default());
+    let job = create_job(&mut cluster, "first");
+    cluster.create_token(1);
+    cluster.restart_without_node(&[], &Default::default());
+    create_job(&mut cluster, "second");
+    cluster.create_token(2);
+    cluster.launch_at_paused_leader(process, &[job]);
+    for nodes in [&[MISSING_NODE][..], &FOUR_NODES] {
+        cluster.cut_power(nodes);
+        cluster.run_for(STALL_DURATION, |_, _, _| true);
+        cluster.assert_all_shards_serve();
+        assert_eq!(cluster.sum_counter("regressions_detected"), 0);
+    }
+    assert_eq!(cluster.get_map().skipped_versions.len(), 2);
+}
+
+#[test]
+fn later_job_does_not_hide_a_lost_one_that_only_the_missing_node_knows() {
+    for ending in ["restart", "launch at the paused leader"] {
+        let mut cluster = start_four_nodes();
+        let images = cluster.copy_disks();
+        let lost_job = create_job(&mut cluster, "lost");
+        if ending == "restart" {
+            cluster.launch_hop([STALLED_SHARD, STALLED_SHARD], |_, _, _| true);
+        }
+        let process = cluster.restart_without_node(&ALL_NODES, &images);
+        let job = create_job(&mut cluster, "first");
+        // The first skip must outlast another confirmation and skip.
+        cluster.restart_without_node(&[], &images);
+        create_job(&mut cluster, "second");
+        if ending != "restart" {
+            cluster.launch_at_paused_leader(process, &[lost_job, job]);
+        }
+        cluster.cut_power(&[MISSING_NODE]);
+        // The stalled shard applies its whole log before it answers.
+        cluster.run_for(STALL_DURATION / 2, |_, _, message| message.kind() != "audit");
+        cluster.run_for(STALL_DURATION, |_, _, _| true);
+        cluster.assert_metadata_shard_is_contradicted(ending);
+    }
+}
+
+#[test]
+fn later_map_does_not_hide_a_lost_one_that_only_the_missing_node_has() {
+    for ending in ["restart", "replay of the later map", "checkpoint of the later map", "acceptance"] {
+        let mut cluster = start_four_nodes();
+        let images = cluster.copy_disks();
+        cluster.create_token(0);
+        let get_missing_version =
+            |cluster: &Cluster| cluster.members[MISSING_NODE.0 as usize - 1].node.as_ref().unwrap().map().version;
+        cluster.run_until(|cluster| get_missing_version(cluster) == 1, |_, _, _| true);
+        cluster.run_for(2 * STEP_DURATION, |_, _, _| true);
+        cluster.restart_without_node(&ALL_NODES, &images);
+        cluster.create_token(1);
+        cluster.create_token(2);
+        // The audit alone, or else the node's own report, must show the loss.
+        let is_audited = ending != "acceptance";
+        if !is_audited {
+            cluster.accept_missing_node();
+            cluster.run_for(STALL_DURATION, |_, _, _| true);
+            cluster.assert_all_shards_serve();
+        } else if ending != "restart" {
+            cluster.cut_power(&[MISSING_NODE]);
+            let is_delivered = |sender, recipient, message: &PeerMessage| {
+                sender != MISSING_NODE && (recipient != MISSING_NODE || message.kind() == "membership")
+            };
+            cluster.run_until(|cluster| get_missing_version(cluster) > 1, is_delivered);
+            if ending == "checkpoint of the later map" {
+                cluster.pass_input(MISSING_NODE, Input::Request { id: RequestId(1), request: Request::CompactStore });
+            }
+            cluster.run_for(4 * STEP_DURATION, is_delivered);
+            cluster.write_checkpoints(&[MISSING_NODE]);
+        }
+        cluster.cut_power(&[MISSING_NODE]);
+        cluster.run_for(STALL_DURATION, |_, _, message| !(is_audited && contains_text(message, "LostMap")));
+        cluster.assert_metadata_shard_is_contradicted(ending);
+
+        recover_running_nodes(&mut cluster);
+        cluster.cut_power(&FOUR_NODES);
+        cluster.run_for(STALL_DURATION, |_, _, _| true);
+        cluster.assert_all_shards_serve();
+    }
+}
+
+#[test]
 fn unapplied_entry_of_a_stalled_shard_contradicts_its_source() {
     let mut cluster = start_four_nodes();
     create_job(&mut cluster, "job");
@@ -218,6 +351,22 @@ fn stalled_shard_serves_only_after_the_others_have_heard_its_leader() {
     assert!(!cluster.list_serving_shards().contains(&ShardId(1)));
     cluster.run_connected();
     cluster.assert_all_shards_serve();
+}
+
+/// The round of the resumed shard lacks a leader itself, so it accepts provisional witnesses.
+#[test]
+fn resumed_shard_waits_for_the_others_to_hear_its_leader_while_further_shards_are_stalled() {
+    const RESUMED_SHARD: ShardId = ShardId(1);
+    let mut cluster = start_four_nodes();
+    cluster.restart_without_node(&[], &Default::default());
+    assert_eq!(cluster.find_leader(ShardId::METADATA), Some(FIRST_LEADER));
+    cluster.accept_missing_node_in(|shard| shard == RESUMED_SHARD);
+    cluster.run_for(STALL_DURATION, |_, recipient, message| {
+        recipient != FIRST_LEADER || !contains_text(message, "AuditResponse")
+    });
+    assert!(cluster.find_leader(RESUMED_SHARD).is_some() && !cluster.list_serving_shards().contains(&RESUMED_SHARD));
+    cluster.run_connected();
+    assert_eq!(cluster.list_serving_shards(), [ShardId::METADATA, RESUMED_SHARD, COMPLETE_SHARD]);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use super::*;
 const STEP: &str = "step";
 
 impl Cluster {
-    fn send_control_request(&mut self, request: ControlRequest) -> Response {
+    pub(super) fn send_control_request(&mut self, request: ControlRequest) -> Response {
         self.call_shard(ShardId::METADATA, ShardRequest::Operations(OperationRequest::Control(request)))
     }
 
@@ -19,7 +19,7 @@ impl Cluster {
     }
 
     /// Returns the id of its first coordinator.
-    fn start_operation(&mut self, id: &str) -> CoordinatorId {
+    pub(super) fn start_operation(&mut self, id: &str) -> CoordinatorId {
         let definition = OperationDefinition { kind: OperationKind::Export, url: None, plan: String::new() };
         let operation =
             get_operation(self.send_control_request(ControlRequest::Start { id: id.to_owned(), nonce: 1, definition }));
@@ -35,7 +35,7 @@ impl Cluster {
 }
 
 #[track_caller]
-fn get_operation(response: Response) -> Operation {
+pub(super) fn get_operation(response: Response) -> Operation {
     let Response::Operations(OperationResponse::Operation(operation)) = response else { panic!("{response:?}") };
     *operation
 }

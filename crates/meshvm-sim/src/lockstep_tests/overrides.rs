@@ -3,7 +3,7 @@
 use meshvm_core::FatalError;
 use meshvm_protocol::{
     BackupId, CatalogRequest, CatalogResponse, ClusterRequest, Incarnation, JobRequest, JobResponse, NodeState,
-    OperationRequest, OperationResponse, ProgramIdentity, RecoveryHistory, RecoveryStep, RestorePhase, RestoreRequest,
+    OperationRequest, OperationResponse, ProgramIdentity, RecoveryLineage, RecoveryStep, RestorePhase, RestoreRequest,
     RestoreRun, RetryClaim, ShardOverride, SubmissionKey, SubmissionOpening, SubmissionRequest,
 };
 use rand::SeedableRng;
@@ -37,11 +37,11 @@ impl Cluster {
     /// Returns the checkpoint that makes the override of `shard` on `FIRST_LEADER` durable.
     fn override_shard(&mut self, shard: ShardId) -> Checkpoint {
         let voters = [FIRST_LEADER, CANDIDATE, VOTER];
-        let mut history = RecoveryHistory::default();
-        history.add_recovery(self.now);
+        let mut lineage = RecoveryLineage::default();
+        lineage.add_recovery(self.now);
         let boot_id = self.get_first_node().get_recovery_state().unwrap().boot_id;
         let (founding, salvageable_entry) = (FoundingId(1), Default::default());
-        let request = ShardOverride { boot_id, shard, founding, history, voters, map_version: 0, salvageable_entry };
+        let request = ShardOverride { boot_id, shard, founding, lineage, voters, map_version: 0, salvageable_entry };
         let id = RequestId(self.now.as_millis() as u64);
         self.pass_input(FIRST_LEADER, Input::Request { id, request: Request::OverrideShard(request) });
         self.run_until(|cluster| cluster.members[0].unwritten_checkpoint.is_some(), |_, _, _| false);

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::num::NonZeroU32;
 
+use meshvm_compiler::{Entry, compile_entry};
 use meshvm_protocol::{Budget, JobDefinition, JobNumber, JobRequest, JobResponse, Launch, Outcome, Placement};
 use serde_json::{Value, json};
 
@@ -19,7 +20,7 @@ impl Cluster {
         self.launch_job_at(HOME, job, program_count, decorator, body);
     }
 
-    /// `header` is the code before `def main`.
+    /// `header` is the code before `def main`. If it defines `combine`, the job has a combiner.
     pub(super) fn launch_job_at(&mut self, home: ShardId, job: u64, program_count: usize, header: &str, body: &str) {
         self.launch_job_with_limits(home, job, program_count, header, body, (Budget::default(), None));
     }
@@ -45,8 +46,9 @@ impl Cluster {
         if let ShardRequest::Jobs(JobRequest::Launch { job, definition, launches, .. }) = &mut request {
             let module = meshvm_compiler::compile(&source).unwrap().into();
             let placement = Placement::Move;
-            (*job, *definition) =
-                (number, Some(JobDefinition { module, budget, placement, max_attempts, combiner: None }));
+            let compile_combiner = || compile_entry(&source, &Default::default(), "{}", Entry::Combine).unwrap().into();
+            let combiner = header.contains("def combine(").then(compile_combiner);
+            (*job, *definition) = (number, Some(JobDefinition { module, budget, placement, max_attempts, combiner }));
             *launches = ids.take(program_count).map(|id| Launch::new(id, &input)).collect();
         }
         let response = self.call_shard(home, request);

@@ -97,7 +97,7 @@ impl Cluster {
             launches,
             run_id: None,
             planned_count: 0,
-            confirmed_history: None,
+            confirmed_continuity_id: None,
         })
     }
 }

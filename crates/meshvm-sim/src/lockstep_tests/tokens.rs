@@ -11,14 +11,7 @@ fn deposed_leader_does_not_confirm_the_revocation_of_a_token_that_it_lacks() {
     let mut cluster = Cluster::elect_first_leader();
     let paused_node = cluster.get_member(FIRST_LEADER).node.take();
     cluster.run_until(|cluster| cluster.find_leader(ShardId::METADATA).is_some(), |_, _, _| true);
-    let hash = TokenHash([1; 32]);
-    let token = NamedToken { name: "nightly".to_owned(), role: AccessRole::Writer, hash, created_at_ms: 0 };
-    let creation = ShardRequest::Cluster(ClusterRequest::Tokens(TokenRequest::Create(token)));
-    let is_created = (0..STEP_COUNT_MAX).any(|_| {
-        cluster.step_nodes(|_, _, _| true);
-        matches!(cluster.call_shard(ShardId::METADATA, creation.clone()), Response::Cluster(ClusterResponse::Tokens(_)))
-    });
-    assert!(is_created);
+    let hash = cluster.create_token(1);
 
     cluster.get_member(FIRST_LEADER).node = paused_node;
     assert!(cluster.is_leader(FIRST_LEADER));
@@ -29,6 +22,21 @@ fn deposed_leader_does_not_confirm_the_revocation_of_a_token_that_it_lacks() {
 }
 
 impl Cluster {
+    pub(super) fn create_token(&mut self, index: u8) -> TokenHash {
+        let hash = TokenHash([index; 32]);
+        let token = NamedToken { name: format!("token{index}"), role: AccessRole::Writer, hash, created_at_ms: 0 };
+        let creation = ShardRequest::Cluster(ClusterRequest::Tokens(TokenRequest::Create(token)));
+        let is_created = (0..STEP_COUNT_MAX).any(|_| {
+            self.step_nodes(|_, _, _| true);
+            matches!(
+                self.call_shard(ShardId::METADATA, creation.clone()),
+                Response::Cluster(ClusterResponse::Tokens(_))
+            )
+        });
+        assert!(is_created);
+        hash
+    }
+
     /// Returns the request that has made the change.
     fn change_membership(&mut self, change: MembershipChange) -> ShardRequest {
         let mut map_version = 0;

@@ -295,3 +295,47 @@ fn restore_after_a_recovery_loads_lost_results() {
     });
     assert!(has_load, "no restore has sent LoadResults");
 }
+
+/// The last phase of these runs stops one replica of the catalog between a job and its retry, and wipes the other two.
+#[test]
+fn retry_that_has_written_and_that_the_catalog_loses_is_not_repeated() {
+    let scenarios = (0..4).map(|seed| Scenario {
+        seed,
+        mode: Mode::BeyondPromise,
+        has_client_rounds: true,
+        node_count: 5,
+        data_shard_count: 5,
+        ..build_scenario(1, [])
+    });
+    let totals = check_scenarios(scenarios, &[]);
+    // A separate retry replaces no result.
+    assert_eq!([totals["jobs with a lost retry"], totals["refusals after a recovery"]], [2, 4]);
+}
+
+/// Every second start on an empty disk has the old release. The followers of the metadata shard apply the activation themselves.
+#[test]
+fn old_release_on_an_empty_disk_stops_after_the_activation() {
+    let scenarios = (0..16).map(|index| Scenario {
+        seed: index.into(),
+        upgrade_time: Some(LAUNCH_TIME),
+        heal_time: get_time(5000),
+        ..build_scenario(4, [build_node_fault(250 * index, 2 + index % 2, FaultKind::WipeDisk, 10)])
+    });
+    check_scenarios(scenarios, &["upgrades", "stops of an old release"]);
+}
+
+/// The surviving replica is cut off after the launches, and so misses the deletion of the job. A later deletion would find a job with writes.
+#[test]
+fn recovered_shard_keeps_no_key_of_a_deleted_job() {
+    let scenarios = (0..5).map(list_neighbors).map(|[first, second, survivor]| {
+        let wipes = [first, second].map(|node| build_node_fault(5000, node, FaultKind::WipeDisk, 10));
+        let faults = [build_node_fault(30, survivor, FaultKind::Isolate, 5000)].into_iter().chain(wipes);
+        let mut scenario = build_loss_scenario(faults);
+        scenario.jobs[0].client_crash_times.clear();
+        let reader = ProgramInput { stop_count: 1, read_only_hops: vec![1], ..Default::default() };
+        scenario.jobs[0].batches[0].1 = build_programs(40, reader);
+        scenario.jobs[0].ending = Some((get_time(1000), JobEnding::Delete));
+        scenario
+    });
+    assert_eq!(count_recoveries(&check_scenarios(scenarios, &[])), 5);
+}

@@ -75,6 +75,7 @@ fn build_scenario(program_count: u32, faults: impl IntoIterator<Item = Fault>) -
         operations: Vec::new(),
         move_fault_duration: None,
         upgrade_time: None,
+        has_reshards: false,
         transactions: Default::default(),
         jobs: vec![JobPlan {
             kind: ProgramKind::Walk,

@@ -88,7 +88,8 @@ impl Target for RemoteCluster {
         let mut output = BufWriter::new(fs_err::File::create(path)?);
         block_on(async {
             let client = self.options.connect().await?;
-            let exports = stream::iter(self.map.data_shards()).map(|shard| self.export_shard(&client, shard));
+            let exports =
+                stream::iter(self.map.get_layout().iter_shards()).map(|shard| self.export_shard(&client, shard));
             let mut blocks = exports.buffer_unordered(EXPORT_CONCURRENCY);
             while let Some(block) = blocks.try_next().await? {
                 output.write_all(&block)?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::process::ExitCode;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -13,6 +14,7 @@ use serde_json::{Map, Value};
 use super::Case;
 use super::client_process::ClientUsage;
 use super::meter::{CPU_COUNTER, NodeUsage, get_metric};
+use crate::exit_code;
 
 /// The part of the summary of `meshvm run --json` that the figures need.
 #[derive(Default, Deserialize)]
@@ -86,6 +88,28 @@ impl Figures {
     }
 }
 
+/// An operation that has ended with an error, after which the run has continued.
+#[derive(Serialize)]
+pub(super) struct FailedOperation {
+    pub(super) name: &'static str,
+    pub(super) error: String,
+}
+
+impl fmt::Display for FailedOperation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} failed: {}", self.name, self.error)
+    }
+}
+
+/// A wrong answer takes precedence over a failed operation.
+pub(super) fn select_exit_code(is_correct: bool, failed_operations: &[FailedOperation]) -> ExitCode {
+    if is_correct && !failed_operations.is_empty() {
+        exit_code::ERROR.into()
+    } else {
+        exit_code::from_success(is_correct)
+    }
+}
+
 #[derive(Serialize)]
 pub(crate) struct Report {
     pub(super) case: Option<Case>,
@@ -102,6 +126,8 @@ pub(crate) struct Report {
     /// The figures that only this case has.
     pub(super) details: Map<String, Value>,
     pub(super) verdict: Verdict,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(super) failed_operations: Vec<FailedOperation>,
     /// The run that the case is compared with.
     pub(super) reference: Option<Box<Report>>,
 }
@@ -109,6 +135,10 @@ pub(crate) struct Report {
 impl Report {
     pub(crate) fn is_correct(&self) -> bool {
         self.verdict.is_correct() && self.reference.as_ref().is_none_or(|reference| reference.is_correct())
+    }
+
+    pub(crate) fn get_exit_code(&self) -> ExitCode {
+        select_exit_code(self.is_correct(), &self.failed_operations)
     }
 
     pub(super) fn with_details(mut self, details: Value) -> Self {
@@ -190,7 +220,8 @@ impl fmt::Display for Report {
             let text = format!("{node_count} nodes, {wall_seconds:.2} s, {stops_per_second:.0} stops/s, {verdict}");
             writeln!(formatter, "{:<11} {text}", "reference")?;
         }
-        write_details(formatter, &self.details)
+        write_details(formatter, &self.details)?;
+        self.failed_operations.iter().try_for_each(|failure| writeln!(formatter, "{failure}"))
     }
 }
 

@@ -255,6 +255,7 @@ impl<Cluster: Target> Session<Cluster> {
             figures,
             details: Default::default(),
             verdict,
+            failed_operations: Vec::new(),
             reference: None,
         }
     }

@@ -6,7 +6,6 @@ use anyhow::Result;
 use clap::Args;
 
 use crate::benchmark::{Case, Settings, load_reported_files};
-use crate::exit_code;
 use crate::options::GlobalOptions;
 
 const EXAMPLES: &str = "\
@@ -39,9 +38,9 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
     if let Some(path) = &settings.full_size.source_report {
         let report = load_reported_files(&settings, path, options)?;
         options.print_report(&report)?;
-        return Ok(exit_code::from_success(report.is_correct()));
+        return Ok(report.get_exit_code());
     }
     let report = if settings.is_remote { case.run_remotely(&settings, options) } else { case.run(&settings) }?;
     options.print_report(&report)?;
-    Ok(exit_code::from_success(report.is_correct()))
+    Ok(report.get_exit_code())
 }

@@ -15,7 +15,7 @@ use crate::data_output::create_progress_bar;
 use crate::options::GlobalOptions;
 use crate::text::{format_time, write_table};
 
-/// Lists, shows and cancels the commands that the nodes carry out on a URL
+/// Lists, shows and cancels the commands that the nodes carry out: those with a URL, sweeps and reshards
 #[derive(Args)]
 pub(crate) struct Arguments {
     #[command(subcommand)]
@@ -62,7 +62,8 @@ impl fmt::Display for Report {
         match self {
             Self::Status(status) => {
                 let OperationStatus { operation_id, kind, state, progress, .. } = &**status;
-                writeln!(formatter, "Operation {operation_id} ({kind} {}): {state}", describe_url(status))?;
+                let subject = format!("{kind} {}", describe_url(status));
+                writeln!(formatter, "Operation {operation_id} ({}): {state}", subject.trim_end())?;
                 writeln!(formatter, "started: {}", format_time(status.started_at_ms))?;
                 match status.ended_at_ms {
                     Some(time) => writeln!(formatter, "ended: {}", format_time(time))?,

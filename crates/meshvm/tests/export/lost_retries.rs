@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use meshvm_protocol::{BackupId, JobEntry, JobRecord, ShardId};
+use meshvm_protocol::{BackupId, JobEntry, JobRecord, JobRequest, ShardId, ShardRequest};
 use serde_json::json;
 
 use crate::Bank;
@@ -163,4 +163,32 @@ fn retry_whose_origin_was_lost_with_its_writes_does_not_run_again_after_their_re
     bank.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
     bank.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
     assert_eq!(bank.run_command("job status pay --json").parse_json()["status_counts"], json!({}));
+}
+
+/// The deletion has purged only the shard on which the retry has written, so no shard lists the origin.
+#[test]
+fn lost_retry_whose_origin_an_interrupted_deletion_has_purged_does_not_run_again() {
+    let bank = Bank::start_with_payments(false);
+    let job = bank.get_job_number("pay");
+    bank.lose_catalog_entries(|| {
+        bank.run_command(bank.prepare_retry_on_one_shard()).assert_success();
+        for request in [JobRequest::CloseJob { job }, JobRequest::PurgeJob { job }] {
+            bank.runtime.block_on(bank.client.send_request(ShardId(3), ShardRequest::Jobs(request))).unwrap();
+        }
+    });
+    bank.run_command("cluster recover --accept-data-loss --forget-jobs").assert_success();
+    let copy = Bank::start_with_shards(2);
+    copy.test.run_client(&["restore", &bank.create_backup("backup")]).assert_success();
+    for cluster in [&bank, &copy] {
+        cluster.run_command("job retry pay --parameters true").assert_error(LOST_CATALOG_ERROR);
+        let results = cluster.run_command("job results pay").parse_json_lines();
+        assert!(!results.is_empty() && results.iter().all(|result| result["status"] == "unknown"), "{results:?}");
+        assert_eq!(cluster.run_command("job status pay --json").parse_json()["status_counts"], json!({}));
+        assert_eq!(cluster.run_command("job list --json").parse_json()["jobs"][0]["unknown_count"], 60);
+    }
+    // A retry after the recovery is not lost, so its failures count.
+    let retried_count = bank.run_command("job retry pay --parameters false --repeat-writes").parse_json_lines().len();
+    let status = bank.run_command("job status pay --json").parse_json();
+    assert_eq!(status["status_counts"], json!({"failed": retried_count}));
+    bank.run_command("job delete pay").assert_success();
 }

@@ -97,7 +97,7 @@ fn client_of_a_replaced_cluster_launches_nothing_before_or_during_the_restore() 
         launches: Vec::new(),
         run_id: None,
         planned_count: 0,
-        confirmed_history: None,
+        confirmed_continuity_id: None,
     });
     let assert_excluded = |program_id| {
         bank.call_credit("credits", program_id).unwrap_err();

@@ -1,4 +1,4 @@
-//! `expected.json` of a fixture, and its comparison with a cluster. A member with a default is new in format version 2.
+//! `expected.json` of a fixture, and its comparison with a cluster. Fixtures of earlier versions lack the members with a default.
 
 use std::collections::BTreeMap;
 
@@ -9,12 +9,17 @@ use serde_json::Value;
 use crate::support::{Finished, Sandbox, TIMEOUT};
 
 pub(crate) const EXPECTATION_FILE: &str = "expected.json";
+/// The directory of a fixture that has its backups to a URL.
+pub(crate) const LOCATION_DIRECTORY: &str = "location";
 
 /// What a cluster holds once `gate_record` is imported and its programs have finished.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Expectation {
     /// The programs in flight wait until this record exists.
     pub gate_record: Value,
+    /// These run in order once that record exists, and before `jobs` and `records` are compared.
+    #[serde(default)]
+    pub initial_commands: Vec<(String, ExpectedOutput)>,
     pub jobs: BTreeMap<String, ExpectedJob>,
     pub records: Vec<Value>,
     /// These run in order after the records are compared, and may change them.
@@ -26,6 +31,9 @@ pub(crate) struct Expectation {
     /// For a new cluster that restores the fixture's `backup/`.
     #[serde(default)]
     pub backup: Option<Box<Expectation>>,
+    /// For a new cluster that restores the latest restore point in `LOCATION_DIRECTORY`.
+    #[serde(default)]
+    pub url_backup: Option<Box<Expectation>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,6 +47,8 @@ pub(crate) struct ExpectedJob {
 pub(crate) enum ExpectedOutput {
     /// JSON values in any order. The actual ones may have further members.
     Values(Vec<Value>),
+    /// Like `Values`, for the lines of a feed other than its cursors.
+    Changes(Vec<Value>),
     /// Members of the last line of stderr.
     Summary(Value),
     Error(String),
@@ -58,6 +68,9 @@ impl Expectation {
     pub(crate) fn check_cluster(&self, sandbox: &Sandbox, run_client: impl Fn(&str) -> Finished) {
         sandbox.write_file("gate.jsonl", self.gate_record.to_string());
         run_client("import gate.jsonl").assert_success();
+        for (arguments, output) in &self.initial_commands {
+            output.check_command(arguments, run_client(arguments));
+        }
         for (job_id, job) in &self.jobs {
             let status_command = format!("job status {job_id}");
             let is_unknown = job.results.values().all(|result| result["status"] == "unknown");
@@ -89,10 +102,13 @@ impl ExpectedOutput {
                 let summary = serde_json::from_str(command.assert_success().stderr.lines().last().unwrap()).unwrap();
                 assert!(has_members(&summary, expected), "`{arguments}`: {summary}, expected {expected}");
             }
-            Self::Values(expected_values) => {
+            Self::Values(expected_values) | Self::Changes(expected_values) => {
                 let stdout = command.assert_success().stdout;
                 let values = serde_json::Deserializer::from_str(&stdout).into_iter().map(Result::unwrap);
                 let mut values: Vec<Value> = values.collect();
+                if matches!(self, Self::Changes(_)) {
+                    values.retain(|value| value.get("cursor").is_none());
+                }
                 for expected in expected_values {
                     let index = values.iter().position(|value| has_members(value, expected));
                     values

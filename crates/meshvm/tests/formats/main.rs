@@ -1,7 +1,8 @@
 //! Data directories that earlier commits wrote, in `fixtures/`. Every release must open them and finish their programs.
 //!
-//! A fixture is an archive of `node-1/` to `node-3/`, `expected.json` and, from version 2 on, `backup/`. Never change
-//! a released one; for a new format version, add one with `cargo test -p meshvm --test formats -- --ignored`.
+//! A fixture is an archive of `node-1/` to `node-3/`, `expected.json`, from version 2 on `backup/`, and from version 4
+//! on `location/`. Never change a released one; for a new format version, add one with
+//! `cargo test -p meshvm --test formats -- --ignored`.
 
 mod conversion;
 mod expectation;
@@ -24,7 +25,7 @@ use meshvm_protocol::{INSTALLED_CLUSTER_VERSION, OLDEST_CLUSTER_VERSION};
 use meshvm_transport::{Credentials, create_credentials};
 use serde_json::{Value, json};
 
-use self::expectation::{EXPECTATION_FILE, Expectation};
+use self::expectation::{EXPECTATION_FILE, Expectation, LOCATION_DIRECTORY};
 use self::support::{Finished, Sandbox, TIMEOUT, TestCluster, wait_for_exit};
 
 const NODE_COUNT: usize = 3;
@@ -146,14 +147,28 @@ impl RestoredCluster {
         wait_for_exit(self.sandbox.spawn_command(command.env("MESHVM_TOKEN", token)))
     }
 
-    /// Restores `backup/` into a new cluster, and returns the equivalent of `run_client` for that cluster.
-    fn restore_backup(&self) -> impl Fn(&str) -> Finished {
+    /// Starts a new cluster, and returns the equivalent of `run_client` for it.
+    fn start_destination(&self) -> impl Fn(&str) -> Finished {
         let destination = TestCluster::start(ClusterOptions::new(4));
-        let run_client = move |arguments: &str| {
+        move |arguments: &str| {
             let address = destination.cluster.format_address_option();
             self.sandbox.run_meshvm(&format!("--json --address {address} {arguments}"))
-        };
+        }
+    }
+
+    /// Like `start_destination`, for a cluster that has restored `backup/`.
+    fn restore_backup(&self) -> impl Fn(&str) -> Finished {
+        let run_client = self.start_destination();
         run_client("restore backup").assert_success();
+        run_client
+    }
+
+    /// Like `start_destination`, for a cluster that has restored the latest restore point in `LOCATION_DIRECTORY`.
+    fn restore_url_backup(&self) -> impl Fn(&str) -> Finished {
+        let run_client = self.start_destination();
+        let url = format!("file://{}", self.sandbox.get_path(LOCATION_DIRECTORY).display());
+        run_client(&format!("location add backups {url}")).assert_success();
+        run_client(&format!("restore {url}/")).assert_success();
         run_client
     }
 }
@@ -185,6 +200,9 @@ fn check_cluster(cluster: &RestoredCluster) {
     expected.check_cluster(&cluster.sandbox, |arguments| cluster.run_client(arguments));
     if let Some(expected) = &expected.backup {
         expected.check_cluster(&cluster.sandbox, cluster.restore_backup());
+    }
+    if let Some(expected) = &expected.url_backup {
+        expected.check_cluster(&cluster.sandbox, cluster.restore_url_backup());
     }
     cluster.check_nodes();
     for node in 1..=NODE_COUNT {

@@ -237,6 +237,19 @@ fn late_listing_does_not_replace_the_partitions_of_a_job() {
 }
 
 #[test]
+fn repeated_sweep_has_no_result_of_another_run_with_its_prefix() {
+    let cluster = start_cluster(&[]);
+    cluster.sandbox.write_file("read.py", "def main(row):\n return row['partition']");
+    cluster.sandbox.write_file("records.jsonl", r#"{"partition": "p/1", "key": "k", "value": 1}"#);
+    cluster.sandbox.write_file("other.jsonl", r#"{"id": "p/2", "input": {}}"#);
+    run_command(&cluster, "import records.jsonl").assert_success();
+    let sweep = || run_command(&cluster, "run read.py --partitions p/ --job-id job").assert_success().parse_json();
+    assert_eq!(sweep()["id"], "p/1");
+    assert_eq!(run_command(&cluster, "run read.py --inputs other.jsonl --job-id job").code, Some(1));
+    assert_eq!(sweep()["id"], "p/1");
+}
+
+#[test]
 fn finished_purge_can_be_repeated() {
     let cluster = start_cluster(&[]);
     cluster

@@ -97,7 +97,14 @@ fn separate_retry_must_be_undone_before_its_job() {
             assert_eq!(export_records(&cluster), json!({}));
         }
     }
-    run_command(&cluster, "job delete deleted-retry").assert_success();
+    for (job_id, expected) in [("kept", false), ("deleted", true)] {
+        let stderr = run_command(&cluster, &format!("job delete {job_id}-retry")).assert_success().stderr;
+        assert_eq!(
+            stderr.contains(&format!("{job_id} cannot be undone once {job_id}-retry is deleted")),
+            expected,
+            "{stderr}"
+        );
+    }
     run_command(&cluster, "job undo deleted").assert_error("that job is deleted");
 }
 
@@ -109,7 +116,7 @@ fn deleted_separate_retry_without_writes_does_not_block_the_undo() {
     run_programs(&cluster, "plain.py --job-id job", &[json!([[["put", "a", 1], ["fail", "", 0]]])]);
     assert_eq!(run_command(&cluster, "run fail.py --retry-failed job --repeat-writes").code, Some(1));
     run_command(&cluster, "run repair.py --retry-failed job-retry --job-id repair --repeat-writes").assert_success();
-    run_command(&cluster, "job delete job-retry").assert_success();
+    assert!(!run_command(&cluster, "job delete job-retry").assert_success().stderr.contains("cannot be undone"));
     run_command(&cluster, "job undo job").assert_error("\"repair\"");
     assert_eq!(["repair", "job"].map(|job_id| undo_job(&cluster, job_id).0), [1, 1]);
     assert_eq!(export_records(&cluster), json!({}));
@@ -165,13 +172,23 @@ fn advice_for_missing_results_names_the_command_that_can_launch_them() {
 
 #[test]
 fn concurrent_retries_with_one_number_both_succeed_and_run_each_program_once() {
+    check_concurrent_retries(1.try_into().ok());
+}
+
+/// The first can be the delayed request of a killed client.
+#[test]
+fn concurrent_retries_without_a_number_both_succeed_and_run_each_program_once() {
+    check_concurrent_retries(None);
+}
+
+fn check_concurrent_retries(number: Option<std::num::NonZeroUsize>) {
     let cluster = start_cluster(2);
     run_programs(&cluster, "atomic.py --job-id job", &vec![json!([[["add", "a", 1], ["fail", "", 0]]]); 5]);
     let source = "from meshvm import add, hop\ndef main(_):\n hop('a')\n add('a', 'n', 1)".to_owned();
     let request = meshvm_client::JobRetry {
         job_id: "job".to_owned(),
         source: Some(meshvm_protocol::JobSource { source, ..Default::default() }),
-        number: 1.try_into().ok(),
+        number,
         ..Default::default()
     };
     let (runtime, client) = connect_client(&cluster);

@@ -17,7 +17,8 @@ fn a_node_is_removed_during_an_outage_of_many() {
 
 #[test]
 fn an_empty_founder_without_replicas_gets_the_map_from_members_that_it_does_not_know() {
-    let test = &TestCluster::start(ClusterOptions { shard_count: Some(1), ..ClusterOptions::new(3) });
+    let node_arguments = vec![crate::FIXED_SHARD_COUNT.to_owned()];
+    let test = &TestCluster::start(ClusterOptions { node_arguments, shard_count: Some(1), ..ClusterOptions::new(3) });
     let (mut addresses, mut nodes) = (Vec::new(), Vec::new());
     for index in 0..3 {
         addresses.push(find_free_address(test));

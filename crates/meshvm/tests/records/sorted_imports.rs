@@ -110,14 +110,22 @@ fn import_goes_on_with_batches_when_its_temporary_directory_becomes_full() {
 #[test]
 fn stopped_import_has_stored_exactly_the_reported_first_rows() {
     let rows = create_rows(200_000, 40);
-    for run_bytes_max in [u64::MAX, 1 << 20] {
+    let default_window_bytes = ClientOptions::default().unacknowledged_bytes_max;
+    for (run_bytes_max, window_bytes) in [(u64::MAX, 64 << 10), (1 << 20, 64 << 10), (1 << 20, default_window_bytes)] {
         let (cluster, sizes) =
             (TestCluster::start(ClusterOptions::new(3)), SortedImportSizes { run_bytes_max, ..SMALL_SIZES });
-        // With a larger window, one poll can read the whole file before the stop is requested.
-        let options = ClientOptions { unacknowledged_bytes_max: 64 << 10, ..create_options(sizes) };
+        let options = ClientOptions { unacknowledged_bytes_max: window_bytes, ..create_options(sizes) };
         let outcome = import_text(&cluster, &format_rows(&rows), options, |progress| progress.count_sorted_rows() > 0);
-        let Err(ClientError::PartialImport { record_count, .. }) = outcome else { panic!("{outcome:?}") };
-        assert!(record_count < 200_000 && (record_count == 0 || run_bytes_max < u64::MAX), "{record_count}");
+        let record_count = match outcome {
+            Err(ClientError::PartialImport { record_count, .. }) | Ok(ImportSummary { record_count, .. }) => {
+                record_count
+            }
+            Err(error) => panic!("{error:?}"),
+        };
+        // With the default window, one poll can read the whole file before the stop is requested.
+        let is_partial = outcome.is_err() && record_count < 200_000;
+        assert!(is_partial || (window_bytes == default_window_bytes && record_count == 200_000), "{outcome:?}");
+        assert!(record_count == 0 || run_bytes_max < u64::MAX, "{record_count}");
         assert_stored_rows(&cluster, &rows[..record_count as usize]);
     }
 }

@@ -6,7 +6,7 @@ use std::io::{self, BufRead, BufReader, Read};
 
 use anyhow::{Context, ensure};
 use meshvm_protocol::format::decode_as_version;
-use meshvm_protocol::{BackupId, Incarnation, JobEntry, JobNumber, JobPhase, JobSummary, ProgramState};
+use meshvm_protocol::{BackupId, ClusterMap, Incarnation, JobEntry, JobNumber, JobPhase, JobSummary, ProgramState};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -34,7 +34,7 @@ pub struct BackupHeader {
     pub format_version: u32,
     pub id: BackupId,
     pub incarnation: Incarnation,
-    /// `None` before format version 4.
+    /// `None` before format version 4 and after a reshard, when it does not tell the shards of a trace.
     pub data_shard_count: Option<usize>,
     #[serde(flatten)]
     pub counts: BackupCounts,
@@ -43,16 +43,12 @@ pub struct BackupHeader {
 }
 
 impl BackupHeader {
-    pub fn new(
-        id: BackupId,
-        data_shard_count: usize,
-        JobTally { incarnation, counts, last_job, .. }: JobTally,
-    ) -> Self {
+    pub fn new(id: BackupId, map: &ClusterMap, JobTally { incarnation, counts, last_job, .. }: JobTally) -> Self {
         Self {
             format_version: FORMAT_VERSION,
             id,
             incarnation,
-            data_shard_count: Some(data_shard_count),
+            data_shard_count: (map.get_layout_index() == 0).then_some(map.data_shard_count() as usize),
             counts,
             last_job,
         }

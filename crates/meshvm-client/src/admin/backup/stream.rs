@@ -76,7 +76,7 @@ impl Client {
     /// Follows the last `JobPart`.
     pub async fn release_cut_jobs(&self, cut: CutId) -> Result<()> {
         Cut::attach(self, cut)
-            .collect_statuses(self.map().all_shards().collect(), CutRequest::ReleaseJobs)
+            .collect_statuses(self.map().iter_serving_shards().collect(), CutRequest::ReleaseJobs)
             .await
             .map(drop)
     }

@@ -68,7 +68,7 @@ impl Client {
         // First, as in `enter_incarnation`.
         self.send_request(ShardId::METADATA, request.clone()).await?;
         loop {
-            let responses = self.broadcast_request(self.map().data_shards().collect(), request.clone()).await?;
+            let responses = self.broadcast_to_data_shards(request.clone()).await?;
             let has_delivered_decisions = |response: &Response| matches!(response, Response::Cluster(ClusterResponse::RecoveryProgress(progress)) if progress.outbox_length == 0);
             if responses.iter().all(|(_, response)| has_delivered_decisions(response)) {
                 return self.enter_incarnation(incarnation).await;

@@ -131,7 +131,7 @@ impl Client {
                 backup.get_id(),
                 RestoreRequest::MarkIncompleteHistory(numbers),
             ));
-            self.broadcast_request(self.map().data_shards().collect(), request).await?;
+            self.broadcast_to_data_shards(request).await?;
         }
         stream::iter(expected_counts)
             .map(Ok)

@@ -114,7 +114,7 @@ impl Client {
         let request = ShardRequest::Cluster(ClusterRequest::Recover { incarnation, step: RecoveryStep::DropLocks });
         // After a restart, a shard that is behind answers only this request, and a repeat begins at the metadata shard.
         self.send_request(ShardId::METADATA, request.clone()).await?;
-        self.broadcast_request(self.map().data_shards().collect(), request).await.map(drop)
+        self.broadcast_to_data_shards(request).await.map(drop)
     }
 
     pub async fn list_restore_statuses(&self, id: BackupId) -> Result<Vec<(ShardId, RestoreStatus)>> {
@@ -123,7 +123,7 @@ impl Client {
             Response::Operations(OperationResponse::RestoreStatus(status)) => Ok((shard, status)),
             _ => Err(ClientError::unexpected_response("the status of a restore")),
         };
-        self.broadcast_request(self.map().all_shards().collect(), request)
+        self.broadcast_request(self.map().iter_serving_shards().collect(), request)
             .await?
             .into_iter()
             .map(extract_status)
@@ -268,8 +268,7 @@ impl Client {
         let create_request =
             |phase| ShardRequest::Operations(OperationRequest::Restore(id, RestoreRequest::Advance(run, phase)));
         let advance_catalog = |phase| self.send_request(ShardId::METADATA, create_request(phase));
-        let advance_data_shards =
-            |phase| self.broadcast_request(self.map().data_shards().collect(), create_request(phase));
+        let advance_data_shards = |phase| self.broadcast_to_data_shards(create_request(phase));
         advance_catalog(RestorePhase::Loading).await?;
         if self.get_restore_status(id).await?.phase == Some(RestorePhase::Complete)
             && self
@@ -406,7 +405,7 @@ impl Client {
                         jobs.insert(job.number, job.phase);
                         if matches!(job.phase, JobPhase::Cancelled | JobPhase::Deleting) {
                             let request = ShardRequest::Jobs(JobRequest::CancelJob { job: job.number });
-                            self.broadcast_request(self.map().data_shards().collect(), request).await?;
+                            self.broadcast_to_data_shards(request).await?;
                         }
                     }
                     JobEntry::Schedule(job, schedule) => self.send_schedule(job, schedule).await?,
@@ -446,8 +445,8 @@ impl Client {
                     }
                     // A backup also has the blocks of jobs that were created after its cut. Nothing would purge them.
                     JobEntry::IdBlock(job, ..) if !jobs.contains_key(&job) => {}
-                    JobEntry::IdBlock(_, address, ref block) => {
-                        let shard = self.map().locate_id_list(address.origin.unwrap_or_default());
+                    JobEntry::IdBlock(job, address, ref block) => {
+                        let shard = self.map().locate_id_list(job, address.origin.unwrap_or_default());
                         history.push((shard, size_of::<JobEntry>() + block.0.len(), entry));
                     }
                     JobEntry::History(block) => history.extend(split_history_block(block, self.map())),

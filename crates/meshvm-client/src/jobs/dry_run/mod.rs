@@ -163,7 +163,7 @@ fn read_page(
         return Default::default();
     }
     let query = RecordQuery::for_partition(partition, key_prefix, start_after, Some(limit));
-    let page = Handle::current().block_on(client.read_records(client.map().locate_partition(partition), query));
+    let page = Handle::current().block_on(client.read_partition(partition, query));
     page.map_err(|error| *failure = Some(error)).unwrap_or_default()
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use meshvm_protocol::{HistoryId, JobNumber};
+use meshvm_protocol::{ContinuityId, JobNumber};
 use tokio::sync::OnceCell;
 
 use crate::{Client, Result};
@@ -11,7 +11,7 @@ use crate::{Client, Result};
 pub(crate) struct JobConfirmation {
     job_id: String,
     /// The homes that one process leads share a read of the catalog, which follows the start of that process.
-    confirmations: Mutex<BTreeMap<HistoryId, Arc<OnceCell<()>>>>,
+    confirmations: Mutex<BTreeMap<ContinuityId, Arc<OnceCell<()>>>>,
 }
 
 impl JobConfirmation {
@@ -19,9 +19,9 @@ impl JobConfirmation {
         Self { job_id, confirmations: Mutex::default() }
     }
 
-    /// Fails with `JobLost` unless the catalog has had `job` since a home reported `history`.
-    pub(crate) async fn confirm_job(&self, client: &Client, job: JobNumber, history: HistoryId) -> Result<()> {
-        let confirmation = self.confirmations.lock().unwrap().entry(history).or_default().clone();
+    /// Fails with `JobLost` unless the catalog has had `job` since a home reported `continuity_id`.
+    pub(crate) async fn confirm_job(&self, client: &Client, job: JobNumber, continuity_id: ContinuityId) -> Result<()> {
+        let confirmation = self.confirmations.lock().unwrap().entry(continuity_id).or_default().clone();
         confirmation
             .get_or_try_init(|| async { client.get_numbered_job(&self.job_id, job).await.map(drop) })
             .await

@@ -91,7 +91,7 @@ impl Client {
     ) -> Result<u64> {
         let definition = Some(definition);
         let request =
-            JobRequest::Launch { job, definition, launches, run_id, planned_count: 0, confirmed_history: None };
+            JobRequest::Launch { job, definition, launches, run_id, planned_count: 0, confirmed_continuity_id: None };
         match self.send_launch_request(shard, request).await? {
             JobResponse::Launched { new_count, .. } => Ok(new_count),
             _ => Err(ClientError::unexpected_response("a launch acknowledgement")),
@@ -234,7 +234,7 @@ async fn send_launches(
     let program_ids: Vec<_> = batch.items.iter().map(|launch| launch.program_id.clone()).collect();
     let sent_at = Instant::now();
     // A home that lacks the job refuses a batch without the definition in any case, so only one with it is kept for a repeat.
-    let (mut launches, mut confirmed_history) = (batch.items, needs_definition.then_some(None));
+    let (mut launches, mut confirmed_continuity_id) = (batch.items, needs_definition.then_some(None));
     let (new_count, receipt) = loop {
         let request = JobRequest::Launch {
             job: run.job,
@@ -242,13 +242,13 @@ async fn send_launches(
             launches: if needs_definition { launches.clone() } else { std::mem::take(&mut launches) },
             run_id: Some(run.run_id),
             planned_count: run.planned_count,
-            confirmed_history,
+            confirmed_continuity_id,
         };
         match run.client.send_launch_request(shard, request).await? {
             JobResponse::Launched { new_count, receipt, .. } => break (new_count, receipt),
-            JobResponse::UnknownJob { history } if needs_definition => {
-                Box::pin(run.confirmation.confirm_job(&run.client, run.job, history)).await?;
-                confirmed_history = Some(history);
+            JobResponse::UnknownJob { continuity_id } if needs_definition => {
+                Box::pin(run.confirmation.confirm_job(&run.client, run.job, continuity_id)).await?;
+                confirmed_continuity_id = Some(continuity_id);
             }
             _ => return Err(ClientError::unexpected_response("a launch acknowledgement")),
         }

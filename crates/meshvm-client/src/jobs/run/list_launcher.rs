@@ -80,13 +80,14 @@ impl ListLauncher {
         let run = Arc::new(RunState::new(client, (job_id, *job), *run_id, self.definition.clone()));
         let map = run.client.map();
         let share = self.program_count.max(1) as f64 / self.total_count.max(1) as f64;
+        let (homes, list_shard) = (map.get_home_layout(*job), origin.map(|origin| map.locate_id_list(*job, origin)));
         let phase =
-            f64::from(origin.map_or(0, |origin| map.locate_id_list(origin).0 - 1)) / f64::from(map.data_shard_count());
+            f64::from(list_shard.map_or(0, |shard| shard.0 - homes.first_shard.0)) / f64::from(homes.shard_count);
         let mut throttle = rate.map(|rate| Throttle::for_share(rate, share, phase));
         throttle.iter_mut().for_each(|throttle| throttle.expects_repeats = true);
 
         // The homes progress alike, so this one stands for all if the job is not colocated.
-        let home = origin.filter(|_| !is_detached).map(|origin| map.locate_id_list(origin));
+        let home = list_shard.filter(|_| !is_detached);
         let gate = BacklogGate { run: &run, home, limit: BacklogLimit::new(map), sent_count: 0, unfinished_count: 0 };
         let chunks = stream::try_unfold((Box::pin(chunks), gate), async |(mut chunks, mut gate)| {
             let Some(chunk) = chunks.try_next().await? else { return Ok(None) };

@@ -27,7 +27,7 @@ use crate::jobs::latency::{LatencySample, find_percentile_ms};
 use crate::jobs::retry::RetrySelection;
 use crate::jobs::run::launcher::{RunState, launch_inputs};
 use crate::jobs::run::list_launcher::LaunchSettings;
-use crate::jobs::run::node_launch::{NodeLaunch, forward_results};
+use crate::jobs::run::node_launch::{IdSelection, NodeLaunch, forward_results};
 use crate::jobs::run::throttle::Throttle;
 use crate::jobs::submission::RecordedSubmission;
 use crate::{
@@ -236,15 +236,26 @@ impl Client {
         let (client, job_id) = (self.clone(), job.retried_job.as_ref().unwrap_or(&job.name).clone());
         let launching = if let Some(launch) = node_launch {
             if let Some(output) = output {
-                let selection = (inputs.partition_prefix().unwrap_or_default().to_owned(), program_count);
-                let forward =
-                    |home| forward_results(state.clone(), home, selection.clone(), job.is_abandoned(), output.clone());
-                let (reads, checks) =
-                    (try_join_all(self.map().data_shards().map(forward)), state.rollback_checks.clone());
-                let (client, job_id) = (client.clone(), job_id.clone());
+                let (id_prefix, homes) =
+                    (inputs.partition_prefix().unwrap_or_default().to_owned(), self.map().get_home_layout(state.job));
+                let (client, job_id, job, state) = (client.clone(), job_id.clone(), job.clone(), state.clone());
                 batches.spawn(async move {
+                    let reads = async {
+                        let selection = IdSelection::read(&client, &job, key, id_prefix).await?;
+                        let forward = |home| {
+                            forward_results(
+                                state.clone(),
+                                home,
+                                (&selection, program_count),
+                                job.is_abandoned(),
+                                output.clone(),
+                            )
+                        };
+                        try_join_all(homes.iter_shards().map(forward)).await
+                    };
                     client.explain_closed_job(&job_id, reads.await).await?;
-                    checks.verify_receipts().await
+                    drop(output);
+                    state.rollback_checks.verify_receipts().await
                 });
             }
             launch.wait_for_launches(state.clone(), program_count).boxed()

@@ -1,9 +1,10 @@
 //! The client's part of a run whose programs the nodes list and launch (docs/architecture/sweeps.md).
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures_util::future::try_join_all;
 use meshvm_formats::FileOptions;
 use meshvm_protocol::{
     JobEvent, JobRecord, JobRequest, LaunchOperation, OperationKind, RequestError, ShardId, ShardRequest, StorageUrl,
@@ -18,7 +19,7 @@ use super::launcher::RunState;
 use super::list_launcher::LaunchSettings;
 use crate::environment::Random;
 use crate::jobs::catalog::{HEARTBEAT_INTERVAL, refuse_deleted, refuse_undone};
-use crate::jobs::inputs::UrlInputs;
+use crate::jobs::inputs::{UrlInputs, hash_program_id};
 use crate::jobs::job_control::count_launches;
 use crate::jobs::result_cursor::ResultCursor;
 use crate::operations::compute_poll_interval;
@@ -26,6 +27,7 @@ use crate::{Client, ClientError, Inputs, OperationPhase, OperationStatus, Result
 
 /// The step of `OperationKind::Launch` whose progress counts acknowledged launches.
 pub const LAUNCH_STEP: &str = "launch";
+const CONCURRENT_BLOCK_COUNT: usize = 16;
 
 /// The plan of `OperationKind::Launch`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -225,11 +227,44 @@ impl NodeLaunch {
     }
 }
 
-/// Sends the results of `home` whose ids start with `id_prefix`, up to the last launch of a run with `program_count` programs.
+/// Tells the results of a run from those of the job's other runs.
+pub(crate) struct IdSelection {
+    id_prefix: String,
+    /// `None` if the job had no other run when this one began, or if a recovery has lost some of the ids.
+    id_hashes: Option<HashSet<u128>>,
+}
+
+impl IdSelection {
+    /// The submission `key` must have its ids.
+    pub(crate) async fn read(client: &Client, job: &JobRecord, key: SubmissionKey, id_prefix: String) -> Result<Self> {
+        let mut selection = Self { id_prefix, id_hashes: None };
+        if job.has_other_launches()
+            && let Some(submission) = client.find_submission(&job.name, key).await?
+        {
+            let mut id_hashes = HashSet::new();
+            for addresses in submission.list_blocks().chunks(CONCURRENT_BLOCK_COUNT) {
+                let reads = addresses.iter().map(|&address| client.read_id_block((&job.name, job.number), address));
+                for block in try_join_all(reads).await? {
+                    let Some(ids) = block else { return Ok(selection) };
+                    id_hashes.extend(ids.iter().map(|id| hash_program_id(id)));
+                }
+            }
+            selection.id_hashes = Some(id_hashes);
+        }
+        Ok(selection)
+    }
+
+    fn contains(&self, id: &str) -> bool {
+        id.starts_with(&self.id_prefix)
+            && self.id_hashes.as_ref().is_none_or(|hashes| hashes.contains(&hash_program_id(id)))
+    }
+}
+
+/// Sends the results of `home` that are in `selection`, up to the last launch of a run with `program_count` programs.
 pub(crate) async fn forward_results(
     run: Arc<RunState>,
     home: ShardId,
-    (id_prefix, program_count): (String, u64),
+    (selection, program_count): (&IdSelection, u64),
     is_abandoned: bool,
     output: mpsc::Sender<ResultBatch>,
 ) -> Result<()> {
@@ -259,7 +294,7 @@ pub(crate) async fn forward_results(
             page = reading, if end_index.is_some() || !is_abandoned => page?,
         };
         cursor.advance_past(&page);
-        let page = page.into_iter().filter(|result| result.program_id.starts_with(&id_prefix));
+        let page = page.into_iter().filter(|result| selection.contains(&result.program_id));
         let mut results = VecDeque::from_iter(page.map(|result| (result, None)));
         run.received_count.fetch_add(results.len() as u64, Relaxed);
         while !results.is_empty() {

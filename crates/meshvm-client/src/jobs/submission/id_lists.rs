@@ -1,6 +1,6 @@
 //! Writes and reads the ids of a submission, one block at a time.
 
-use std::collections::VecDeque;
+use std::sync::Arc;
 
 use meshvm_protocol::{
     BATCH_BYTES, CatalogResponse, IdBlock, IdBlockAddress, IdList, IdUpload, JobNumber, JobRecord, JobRequest,
@@ -10,6 +10,7 @@ use rand::Rng;
 
 use super::expect_submission;
 use crate::environment::Random;
+use crate::jobs::input_file::IdSet;
 use crate::jobs::partitions::PartitionLister;
 use crate::{Client, ClientError, Result};
 
@@ -20,25 +21,30 @@ const SHARD_BLOCK_BYTES: usize = 128 << 10;
 
 pub(super) struct IdUploader {
     list: IdList,
-    pending_ids: VecDeque<String>,
+    /// The first `list.program_count` of them are uploaded.
+    ids: Arc<IdSet>,
 }
 
 impl IdUploader {
-    pub(super) fn new(run_id: u64, ids: impl IntoIterator<Item = String>) -> Self {
-        Self { list: IdList { run_id, block_count: 0, program_count: 0 }, pending_ids: ids.into_iter().collect() }
+    pub(super) fn new(run_id: u64, ids: Arc<IdSet>) -> Self {
+        Self { list: IdList { run_id, block_count: 0, program_count: 0 }, ids }
     }
 
     pub(super) fn create_upload(&mut self) -> IdUpload {
         let (mut ids, mut byte_count) = (Vec::new(), 0);
         while byte_count < BATCH_BYTES
-            && let Some(id) = self.pending_ids.pop_front()
+            && let Some(id) = self.ids.get_index(self.list.program_count as usize + ids.len())
         {
             byte_count += id.len() + ID_OVERHEAD_BYTES;
-            ids.push(id);
+            ids.push(id.as_str());
         }
         self.list.block_count += 1;
         self.list.program_count += ids.len() as u64;
-        IdUpload { list: self.list, block: IdBlock::pack(&ids), is_last: self.pending_ids.is_empty() }
+        IdUpload {
+            list: self.list,
+            block: IdBlock::pack(&ids),
+            is_last: self.list.program_count == self.ids.len() as u64,
+        }
     }
 }
 
@@ -91,7 +97,9 @@ impl ShardListWriter {
         let ShardIdList { origin, ids: list } = &mut self.list;
         let address = IdBlockAddress { origin: Some(*origin), run_id: list.run_id, block_index: list.block_count };
         let request = JobRequest::StoreIdBlock(self.job, address, IdBlock::pack(&self.ids));
-        self.client.send_request(self.client.map().locate_id_list(*origin), ShardRequest::Jobs(request)).await?;
+        self.client
+            .send_request(self.client.map().locate_id_list(self.job, *origin), ShardRequest::Jobs(request))
+            .await?;
         list.block_count += 1;
         list.program_count += self.ids.len() as u64;
         (self.ids, self.byte_count) = Default::default();
@@ -118,7 +126,7 @@ impl Client {
         (job_id, job): (&str, JobNumber),
         address @ IdBlockAddress { origin, run_id, block_index }: IdBlockAddress,
     ) -> Result<Option<Vec<String>>> {
-        let response = match origin.map(|origin| self.map().locate_id_list(origin)) {
+        let response = match origin.map(|origin| self.map().locate_id_list(job, origin)) {
             Some(shard) => self.send_request(shard, ShardRequest::Jobs(JobRequest::ReadIdBlock(job, address))).await?,
             None => self.request_submission(job_id, SubmissionRequest::ReadIds { run_id, block_index }).await?,
         };
@@ -149,4 +157,14 @@ impl Client {
         }
         Ok(ids)
     }
+}
+
+#[test]
+fn uploader_shares_the_ids_and_uploads_each_once_in_order() {
+    let ids = Arc::new(IdSet::from_iter((0..BATCH_BYTES / 40).map(|index| format!("{index:098}"))));
+    let mut uploader = IdUploader::new(1, ids.clone());
+    assert_eq!(Arc::strong_count(&ids), 2);
+    let uploads = [(); 3].map(|()| uploader.create_upload());
+    assert_eq!(uploads.each_ref().map(|upload| upload.is_last), [false, false, true]);
+    assert!(uploads.iter().flat_map(|upload| upload.block.unpack().unwrap()).eq(ids.iter().cloned()));
 }

@@ -20,6 +20,7 @@ use self::overlap::Comparison;
 use crate::environment::get_unix_time_ms;
 use crate::jobs::catalog::generate_job_id;
 use crate::jobs::code_hash::compute_code_hash;
+use crate::jobs::input_file::IdSet;
 use crate::jobs::partitions::PartitionLister;
 use crate::{Client, ClientError, Inputs, OverlapReason, Result, RunOptions};
 
@@ -185,7 +186,7 @@ impl Opener<'_> {
         self.uploader = match self.inputs.partition_prefix() {
             Some(prefix) => self.prepare_partitions(job_id, prefix).await?,
             None if self.inputs.is_listed_by_nodes() => None,
-            None => Some(IdUploader::new(self.run_id, self.inputs.iter_ids().cloned())),
+            None => Some(IdUploader::new(self.run_id, self.inputs.share_ids())),
         };
         self.opening.first_upload = self.uploader.as_mut().map(IdUploader::create_upload);
         Ok(())
@@ -210,7 +211,7 @@ impl Opener<'_> {
         }
         let names = self.client.list_version_1_partitions(&job, prefix).await?;
         self.opening.lacks_partitions &= names.is_empty();
-        Ok(Some(IdUploader::new(self.run_id, names)))
+        Ok(Some(IdUploader::new(self.run_id, IdSet::from_iter(names).into())))
     }
 
     /// Adopts the job's definition if it is equivalent to the submitted one.

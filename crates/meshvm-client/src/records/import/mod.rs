@@ -205,7 +205,7 @@ impl Client {
         };
         let (mut queues, mut run_bytes, mut run_start_count) = (create_queues(runs.clone()), 0, 0);
         let (mut record_count, mut outcome, has_several_sources) = (0, Ok(()), sources.has_several_sources());
-        let mut sources = sources.read_ahead(|source| self.parse_records(source, options, progress));
+        let mut sources = sources.read_ahead(|source| Self::parse_records(source, session.layout, options, progress));
         for source_index in 0.. {
             let (file_name, (mut chunks, is_feed)) = tokio::select! {
                 biased;
@@ -273,12 +273,12 @@ impl Client {
     /// Also returns whether `source` is a feed, which cannot be read again, and so stops itself after the rows that it
     /// has consumed.
     fn parse_records(
-        &self,
         mut source: Source,
+        layout: meshvm_protocol::Layout,
         options: &FileOptions,
         progress: &ImportProgress,
     ) -> Conversion<(ChunkStream<RecordChunk>, bool)> {
-        let (client, quota) = (self.clone(), progress.quota.as_deref());
+        let quota = progress.quota.as_deref();
         let is_feed = source.enable_feed(progress.stop_signal.subscribe());
         if let Some(quota) = quota {
             source = source.with_quota(quota.reads.clone());
@@ -292,7 +292,7 @@ impl Client {
                 thread_count_max,
                 move |[partition, key], value| {
                     let byte_count = size_of::<Record>() + partition.len() + key.len() + value.len();
-                    let shard = client.map().locate_partition(&partition);
+                    let shard = layout.locate_partition(&partition);
                     (shard, byte_count, Record { partition, key, value: Bytes::copy_from_slice(value) })
                 },
                 |rows| {

@@ -1,18 +1,19 @@
 //! The part of an import that talks to the shards: numbered batches, and the fence that ends them.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{join, join_all, try_join};
+use futures_util::future::{BoxFuture, join, join_all, try_join, try_join_all};
 use futures_util::stream::{self, FuturesOrdered};
 use futures_util::{Stream, StreamExt};
 use meshvm_protocol::{
-    BackupId, ClusterRequest, ClusterResponse, OperationRequest, Receipt, Record, RecordRequest, RecordResponse,
-    RequestError, Response, RestoreRequest, ShardId, ShardRequest, WriterEpoch,
+    BackupId, ClusterRequest, ClusterResponse, ImportPosition, OperationRequest, Receipt, Record, RecordRequest,
+    RecordResponse, RequestError, Response, RestoreRequest, ShardId, ShardRequest, WriterEpoch,
 };
 use rand::Rng;
 use tokio::sync::Notify;
@@ -32,9 +33,11 @@ const REFUSAL_COUNT_MAX: u32 = 8;
 /// How long batches wait before the last receipt is verified. A shard that has lost a batch answers `Busy` to later ones.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(2);
 
+/// By shard and import id.
+type OpenImports = BTreeMap<(ShardId, u128), OpenImport>;
+
 #[derive(Clone, Copy)]
 struct OpenImport {
-    import_id: u128,
     unacknowledged_batch_count: usize,
     /// That of the last acknowledged batch. A shard that has lost a batch accepts no later one.
     receipt: Receipt,
@@ -49,6 +52,8 @@ struct ShardImport {
     /// The applied index in the shard's last response.
     last_index: u64,
     last_receipt: Receipt,
+    /// Set once a reshard has retired the shard.
+    final_position: OnceLock<ImportPosition>,
 }
 
 /// Records of one shard, in key order.
@@ -67,8 +72,10 @@ pub(super) struct ImportSession {
     progress: ImportProgress,
     pub(super) restored_backup: Option<BackupId>,
     token: Option<WriterEpoch>,
+    /// All rows are divided by this one, so that those of one key stay in order when a reshard ends during the import.
+    pub(super) layout: meshvm_protocol::Layout,
     /// `None` once the import is being fenced, after which no batch is sent.
-    open_imports: Arc<Mutex<Option<BTreeMap<ShardId, OpenImport>>>>,
+    open_imports: Arc<Mutex<Option<OpenImports>>>,
 }
 
 /// The index of the last outdated batch, until it is imported. A `watch` channel would wake the batches in a random order.
@@ -101,6 +108,7 @@ impl ImportSession {
         token: Option<WriterEpoch>,
     ) -> Self {
         Self {
+            layout: client.map().get_layout(),
             client: client.pin_founding(),
             progress,
             restored_backup,
@@ -115,7 +123,7 @@ impl ImportSession {
         let request = ShardRequest::Records(RecordRequest::FenceWriter(token));
         // The metadata shard is first, so it has the highest epoch of any shard, and every writer.
         self.client.send_request(ShardId::METADATA, request.clone()).await?;
-        self.client.broadcast_request(self.client.map().data_shards().collect(), request).await.map(drop)
+        self.client.broadcast_to_data_shards(request).await.map(drop)
     }
 
     pub(super) async fn import_shard(self, shard: ShardId, queue: BatchReceiver<Record>, is_merge: bool) -> Result<()> {
@@ -175,13 +183,19 @@ impl ImportSession {
         else {
             return Err(ClientError::unexpected_response("the id of an import"));
         };
-        Ok(ShardImport { shard, import_id, batch_index: 0, last_index: 0, last_receipt: Receipt::default() })
+        Ok(ShardImport {
+            shard,
+            import_id,
+            batch_index: 0,
+            last_index: 0,
+            last_receipt: Receipt::default(),
+            final_position: OnceLock::new(),
+        })
     }
 
     fn record_state(&self, import: &ShardImport, unacknowledged_batch_count: usize) -> Result<()> {
-        let state =
-            OpenImport { import_id: import.import_id, unacknowledged_batch_count, receipt: import.last_receipt };
-        self.update_imports(|imports| imports.insert(import.shard, state))
+        let state = OpenImport { unacknowledged_batch_count, receipt: import.last_receipt };
+        self.update_imports(|imports| imports.insert((import.shard, import.import_id), state))
     }
 
     /// Returns whether the shard has taken `file` for the next `batch_count` batches.
@@ -191,9 +205,11 @@ impl ImportSession {
         let batches = import.batch_index..import.batch_index + batch_count;
         self.record_state(import, 1)?;
         let request = RecordRequest::ImportFile { import_id, batches, known_index, content };
-        match self.client.send_request(import.shard, ShardRequest::Records(request)).await? {
-            Response::Records(RecordResponse::FileDeclined) => Ok(false),
-            Response::Records(RecordResponse::BatchImported { applied_index, receipt }) => {
+        match self.client.send_request(import.shard, ShardRequest::Records(request)).await {
+            Ok(Response::Records(RecordResponse::FileDeclined))
+            | Err(ClientError::Refused(RequestError::ShardRetired { .. })) => Ok(false),
+            Err(error) => Err(error),
+            Ok(Response::Records(RecordResponse::BatchImported { applied_index, receipt })) => {
                 import.last_index = applied_index;
                 (import.batch_index, import.last_receipt) = (import.batch_index + batch_count, receipt);
                 self.record_state(import, 0).map(|()| true)
@@ -211,13 +227,21 @@ impl ImportSession {
     ) -> Result<()> {
         let (client, mut batches, shard, import_id) = (&self.client, pin!(batches), import.shard, import.import_id);
         let (last_index, progress) = (&AtomicU64::new(import.last_index), &self.progress);
-        let outdated_index = &OutdatedIndex::default();
-        let send_batch = |batch_index: u64, (batch, permit): (Vec<Record>, Option<Permit>)| async move {
+        let (outdated_index, final_position) = (&OutdatedIndex::default(), &import.final_position.clone());
+        let send_batch = |batch_index: u64, (mut batch, permit): (Vec<Record>, Option<Permit>)| async move {
             let mut is_retained = false;
             let (started_at, mut refusal_count, timeout) = (Instant::now(), 0, client.options().request_timeout);
             loop {
                 // The retries of this batch would delay the confirmation of its predecessor on a slow link.
                 outdated_index.wait_until(|index| index.is_none_or(|index| index >= batch_index)).await;
+                if let Some(position) = final_position.get() {
+                    let stored_count = match batch_index.cmp(&position.batch_index) {
+                        Ordering::Less => batch.len(),
+                        Ordering::Equal => batch.len().min(position.row_index as usize),
+                        Ordering::Greater => 0,
+                    };
+                    return Ok((stored_count as u64, None, (batch.split_off(stored_count), permit)));
+                }
                 let (known_index, records) = (last_index.load(Relaxed), batch.clone());
                 // The batch claims that its source has outlived `known_index`.
                 progress.check_source().await?;
@@ -234,10 +258,18 @@ impl ImportSession {
                 };
                 let response = tokio::select! {
                     biased;
-                    response = client.send_request(shard, request) => response?,
+                    response = client.send_request(shard, request) => response,
                     () = outdated_index.wait_until(|index| index.is_some_and(|index| index < batch_index)) => continue,
                 };
-                match response {
+                if let Err(ClientError::Refused(RequestError::ShardRetired {
+                    import_position: Some(position), ..
+                })) = response
+                {
+                    final_position.get_or_init(|| position);
+                    outdated_index.update(|_| None);
+                    continue;
+                }
+                match response? {
                     Response::Records(RecordResponse::BatchMissing) if is_retained => is_retained = false,
                     Response::Records(RecordResponse::BatchOutdated { .. })
                         if refusal_count >= REFUSAL_COUNT_MAX && started_at.elapsed() >= timeout =>
@@ -248,14 +280,14 @@ impl ImportSession {
                     Response::Records(RecordResponse::BatchOutdated { applied_index }) => {
                         refusal_count += 1;
                         last_index.store(applied_index, Relaxed);
-                        outdated_index.update(|_| Some(batch_index));
+                        outdated_index.update(|_| final_position.get().is_none().then_some(batch_index));
                         is_retained = true;
                     }
                     Response::Records(RecordResponse::BatchImported { applied_index, receipt }) => {
                         last_index.store(applied_index, Relaxed);
                         outdated_index.update(|index| index.filter(|&index| index != batch_index));
                         drop(permit);
-                        return Ok((batch.len() as u64, receipt));
+                        return Ok((batch.len() as u64, Some(receipt), (Vec::new(), None)));
                     }
                     _ => return Err(ClientError::unexpected_response("the outcome of an import batch")),
                 }
@@ -276,17 +308,37 @@ impl ImportSession {
                     None => is_queue_open = false,
                 },
                 Some(outcome) = requests.next() => {
-                    let (record_count, receipt) = outcome?;
+                    let (record_count, receipt, (moved_records, _permit)) = outcome?;
                     self.progress.record_count.fetch_add(record_count, Relaxed);
-                    import.last_receipt = receipt;
+                    import.last_receipt = receipt.unwrap_or(import.last_receipt);
                     self.record_state(import, requests.len())?;
+                    if !moved_records.is_empty() {
+                        self.import_moved_records(moved_records, is_merge).await?;
+                    }
                 }
                 error = self.wait_for_loss(shard, import.last_receipt), if !requests.is_empty() => return Err(error),
                 else => break,
             }
         }
-        import.last_index = last_index.load(Relaxed);
+        (import.last_index, import.final_position) = (last_index.load(Relaxed), final_position.clone());
         Ok(())
+    }
+
+    /// Stores the rows of a batch that a retired shard lacks at their new shards, each in an import of its own.
+    fn import_moved_records(&self, records: Vec<Record>, is_merge: bool) -> BoxFuture<'_, Result<()>> {
+        let (layout, mut batches) = (self.client.map().get_layout(), BTreeMap::<_, Vec<_>>::new());
+        records
+            .into_iter()
+            .for_each(|record| batches.entry(layout.locate_partition(&record.partition)).or_default().push(record));
+        let import_batch = move |(shard, records)| async move {
+            let send_rows = async {
+                let mut import = self.open_import(shard).await?;
+                self.send_batches(&mut import, stream::iter([(records, None)]), is_merge).await?;
+                self.close_import(import).await
+            };
+            self.explain_closure(shard, send_rows.await).await
+        };
+        Box::pin(async move { try_join_all(batches.into_iter().map(import_batch)).await.map(drop) })
     }
 
     async fn close_import(&self, ShardImport { shard, import_id, last_receipt, .. }: ShardImport) -> Result<()> {
@@ -300,7 +352,7 @@ impl ImportSession {
         {
             return Err(error);
         }
-        self.update_imports(|imports| imports.remove(&shard))
+        self.update_imports(|imports| imports.remove(&(shard, import_id)))
     }
 
     async fn wait_for_loss(&self, shard: ShardId, receipt: Receipt) -> ClientError {
@@ -326,7 +378,7 @@ impl ImportSession {
         Ok(())
     }
 
-    fn update_imports<T>(&self, update: impl FnOnce(&mut BTreeMap<ShardId, OpenImport>) -> T) -> Result<()> {
+    fn update_imports<T>(&self, update: impl FnOnce(&mut OpenImports) -> T) -> Result<()> {
         update(self.open_imports.lock().unwrap().as_mut().ok_or(ClientError::ImportInterrupted)?);
         Ok(())
     }
@@ -335,10 +387,9 @@ impl ImportSession {
     /// error to report for `cause`.
     pub(super) async fn fence_batches(&self, mut cause: ClientError) -> ClientError {
         let imports = self.open_imports.lock().unwrap().take().unwrap_or_default();
-        let requests = imports.into_iter().map(|(shard, import)| async move {
-            let request = self
-                .client
-                .send_request(shard, ShardRequest::Records(RecordRequest::CloseImport { import_id: import.import_id }));
+        let requests = imports.into_iter().map(|((shard, import_id), import)| async move {
+            let request =
+                self.client.send_request(shard, ShardRequest::Records(RecordRequest::CloseImport { import_id }));
             let close = async { Stopwatch::start().run_with_timeout(FENCE_TIMEOUT, request).await };
             let verification = self.verify_receipt(shard, import.receipt);
             let verification = async { Stopwatch::start().run_with_timeout(FENCE_TIMEOUT, verification).await };
@@ -359,6 +410,7 @@ impl ImportSession {
                 _ => {}
             }
         }
+        unfenced_shards.dedup();
         ClientError::ImportFailed {
             record_count: if matches!(
                 cause,

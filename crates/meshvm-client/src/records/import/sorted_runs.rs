@@ -101,11 +101,11 @@ impl SortedRuns {
         let mut sorter = Sorter::new(self.client.options().scratch_directory.clone(), sizes.sort_buffer_bytes);
         let mut row_counts = BTreeMap::<ShardId, u64>::new();
         while let Some(batch) = queue.receive_batch().await {
-            let (client, has_write_failed, records) = (self.client.clone(), self.has_write_failed.clone(), batch.items);
+            let (layout, has_write_failed, records) = (self.session.layout, self.has_write_failed.clone(), batch.items);
             (sorter, row_counts) = run_blocking(move || {
                 let mut block = Vec::new();
                 for Record { partition, key, value } in records {
-                    let shard = client.map().locate_partition(&partition);
+                    let shard = layout.locate_partition(&partition);
                     *row_counts.entry(shard).or_default() += 1;
                     append_entry(&shard.0.to_be_bytes(), &partition, &key, &value, 0, &mut block);
                 }

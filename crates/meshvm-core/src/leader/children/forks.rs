@@ -32,7 +32,7 @@ pub(crate) fn propose_fork(
     let Some(parent_path) = read_path(parent, shard)? else {
         // The home has lost the launch, which applying a result reports.
         return propose_result(
-            inbound,
+            Some(inbound),
             (parent, Status::Unknown),
             &Bytes::new(),
             Memtable::default(),

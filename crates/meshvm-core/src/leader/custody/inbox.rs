@@ -117,8 +117,9 @@ pub(crate) struct Inbox {
 /// so that it can be deleted.
 fn get_rank(job: JobNumber, shard: &Shard, context: &Context) -> Option<Rank> {
     let flags = &shard.ledger.job_flags;
-    let may_write =
-        context.memory.checkpoint_lag.has_quota(job) && (!context.space.is_paused(shard.id) || flags.is_cancelled(job));
+    let may_write = context.memory.checkpoint_lag.has_quota(job)
+        && context.map.may_run_stops(shard.id)
+        && (!context.space.is_paused(shard.id) || flags.is_cancelled(job));
     context.priorities.get_rank(flags.get_priority(job)).filter(|_| may_write)
 }
 
@@ -421,6 +422,11 @@ impl Inbox {
         let partitions: Vec<_> =
             self.parked.iter().filter(|(_, parked)| has_cancelled_stop(parked)).map(|(&key, _)| key).collect();
         partitions.into_iter().for_each(|partition| self.unpark_partition(partition));
+    }
+
+    /// Whether a delegate or a long stop has `partition`, or stops that have waited for one are still to run.
+    pub(crate) fn has_parked_stops(&self, partition: QueueKey) -> bool {
+        self.parked.contains_key(&partition)
     }
 
     /// Whether stops that were parked are still to run.

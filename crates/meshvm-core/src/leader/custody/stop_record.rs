@@ -53,9 +53,10 @@ pub(crate) fn propose_stop(
     })
 }
 
-/// `writes` are empty, or have the combined value of the job. An entry logs only the last such value.
+/// `writes` are empty, or have the combined value of the job. An entry logs only the last such value. Without `inbound`, the
+/// result replaces the queued launch.
 pub(crate) fn propose_result(
-    inbound: Inbound,
+    inbound: Option<Inbound>,
     (program, status): (ProgramKey, Status),
     packed_outcome: &Bytes,
     writes: Memtable,
@@ -69,11 +70,12 @@ pub(crate) fn propose_result(
     let end = ProgramEnd::new(status, split_trace(packed_outcome).1, context.get_unix_time());
     let proposal =
         Proposal { writes, completion: Completion::Result(inbound, program, end), reservation, decision_clock: None };
-    tail.propose(proposal, shard, context, |entry, _| Command::Result {
-        inbound: inbound.id,
-        program,
-        status,
-        outcome: entry.add_payload(packed_outcome),
+    tail.propose(proposal, shard, context, |entry, _| {
+        let outcome = entry.add_payload(packed_outcome);
+        match inbound {
+            Some(inbound) => Command::Result { inbound: inbound.id, program, status, outcome },
+            None => Command::LocalResult { program, status, outcome },
+        }
     })?;
     if let Some(value_bytes) = value_bytes {
         tail.defer_write(keys::encode_combined_value(program.job), value_bytes);

@@ -61,6 +61,10 @@ impl DelegationServer<'_> {
         request: DelegateRequest,
         context: &mut Context,
     ) -> Result<()> {
+        // The custodians probe the stops that the delegate then no longer renews.
+        if !context.map.serves_records(self.shard.id) {
+            return Ok(());
+        }
         match request {
             DelegateRequest::ReadCopy(_, CopyRequest { partition, .. })
             | DelegateRequest::Grant(CopyRequest { partition, .. })

@@ -20,7 +20,7 @@ use crate::leader::tail::Inbound;
 use crate::state::{Shard, split_trace};
 use crate::stop::{Ending, LoadedJob, RunEnd, RunningStop, StopMode, Tracer};
 use crate::store::{Memtable, keys};
-use crate::token::TransferKind;
+use crate::token::{ProgramKey, TransferKind};
 
 /// What a fold reads.
 struct Operands {
@@ -30,10 +30,21 @@ struct Operands {
     outcome: Outcome,
 }
 
-impl Operands {
-    fn get_value(&self) -> &Bytes {
-        self.outcome.value.as_ref().expect("a completed program has a value")
-    }
+fn get_value(outcome: &Outcome) -> &Bytes {
+    outcome.value.as_ref().expect("a completed program has a value")
+}
+
+/// `document` is the fold of the values of `combined` and `outcome`.
+fn move_into_combined(document: Bytes, outcome: &mut Outcome, combined: &mut CombinedValue) {
+    combined.document = document;
+    combined.totals.add_outcome(outcome);
+    (outcome.value, outcome.output) = Default::default();
+}
+
+fn create_value_write(program: ProgramKey, combined: &CombinedValue) -> Memtable {
+    let mut writes = Memtable::default();
+    writes.put(keys::encode_combined_value(program.job), encode(combined)[..].into());
+    writes
 }
 
 impl StopRunner<'_> {
@@ -96,7 +107,15 @@ impl StopRunner<'_> {
 
     /// Returns `None` if the result keeps its value, or if the home lacks the launch.
     fn read_operands(&self, arrival: &Arrival, shard: &Shard) -> Result<Option<Operands>> {
-        let (program, reader) = (arrival.get_program(), self.tail.read(shard));
+        let Some((combined, program_id)) = self.read_fold_state(arrival.get_program(), shard)? else { return Ok(None) };
+        let result = ProgramResult { program_id, packed_outcome: strip_trailers(arrival)? };
+        let outcome = result.unpack_outcome().map_err(|error| FatalError::ViolatedInvariant(error.to_string()))?;
+        Ok(Some(Operands { combined, program_id: result.program_id, outcome }))
+    }
+
+    /// Returns `Operands::combined` and the id of `program`, under the conditions of `read_operands`.
+    fn read_fold_state(&self, program: ProgramKey, shard: &Shard) -> Result<Option<(Option<CombinedValue>, String)>> {
+        let reader = self.tail.read(shard);
         let combined: Option<CombinedValue> =
             reader.get_inline(&keys::encode_combined_value(program.job))?.map(decode).transpose()?;
         let stored_id = reader.get_inline(&keys::encode_program_id(program.serial))?;
@@ -104,10 +123,35 @@ impl StopRunner<'_> {
         else {
             return Ok(None);
         };
-        let program_id = keys::decode_program_id_value(stored_id)?.1.to_owned();
-        let result = ProgramResult { program_id, packed_outcome: strip_trailers(arrival)? };
-        let outcome = result.unpack_outcome().map_err(|error| FatalError::ViolatedInvariant(error.to_string()))?;
-        Ok(Some(Operands { combined, program_id: result.program_id, outcome }))
+        Ok(Some((combined, keys::decode_program_id_value(stored_id)?.1.to_owned())))
+    }
+
+    /// Folds the completed `outcome` of a program that has no transfer, and returns the writes that the caller must propose at
+    /// once. Returns `None` unless the home has a value and `combine` returns within one slice. Adds the work done to `gas`.
+    pub(super) fn try_fold_inline(
+        &mut self,
+        (program, outcome): (ProgramKey, &mut Outcome),
+        combiner: &LoadedJob,
+        gas: &mut u64,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<Option<Memtable>> {
+        if self.executor.long_stops.has_running_fold(program.job) {
+            return Ok(None);
+        }
+        let Some((Some(mut combined), _)) = self.read_fold_state(program, shard)? else { return Ok(None) };
+        let input = encode_operands(&combined.document, get_value(outcome));
+        let Ok(mut stop) = RunningStop::start_unpacked(combiner, &[], input, &mut self.services.runtime) else {
+            return Ok(None);
+        };
+        let ending = stop.run_slice(self.tail.read(shard), None, context)?;
+        *gas += stop.slice_gas_used;
+        stop.into_writes(&mut self.services.runtime);
+        let Some(Ending::Finished(fold_outcome)) = ending else { return Ok(None) };
+        Ok(extract_combined_document(fold_outcome).ok().map(|document| {
+            move_into_combined(document, outcome, &mut combined);
+            create_value_write(program, &combined)
+        }))
     }
 
     /// Returns `None` if it has consumed the result without a call of `combine`.
@@ -123,13 +167,13 @@ impl StopRunner<'_> {
         };
         let document = match &operands.combined {
             Some(combined) => {
-                let input = encode_operands(&combined.document, operands.get_value());
+                let input = encode_operands(&combined.document, get_value(&operands.outcome));
                 match RunningStop::start_unpacked(combiner, &[], input, &mut self.services.runtime) {
                     Ok(stop) => return Ok(Some((stop, operands))),
                     Err(message) => Err(create_error("InvalidState", message).into()),
                 }
             }
-            None => Ok(operands.get_value().clone()),
+            None => Ok(get_value(&operands.outcome).clone()),
         };
         self.propose_fold(arrival, operands, document, shard, context).map(|()| None)
     }
@@ -193,15 +237,10 @@ impl StopRunner<'_> {
             failure: None,
         });
         match document {
-            Ok(document) => {
-                combined.document = document;
-                combined.totals.add_outcome(&outcome);
-                (outcome.value, outcome.output) = Default::default();
-            }
+            Ok(document) => move_into_combined(document, &mut outcome, &mut combined),
             Err(error) => combined.failure = Some(CombineFailure { program_id, error: *error }),
         }
-        let mut writes = Memtable::default();
-        writes.put(keys::encode_combined_value(arrival.get_program().job), encode(&combined)[..].into());
+        let writes = create_value_write(arrival.get_program(), &combined);
         self.consume_result(arrival, Some((writes, ProgramResult::pack_outcome(&outcome))), shard, context)
     }
 
@@ -227,7 +266,15 @@ impl StopRunner<'_> {
         let result = tracer.finish_trace(folded_outcome.as_deref().unwrap_or(split_trace(image).0));
         let inbound = Inbound::new(token, holder);
         if !propose_child_result(inbound, (program, status), &result, self.tail, shard, context)? {
-            propose_result(inbound, (program, status), &result, writes.unwrap_or_default(), self.tail, shard, context)?;
+            propose_result(
+                Some(inbound),
+                (program, status),
+                &result,
+                writes.unwrap_or_default(),
+                self.tail,
+                shard,
+                context,
+            )?;
         }
         Ok(())
     }

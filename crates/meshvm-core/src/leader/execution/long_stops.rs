@@ -458,8 +458,13 @@ impl StopRunner<'_> {
             self.inbox.unpark_partition(partition);
         }
         let job_flags = self.tail.get_job_flags();
+        let has_lost_partition = stop.arrival.is_hop() && !context.map.serves_records(shard.id);
         let has_expired_in_pause = job_flags.is_paused(job) && stop.arrival.has_missed_start_deadline(context);
-        if job_flags.is_cancelled(job) || stop.arrival.is_suspended(job_flags, context) || has_expired_in_pause {
+        if job_flags.is_cancelled(job)
+            || stop.arrival.is_suspended(job_flags, context)
+            || has_expired_in_pause
+            || has_lost_partition
+        {
             self.inbox.enqueue(stop.into_arrival(context));
             return Ok(());
         }

@@ -1,8 +1,9 @@
-//! Runs a leader's stops (`runner`, `long_stops`, `cached_stops`), consumes `arrived_results`, and requests what they
-//! lack: `module_waits`, `remote_input`, `previews`.
+//! Runs a leader's stops (`runner`, `long_stops`, `cached_stops`, `local_programs`), consumes `arrived_results`, and
+//! requests what they lack: `module_waits`, `remote_input`, `previews`.
 
 mod arrived_results;
 mod cached_stops;
+mod local_programs;
 mod long_stops;
 mod module_waits;
 mod previews;

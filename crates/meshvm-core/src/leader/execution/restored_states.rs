@@ -24,7 +24,12 @@ use crate::wire::PreparedStop;
 
 /// Stands for the transfer in the cluster of the backup. Its chain is too long to continue, so the next link is a
 /// checkpoint.
-fn create_token(program: ProgramKey, stop_index: u32, input: InputReference, context: &Context) -> FencingToken {
+pub(super) fn create_token(
+    program: ProgramKey,
+    stop_index: u32,
+    input: InputReference,
+    context: &Context,
+) -> FencingToken {
     let transfer = Transfer {
         program,
         attempt: 0,

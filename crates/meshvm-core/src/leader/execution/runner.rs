@@ -76,8 +76,9 @@ impl StopRunner<'_> {
         let job = arrival.get_program().job;
         let gas = STOP_OVERHEAD_GAS + self.run_stop(arrival, shard, context)?;
         self.inbox.charge_gas(job, gas);
-        let ledger = &shard.ledger;
-        context.priorities.record_stop(ledger.job_flags.get_priority(job), gas, ledger.count_unfinished_programs(job));
+        let priority = shard.ledger.job_flags.get_priority(job);
+        context.priorities.record_stop(priority, gas, shard.ledger.count_unfinished_programs(job));
+        context.sweep_pacer.record_stop(job, priority, gas, context.now);
         context.memory.checkpoint_lag.record_writes(job, 1);
         Ok(gas)
     }
@@ -132,6 +133,13 @@ impl StopRunner<'_> {
             return Ok(0);
         };
         if let Some(partition) = find_foreign_partition(&arrival, &state.image, shard, context) {
+            if attempt.is_some() || context.map.is_retired(shard.id) {
+                context.counters.late_hops_forwarded += 1;
+                let ending = (Ending::Hopped(state.clone()), StopMode::Forwarded);
+                return Ok(
+                    self.propose_ending(arrival, attempt, Footprint::default(), ending, shard, context)? as u64 / 8
+                );
+            }
             return self.run_cached_stop(arrival, partition, &job, shard, context);
         }
         let mut stop = match self.begin_stop(&arrival, &job, state, context) {
@@ -175,8 +183,13 @@ impl StopRunner<'_> {
         if ending.is_some() && is_at_partition && tracker.is_none() && job.placement != Placement::Move {
             self.record_delegable_stop(&arrival, &stop, shard, context)?;
         }
-        let (end, gas) = (RunEnd::new(ending, &stop), stop.slice_gas_used);
+        let (end, mut gas) = (RunEnd::new(ending, &stop), stop.slice_gas_used);
         let run = StopRun { end, tracker, gas, running_us: None, writes: stop.into_writes(&mut self.services.runtime) };
+        if let (RunEnd::Ended(Ending::Hopped(state)), None) = (&run.end, &attempt)
+            && self.try_complete_locally((&arrival, state), &job, &mut gas, shard, context)?
+        {
+            return Ok(gas);
+        }
         Ok(gas + self.finish_run(arrival, job, attempt, run, shard, context)? as u64 / 8)
     }
 

@@ -1,6 +1,8 @@
 //! Which feeds a data shard has.
 
-use meshvm_protocol::{BlockEnd, Feed, FeedId, FeedPosition, FeedProgress, FeedTable, RequestError, ShardId, SpaceUse};
+use meshvm_protocol::{
+    BlockEnd, Feed, FeedDefinition, FeedId, FeedPosition, FeedProgress, FeedTable, RequestError, ShardId, SpaceUse,
+};
 
 use crate::context::Context;
 use crate::error::Result;
@@ -10,7 +12,7 @@ use crate::state::Shard;
 use crate::store::{Memtable, TableReader};
 
 /// Returns a number that each restore and recovery raises, and that is the same on all shards once that has ended.
-pub(super) fn read_generation(shard: &Shard, reader: &TableReader<'_>) -> Result<u64> {
+pub(crate) fn read_generation(shard: &Shard, reader: &TableReader<'_>) -> Result<u64> {
     let restore_number = StoredRestore::read(reader)?.map_or(0, |restore| restore.run.number);
     Ok(restore_number.max(shard.ledger.incarnation.get_first_number()))
 }
@@ -52,6 +54,32 @@ fn add_feed(feed: &Feed, feeds: &mut ShardFeeds, tail: &mut Tail, shard: &Shard,
         read_position: if has_snapshot { FeedPosition::Snapshot(0) } else { FeedPosition::History(watermark) },
     });
     Ok(())
+}
+
+/// Gives the new shard of a reshard the feeds of one of its sources. Each begins before the shard's first own write.
+pub(crate) fn adopt_feeds(
+    table: (u64, u64),
+    adopted: Vec<(FeedId, FeedDefinition)>,
+    tail: &mut Tail,
+    context: &Context,
+) {
+    let mut feeds = tail.get_feeds().clone();
+    if table > (feeds.generation, feeds.version) {
+        let watermark = BlockEnd::default();
+        let create_feed = |(id, definition)| ShardFeed {
+            id,
+            definition,
+            snapshot: None,
+            watermark,
+            history_bytes: 0,
+            last_counted_block: watermark.position,
+            read_position: FeedPosition::History(watermark),
+        };
+        (feeds.generation, feeds.version) = table;
+        feeds.feeds = adopted.into_iter().map(create_feed).collect();
+        feeds.last_released_block = Some(watermark.position);
+        tail.store_feeds(feeds, Memtable::default(), context);
+    }
 }
 
 fn get_progress(feed: &ShardFeed, shard: ShardId, context: &mut Context) -> FeedProgress {

@@ -66,6 +66,7 @@ fn check_position(position: FeedPosition, feed: &ShardFeed, shard: &Shard) -> Re
 pub(crate) fn open_feed(
     id: FeedId,
     position: Option<FeedPosition>,
+    is_retired: bool,
     locks: &LockTable,
     tail: &mut Tail,
     shard: &Shard,
@@ -79,7 +80,7 @@ pub(crate) fn open_feed(
         FeedPosition::History(end) => has_block_after(end.position, &tail.read(shard))?,
     };
     let has_locks = locks.iter_holders().next().is_some();
-    Ok(FeedOpening { position, end: tail.get_history_end().into(), has_more, has_locks })
+    Ok(FeedOpening { position, end: tail.get_history_end().into(), has_more, has_locks, is_retired })
 }
 
 /// See `Tail::add_feed_corrections`. Each applies to the sums of its key that precede its position.

@@ -19,7 +19,13 @@ use crate::state::Shard;
 use crate::store::{Memtable, TableReader, keys};
 
 fn start_feed(definition: FeedDefinition, context: &mut Context) -> Feed {
-    Feed { id: FeedId(context.draw_random()), definition, cut: None, is_ready: false }
+    Feed {
+        id: FeedId(context.draw_random()),
+        definition,
+        cut: None,
+        is_ready: false,
+        first_layout_index: context.map.get_layout_index(),
+    }
 }
 
 /// Restarts all feeds after a restore or a recovery, and starts those whose definitions a restore has loaded.
@@ -143,4 +149,10 @@ pub(crate) fn read_job_ids(jobs: &[JobNumber], reader: &TableReader<'_>) -> Resu
         Ok(record.map(|record| record.retried_job.unwrap_or(record.name)))
     };
     jobs.iter().map(read_id).collect()
+}
+
+/// Whether all data shards have the table, and all feeds have begun.
+pub(crate) fn has_settled_feeds(reader: &TableReader<'_>) -> Result<bool> {
+    let table: FeedTable = reader.get_inline(&keys::encode_feed_table())?.map(decode).transpose()?.unwrap_or_default();
+    Ok(table.installed_version == table.version && table.feeds.iter().all(|feed| feed.is_ready))
 }

@@ -14,7 +14,7 @@ use crate::leader::failure::Failure;
 use crate::state::Shard;
 use crate::store::{Memtable, TableReader, keys};
 
-fn read_marked_jobs(reader: &TableReader<'_>) -> Result<RangeSet<u64>> {
+pub(crate) fn read_marked_jobs(reader: &TableReader<'_>) -> Result<RangeSet<u64>> {
     Ok(reader.get_inline(&keys::encode_incomplete_history())?.map(decode).transpose()?.unwrap_or_default())
 }
 

@@ -14,7 +14,7 @@ mod restore;
 mod scan;
 mod undo;
 
-pub(crate) use self::incomplete_jobs::{list_incomplete_jobs, mark_incomplete_jobs};
+pub(crate) use self::incomplete_jobs::{list_incomplete_jobs, mark_incomplete_jobs, read_marked_jobs};
 pub(crate) use self::pages::{decode_id_block, read_backup_blocks, read_program_ids, read_writes};
 pub(crate) use self::purge::{HistoryNeeds, purge_history};
 pub(crate) use self::restore::load_history;

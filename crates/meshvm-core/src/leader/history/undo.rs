@@ -24,7 +24,7 @@ use crate::error::{Result, create_busy_error, create_progress_error};
 use crate::io::{NEXT_TICK, RequestId, Timestamp};
 use crate::leader::atomic::Participant;
 use crate::leader::custody::Inbox;
-use crate::leader::failure::{Failure, check_length};
+use crate::leader::failure::{Failure, RESHARD_REASON, check_length};
 use crate::leader::tail::{
     Completion, Proposal, REQUEST_OVERHEAD_BYTES, StoredRestore, Tail, Writer, refuse_during_restore,
 };
@@ -197,6 +197,9 @@ fn propose_page(
     let refuse = |message| Err(Failure::Confirmed(RequestError::Invalid(message)));
     if let Some(RecordCursor { partition, key }) = start_after {
         check_length("the cursor", partition.len() + key.len(), PARTITION_BYTES_MAX + KEY_BYTES_MAX)?;
+    }
+    if !context.map.serves_records(shard.id) {
+        return Err(Failure::Immediate(create_busy_error(RESHARD_REASON)));
     }
     refuse_during_restore(&tail.read(shard), StoredRestore::is_loading)?;
     tail.seal_history();

@@ -57,7 +57,10 @@ impl Calls {
         if searched_indexes.start > 0 || searched_indexes.end < result_count {
             context.respond(
                 request,
-                Response::Jobs(JobResponse::CallPending { searched_indexes, history: context.get_history_id() }),
+                Response::Jobs(JobResponse::CallPending {
+                    searched_indexes,
+                    continuity_id: context.get_continuity_id(),
+                }),
             );
         } else if shard.ledger.is_abandoned(job) {
             context.refuse(request, RequestError::JobAbandoned);
@@ -83,7 +86,7 @@ impl Calls {
                         request,
                         Response::Jobs(JobResponse::CallPending {
                             searched_indexes: 0..calls.next_index,
-                            history: context.get_history_id(),
+                            continuity_id: context.get_continuity_id(),
                         }),
                     );
                 }

@@ -37,6 +37,13 @@ const RUNNING_PROGRAMS_PER_NODE_MAX: u64 = 4096;
 /// (journal/decisions/large-jobs.md).
 const LARGE_JOB_LAUNCHES_PER_NODE: u64 = 32_768;
 const LARGE_JOB_RUNNING_PROGRAMS_PER_NODE_MAX: u64 = 1024;
+/// The same for a colocated job. It yields to other jobs, and needs this many to fill a core between hosts
+/// (journal/decisions/sweeps.md).
+const LARGE_COLOCATED_JOB_RUNNING_PROGRAMS_PER_NODE_MAX: u64 = 2048;
+/// A colocated job with more launches per node yields to other jobs (see `SweepPacer`).
+const YIELDING_LAUNCHES_PER_NODE: u64 = 1024;
+/// For all yielding jobs of a home.
+const YIELDING_STARTS_PER_STEP: u64 = 2;
 /// If the next input is not resident, this many are loaded.
 const PREFETCHED_INPUT_COUNT: usize = 64;
 const ATTEMPTS_PER_STEP: usize = 16;
@@ -73,14 +80,18 @@ pub(crate) struct Launcher {
     last_job: JobNumber,
 }
 
-/// Returns how many programs of a job may run at a home at which the job has `launched_count` launches.
-fn compute_running_limit(launched_count: u64, map: &ClusterMap) -> u64 {
+/// Returns how many programs of `job` may run at a home at which it has `launched_count` launches.
+fn compute_running_limit(job: JobNumber, launched_count: u64, map: &ClusterMap) -> u64 {
     // The children of a single tree cannot spread over the other homes of the node.
     if launched_count == 1 {
         return RUNNING_PROGRAMS_PER_NODE_MAX;
     }
     let is_large = launched_count > map.scale_to_shard(LARGE_JOB_LAUNCHES_PER_NODE);
-    map.scale_to_shard(if is_large { LARGE_JOB_RUNNING_PROGRAMS_PER_NODE_MAX } else { RUNNING_PROGRAMS_PER_NODE_MAX })
+    map.scale_to_shard(match (is_large, job.is_colocated()) {
+        (true, true) => LARGE_COLOCATED_JOB_RUNNING_PROGRAMS_PER_NODE_MAX,
+        (true, false) => LARGE_JOB_RUNNING_PROGRAMS_PER_NODE_MAX,
+        (false, _) => RUNNING_PROGRAMS_PER_NODE_MAX,
+    })
 }
 
 impl Launcher {
@@ -216,7 +227,7 @@ impl Launcher {
         services: &LeaderServices,
         shard: &Shard,
         inbox: &mut Inbox,
-        context: &Context,
+        context: &mut Context,
     ) -> Result<bool> {
         for program in std::mem::take(&mut inbox.suspended_launches) {
             let levels = shard.ledger.forks.get(&program.job).into_iter().flat_map(|forks| &forks.queued_serials);
@@ -227,6 +238,7 @@ impl Launcher {
             self.watch_deadlines(program.job, [serials], shard)?;
         }
         let mut has_started = self.start_expired_calls(shard, inbox, context)?;
+        let mut yielding_start_count = 0;
         for _ in 0..ATTEMPTS_PER_STEP {
             let later_jobs = self.backlogs.range((Bound::Excluded(self.last_job), Bound::Unbounded));
             let mut jobs = later_jobs.chain(&self.backlogs);
@@ -238,7 +250,7 @@ impl Launcher {
             let priority = shard.ledger.job_flags.get_priority(job);
             // More programs would only join the queue of a bottleneck, and push the ghosts there out of memory.
             let has_capacity = !services.quotas.is_exceeded(job, &context.memory)
-                && running_count < compute_running_limit(progress.launched_count, &context.map)
+                && running_count < compute_running_limit(job, progress.launched_count, &context.map)
                 && !context.priorities.is_throttled(priority)
                 && context.memory.can_start_program(context.priorities.count_lower_priorities(priority))
                 && inbox.count_runnable_queues(job) < RUNNABLE_COUNT_MAX;
@@ -247,7 +259,16 @@ impl Launcher {
                 || shard.ledger.job_flags.is_cancelled(job)
                 || (running_count < self.windows.get(&job).map_or(INITIAL_WINDOW, |window| window.size)
                     && context.memory.locks.is_below_limit());
-            if is_admitted
+            let is_draining =
+                *is_atomic && context.map.get_reshard_phase() >= Some(meshvm_protocol::ReshardPhase::Draining);
+            let is_yielding = job.is_colocated()
+                && progress.launched_count > context.map.scale_to_shard(YIELDING_LAUNCHES_PER_NODE)
+                && context.sweep_pacer.is_yielding(priority, context.now);
+            let is_paced = is_yielding
+                && (yielding_start_count == YIELDING_STARTS_PER_STEP || !context.sweep_pacer.has_credit(context.now));
+            if !is_draining
+                && !is_paced
+                && is_admitted
                 && (has_capacity || (running_count < GUARANTEED_PROGRAM_COUNT && context.memory.inbox.is_below_limit()))
                 && self.prefetch_inputs(job, shard, context)
             {
@@ -256,6 +277,10 @@ impl Launcher {
                 let image = read_child_start(program, shard)?;
                 let state = State { image, input: self.take_input(program, shard, context)?, ..State::default() };
                 has_started = true;
+                if is_yielding {
+                    yielding_start_count += 1;
+                    context.sweep_pacer.record_start(context.now);
+                }
                 inbox.enqueue(self.dequeue(program, depth, state, shard, context)?);
             } else if self.backlogs.len() == 1 {
                 break;

@@ -26,11 +26,11 @@ pub(crate) struct LaunchBatch {
     pub job: JobNumber,
     pub definition: Option<JobDefinition>,
     pub launches: Vec<Launch>,
-    pub origin: LaunchOrigin,
+    pub kind: LaunchKind,
 }
 
 /// See `JobRequest::Launch` and `Call` for the fields.
-pub(crate) enum LaunchOrigin {
+pub(crate) enum LaunchKind {
     Run { run_id: Option<u64> },
     Call { start_timeout: Option<Duration> },
 }
@@ -40,7 +40,7 @@ impl Launcher {
     pub(crate) fn handle_launches(
         &self,
         request: Option<RequestId>,
-        LaunchBatch { job, definition, launches, origin }: LaunchBatch,
+        LaunchBatch { job, definition, launches, kind }: LaunchBatch,
         services: &mut LeaderServices,
         tail: &mut Tail,
         shard: &Shard,
@@ -111,7 +111,7 @@ impl Launcher {
             }
         }
         let mut new_count = new_launches.len() as u64;
-        if let LaunchOrigin::Run { run_id: Some(run_id) } = origin {
+        if let LaunchKind::Run { run_id: Some(run_id) } = kind {
             let key = keys::encode_launch_count(job, run_id);
             new_count += reader.get_inline(&key)?.map_or(Ok(0), decode::<u64>)?;
             if !new_launches.is_empty() {
@@ -128,7 +128,7 @@ impl Launcher {
             let only_deletes = loaded_job.is_some_and(|loaded_job| loaded_job.module.only_deletes());
             check_disk_space(shard.id, if only_deletes { SpaceUse::Programs } else { SpaceUse::NewData }, context)?;
         }
-        if let (LaunchOrigin::Call { start_timeout }, Some(launch)) = (origin, new_launches.first()) {
+        if let (LaunchKind::Call { start_timeout }, Some(launch)) = (kind, new_launches.first()) {
             if start_timeout != Some(Duration::ZERO)
                 && !services.call_admission.admit_call(job, self.estimate_wait(job, context.now), context.now)
             {

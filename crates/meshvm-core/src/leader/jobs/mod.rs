@@ -18,16 +18,18 @@ mod trace_requests;
 
 pub(crate) use self::calls::{Calls, WaitingCall};
 pub(crate) use self::catalog::{
-    LeaderProcess, decide_catalog_request, decide_definition_request, decode_job, read_last_job,
+    AssignedJobs, LeaderProcess, decide_catalog_request, decide_definition_request, decode_job, read_last_job,
 };
 pub(crate) use self::combined_values::{read_combined_values, read_unfolded_results};
 pub(crate) use self::delays::{DelayMonitor, announce_delay};
 pub(crate) use self::id_blocks::{decode_shard_id_block, read_id_block, store_id_block};
 pub(crate) use self::launch_queries::{read_definition, read_launches};
 pub(crate) use self::launcher::Launcher;
-pub(crate) use self::launches::{LaunchBatch, LaunchOrigin};
+pub(crate) use self::launches::{LaunchBatch, LaunchKind};
 pub(crate) use self::purge::Purger;
 pub(crate) use self::results::{ResultReaders, find_result_end};
 pub(crate) use self::retained_inputs::{read_retained_input, read_retained_launches};
-pub(crate) use self::retry_origins::{list_retry_origins, store_retry_origins};
+pub(crate) use self::retry_origins::{
+    list_retry_origins, read_retry_origins, store_retry_origins, write_retry_origins,
+};
 pub(crate) use self::trace_requests::answer_trace_request;

@@ -6,7 +6,7 @@
 use std::ops::{ControlFlow, Range};
 
 use meshvm_protocol::{
-    BATCH_BYTES, JobNumber, JobResponse, LAUNCH_PAGE_LENGTH, PageOrigin, ProgramResult, RequestError, Response,
+    BATCH_BYTES, JobNumber, JobResponse, LAUNCH_PAGE_LENGTH, PageVersion, ProgramResult, RequestError, Response,
 };
 
 use crate::context::Context;
@@ -83,11 +83,11 @@ impl Reader {
         if results.is_empty() && shard.ledger.is_abandoned(self.job) {
             context.refuse(self.request, RequestError::JobAbandoned);
         } else {
-            let history = context.get_history_id();
+            let continuity_id = context.get_continuity_id();
             let receipt = shard.create_receipt(&context.receipt_key, context.founding);
             context.respond(
                 self.request,
-                Response::Jobs(JobResponse::Results(results, Some(PageOrigin { history, receipt }))),
+                Response::Jobs(JobResponse::Results(results, Some(PageVersion { continuity_id, receipt }))),
             );
         }
         Ok(())

@@ -17,6 +17,12 @@ use crate::store::{Memtable, TableReader, keys};
 /// Returns the writes that store `origins`.
 pub(crate) fn store_retry_origins(origins: &[RetryOrigin], tail: &Tail) -> Result<Memtable, Failure> {
     let mut writes = Memtable::default();
+    write_retry_origins(origins, tail, &mut writes);
+    check_length("the batch of retry origins", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
+    Ok(writes)
+}
+
+pub(crate) fn write_retry_origins(origins: &[RetryOrigin], tail: &Tail, writes: &mut Memtable) {
     for origin @ &RetryOrigin { retry, retry_of, is_separate } in origins {
         for (job, other_job) in [(retry_of, retry)].into_iter().chain(is_separate.then_some((retry, retry_of))) {
             // Nothing would remove the key after the purge.
@@ -25,8 +31,20 @@ pub(crate) fn store_retry_origins(origins: &[RetryOrigin], tail: &Tail) -> Resul
             }
         }
     }
-    check_length("the batch of retry origins", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
-    Ok(writes)
+}
+
+/// Returns those that name `job`, or all.
+pub(crate) fn read_retry_origins(job: Option<JobNumber>, reader: &TableReader<'_>) -> Result<Vec<RetryOrigin>> {
+    let mut origins = Vec::new();
+    reader.scan(
+        &job.map_or_else(keys::get_retry_origin_prefix, keys::encode_retry_origin_prefix),
+        &[],
+        |_, value| {
+            origins.push(decode(value.expect_inline())?);
+            Ok(ControlFlow::Continue(()))
+        },
+    )?;
+    Ok(origins)
 }
 
 /// See `JobRequest::ListRetryOrigins`.
@@ -36,20 +54,14 @@ pub(crate) fn list_retry_origins(
     reader: &TableReader<'_>,
 ) -> Result<Vec<RetryOrigin>> {
     let (jobs_without_history, mut origins) = (list_incomplete_jobs(shard)?, Vec::new());
-    reader.scan(
-        &job.map_or_else(keys::get_retry_origin_prefix, keys::encode_retry_origin_prefix),
-        &[],
-        |_, value| {
-            let origin: RetryOrigin = decode(value.expect_inline())?;
-            // A separate retry passes the programs on to its own retries, which may have written instead.
-            if origin.is_separate
-                || read_span(origin.retry, reader)?.is_some()
-                || jobs_without_history.contains(&origin.retry.0)
-            {
-                origins.push(origin);
-            }
-            Ok(ControlFlow::Continue(()))
-        },
-    )?;
+    for origin in read_retry_origins(job, reader)? {
+        // A separate retry passes the programs on to its own retries, which may have written instead.
+        if origin.is_separate
+            || read_span(origin.retry, reader)?.is_some()
+            || jobs_without_history.contains(&origin.retry.0)
+        {
+            origins.push(origin);
+        }
+    }
     Ok(origins)
 }

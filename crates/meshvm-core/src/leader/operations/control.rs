@@ -2,13 +2,13 @@
 
 use meshvm_protocol::{
     ControlRequest, Epoch, OPERATION_PAGE_LENGTH_MAX, OPERATION_PLAN_BYTES_MAX, Operation, OperationDefinition,
-    OperationKind, OperationOutcome, OperationResponse, OperationState, UrlAccess,
+    OperationKind, OperationOutcome, OperationResponse, OperationState, SHARDS_PER_NODE_MAX, UrlAccess,
 };
 
 use super::locations::{change_location, read_locations, require_location};
 use super::records::{
-    create_conflict_failure, find_operation, get_unix_time_ms, list_active_operations, list_operations, read_operation,
-    write_operation,
+    create_conflict_failure, find_operation, get_unix_time_ms, list_active_operations, list_operations,
+    list_unfinished_operations, read_operation, write_operation,
 };
 use crate::context::Context;
 use crate::leader::failure::{Failure, check_length, create_invalid_failure};
@@ -46,11 +46,16 @@ pub(crate) fn decide_control_request(
             OperationResponse::Operations(list_operations(reader, &first_key[..1], &first_key, count_max)?)
         }
         ControlRequest::ListActive => OperationResponse::Operations(list_active_operations(reader)?),
-        ControlRequest::Cancel(id, kind) => cancel_operation(read_operation(reader, &id)?, kind, writes)?.into(),
+        ControlRequest::Cancel(id, kind) => {
+            let mut operation = read_operation(reader, &id)?;
+            operation.is_committed |=
+                kind == OperationKind::Reshard && context.map.get_layout().operation_nonce == operation.nonce;
+            cancel_operation(operation, kind, writes)?.into()
+        }
     })
 }
 
-fn start_operation(
+pub(super) fn start_operation(
     id: String,
     nonce: u64,
     definition: OperationDefinition,
@@ -65,6 +70,9 @@ fn start_operation(
     check_length("the plan of the operation", definition.plan.len(), OPERATION_PLAN_BYTES_MAX)?;
     let location = definition.url.as_ref().map(|url| require_location(reader, url)).transpose()?;
     check_exclusion(&definition, reader)?;
+    if definition.kind == OperationKind::Reshard {
+        check_reshard(&definition.plan, reader, context)?;
+    }
     let order_key = keys::encode_operation_order(u64::MAX);
     let latest = list_operations(reader, &order_key[..1], &order_key, 1)?.pop();
     let operation = Operation {
@@ -91,8 +99,7 @@ fn start_operation(
 }
 
 fn check_exclusion(definition: &OperationDefinition, reader: &TableReader<'_>) -> Result<(), Failure> {
-    let mut others = list_active_operations(reader)?;
-    others.retain(|other| !matches!(other.state, OperationState::Ended(_)));
+    let others = list_unfinished_operations(reader)?;
     if others.len() >= ACTIVE_OPERATION_COUNT_MAX {
         return Err(create_conflict_failure(format!("{ACTIVE_OPERATION_COUNT_MAX} operations are running, the limit")));
     }
@@ -132,5 +139,20 @@ fn cancel_operation(
             Ok(operation)
         }
         OperationState::Aborting(_) | OperationState::Ended(_) => Ok(operation),
+    }
+}
+
+fn check_reshard(plan: &str, reader: &TableReader<'_>, context: &Context) -> Result<(), Failure> {
+    let count_max = SHARDS_PER_NODE_MAX * context.map.members.len() as u32;
+    if !plan.parse().is_ok_and(|shard_count| (1..=count_max).contains(&shard_count)) {
+        return Err(create_invalid_failure(format!(
+            "the shard count is {plan}, but must be between 1 and {count_max}, which is {SHARDS_PER_NODE_MAX} per node"
+        )));
+    }
+    match list_unfinished_operations(reader)?.iter().find(|other| other.definition.kind == OperationKind::Reshard) {
+        Some(Operation { id, .. }) => Err(create_conflict_failure(format!(
+            "the reshard {id:?} is running; wait for that operation, or cancel it"
+        ))),
+        None => Ok(()),
     }
 }

@@ -5,9 +5,11 @@ mod control;
 mod coordination;
 mod locations;
 mod records;
+mod reshards;
 
 pub(crate) use self::control::decide_control_request;
 pub(crate) use self::coordination::decide_coordinator_request;
+pub(crate) use self::reshards::{ReshardOperation, fail_reshard, find_reshard, start_automatic_reshard};
 use crate::error::Result;
 use crate::state::Shard;
 use crate::store::keys;

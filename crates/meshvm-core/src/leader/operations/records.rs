@@ -57,3 +57,9 @@ pub(super) fn create_conflict_failure(message: String) -> Failure {
 pub(super) fn get_unix_time_ms(context: &Context) -> u64 {
     (context.config.clock_origin + context.now.0).as_millis() as u64
 }
+
+pub(super) fn list_unfinished_operations(reader: &TableReader<'_>) -> Result<Vec<Operation>, Failure> {
+    let mut operations = list_active_operations(reader)?;
+    operations.retain(|operation| !matches!(operation.state, meshvm_protocol::OperationState::Ended(_)));
+    Ok(operations)
+}

@@ -26,7 +26,7 @@ use crate::io::{RequestId, Timestamp};
 use crate::leader::atomic::Participant;
 use crate::leader::custody::Inbox;
 use crate::leader::failure::{
-    Failure, check_disk_space, check_length, check_shard, create_invalid_failure, create_quota_failure,
+    Failure, RESHARD_REASON, check_disk_space, check_length, check_shard, create_invalid_failure, create_quota_failure,
 };
 use crate::leader::tail::{BatchVersion, REQUEST_BYTES_MAX, Tail};
 use crate::locks::{Access, LockTable, Owner};
@@ -649,6 +649,10 @@ fn find_youngest_holder(records: &[Record], locks: &mut LockTable) -> Result<Opt
 
 /// Writes nothing for a batch that was applied before, so a delayed copy cannot undo a later correction.
 fn propose_import(batch: ImportBatch, tail: &mut Tail, shard: &Shard, context: &mut Context) -> Result<()> {
+    if !context.map.serves_records(shard.id) {
+        context.refuse(batch.request, create_busy_error(RESHARD_REASON));
+        return Ok(());
+    }
     let mut writes = Memtable::default();
     let Some(next_index) = batch.read_next_index(tail, shard)? else {
         tail.write_and_respond(
@@ -711,6 +715,17 @@ fn propose_import(batch: ImportBatch, tail: &mut Tail, shard: &Shard, context: &
 }
 
 /// Returns how many records of the import's next batch are merged already.
+/// Returns `None` unless the import is open.
+pub(crate) fn read_import_position(
+    import_id: u128,
+    tail: &Tail,
+    shard: &Shard,
+) -> Result<Option<meshvm_protocol::ImportPosition>> {
+    let row_index = read_merged_count(import_id, tail, shard)? as u64;
+    Ok(read_next_batch_index(import_id, tail, shard)?
+        .map(|batch_index| meshvm_protocol::ImportPosition { batch_index, row_index }))
+}
+
 fn read_merged_count(import_id: u128, tail: &Tail, shard: &Shard) -> Result<usize> {
     let Some(mut position) = tail.read(shard).get_inline(&keys::encode_import(import_id))? else {
         return Ok(0);

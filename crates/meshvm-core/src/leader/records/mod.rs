@@ -8,5 +8,6 @@ mod reads;
 mod writers;
 
 pub(crate) use self::imported_files::{ImportedFile, import_file};
-pub(crate) use self::imports::{ImportBatch, Imports, open_import};
+pub(crate) use self::imports::{ImportBatch, Imports, open_import, read_import_position};
 pub(crate) use self::reads::{Reads, check_cursor, measure_record};
+pub(crate) use self::writers::{adopt_writers, list_writers};

@@ -67,6 +67,27 @@ pub(super) fn admit_writer(
     Ok(closed_ids)
 }
 
+pub(crate) fn list_writers(reader: &TableReader<'_>) -> Result<Vec<WriterEpoch>> {
+    let (prefix, mut tokens) = (keys::encode_writer(""), Vec::new());
+    reader.scan(&prefix, &[], |key, value| {
+        let writer = String::from_utf8_lossy(&key[prefix.len()..]).into_owned();
+        tokens.push(WriterEpoch { writer, epoch: decode::<StoredWriter>(value.expect_inline())?.epoch });
+        Ok(ControlFlow::Continue(()))
+    })?;
+    Ok(tokens)
+}
+
+/// Raises the epochs of a shard that has had no import.
+pub(crate) fn adopt_writers(tokens: Vec<WriterEpoch>, writes: &mut Memtable, reader: &TableReader<'_>) -> Result<()> {
+    for WriterEpoch { writer, epoch } in tokens {
+        let key = keys::encode_writer(&writer);
+        if reader.get_inline(&key)?.map(decode::<StoredWriter>).transpose()?.is_none_or(|stored| stored.epoch < epoch) {
+            writes.put(key, encode(&StoredWriter { epoch, import_ids: Vec::new() })[..].into());
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn new_writer_is_refused_at_the_limit_and_a_known_one_is_not() {
     let (mut stored, copy) = (Memtable::default(), crate::store::PartitionCopy::default());

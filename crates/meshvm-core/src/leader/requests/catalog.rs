@@ -19,7 +19,7 @@ impl Leader {
         context: &mut Context,
     ) -> Result<(), Failure> {
         StoredRestore::check_catalog_request(&self.tail.read(shard), &request)?;
-        let process = LeaderProcess { boot_id: context.boot_id, history: context.get_history_id() };
+        let process = LeaderProcess { boot_id: context.boot_id, continuity_id: context.get_continuity_id() };
         let may_add_job = matches!(
             request,
             CatalogRequest::CreateJob { .. } | CatalogRequest::Submission { request: SubmissionRequest::Open(_), .. }

@@ -41,7 +41,8 @@ impl Leader {
                 FeedResponse::Usages(maintenance.usages.clone())
             }
             (false, FeedRequest::Open { feed, position }) => {
-                let opening = open_feed(feed, position, &self.participant.locks, tail, shard)?;
+                let opening =
+                    open_feed(feed, position, context.map.is_retired(shard.id), &self.participant.locks, tail, shard)?;
                 maintenance.record_read(feed, opening.position);
                 if position.is_none() {
                     maintenance.delay_expiry(feed, tail, context.now);

@@ -1,7 +1,7 @@
 //! Dispatches the requests about the programs of a job on a data shard.
 
 use meshvm_protocol::{
-    Call, HistoryId, HistoryRequest, HistoryResponse, JobNumber, JobRequest, JobResponse, RequestError, Response,
+    Call, ContinuityId, HistoryRequest, HistoryResponse, JobNumber, JobRequest, JobResponse, RequestError, Response,
     SpaceUse, StopWait, UndoMode, UndoRequest,
 };
 
@@ -12,7 +12,7 @@ use crate::leader::Leader;
 use crate::leader::failure::{Failure, check_disk_space, create_invalid_failure};
 use crate::leader::history::{HistoryNeeds, list_incomplete_jobs, read_program_ids, read_writes};
 use crate::leader::jobs::{
-    LaunchBatch, LaunchOrigin, WaitingCall, answer_trace_request, find_result_end, list_retry_origins,
+    LaunchBatch, LaunchKind, WaitingCall, answer_trace_request, find_result_end, list_retry_origins,
     read_combined_values, read_definition, read_id_block, read_launches, read_retained_launches, read_unfolded_results,
     store_id_block, store_retry_origins,
 };
@@ -43,15 +43,15 @@ impl Leader {
         context: &mut Context,
     ) -> Result<(), Failure> {
         match request {
-            JobRequest::Launch { job, definition, launches, run_id, planned_count, confirmed_history } => {
-                if let Some(history) = confirmed_history
-                    && let Some(response) = self.check_job_confirmation(job, false, history, shard, context)?
+            JobRequest::Launch { job, definition, launches, run_id, planned_count, confirmed_continuity_id } => {
+                if let Some(continuity_id) = confirmed_continuity_id
+                    && let Some(response) = self.check_job_confirmation(job, false, continuity_id, shard, context)?
                 {
                     context.respond(id, response);
                     return Ok(());
                 }
                 self.get_remote_inputs().expect_programs(planned_count, context);
-                let batch = LaunchBatch { job, definition, launches, origin: LaunchOrigin::Run { run_id } };
+                let batch = LaunchBatch { job, definition, launches, kind: LaunchKind::Run { run_id } };
                 self.launcher.handle_launches(Some(id), batch, services, &mut self.tail, shard, context)?;
             }
             JobRequest::Call(call) => self.handle_call(id, *call, services, shard, context)?,
@@ -173,21 +173,21 @@ impl Leader {
         Ok(())
     }
 
-    /// Returns `UnknownJob` if this home lacks `job`, and the request `lacks_definition` or `history` is not the current one.
+    /// Returns `UnknownJob` if this home lacks `job`, and the request `lacks_definition` or `continuity_id` is not the current one.
     fn check_job_confirmation(
         &self,
         job: JobNumber,
         lacks_definition: bool,
-        history: HistoryId,
+        continuity_id: ContinuityId,
         shard: &Shard,
         context: &Context,
     ) -> Result<Option<Response>, Failure> {
         // An abandoned job launches nothing in any case.
-        let current_history = context.get_history_id().filter(|_| !shard.ledger.is_abandoned(job));
-        let may_be_lost = current_history.is_some() && current_history != history;
+        let current_continuity_id = context.get_continuity_id().filter(|_| !shard.ledger.is_abandoned(job));
+        let may_be_lost = current_continuity_id.is_some() && current_continuity_id != continuity_id;
         let is_unknown = (lacks_definition || may_be_lost)
             && self.tail.read(shard).get(&keys::encode_job_definition(job))?.is_none();
-        Ok(is_unknown.then_some(Response::Jobs(JobResponse::UnknownJob { history: current_history })))
+        Ok(is_unknown.then_some(Response::Jobs(JobResponse::UnknownJob { continuity_id: current_continuity_id })))
     }
 
     fn handle_call(
@@ -199,15 +199,14 @@ impl Leader {
         context: &mut Context,
     ) -> Result<(), Failure> {
         let has_large_input = call.has_large_input();
-        let Call { job, launch, definition, searched_indexes, history, start_timeout } = call;
-        if let Some(response) = self.check_job_confirmation(job, definition.is_none(), history, shard, context)? {
+        let Call { job, launch, definition, searched_indexes, continuity_id, start_timeout } = call;
+        if let Some(response) = self.check_job_confirmation(job, definition.is_none(), continuity_id, shard, context)? {
             context.respond(request, response);
             return Ok(());
         }
         let program_id = launch.program_id.clone();
         services.call_admission.record_call(job, context.now);
-        let batch =
-            LaunchBatch { job, definition, launches: vec![launch], origin: LaunchOrigin::Call { start_timeout } };
+        let batch = LaunchBatch { job, definition, launches: vec![launch], kind: LaunchKind::Call { start_timeout } };
         if has_large_input {
             return self
                 .launcher
@@ -215,7 +214,7 @@ impl Leader {
                 .map(drop);
         }
         let is_new = self.launcher.handle_launches(None, batch, services, &mut self.tail, shard, context)? > 0;
-        let searched_indexes = searched_indexes.filter(|_| history == context.get_history_id());
+        let searched_indexes = searched_indexes.filter(|_| continuity_id == context.get_continuity_id());
         Ok(self.calls.add_call(WaitingCall { request, job, program_id, is_new, searched_indexes }, shard, context)?)
     }
 

@@ -8,9 +8,11 @@ mod feeds;
 mod jobs;
 mod operations;
 mod records;
+mod resharding;
 
 use meshvm_protocol::{JobRequest, OperationRequest, RecordRequest, RequestError, Response, ShardId, ShardRequest};
 
+pub(crate) use self::resharding::ReshardState;
 use super::Leader;
 use super::export::{check_catalog_fence, get_or_create_catalog_id};
 use super::failure::{Failure, create_invalid_failure};
@@ -76,11 +78,23 @@ impl Leader {
             context.respond(id, Response::FoundingId(founding));
             return Ok(());
         }
+        self.admit_during_reshard(&request, shard, context)?;
         self.admit_request(&request, shard, context)?;
         let is_metadata_shard = shard.id == ShardId::METADATA;
         match request {
             ShardRequest::Operations(request) => self.handle_operation_request(id, request, shard, context),
             ShardRequest::Feeds(request) => self.handle_feed_request(id, request, shard, context),
+            ShardRequest::HoldLayout(hold_id) => {
+                self.layout_holds.retain(|_, expiry| *expiry > context.now);
+                self.layout_holds.insert(hold_id, context.now + meshvm_protocol::LAYOUT_HOLD_DURATION);
+                context.respond(id, Response::Done);
+                Ok(())
+            }
+            ShardRequest::ReleaseLayout(hold_id) => {
+                self.layout_holds.remove(&hold_id);
+                context.respond(id, Response::Done);
+                Ok(())
+            }
             ShardRequest::GetCatalogId if is_metadata_shard => {
                 let response = Response::CatalogId(get_or_create_catalog_id(&mut self.tail, shard, context)?);
                 self.tail.respond_after_commit(id, response, 0, context);

@@ -29,7 +29,7 @@ pub(super) fn get_admission(request: &RecordRequest) -> Admission {
 
 /// The high half of `import_id` is the applied index at its opening. A log index names the last recovery that has restarted
 /// its shard, and that voids the import's receipts.
-fn refuse_recovered_import(import_id: u128, shard: &Shard) -> Result<(), Failure> {
+pub(super) fn refuse_recovered_import(import_id: u128, shard: &Shard) -> Result<(), Failure> {
     if Incarnation::from_number((import_id >> 64) as u64) < Incarnation::from_number(shard.applied.index) {
         return Err(Failure::Confirmed(RequestError::ImportLost(shard.id)));
     }

@@ -65,7 +65,8 @@ pub(crate) enum Completion {
         new_count: u64,
     },
     Stop(StopCompletion),
-    Result(Inbound, ProgramKey, ProgramEnd),
+    /// Without a transfer for `Command::LocalResult`.
+    Result(Option<Inbound>, ProgramKey, ProgramEnd),
     /// With the parent.
     Fork(Inbound, ProgramKey),
     /// With the parent.
@@ -91,8 +92,8 @@ impl Completion {
     pub(super) fn get_inbound(&self) -> Option<&Inbound> {
         match self {
             Self::Stop(stop) => stop.inbound.as_ref(),
-            Self::Result(inbound, ..)
-            | Self::Fork(inbound, _)
+            Self::Result(inbound, ..) => inbound.as_ref(),
+            Self::Fork(inbound, _)
             | Self::ChildResult(inbound, _)
             | Self::Release(inbound)
             | Self::Decision(DecisionCompletion { inbound, .. }) => Some(inbound),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshvm_protocol::{BlockEnd, BlockPosition, CutId, FeedDefinition, FeedId, FeedPosition, RecordCursor};
+use meshvm_protocol::{BlockEnd, BlockPosition, CutId, FeedDefinition, FeedId, FeedPosition, RecordCursor, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::{Proposal, Tail};
@@ -89,6 +89,8 @@ pub(crate) struct ShardFeeds {
     pub obsolete_snapshots: Vec<FeedId>,
     /// Only later blocks of the history can have anything that was kept for a feed. `None` if no block has.
     pub last_released_block: Option<BlockPosition>,
+    /// The first shard of the target of a reshard, and the position after which its copy needs the keys of all writes.
+    pub reshard_watermark: Option<(ShardId, BlockPosition)>,
 }
 
 impl ShardFeeds {
@@ -105,7 +107,11 @@ impl ShardFeeds {
 
     /// The blocks of the history after this must stay as they are.
     pub(crate) fn find_lowest_watermark(&self) -> Option<BlockPosition> {
-        self.feeds.iter().map(|feed| feed.watermark.position).min()
+        self.feeds
+            .iter()
+            .map(|feed| feed.watermark.position)
+            .chain(self.reshard_watermark.map(|(_, position)| position))
+            .min()
     }
 
     pub(crate) fn has_data(&self) -> bool {

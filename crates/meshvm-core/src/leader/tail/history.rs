@@ -127,7 +127,9 @@ impl Tail {
 
     /// Returns the author of an import's writes, if the history needs their keys.
     pub(super) fn find_untracked_author(&self, shard: &Shard) -> Result<Option<Author>> {
-        if !has_earlier_changes(self.proposals.has_open_history(), &self.read(shard))? {
+        if self.feeds.reshard_watermark.is_none()
+            && !has_earlier_changes(self.proposals.has_open_history(), &self.read(shard))?
+        {
             return Ok(None);
         }
         let is_restore = StoredRestore::read(&self.read(shard))?.is_some_and(StoredRestore::is_loading);
@@ -205,7 +207,7 @@ impl Tail {
     }
 
     fn get_block_time(&self, context: &Context) -> Option<u64> {
-        (!self.feeds.feeds.is_empty()).then(|| self.feed_clock.read_ms(context.now))
+        self.feeds.find_lowest_watermark().map(|_| self.feed_clock.read_ms(context.now))
     }
 
     /// For writes that are not a program's. Those of a feed keep their values. The others keep their keys if `needs_keys`.

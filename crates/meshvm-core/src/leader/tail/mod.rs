@@ -225,6 +225,18 @@ impl Tail {
         self.proposals.expose_writes(writes, context);
     }
 
+    /// Adds the writes of a reshard to a shard that serves no records. They are no change for the history, a cut or a feed.
+    pub(crate) fn propose_relocation(&mut self, writes: Memtable, completion: Completion, context: &Context) {
+        debug_assert!(
+            !context.map.get_layout().has_shard(self.shard)
+                || writes.iter_from(&[]).all(|(key, _)| !crate::store::keys::is_record(key))
+        );
+        let reservation =
+            Some(context.memory.uncommitted_requests.reserve(REQUEST_OVERHEAD_BYTES + 2 * writes.memory_bytes()));
+        let proposal = Proposal { writes, completion, reservation, decision_clock: None };
+        self.append_command(proposal, context, |_, writes| Command::Write(writes));
+    }
+
     pub(crate) fn propose_writes(&mut self, proposal: Proposal, shard: &Shard, context: &mut Context) -> Result<()> {
         self.propose(proposal, shard, context, |_, writes| Command::Write(writes))
     }
@@ -288,6 +300,7 @@ impl Tail {
     pub(crate) fn update_ledger(&mut self, command: &Command<'_>, completion: Completion) {
         match *command {
             Command::CancelJob { job, closes } => self.job_flags.cancel(job, closes),
+            Command::MergeJobFlags(ref flags) => self.job_flags.merge_flags(flags),
             Command::SealJob(job) => self.job_flags.seal(job),
             Command::ScheduleJob(job, schedule) => self.job_flags.advance_schedule(job, schedule),
             Command::PurgeJob(job) => self.job_flags.record_purge(job),

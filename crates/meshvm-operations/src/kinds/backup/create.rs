@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meshvm_client::{BackupHeader, BackupSummary, JobPart, JobTally, encode_manifest};
-use meshvm_protocol::{BackupId, CutScope, ErrorKind, JobNumber, NodeId};
+use meshvm_protocol::{BackupId, CutScope, ErrorKind, JobNumber, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::point::{FILE_DIRECTORY, Manifest, PointId, ShardFiles, StoredFile, is_backup_file, list_points};
@@ -26,7 +26,9 @@ struct Plan {
 }
 
 impl Plan {
-    fn create_uploader(&self, cut: &StoredCut, shard_index: usize) -> Uploader {
+    fn create_uploader(&self, cut: &StoredCut, shard: ShardId) -> Uploader {
+        // The index differs from the id after a cancelled reshard, which leaves ids unused.
+        let shard_index = cut.shards.partition_point(|cut| cut.shard <= shard);
         let files = self.earlier_files.get(shard_index).into_iter().flatten();
         let earlier_files = files.map(|file| (file.get_content_name().to_owned(), file.clone())).collect();
         Uploader { directory: self.point.get_cut_directory(cut.attempt), earlier_files }
@@ -91,11 +93,8 @@ pub(crate) async fn coordinate(coordinator: &Coordinator) -> Result<BackupSummar
 
 async fn upload_cut(coordinator: &Coordinator, cut: &StoredCut, plan: &Plan) -> Result<Manifest> {
     let upload_jobs = async |step_name, parts: Vec<JobPart>| {
-        let create_task = |part: JobPart| UploadJobs {
-            uploader: plan.create_uploader(cut, part.get_shard().0 as usize),
-            cut: cut.id,
-            part,
-        };
+        let create_task =
+            |part: JobPart| UploadJobs { uploader: plan.create_uploader(cut, part.get_shard()), cut: cut.id, part };
         coordinator.run_tasks(step_name, parts.into_iter().map(create_task).collect()).await
     };
     let catalog_part = JobPart::Catalog { version_1_jobs: plan.version_1_jobs.clone() };
@@ -123,7 +122,7 @@ async fn upload_cut(coordinator: &Coordinator, cut: &StoredCut, plan: &Plan) -> 
 
     let map = coordinator.client.fetch_map().await?;
     let tasks = cut.shards.iter().enumerate().map(|(index, &shard_cut)| UploadRecords {
-        uploader: plan.create_uploader(cut, index + 1),
+        uploader: plan.create_uploader(cut, shard_cut.shard),
         cut: shard_cut,
         earlier_node: plan
             .earlier_nodes
@@ -143,9 +142,10 @@ async fn upload_cut(coordinator: &Coordinator, cut: &StoredCut, plan: &Plan) -> 
         shards.push(ShardFiles { node: records.node, runs: records.runs, job_files, launch_file_count });
     }
     Ok(Manifest {
-        header: BackupHeader::new(BackupId(coordinator.operation.nonce.max(1)), shards.len(), tally),
+        header: BackupHeader::new(BackupId(coordinator.operation.nonce.max(1)), &map, tally),
         created_at_ms: coordinator.operation.started_at_ms,
         catalog_files: catalog.files,
+        retired_shard_count: cut.shards.iter().filter(|cut| map.is_retired(cut.shard)).count(),
         shards,
     })
 }

@@ -145,8 +145,11 @@ pub(super) struct Manifest {
     pub header: BackupHeader,
     pub created_at_ms: u64,
     pub catalog_files: Vec<StoredFile>,
-    /// Each has an equal range of the partitions' hashes, in ascending order.
+    /// Those after the retired ones have equal ranges of the partitions' hashes, in ascending order.
     pub shards: Vec<ShardFiles>,
+    /// They have only jobs.
+    #[serde(default)]
+    pub retired_shard_count: usize,
 }
 
 impl ShardFiles {

@@ -43,14 +43,14 @@ struct JobFiles {
     backup: BackupId,
     incarnation: Incarnation,
     format_version: u32,
-    data_shard_count: usize,
+    data_shard_count: Option<usize>,
     files: Vec<StoredFile>,
 }
 
 impl JobFiles {
     fn new(manifest: &Manifest, files: &[StoredFile]) -> Self {
-        let BackupHeader { id: backup, incarnation, format_version, .. } = manifest.header;
-        Self { backup, incarnation, format_version, data_shard_count: manifest.shards.len(), files: files.to_vec() }
+        let BackupHeader { id: backup, incarnation, format_version, data_shard_count, .. } = manifest.header;
+        Self { backup, incarnation, format_version, data_shard_count, files: files.to_vec() }
     }
 }
 
@@ -71,7 +71,7 @@ impl<C> StoredBackup for PointReader<'_, C> {
     }
 
     fn get_data_shard_count(&self) -> Option<usize> {
-        Some(self.jobs.data_shard_count)
+        self.jobs.data_shard_count
     }
 
     fn read_job_blocks(&self) -> impl Stream<Item = ClientResult<Vec<JobEntry>>> {
@@ -122,9 +122,10 @@ impl RestoreSource for PointReader<'_, (&Coordinator, &Manifest)> {
 
     async fn load_records(&self, client: &Client, loaded_shards: &BTreeSet<ShardId>) -> ClientResult<()> {
         let (manifest, load_id) = (self.context.1, self.get_load_id(client).await?);
-        let shard_count = client.map().data_shards().count();
-        let tasks = client.map().data_shards().enumerate().map(|(index, shard)| {
-            let sources = &manifest.shards[list_overlapping_shards(index, shard_count, manifest.shards.len())];
+        let (layout, owners) =
+            (client.map().get_layout(), manifest.shards.get(manifest.retired_shard_count..).unwrap_or_default());
+        let tasks = layout.iter_shards().enumerate().map(|(index, shard)| {
+            let sources = &owners[list_overlapping_shards(index, layout.shard_count as usize, owners.len())];
             let sources =
                 (!loaded_shards.contains(&shard)).then(|| sources.iter().map(|source| source.runs.clone()).collect());
             InstallRecords { backup: self.get_id(), installation_id: load_id, shard, sources }

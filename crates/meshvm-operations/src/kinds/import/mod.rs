@@ -92,7 +92,8 @@ impl StagedRows {
         step: &str,
         create_task: impl Fn(ShardRows) -> T,
     ) -> Result<Vec<(ShardId, O)>> {
-        let (mut shards, mut shard_outputs) = (Vec::from_iter(coordinator.client.map().data_shards()), Vec::new());
+        let (mut shards, mut shard_outputs) =
+            (Vec::from_iter(coordinator.client.map().get_layout().iter_shards()), Vec::new());
         for round in 0.. {
             let splits = Arc::new(self.copies.clone());
             let tasks = shards.iter().map(|&shard| create_task(ShardRows { shard, splits: splits.clone() }));

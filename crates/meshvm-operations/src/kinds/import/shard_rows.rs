@@ -97,22 +97,12 @@ impl ShardRows {
             return None;
         }
         let request = Request::Task(TaskRequest::ReadRun(context.get_generation_id(), id));
-        // A first failure may be that of an idle connection, or the node may have joined after the client's last map.
-        let (mut may_fail, deadline) = (true, Instant::now() + PAGE_TIMEOUT);
-        loop {
-            match context.client.call_member(node, &request, PAGE_TIMEOUT).await {
-                Ok(Response::Operations(OperationResponse::TaskStatus(TaskStatus::Run(page)))) => return Some(page),
-                Ok(Response::Error(RequestError::Busy { .. })) if Instant::now() < deadline => {
-                    sleep(RETRY_DELAY / 8).await
-                }
-                Err(_) if std::mem::take(&mut may_fail) => drop(context.client.fetch_map().await),
-                _ => {
-                    let now = Instant::now();
-                    timeout_times.borrow_mut().extend((now >= deadline).then_some((node, now)));
-                    return None;
-                }
-            }
-        }
+        let (client, deadline) = (&context.client, Instant::now() + PAGE_TIMEOUT);
+        let call_node = async || client.call_member(node, &request, PAGE_TIMEOUT).await;
+        let page = request_page(call_node, async || drop(client.fetch_map().await), deadline).await;
+        let now = Instant::now();
+        timeout_times.borrow_mut().extend((page.is_none() && now >= deadline).then_some((node, now)));
+        page
     }
 
     /// A node that has lost one split has probably lost all.
@@ -121,5 +111,38 @@ impl ShardRows {
         let failed_nodes = list_nodes(&self.splits[split_index]);
         let splits = (0..).zip(self.splits.iter()).filter(|(_, copies)| list_nodes(copies) == failed_nodes);
         MissingSplits(context.node.id, splits.map(|(index, _)| index).collect())
+    }
+}
+
+/// Repeats `call_node` only before `deadline`.
+async fn request_page(
+    call_node: impl AsyncFn() -> Result<Response, String>,
+    refresh_map: impl AsyncFn(),
+    deadline: Instant,
+) -> Option<RunPage> {
+    // A first failure may be that of an idle connection, or the node may have joined after the client's last map.
+    let mut may_fail = true;
+    loop {
+        match call_node().await {
+            Ok(Response::Operations(OperationResponse::TaskStatus(TaskStatus::Run(page)))) => return Some(page),
+            _ if Instant::now() >= deadline => return None,
+            Ok(Response::Error(RequestError::Busy { .. })) => sleep(RETRY_DELAY / 8).await,
+            Err(_) if std::mem::take(&mut may_fail) => refresh_map().await,
+            _ => return None,
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_call_is_repeated_once_unless_it_has_timed_out() {
+    for (call_duration, expected_count) in [(Duration::ZERO, 2), (PAGE_TIMEOUT, 1)] {
+        let call_count = std::cell::Cell::new(0);
+        let call_node = async || {
+            call_count.update(|count| count + 1);
+            sleep(call_duration).await;
+            Err("no response".to_owned())
+        };
+        assert!(request_page(call_node, async || (), Instant::now() + PAGE_TIMEOUT).await.is_none());
+        assert_eq!(call_count.get(), expected_count, "calls of {call_duration:?}");
     }
 }

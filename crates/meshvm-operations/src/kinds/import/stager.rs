@@ -81,7 +81,7 @@ impl<'a> Stager<'a> {
                 file: run_blocking(move || Ok(BlockFile::create(&directory, true)?)).await?,
                 runs: BTreeMap::new(),
             },
-            buffers: vec![Vec::new(); context.client.map().all_shards().count()],
+            buffers: vec![Vec::new(); context.client.map().get_shard_id_end() as usize],
             capacity: 0,
         };
         Ok(Self { context, options, split_index, buffers: Some(buffers), row_count: 0, has_inputs })

@@ -14,15 +14,16 @@ pub(super) async fn launch_partitions(coordinator: &Coordinator, open: &mut Open
     let prefix = open.submission.partition_prefix.clone();
     let prefix = prefix.ok_or_else(|| Error::permanent("the submission has no partition prefix"))?;
     if open.submission.ids.is_none() {
-        let tasks = map.data_shards().map(|shard| ListPartitions {
+        let tasks = map.get_layout().iter_shards().map(|shard| ListPartitions {
             job: open.plan.settings.job,
             shard,
             prefix: prefix.clone(),
         });
         open.record_lists(coordinator, coordinator.run_tasks("list", tasks.collect()).await?).await?;
     }
+    let job = open.plan.settings.job;
     let create_task = |(origin, list): (Option<ShardId>, IdList)| LaunchPartitions {
-        shard: origin.map(|origin| map.locate_id_list(origin)),
+        shard: origin.map(|origin| map.locate_id_list(job, origin)),
         list,
         launcher: open.create_launcher(origin, list.program_count),
     };

@@ -129,3 +129,30 @@ fn floor_of_a_joiner_that_has_lost_its_promotion_counts() {
     assert!(!cluster.can_serve_with(&FOUR_NODES), "floor is {floor:?}, and the write is entry {last_entry:?}");
     assert_eq!(floor, last_entry);
 }
+
+#[test]
+fn floor_of_a_learner_omits_an_entry_that_only_the_leader_has() {
+    let mut cluster = Cluster::elect_first_leader();
+    cluster.add_joiner();
+    cluster.request_change(MembershipChange::SetState(THIRD_NODE, NodeState::Draining));
+    let is_raft_message = |message: &PeerMessage| contains_text(message, "Raft(RaftMessage");
+    cluster.run_nodes_without(&FOUR_NODES, |sender, message| sender == JOINER && is_raft_message(message));
+    let joiner = cluster.get_effective_configuration(HOLDER).unwrap().joiner;
+    assert_eq!(joiner.map(|joiner| (joiner.node, joiner.is_voter)), Some((JOINER, false)));
+
+    let committed_entry = cluster.get_recovery_state(HOLDER).last_entry;
+    let setting = RetentionSetting { duration: Some(Duration::from_secs(86_400)), version: 1 };
+    let request = Request::Shard(ShardId::METADATA, ShardRequest::Catalog(CatalogRequest::SetRetention(setting)));
+    cluster.pass_input(OWNER, Input::Request { id: RequestId(8), request });
+    cluster.run_for(4 * STEP_DURATION, |_, _, _| false);
+    assert!(cluster.get_recovery_state(OWNER).last_entry > committed_entry);
+    cluster.start_with_map(JOINER, cluster.get_map().clone());
+    cluster.run_nodes_without(&FOUR_NODES, |_, message| is_raft_message(message));
+    assert_eq!(cluster.get_recovery_state(HOLDER).last_entry, committed_entry);
+
+    cluster.get_member(OWNER).disk = Disk::default();
+    [OWNER, HOLDER].into_iter().for_each(|id| cluster.start_with_map(id, cluster.build_map()));
+    cluster.run_nodes(&FOUR_NODES);
+    let state = cluster.get_recovery_state(HOLDER);
+    assert!(state.last_entry.0 > committed_entry.0, "no leader was elected: {state:?}");
+}

@@ -135,7 +135,7 @@ impl ClosedLoop {
                     launches,
                     run_id: None,
                     planned_count: 0,
-                    confirmed_history: None,
+                    confirmed_continuity_id: None,
                 }),
             )
         });

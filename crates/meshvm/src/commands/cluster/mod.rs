@@ -32,6 +32,7 @@ Examples:
   meshvm cluster init --address a:7400
   meshvm cluster status --address a:7400
   meshvm cluster upgrade --address a:7400
+  meshvm cluster reshard --address a:7400 --shards 128
   meshvm cluster down --data-dir ./cluster";
 
 /// Starts and stops a cluster on this machine, and shows the health of any cluster
@@ -72,6 +73,15 @@ enum Command {
     Recover(recover::Arguments),
     /// Activates the cluster version that all nodes have installed; after that, no node can go back to an earlier release
     Upgrade,
+    /// Changes the number of shards that own partitions, while jobs run; `meshvm operation cancel` stops it
+    Reshard {
+        /// The new shard count; 4 per node is the default of a new cluster
+        #[arg(long, value_name = "N")]
+        shards: u32,
+        /// Return once the operation has started; `meshvm operation status` shows its state
+        #[arg(long)]
+        no_wait: bool,
+    },
     /// Stops the nodes of DIR and keeps their data
     Down {
         #[arg(long = "data-dir", value_name = "DIR")]
@@ -110,6 +120,7 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         Command::Compact(arguments) => return compact::execute(arguments, options),
         Command::Recover(arguments) => recover::execute(arguments, options)?,
         Command::Upgrade => options.print_report(&upgrade_cluster(options)?)?,
+        Command::Reshard { shards, no_wait } => return block_on(reshard_cluster(shards, no_wait, options)),
         Command::Down { directory } => {
             options.print_report(&DownReport { stopped_node_count: open_cluster(&directory)?.stop()? })?;
         }
@@ -156,6 +167,20 @@ fn wait_until_converged(monitor: &Monitor, deadline: Instant, options: &GlobalOp
 
 fn upgrade_cluster(options: &GlobalOptions) -> Result<UpgradeReport> {
     block_on(async { Ok(UpgradeReport(options.connect().await?.upgrade_cluster().await?)) })
+}
+
+async fn reshard_cluster(shard_count: u32, is_detached: bool, options: &GlobalOptions) -> Result<ExitCode> {
+    let (client, arguments) =
+        (options.connect().await?, meshvm_client::OperationArguments { operation_id: None, detach: is_detached });
+    let describe_success = |_: &_| Ok(format!("the cluster has {}", format_count(shard_count as usize, "data shard")));
+    super::operation::follow_operation(
+        &client,
+        client.start_reshard(shard_count).await?,
+        &arguments,
+        options,
+        describe_success,
+    )
+    .await
 }
 
 fn open_cluster(directory: &Path) -> Result<LocalCluster> {

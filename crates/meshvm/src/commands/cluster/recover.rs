@@ -145,7 +145,11 @@ pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<(
             restarted_feed_count,
             has_forgotten_jobs,
             has_revoked_tokens,
-        })
+        })?;
+        if let Err(error) = transport.client.repeat_purges(&plan.list_restarted_shards()).await {
+            eprintln!("warning: the restarted shards may keep data of deleted jobs, because {error}");
+        }
+        Ok(())
     })
 }
 

@@ -45,7 +45,8 @@ pub(super) fn start_cluster(arguments: Arguments, options: &GlobalOptions) -> Re
     let (node_count, shard_count) = (cluster.nodes().len(), cluster.map().data_shard_count());
     ensure!(
         nodes.is_none_or(|nodes| nodes == node_count) && shards.is_none_or(|shards| shards == shard_count),
-        "the cluster in {} has {node_count} nodes and {shard_count} shards, which --nodes and --shards cannot change",
+        "the cluster in {} was created with {node_count} nodes and {shard_count} shards, which --nodes and --shards \
+         cannot change; `meshvm cluster reshard` changes the shard count",
         directory.display()
     );
     ensure!(

@@ -143,8 +143,9 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
             }
             Command::Delete { id: Some(id), yes, .. } => {
                 if !yes {
-                    client.get_job(&id).await?;
-                    confirm_deletion(&format!("Cancel job {id} and delete its results permanently?"))?;
+                    let warning = client.describe_lost_undo(&client.get_job(&id).await?).await?;
+                    let warning = warning.map_or_else(String::new, |warning| format!("warning: {warning}\n"));
+                    confirm_deletion(&format!("{warning}Cancel job {id} and delete its results permanently?"))?;
                 }
                 client.delete_job(&id).await?;
                 options.print_report(&DeleteReport::One { deleted: id })?;

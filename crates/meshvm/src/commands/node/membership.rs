@@ -17,7 +17,7 @@ pub(super) struct MembershipArguments {
     #[arg(long, group = "members", value_name = "FILE")]
     #[allow(rustdoc::broken_intra_doc_links, reason = "the brackets are help text")]
     members_file: Option<PathBuf>,
-    /// The number of data shards, fixed when the cluster is created [default: 4 per node]
+    /// The initial number of data shards; `meshvm cluster reshard` changes the count later [default: 4 per node]
     #[arg(long, requires = "members", value_name = "N")]
     shards: Option<u32>,
     /// Tells this cluster from another one with the same members

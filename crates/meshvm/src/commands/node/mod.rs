@@ -136,7 +136,8 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
         ensure!(
             (*stored_node, stored_map.cluster_id) == (node, map.cluster_id),
             "{} belongs to node {stored_node} of cluster {}, but the arguments describe node {node} of cluster {}; \
-             the members, --shards and --cluster-name cannot change",
+             the members, --shards and --cluster-name must stay those with which the cluster was created, also after \
+             `meshvm cluster reshard`",
             directory.display(),
             stored_map.cluster_id,
             map.cluster_id,

@@ -15,6 +15,8 @@ use serde_json::{Map, Value};
 
 const SETTINGS_FILE: &str = "settings.json";
 const MEMORY_BUDGET_MIN: ByteSize = ByteSize::mib(16);
+/// Nodes that start within this time of each other cause one reshard.
+const AUTOMATIC_RESHARD_DELAY_SECONDS: u32 = 30;
 const REBUILD_RATE_MIN: ByteSize = ByteSize::mib(1);
 /// With 0, even an idle node would write checkpoints without pause.
 const CHECKPOINT_LOG_SIZE_MIN: ByteSize = ByteSize::kib(16);
@@ -40,6 +42,14 @@ pub(super) struct Settings {
     /// How long a peer may be silent before its replicas are rebuilt on other nodes [default: 60]
     #[arg(long = "rebuild-timeout", value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) rebuild_timeout_seconds: Option<u32>,
+    /// While this node runs, the cluster does not reshard itself when it has grown to fewer than 2 shards per node
+    // Off by default, because a cluster with fewer shards than nodes leaves nodes without stops. Turn it on to avoid the CPU
+    // time and the disk space of an unplanned copy, and then run `cluster reshard` (journal/decisions/resharding.md).
+    #[arg(long = "no-auto-reshard", value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    pub(super) has_fixed_shard_count: Option<bool>,
+    /// How long all nodes must have answered since the last join before the cluster reshards itself [default: 30]
+    #[arg(long = "auto-reshard-delay", value_name = "SECONDS")]
+    pub(super) automatic_reshard_delay_seconds: Option<u32>,
     /// How long a replica may be silent before the other two prepare to restart without it [default: 2]
     #[arg(long = "pin-delay", value_name = "SECONDS")]
     pub(super) pin_delay_seconds: Option<u32>,
@@ -65,6 +75,8 @@ pub(super) struct Settings {
     #[arg(long = "spans-hosts", hide = true, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     pub(super) spans_hosts: Option<bool>,
     /// Do not compress the states that are relayed between hosts; this saves CPU time on a fast network
+    // Off by default, because a state then has 3.2 KB instead of 2.0 KB. It saves 6 µs per hop, so turn it on if sending 1.2 KB
+    // costs less CPU time than that, and the network has bandwidth to spare (journal/decisions/cpu-per-stop.md).
     #[arg(long = "no-compression", value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     pub(super) is_uncompressed: Option<bool>,
     /// Do not accept a Unix socket in place of loopback TCP, for example to apply firewall rules or delays
@@ -128,6 +140,9 @@ impl Settings {
         options.credentials = self.credentials_directory.as_deref().map(Credentials::load_for_node).transpose()?;
         let config = &mut options.config;
         config.failure_domain = self.failure_domain.clone();
+        let delay_seconds = self.automatic_reshard_delay_seconds.unwrap_or(AUTOMATIC_RESHARD_DELAY_SECONDS);
+        config.automatic_reshard_delay =
+            (self.has_fixed_shard_count != Some(true)).then_some(Duration::from_secs(delay_seconds.into()));
         if let Some(byte_count) = self.memory_budget_bytes {
             check_size("--memory-budget", byte_count, MEMORY_BUDGET_MIN)?;
             config.memory_budget_bytes = byte_count.try_into()?;
@@ -157,4 +172,14 @@ impl Settings {
         }
         Ok(())
     }
+}
+
+/// B1100. Any other value would replace the stored one.
+#[test]
+fn setting_that_is_not_given_is_null() {
+    use clap::{Args, FromArgMatches};
+
+    let matches = Settings::augment_args(clap::Command::new("start")).get_matches_from(["start"]);
+    let settings = serde_json::to_value(Settings::from_arg_matches(&matches).unwrap()).unwrap();
+    assert!(settings.as_object().unwrap().values().all(Value::is_null), "{settings}");
 }

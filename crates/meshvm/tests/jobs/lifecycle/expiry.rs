@@ -136,7 +136,7 @@ fn call_that_overtakes_the_expiry_of_its_job_runs_to_its_end() {
             launches,
             run_id: None,
             planned_count: 0,
-            confirmed_history: None,
+            confirmed_continuity_id: None,
         });
         runtime.block_on(client.send_request(ShardId(1), request))
     };

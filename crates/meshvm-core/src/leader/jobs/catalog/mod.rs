@@ -17,7 +17,7 @@ use meshvm_protocol::{
 };
 use twox_hash::XxHash3_128;
 
-pub(crate) use self::job_numbers::{LeaderProcess, read_last_job};
+pub(crate) use self::job_numbers::{AssignedJobs, LeaderProcess, read_last_job};
 use super::launch_queries::read_definition;
 use crate::codec::{decode, encode};
 use crate::error::FatalError;

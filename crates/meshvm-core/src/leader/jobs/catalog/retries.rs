@@ -1,6 +1,6 @@
 //! Links a retry to the job whose programs it launches again, so that no two retries take the same result.
 
-use meshvm_protocol::{JobEvent, JobRecord, RETRY_COUNT_MAX, RequestError, RetryClaim, RetryLink, RunPhase};
+use meshvm_protocol::{JobEvent, JobRecord, RETRY_COUNT_MAX, RequestError, RetryClaim, RetryReference, RunPhase};
 
 use super::{Catalog, read_intact_incarnation};
 use crate::leader::failure::Failure;
@@ -58,7 +58,9 @@ impl Catalog<'_> {
             (Some(_), None) if job.retries.len() >= RETRY_COUNT_MAX => {
                 return refuse(format!("job {:?} has {RETRY_COUNT_MAX} retries, which is the limit", job.name));
             }
-            (Some(replaced_counts), None) => job.retries.push(RetryLink { name: retry.name.clone(), replaced_counts }),
+            (Some(replaced_counts), None) => {
+                job.retries.push(RetryReference { name: retry.name.clone(), replaced_counts })
+            }
         }
         Ok(self.save_job(&job)?)
     }

@@ -35,7 +35,7 @@ pub(super) fn decode_job(value: &[u8]) -> Result<JobRecord> {
 mod tests {
     use meshvm_protocol::{
         BackupId, CatalogRequest, CatalogResponse, Incarnation, ProgramIdentity, RecoveryStep, Response, RestorePhase,
-        RetryLink, ShardId,
+        RetryReference, ShardId,
     };
 
     use super::super::version_3::encode_version_2_fields;
@@ -76,7 +76,7 @@ mod tests {
 
     #[test]
     fn released_job_that_may_be_running_is_unreleased() {
-        let retries = vec![RetryLink { name: "a-retry-1".to_owned(), replaced_counts: Default::default() }];
+        let retries = vec![RetryReference { name: "a-retry-1".to_owned(), replaced_counts: Default::default() }];
         let program = Some(ProgramIdentity { file_name: None, code_hash: 1, hash_version: 0 });
         let jobs = [
             JobRecord::default(),

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::path::Path;
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 use super::phases::{compute_digests, measure_operation};
-use crate::benchmark::report::write_details;
+use crate::benchmark::report::{FailedOperation, select_exit_code, write_details};
 use crate::benchmark::session::Session;
 use crate::benchmark::target::Target;
 use crate::commands::block_on;
@@ -43,23 +44,40 @@ struct StoredFiles {
     digest: RecordDigest,
 }
 
-/// The figures and the violations of the operations so far.
+/// The figures, the violations and the errors of the operations so far.
 #[derive(Default, Serialize)]
 pub(crate) struct BulkReport {
     pub(super) details: Map<String, Value>,
     pub(super) verdict: Verdict,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(super) failed_operations: Vec<FailedOperation>,
 }
 
 impl fmt::Display for BulkReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write_details(formatter, &self.details)?;
+        self.failed_operations.iter().try_for_each(|failure| writeln!(formatter, "{failure}"))?;
         writeln!(formatter, "check: {}", self.verdict)
     }
 }
 
 impl BulkReport {
-    pub(crate) fn is_correct(&self) -> bool {
-        self.verdict.is_correct()
+    pub(crate) fn get_exit_code(&self) -> ExitCode {
+        select_exit_code(self.verdict.is_correct(), &self.failed_operations)
+    }
+
+    /// Runs `operation`. If it fails, records its error under `name` and returns `None`, so that the report is not lost.
+    pub(super) fn try_operation<T>(
+        &mut self,
+        name: &'static str,
+        operation: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Option<T> {
+        let record_error = |report: &mut Self, error: anyhow::Error| {
+            let failure = FailedOperation { name, error: format!("{error:#}") };
+            eprintln!("error: {failure}");
+            report.failed_operations.push(failure);
+        };
+        operation(self).map_err(|error| record_error(self, error)).ok()
     }
 
     pub(super) fn check_equality<T: PartialEq + fmt::Display>(&mut self, subject: &str, actual: T, expected: T) {
@@ -87,15 +105,17 @@ impl BulkReport {
         Ok(status.parse_summary()?)
     }
 
-    /// Returns the number of records in the backup.
+    /// Returns the number of records in the backup, or `None` if it has failed.
     pub(super) fn run_backup(
         &mut self,
         session: &Session<impl Target>,
-        name: &str,
+        name: &'static str,
         directory: &StorageUrl,
-    ) -> Result<u64> {
-        let summary: BackupSummary = self.run_command(session, name, &["backup"], &join_url(directory, "backup"))?;
-        Ok(summary.point.counts.record_count)
+    ) -> Option<u64> {
+        let url = join_url(directory, "backup");
+        let summary: BackupSummary =
+            self.try_operation(name, |bulk| bulk.run_command(session, name, &["backup"], &url))?;
+        Some(summary.point.counts.record_count)
     }
 
     /// Notes that the last backup has the records of `dataset` with `digest`.

@@ -46,8 +46,9 @@ struct JobFigures {
 pub(super) fn run_locally(settings: &Settings, main_options: &DatasetOptions) -> Result<Report> {
     let session = Session::start_with_files(settings, DataFiles::Omitted { seed: main_options.seed }, None)?;
     let mut report = run(session, main_options)?;
-    let loads = load_into_temporary_clusters(settings, &report.details)?;
+    let loads = load_into_temporary_clusters(settings, &report.details);
     report.verdict.add_violations(loads.verdict);
+    report.failed_operations.extend(loads.failed_operations);
     Ok(report.with_details(loads.details.into()))
 }
 
@@ -55,7 +56,7 @@ pub(super) fn run_locally(settings: &Settings, main_options: &DatasetOptions) ->
 pub(crate) fn load_reported_files(settings: &Settings, path: &Path, options: &GlobalOptions) -> Result<BulkReport> {
     let (source, mut report) = (read_source_report(path)?, BulkReport::default());
     if !settings.is_remote {
-        return load_into_temporary_clusters(settings, &source);
+        return Ok(load_into_temporary_clusters(settings, &source));
     }
     let session =
         Session::prepare(settings, DataFiles::Omitted { seed: 0 }, None, |_, _| RemoteCluster::connect(options))?;
@@ -65,13 +66,15 @@ pub(crate) fn load_reported_files(settings: &Settings, path: &Path, options: &Gl
     Ok(report)
 }
 
-fn load_into_temporary_clusters(settings: &Settings, source: &Map<String, Value>) -> Result<BulkReport> {
+fn load_into_temporary_clusters(settings: &Settings, source: &Map<String, Value>) -> BulkReport {
     let mut report = BulkReport::default();
     for operation in settings.full_size.list_loads(false) {
-        let session = Session::start_with_files(settings, DataFiles::Omitted { seed: 0 }, None)?;
-        report.load_files(&session, operation, source)?;
+        report.try_operation(if operation == BulkOperation::Import { "parquet_import" } else { "restore" }, |report| {
+            let session = Session::start_with_files(settings, DataFiles::Omitted { seed: 0 }, None)?;
+            report.load_files(&session, operation, source)
+        });
     }
-    Ok(report)
+    report
 }
 
 /// `main_options` is the dataset of `main`, of which only the size changes.
@@ -108,16 +111,22 @@ pub(super) fn run(mut session: Session<impl Target>, main_options: &DatasetOptio
     }
     // Each with the number of jobs before it.
     let mut backup_record_counts = Vec::new();
-    if let Some(directory) = select_directory(BulkOperation::Backup) {
-        backup_record_counts.push((job_count, bulk.run_backup(&session, "backup", directory)?));
-        let (_, jobs) = run_jobs(&session, &generator, job_count..job_count + 1)?;
+    let (mut total_job_count, mut final_backup_directory) = (job_count, None);
+    if let Some(directory) = select_directory(BulkOperation::Backup)
+        && let Some(record_count) = bulk.run_backup(&session, "backup", directory)
+    {
+        backup_record_counts.push((job_count, record_count));
+        total_job_count += 1;
+        let (_, jobs) = run_jobs(&session, &generator, job_count..total_job_count)?;
         bulk.details.insert("job_between_backups".to_owned(), json!(jobs[0]));
-        backup_record_counts.push((job_count + 1, bulk.run_backup(&session, "next_backup", directory)?));
+        if let Some(record_count) = bulk.run_backup(&session, "next_backup", directory) {
+            backup_record_counts.push((total_job_count, record_count));
+            final_backup_directory = Some(directory);
+        }
     }
 
     // A check between the jobs would give the nodes time for their checkpoints and merges.
     eprintln!("checking every result, and the digest of all records");
-    let total_job_count = backup_record_counts.last().map_or(job_count, |(job_count, _)| *job_count);
     let (digest_outcome, replay_outcome) = std::thread::scope(|threads| {
         let checker = threads.spawn(|| replay_jobs(&session, &mut replay, options.program_count, total_job_count));
         (compute_digests(&session, &part), checker.join().expect("the check does not panic"))
@@ -127,12 +136,16 @@ pub(super) fn run(mut session: Session<impl Target>, main_options: &DatasetOptio
     bulk.check_equality("the generated records", digests.generated.record_count, generated_count);
     bulk.check_equality("the cluster's records", stored, digests.generated + replayed.digest_change);
     let touched_count = replay.count_touched_partitions();
-    let mut verdict = if bulk.is_correct() {
+    let mut verdict = if bulk.verdict.is_correct() {
         replay.finish_with_digest(stored)
     } else {
         eprintln!("the cluster's {stored} are wrong; exporting them to find the differences");
-        let untouched_digest = read_records(&session, &options.partition_prefix, &mut replay)?;
-        replay.finish(untouched_digest, part.manifests.end)
+        match bulk
+            .try_operation("export_of_differences", |_| read_records(&session, &options.partition_prefix, &mut replay))
+        {
+            Some(untouched_digest) => replay.finish(untouched_digest, part.manifests.end),
+            None => replay.finish_with_digest(stored),
+        }
     };
     for &(job_count, record_count) in &backup_record_counts {
         // Each touched partition has a ticket. A running cluster may have other records too.
@@ -140,12 +153,12 @@ pub(super) fn run(mut session: Session<impl Target>, main_options: &DatasetOptio
         let record_count = if is_remote { record_count.min(expected_count) } else { record_count };
         bulk.check_equality(&format!("the records of the backup after job {job_count}"), record_count, expected_count);
     }
-    select_directory(BulkOperation::Backup).inspect(|directory| bulk.describe_backup(directory, &options, stored));
+    final_backup_directory.inspect(|directory| bulk.describe_backup(directory, &options, stored));
     if let Some(directory) = select_directory(BulkOperation::Export) {
-        bulk.run_export(&session, directory, &options, stored)?;
+        bulk.try_operation("export", |bulk| bulk.run_export(&session, directory, &options, stored));
     }
     if settings.is_selected(BulkOperation::Sweep, is_remote) {
-        bulk.run_sweep(&session, &part, &digests.totals)?;
+        bulk.try_operation("sweep", |bulk| bulk.run_sweep(&session, &part, &digests.totals));
     }
 
     verdict.add_violations(bulk.verdict);
@@ -158,7 +171,9 @@ pub(super) fn run(mut session: Session<impl Target>, main_options: &DatasetOptio
         "untouched_record_count": generated_count - (touched_count * options.parcels_per_manifest) as u64,
     });
     let (median_figures, job_details) = summarize_jobs(figures, &jobs);
-    let report = session.create_report(median_figures, Duration::from_secs_f64(digest_figures.wall_seconds), verdict);
+    let mut report =
+        session.create_report(median_figures, Duration::from_secs_f64(digest_figures.wall_seconds), verdict);
+    report.failed_operations = bulk.failed_operations;
     Ok(report.with_details(details).with_details(bulk.details.into()).with_details(job_details))
 }
 

@@ -1,11 +1,11 @@
 //! Keeps a disk out of the cluster if its recoveries are unknown to the later ones.
 //!
-//! A recovery takes the incarnation after the last one that any disk has. If all disks of a recovery are lost, two histories thus
-//! have the same epochs, indexes and map versions. So every message with those carries the sender's `RecoveryHistory`.
+//! A recovery takes the incarnation after the last one that any disk has. If all disks of a recovery are lost, two lineages thus
+//! have the same epochs, indexes and map versions. So every message with those carries the sender's `RecoveryLineage`.
 
 use std::collections::BTreeMap;
 
-use meshvm_protocol::{NodeId, RecoveryHistory, ShardId};
+use meshvm_protocol::{NodeId, RecoveryLineage, ShardId};
 
 use crate::codec::encode;
 use crate::context::Context;
@@ -14,22 +14,22 @@ use crate::raft::LogRecord;
 use crate::replica::Replica;
 
 /// The record precedes everything that the node logs or stores of those recoveries.
-pub(super) fn merge_history(history: &RecoveryHistory, context: &mut Context) {
-    if history.is_later_than(&context.recovery_history) {
-        (context.recovery_history, context.has_seen_recovery) = (history.clone(), true);
-        LogRecord::RecoveryHistory.append_to(&context.disk.log, encode(history).into());
+pub(super) fn merge_lineage(lineage: &RecoveryLineage, context: &mut Context) {
+    if lineage.is_later_than(&context.recovery_lineage) {
+        (context.recovery_lineage, context.has_seen_recovery) = (lineage.clone(), true);
+        LogRecord::RecoveryLineage.append_to(&context.disk.log, encode(lineage).into());
     }
 }
 
-/// Returns whether a message of `sender`, which has `history`, counts. Reports damage if this node's own disk is the outdated one.
-pub(crate) fn admit_history(
+/// Returns whether a message of `sender`, which has `lineage`, counts. Reports damage if this node's own disk is the outdated one.
+pub(crate) fn admit_lineage(
     sender: NodeId,
-    history: &RecoveryHistory,
+    lineage: &RecoveryLineage,
     replicas: &BTreeMap<ShardId, Replica>,
     context: &mut Context,
 ) -> Result<bool> {
-    if history.conflicts_with(&context.recovery_history) {
-        if !history.is_later_than(&context.recovery_history) {
+    if lineage.conflicts_with(&context.recovery_lineage) {
+        if !lineage.is_later_than(&context.recovery_lineage) {
             return Ok(false);
         }
         // Otherwise the node has run throughout, and its last recovery is an interrupted attempt at the sender's.
@@ -37,7 +37,7 @@ pub(crate) fn admit_history(
             return Err(report_lost_directory(sender));
         }
     }
-    merge_history(history, context);
+    merge_lineage(lineage, context);
     Ok(true)
 }
 

@@ -1,5 +1,8 @@
 //! Writes a fixture. The expected results and records are computed here, not copied from the cluster.
 
+mod operations;
+mod trees;
+
 use std::fs::{self, File};
 use std::path::Path;
 
@@ -11,10 +14,10 @@ use rand::rngs::StdRng;
 use serde_json::{Value, json};
 
 use crate::NODE_COUNT;
-use crate::expectation::{EXPECTATION_FILE, Expectation, ExpectedJob, ExpectedOutput};
+use crate::expectation::{EXPECTATION_FILE, Expectation, ExpectedJob, ExpectedOutput, LOCATION_DIRECTORY};
 use crate::support::{TIMEOUT, TestCluster};
 
-const PLAIN_SOURCE: &str = include_str!("program.py");
+const PLAIN_SOURCE: &str = include_str!("../program.py");
 /// At most the number of atomic programs that one home starts at once.
 const PROGRAMS_PER_JOB: usize = 4;
 const ROUTE_LENGTH: usize = 3;
@@ -26,6 +29,8 @@ const WEIGHTS: [u64; ROUTE_LENGTH] = [0, 11, 22];
 struct Generator {
     test: TestCluster,
     expected: Expectation,
+    /// The initial commands that do not apply to a restored backup.
+    cluster_commands: Vec<(String, ExpectedOutput)>,
 }
 
 pub(crate) fn write_fixture(path: &Path) {
@@ -40,14 +45,17 @@ pub(crate) fn write_fixture(path: &Path) {
         PLAIN_SOURCE.replace("import add,", "import add, atomic,").replace("def main", "@atomic\ndef main");
     test.sandbox.write_file("plain.py", PLAIN_SOURCE);
     test.sandbox.write_file("atomic.py", atomic_source);
-    test.sandbox.write_file("replace_weight.py", include_str!("replace_weight.py"));
+    test.sandbox.write_file("replace_weight.py", include_str!("../replace_weight.py"));
+    test.sandbox.write_file("tree.py", include_str!("../tree.py"));
+    test.sandbox.write_file("count.py", include_str!("../count.py"));
     let gate_record = json!({"partition": "gate", "key": "open", "value": true});
     let expected = Expectation { records: vec![gate_record.clone()], gate_record, ..Expectation::default() };
-    let mut generator = Generator { test, expected };
+    let mut generator = Generator { test, expected, cluster_commands: Vec::new() };
     for index in 0..ROUTE_LENGTH {
         generator.import_record(build_route_record(index, "weight", json!({"grams": 0})));
         generator.import_record(build_route_record(index, "visits", json!({"count": 0})));
     }
+    generator.import_launched_partitions();
 
     // These programs' links and history are moved into the store.
     generator.restart_nodes(Some("16KiB"));
@@ -55,7 +63,12 @@ pub(crate) fn write_fixture(path: &Path) {
     generator.create_token("revoked", "revoked");
     generator.run_replacing_jobs();
     generator.run_jobs("finished", false);
+    let feed_cursor = generator.create_feed();
+    generator.run_tree_jobs("stored");
+    // An atomic program at the gate would postpone the switch.
+    generator.reshard_cluster();
     generator.run_jobs("stored", true);
+    generator.write_url_backups();
     generator.import_until_checkpoints(3);
     // Those of these stay in the log before the checkpoint, which refers to them.
     generator.restart_nodes(Some("2MiB"));
@@ -68,10 +81,11 @@ pub(crate) fn write_fixture(path: &Path) {
     generator.create_token("logged", "needs the role");
     generator.run_client("token revoke revoked");
     generator.run_jobs("logged", true);
+    generator.run_tree_jobs("logged");
+    generator.start_launch();
     generator.import_filler_record();
-    generator.run_client("backup backup");
+    generator.write_backup(&feed_cursor);
     assert_eq!(generator.list_checkpoint_counts(), [0; NODE_COUNT]);
-    generator.complete_expectation();
     generator.write_archive(path);
 }
 
@@ -95,6 +109,10 @@ impl Generator {
         self.test.run_client(&arguments.split_whitespace().collect::<Vec<_>>()).assert_success().stdout
     }
 
+    fn read_json(&self, arguments: &str) -> Value {
+        serde_json::from_str(&self.run_client(&format!("--json {arguments}"))).unwrap()
+    }
+
     fn restart_nodes(&mut self, checkpoint_log_size: Option<&str>) {
         let cluster = &mut self.test.cluster;
         cluster.stop().unwrap();
@@ -104,9 +122,13 @@ impl Generator {
     }
 
     fn import_record(&mut self, record: Value) {
-        self.test.sandbox.write_file("records.jsonl", record.to_string());
+        self.import_records(vec![record]);
+    }
+
+    fn import_records(&mut self, records: Vec<Value>) {
+        self.test.sandbox.write_file("records.jsonl", format_lines(&records));
         self.run_client("import records.jsonl");
-        self.expected.records.push(record);
+        self.expected.records.extend(records);
     }
 
     /// The log cannot compress the text. The archive can, because it is the same in every record.
@@ -137,25 +159,17 @@ impl Generator {
         self.expected.token_errors.insert(token.trim().to_owned(), expected_error.to_owned());
     }
 
-    fn expect_output(&mut self, arguments: &str, values: impl IntoIterator<Item = Value>) {
-        self.expected.commands.push((arguments.to_owned(), ExpectedOutput::Values(Vec::from_iter(values))));
-    }
-
-    fn expect_undo(&mut self, job_id: &str) {
-        let summary = ExpectedOutput::Summary(json!({"conflict_count": 0}));
-        self.expected.commands.push((format!("job undo {job_id} --yes"), summary));
-    }
-
     /// Leaves a call that is undone, a job that is retried, a job that is deleted, and a retention.
     fn run_replacing_jobs(&mut self) {
         self.run_client("call undone replace_weight.py --id 0 --input 0 --parameters 99");
         self.run_client("job undo undone --yes");
-        self.expect_undo("undone");
+        self.expected.add_undo("undone");
 
         assert_eq!(self.test.run_client(&["run", "replace_weight.py", "--job-id=retried", "--input=1"]).code, Some(1));
         self.run_client(&format!("job retry retried --parameters {}", WEIGHTS[1]));
-        self.expect_output("job results retried", [json!({"id": "0", "status": "completed"})]);
-        self.expect_output("job changes retried", [json!({"before": {"grams": 0}, "after": {"grams": WEIGHTS[1]}})]);
+        self.expected.add_output("job results retried", [json!({"id": "0", "status": "completed"})]);
+        self.expected
+            .add_output("job changes retried", [json!({"before": {"grams": 0}, "after": {"grams": WEIGHTS[1]}})]);
 
         let arguments = format!("run replace_weight.py --job-id deleted --input 2 --parameters {}", WEIGHTS[2]);
         self.run_client(&arguments);
@@ -164,7 +178,7 @@ impl Generator {
 
         // 100 years, so that no job of the fixture expires.
         self.run_client("job retention 36500d");
-        self.expect_output("job retention", [json!({"retention_seconds": 36_500_u64 * 86_400})]);
+        self.expected.add_output("job retention", [json!({"retention_seconds": 36_500_u64 * 86_400})]);
         for (index, grams) in WEIGHTS.into_iter().enumerate() {
             set_route_value(&mut self.expected.records, index, "weight", json!({"grams": grams}));
         }
@@ -185,9 +199,7 @@ impl Generator {
             self.run_client(&format!("run {kind}.py --inputs inputs.jsonl --job-id {job_id} {options}"));
             for name in names.iter().filter(|_| waits) {
                 wait_until("the program is at the gate", TIMEOUT, || {
-                    let trace: Value =
-                        serde_json::from_str(&self.run_client(&format!("--json program trace {job_id} {name}")))?;
-                    Ok(trace["position"]["partition"] == "gate")
+                    Ok(self.read_json(&format!("program trace {job_id} {name}"))["position"]["partition"] == "gate")
                 })
                 .unwrap();
             }
@@ -196,42 +208,19 @@ impl Generator {
         }
     }
 
-    /// Adds the writes of `expected.jobs`, their history, their undo, and the backup.
-    fn complete_expectation(&mut self) {
-        let (jobs, initial_records) = (self.expected.jobs.clone(), self.expected.records.clone());
-        for (job_id, job) in &jobs {
-            let mut changes = Vec::new();
-            for (name, index) in list_visits(job) {
-                let (value, temporary_key) = (json!([index, 0.5, null]), format!("{name}/temporary"));
-                let partition = format!("route/{index}");
-                changes.push(json!({"id": name, "partition": partition, "key": "visits"}));
-                let mut add_change = |key: &str, before: Value, after: Value| {
-                    changes.push(
-                        json!({"id": name, "partition": partition, "key": key, "before": before, "after": after}),
-                    );
-                };
-                add_change(&name, Value::Null, value.clone());
-                // The history of an atomic program has only its net changes.
-                if job_id.ends_with("plain") {
-                    add_change(&temporary_key, Value::Null, json!(true));
-                    add_change(&temporary_key, json!(true), Value::Null);
-                }
-                self.expected.records.push(build_route_record(index, &name, value));
-            }
-            self.expect_output(&format!("job changes {job_id}"), changes);
-            self.expect_undo(job_id);
-        }
-        self.expect_output("export", initial_records);
-        for index in 0..ROUTE_LENGTH {
-            let visits = json!({"count": jobs.len() * PROGRAMS_PER_JOB});
-            set_route_value(&mut self.expected.records, index, "visits", visits);
-        }
-        self.expected.backup =
-            Some(Box::new(Expectation { token_errors: Default::default(), ..self.expected.clone() }));
+    /// Writes `backup/`. Both it and the cluster have the state of this instant.
+    fn write_backup(&mut self, feed_cursor: &str) {
+        self.run_client("backup backup");
+        let current = std::mem::take(&mut self.expected);
+        let backup = complete_expectation(&current);
+        let Expectation { token_errors, url_backup, .. } = current;
+        self.expected = Expectation { token_errors, url_backup, backup: Some(Box::new(backup.clone())), ..backup };
+        self.expected.initial_commands.append(&mut self.cluster_commands);
+        self.expect_feed(feed_cursor);
     }
 
     fn write_archive(self, path: &Path) {
-        let Self { test, expected } = self;
+        let Self { test, expected, .. } = self;
         test.cluster.kill().unwrap();
         test.sandbox.write_file(EXPECTATION_FILE, serde_json::to_vec(&expected).unwrap());
 
@@ -241,15 +230,61 @@ impl Generator {
         encoder.window_log(27).unwrap();
         let mut archive = tar::Builder::new(encoder);
         archive.mode(tar::HeaderMode::Deterministic);
-        for name in [EXPECTATION_FILE, "replace_weight.py"] {
+        for name in [EXPECTATION_FILE, "replace_weight.py", "count.py"] {
             archive.append_path_with_name(test.sandbox.get_path(name), name).unwrap();
         }
-        archive.append_dir_all("backup", test.sandbox.get_path("backup")).unwrap();
+        for name in ["backup", LOCATION_DIRECTORY] {
+            archive.append_dir_all(name, test.sandbox.get_path(name)).unwrap();
+        }
         for node in test.cluster.nodes() {
+            let record_file_count = node.data_directory.join("store/records").read_dir().unwrap().count();
+            assert!(record_file_count > 0, "node {} has no record file", node.id);
             archive.append_dir_all(format!("node-{}", node.id), &node.data_directory).unwrap();
         }
         archive.into_inner().unwrap().finish().unwrap();
     }
+}
+
+impl Expectation {
+    fn add_output(&mut self, arguments: &str, values: impl IntoIterator<Item = Value>) {
+        self.commands.push((arguments.to_owned(), ExpectedOutput::Values(Vec::from_iter(values))));
+    }
+
+    fn add_undo(&mut self, job_id: &str) {
+        let summary = ExpectedOutput::Summary(json!({"conflict_count": 0}));
+        self.commands.push((format!("job undo {job_id} --yes"), summary));
+    }
+}
+
+/// Adds the writes of `current.jobs`, their history and their undo, and omits what no backup has.
+fn complete_expectation(current: &Expectation) -> Expectation {
+    let mut expected = Expectation { token_errors: Default::default(), url_backup: None, ..current.clone() };
+    for (job_id, job) in &current.jobs {
+        let mut changes = Vec::new();
+        for (name, index) in list_visits(job) {
+            let (value, temporary_key) = (json!([index, 0.5, null]), format!("{name}/temporary"));
+            let partition = format!("route/{index}");
+            changes.push(json!({"id": name, "partition": partition, "key": "visits"}));
+            let mut add_change = |key: &str, before: Value, after: Value| {
+                changes.push(json!({"id": name, "partition": partition, "key": key, "before": before, "after": after}));
+            };
+            add_change(&name, Value::Null, value.clone());
+            // The history of an atomic program has only its net changes.
+            if job_id.ends_with("plain") {
+                add_change(&temporary_key, Value::Null, json!(true));
+                add_change(&temporary_key, json!(true), Value::Null);
+            }
+            expected.records.push(build_route_record(index, &name, value));
+        }
+        expected.add_output(&format!("job changes {job_id}"), changes);
+        expected.add_undo(job_id);
+    }
+    expected.add_output("export", current.records.clone());
+    for index in 0..ROUTE_LENGTH {
+        let visits = json!({"count": current.jobs.len() * PROGRAMS_PER_JOB});
+        set_route_value(&mut expected.records, index, "visits", visits);
+    }
+    expected
 }
 
 fn build_result(name: &str, number_count: usize, waits: bool) -> Value {
