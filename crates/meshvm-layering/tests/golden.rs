@@ -96,6 +96,15 @@ fn encodings_match_the_golden_file() {
     expect_test::expect_file![get_repository_path("golden/encodings.txt")].assert_eq(&text);
 }
 
+/// A field that is not serialized may come and go.
+fn omit_skipped_fields(text: &str) -> String {
+    let omit_in_line = |line: &str| {
+        let fields = line.strip_suffix(')').unwrap_or(line).split(", ");
+        Vec::from_iter(fields.filter(|field| !field.starts_with("#[serde(skip)]"))).join(", ") + "\n"
+    };
+    text.lines().map(omit_in_line).collect()
+}
+
 /// A released version changes no encoding, and a later one only adds types and variants.
 fn list_illegal_encodings<'a>(released: &'a str, current: &'a str) -> Vec<&'a str> {
     let has_same_version = released.lines().next() == current.lines().next();
@@ -117,6 +126,7 @@ fn released_versions_are_unchanged() {
         |directory, name| fs::read_to_string(get_repository_path(&format!("{directory}/{name}.txt"))).unwrap();
     let [encodings, results] =
         ["encodings", "vm"].map(|name| ["golden/released", "golden"].map(|directory| read_file(directory, name)));
+    let encodings = encodings.map(|text| omit_skipped_fields(&text));
     let lines = list_illegal_encodings(&encodings[0], &encodings[1]);
     assert!(lines.is_empty(), "add a cluster version, and only append variants and types: {lines:#?}");
     let keys = list_illegal_results(&results[0], &results[1]);
@@ -136,4 +146,11 @@ fn change_is_legal_only_in_a_later_version() {
         assert_eq!(list_illegal_encodings(released, current), expected_encodings, "{current}");
         assert_eq!(list_illegal_results(released, current), expected_results, "{current}");
     }
+}
+
+#[test]
+fn only_skipped_fields_are_omitted() {
+    let expected = omit_skipped_fields("A: (a u8, b u8)");
+    assert_eq!(omit_skipped_fields("A: (a u8, #[serde(skip)]c u8, b u8, #[serde(skip)]d u8)"), expected);
+    assert_ne!(omit_skipped_fields("A: (a u8, b u8, #[serde(default)]c u8)"), expected);
 }

@@ -91,6 +91,12 @@ impl Client {
         Ok(self.get_topology().map.clone())
     }
 
+    /// Whether the cluster `version` is active. Unlike `map`, it notices an activation that has followed `connect`.
+    pub async fn is_version_active(&self, version: u32) -> Result<bool> {
+        Ok(self.get_topology().map.get_cluster_version() >= version
+            || self.fetch_map().await?.get_cluster_version() >= version)
+    }
+
     pub(crate) fn adopt_map(&self, map: ClusterMap) {
         let mut topology = self.shared.topology.lock().unwrap();
         if map.cluster_id == topology.map.cluster_id && map.version > topology.map.version {
