@@ -120,6 +120,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [VM: the cost of a scanned record and of a stop](decisions/vm-scan-cost.md)
 - [VM: the cost of a stop for programs of other shapes](decisions/vm-shapes.md)
 - [VM: the format of the execution state](decisions/vm-state.md)
+- [Shards wait for a missing node](decisions/waiting-for-a-missing-node.md)
 - [Watermarks: evidence per node that a disk has gone back in time](decisions/watermarks.md)
 - [Workers for long stops](decisions/workers.md)
 - [Detecting a stale write-back](decisions/write-conflicts.md)
@@ -255,6 +256,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B111: uploads used up the readers of the store](bugs/B111-snapshot-readers.md)
 - [B112: a node that received no large packets kept its shards](bugs/B112-mtu-black-hole.md)
 - [B113: a drain did not end if the new node was slow](bugs/B113-slow-learner.md)
+- [B1130: A later job hides that shard 0 has lost a job](bugs/B1130-later-job-hides-the-loss-of-shard-0.md)
 - [B1131: The first colocated job reuses the number of a lost one](bugs/B1131-first-colocated-job-reuses-a-lost-number.md)
 - [B1132: A repeated sweep reports the results of other runs](bugs/B1132-repeated-sweep-reports-other-runs.md)
 - [B1133: DuckDB refuses the export of a dict whose only key is empty](bugs/B1133-duckdb-refuses-a-struct-without-a-name.md)

@@ -1,5 +1,7 @@
 # An audit beside a stalled shard
 
+**This design was removed**, because it could run a program twice: see [Shards wait for a missing node](waiting-for-a-missing-node.md). Commit 66d9ce06 has the files that are named here.
+
 The model is `meshvm-model/src/stalled_witness.rs`, and the code `meshvm-core/src/recovery/stall.rs`. A [review](#review) added rules 8 to 10, and the search for [a simpler design](#what-was-built) changed how rules 2 and 6 to 8 are met. A [review of the code](#review-of-the-code) added rules 11 to 13.
 
 ## Problem

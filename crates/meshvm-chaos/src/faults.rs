@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use meshvm_admin::{LocalCluster, LocalNode, QUERY_TIMEOUT, wait_until};
-use meshvm_protocol::{AuditState, NodeId, REPLICA_COUNT, ShardId};
+use meshvm_protocol::{AuditState, NodeId, ShardId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -47,7 +47,7 @@ pub enum FaultKind {
     ClusterKill,
     /// The same, and tear the log's segment header on one node and on each other with probability one half
     PowerCut,
-    /// Kill all nodes, and restart all but one until the shards without it serve, which takes five nodes; then restart it, or first run `cluster accept-disks`
+    /// Kill all nodes, and restart all but one until the shards wait for it; then restart it, or first run `cluster accept-disks`
     PowerCutWithoutNode,
     /// SIGTERM one node, then restart it
     Restart,
@@ -254,14 +254,14 @@ impl<'a> Injector<'a> {
             FaultKind::PowerCutWithoutNode => {
                 cluster.kill()?;
                 self.restart_nodes(peers(), duration)?;
-                // A shard also needs a running node besides its own three.
-                let may_serve = peers().count() > REPLICA_COUNT;
-                let result = wait_until("the shards serve or name the missing node", self.recovery_timeout, || {
-                    Ok(cluster.get_health().shards.iter().all(|shard| {
-                        let names_node = shard.problems.iter().any(|problem| problem.contains("--without-node"));
-                        let is_stalled = shard.replicas.contains(&node);
-                        shard.leader.is_some() || if may_serve { is_stalled } else { !is_stalled || names_node }
-                    }))
+                let result = wait_until("the shards stall and name the missing node", self.recovery_timeout, || {
+                    let shards = cluster.get_health().shards;
+                    let mut own_shards = shards.iter().filter(|shard| shard.replicas.contains(&node)).peekable();
+                    // The audits wait only for shards, so a node without replicas stalls none.
+                    Ok(own_shards.peek().is_none()
+                        || (shards.iter().all(|shard| shard.leader.is_none())
+                            && own_shards
+                                .all(|shard| shard.problems.iter().any(|text| text.contains("--without-node")))))
                 });
                 thread::sleep(duration);
                 let accepts_disks = self.rng.random();

@@ -53,11 +53,6 @@ pub struct Config {
     pub rebuild_timeout: Duration,
     /// The silence of a voter after which the other two pin themselves to each other (see `raft::pins`).
     pub pin_delay: Duration,
-    /// How long two restarted replicas wait for the third before they answer audits for their shard (see `recovery::stall`).
-    pub stall_delay: Duration,
-    /// How many peers of a shard's voters, besides those, must have answered before it serves beside a stalled shard. Only tests
-    /// lower it, so that four nodes reach that state (journal/decisions/stalled-witnesses.md).
-    pub outside_peer_count_min: usize,
     /// What the node asks the cluster map to list for it. With `None`, the map keeps its value.
     pub failure_domain: Option<String>,
     /// The share of a core that a hot partition should take on each of its delegates (journal/decisions/delegates.md).
@@ -111,8 +106,6 @@ impl Default for Config {
             clock_origin: Duration::ZERO,
             rebuild_timeout: Duration::from_secs(60),
             pin_delay: Duration::from_secs(2),
-            stall_delay: Duration::from_secs(5),
-            outside_peer_count_min: 1,
             failure_domain: None,
             delegate_core_share: 0.3,
             delegates_writes_within_host: false,

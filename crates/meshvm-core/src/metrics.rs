@@ -225,8 +225,6 @@ define_counters! {
     regressions_detected,
     /// Marked shards that this node led when the other shards confirmed them.
     shards_confirmed,
-    /// Those of them that serve before the leader of a stalled shard has answered.
-    shards_confirmed_provisionally,
     /// Marked shards that this node led when the operator accepted their disks.
     shards_accepted,
     /// Replicas of this node that have rejoined through one peer, because the third was dead.

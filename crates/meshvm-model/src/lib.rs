@@ -19,7 +19,7 @@
 //! [`WriterFenceModel`] checks the fencing tokens of imports, and [`RunningCutModel`] the running programs of a backup.
 //! [`InstallationModel`] checks the installation of record files, and [`UpgradeModel`] a rolling upgrade.
 //! [`forks`] checks the children of `map_parallel`, and [`RangeMoveModel`] the move of a hash range to another shard.
-//! [`pins`] and [`stalled_witness`] check designs for restarts beside a dead node.
+//! [`pins`] checks restarts beside a dead node.
 
 mod atomic;
 mod confirmation;
@@ -43,7 +43,6 @@ mod rejoin;
 mod replacement;
 mod running_cut;
 mod salvage;
-pub mod stalled_witness;
 mod state;
 mod supersession;
 mod transitions;

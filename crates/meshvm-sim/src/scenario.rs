@@ -108,8 +108,6 @@ impl Scenario {
                 worker_count: 2 + (seed / 9 % 3) as usize,
                 pin_delay: [Duration::ZERO, Duration::from_millis(700), Config::default().pin_delay]
                     [(seed / 2 % 3) as usize],
-                stall_delay: [Duration::ZERO, Duration::from_millis(700), Config::default().stall_delay]
-                    [(seed / 5 % 3) as usize],
                 ..generator.draw_config()
             },
             network: generator.draw_network(),
@@ -449,7 +447,8 @@ impl Generator {
         use FaultKind::{CorruptLog, Crash, Pause, RollBackDisk};
         let (missing_node, cut_time) = (self.draw_node(scenario), self.draw_launch_time(scenario));
         let time = cut_time.max(Duration::from_secs(1)) + self.draw_duration(1_000..=500_000);
-        let absence = scenario.config.stall_delay + self.draw_duration(2_000_000..=8_000_000);
+        let delay_ms = [0, 700, 5000][(scenario.seed / 5 % 3) as usize];
+        let absence = Duration::from_millis(delay_ms) + self.draw_duration(2_000_000..=8_000_000);
         let loss_probability = if scenario.mode == Mode::Unrestricted { self.0.random() } else { 0.0 };
         for node in (1..=scenario.node_count).map(NodeId) {
             let loss_kind = [CorruptLog, RollBackDisk][self.0.random_range(0..2)];

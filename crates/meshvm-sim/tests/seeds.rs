@@ -107,12 +107,6 @@ fn nothing_runs_twice_beyond_the_promise() {
 }
 
 #[test]
-fn some_seeds_serve_beside_the_shards_of_a_missing_node() {
-    let mut seeds = (0..200).filter(|seed| (20..28).contains(&(seed % 37)));
-    assert!(seeds.any(|seed| run_seed(seed, Mode::WithinPromise).counters["shards_confirmed_provisionally"] > 0));
-}
-
-#[test]
 fn only_a_rollback_without_evidence_breaks_a_promise() {
     let mut regression_count = 0;
     // Fewer than one seed in 100 has a rollback with evidence.

@@ -91,10 +91,6 @@ impl Leader {
         shard: &Shard,
         context: &mut Context,
     ) {
-        // A delayed offer could make the shard consume again what it has lost, which would hide the loss.
-        if self.custody.outbox.is_blocked(token.id.source) {
-            return;
-        }
         self.tail.advance_cut_clock(token.transfer.clock, context);
         if shard.ledger.is_obsolete(&token) {
             context.counters.duplicate_offers += 1;

@@ -1,9 +1,12 @@
-//! What the simulator reads to decide whether any disk has evidence of a rollback. A real node uses none of it.
+//! The simulator's access to a node, mostly to decide whether any disk has evidence of a rollback. A real node uses none of it.
 
-use meshvm_protocol::{Epoch, NodeId, ShardId};
+use std::collections::BTreeSet;
+
+use meshvm_protocol::{Epoch, ShardId};
 
 use super::Node;
 use crate::error::FatalError;
+use crate::state::ControlEntry;
 
 impl Node {
     /// For each replica: its shard, the epoch and index of its last applied entry, and whether it serves as the leader.
@@ -13,21 +16,18 @@ impl Node {
         })
     }
 
-    /// For each replica that answers for a stalled shard: that shard, and the nodes that it waits for.
-    pub fn iter_stalls(&self) -> impl Iterator<Item = (ShardId, Vec<NodeId>)> {
-        let replicas = self.replicas.values().filter(|replica| replica.get_stall().is_some());
-        replicas.map(|replica| (replica.shard.id, replica.group.list_awaited_nodes(&self.context)))
-    }
-
-    /// The shards without whose leaders the replica of `shard` was confirmed.
-    pub fn list_deferred_comparisons(&self, shard: ShardId) -> Vec<ShardId> {
-        self.replicas[&shard].shard.ledger.deferred_comparisons.keys().copied().collect()
+    /// Does what an audit of cluster version 4 did with the marked `shard`, which this node leads, while `stalled_shards` had
+    /// no leader.
+    pub fn defer_comparisons(&mut self, shard: ShardId, stalled_shards: BTreeSet<ShardId>) {
+        let group = &mut self.replicas.get_mut(&shard).expect("the node leads `shard`").group;
+        group.propose(ControlEntry::DeferComparisons(stalled_shards).encode());
+        group.confirm_mark();
     }
 
     /// Describes anything that `witness` has applied, and that this node's replica of `shard` does not account for.
     pub fn find_contradiction(&self, shard: ShardId, witness: &Self) -> Result<Option<String>, FatalError> {
         let evidence: Vec<_> =
-            witness.replicas.values().map(|replica| replica.collect_evidence(&[shard], &[])).collect();
+            witness.replicas.values().map(|replica| replica.collect_evidence(&[shard], false)).collect();
         self.replicas[&shard].find_contradiction(&evidence, witness.context.map.version)
     }
 

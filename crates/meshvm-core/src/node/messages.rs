@@ -7,7 +7,7 @@ use super::prefetch::Delivery;
 use crate::error::FatalError;
 use crate::placement::divert_offer;
 use crate::raft::answer_without_replica;
-use crate::recovery::{admit_history, resume_audits};
+use crate::recovery::admit_history;
 use crate::replica::Replica;
 use crate::wire::{
     AuditResponse, Body, DelegateMessage, GroupMessage, Lane, MembershipMessage, PeerMessage, RunAheadMessage,
@@ -238,15 +238,11 @@ impl Node {
             }
             Body::AuditRequest { nonce, shards, epochs, first_witness } => {
                 // The answer misses the offers that are still on their way, so it fences them.
-                let mut led_shards = Vec::new();
                 for (shard, epoch) in shards.iter().zip(epochs).filter_map(|(&shard, epoch)| Some((shard, epoch?))) {
                     context.routes.learn_leader(shard, epoch, sender, &context.map);
-                    led_shards.push(shard);
                 }
-                let raft_services = &self.raft_services;
-                resume_audits(&led_shards, replicas, raft_services, context);
                 let response =
-                    AuditResponse::new(nonce, &shards, &led_shards, first_witness, replicas, raft_services, context);
+                    AuditResponse::new(nonce, &shards, first_witness, replicas, &self.raft_services, context);
                 context.send(sender, Body::AuditResponse(response))
             }
             Body::AuditResponse(response) => {

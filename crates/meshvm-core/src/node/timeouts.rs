@@ -59,7 +59,7 @@ impl Node {
                     }
                 }
                 Timer::Delegate => self.services.delegate.handle_timeouts(&mut self.services.runtime, context),
-                Timer::Audit => self.auditor.tick(&mut self.replicas, &self.raft_services, context)?,
+                Timer::Audit => self.auditor.tick(&mut self.replicas, &self.raft_services, context),
                 Timer::Heartbeat => self.handle_heartbeat()?,
                 Timer::Routes => {
                     for (shard, node) in context.routes.poll_watches(&context.map, context.now) {

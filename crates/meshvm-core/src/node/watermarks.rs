@@ -17,7 +17,7 @@ impl Node {
             replica.group.has_caught_up(context)
                 && replica.durability == Durability::Durable
                 && replica.group.has_applied_confirmation()
-                // The missing node may have watermarks.
+                // A node that the audit has not heard may have watermarks.
                 && replica.shard.ledger.deferred_comparisons.is_empty()
         };
         // An old map may lack some of the node's replicas.

@@ -118,16 +118,6 @@ impl RaftLog {
         outcomes
     }
 
-    /// Returns a copy of `shard` that has applied the whole log, committed or not.
-    pub(crate) fn apply_to_copy(&self, shard: &Shard) -> Result<Shard> {
-        let mut copy = shard.clone();
-        for (id, data) in self.iter_unapplied() {
-            let entry = self.get(id.index).expect("unapplied entries are indexed");
-            copy.apply_entry(id, data, entry.slice.position, &[])?;
-        }
-        Ok(copy)
-    }
-
     /// Refers to the copy of the entry at `index` that the log holds at `position`, unless a later entry has replaced it.
     pub(super) fn relocate_entry(&mut self, index: u64, position: LogPosition) {
         let offset = index.checked_sub(self.compacted.index + 1);

@@ -343,23 +343,6 @@ impl Group {
         self.list_witnesses(context).into_iter().filter(|node| !is_lost && has_quorum && !is_present(node)).collect()
     }
 
-    /// Returns the voters that have answered, and this one, if they are a quorum that waits for an absent node, and will mark the
-    /// shard once it answers. A pin to that node would end the rejoin without a mark.
-    pub(crate) fn list_stalled_voters(&self, context: &Context) -> Option<BTreeSet<NodeId>> {
-        let rejoin = self.rejoin.as_ref().filter(|rejoin| rejoin.obstacle.is_none() && !rejoin.is_copy)?;
-        let awaited_nodes = self.list_awaited_nodes(context);
-        let mut voters = BTreeSet::from_iter(self.list_voter_sets().into_iter().flatten());
-        voters.retain(|node| !awaited_nodes.contains(node));
-        let has_restarted = |node: &NodeId| {
-            *node == context.node || rejoin.answers.get(node).is_some_and(|answer| answer.has_restarted)
-        };
-        let is_stalled = !awaited_nodes.is_empty()
-            && voters.contains(&context.node)
-            && voters.iter().all(has_restarted)
-            && self.get_pin_state().is_none_or(|pin| !awaited_nodes.contains(&pin.holder));
-        is_stalled.then_some(voters)
-    }
-
     /// The operator says that this replica's disk is current. `absent_nodes` count as restarted from the same disk, so
     /// the shard is marked, and the other shards check that claim. The end of a rejoin closes the pin record, so the pin of
     /// an absent holder needs `force_release` first.

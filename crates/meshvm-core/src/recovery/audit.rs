@@ -3,8 +3,7 @@
 //! They may know: they have consumed transfers that it no longer remembers sending, or have acknowledgements for
 //! transfers that it no longer remembers consuming. A timeout is never evidence, so a marked shard serves only once
 //!
-//! 1. the current leader of every shard, or a quorum of a stalled one and all nodes but one (`stall`), has answered, and no
-//!    answer contradicts it;
+//! 1. the current leader of every shard has answered, and no answer contradicts it;
 //! 2. every other marked shard has passed step 1, because shards on the same disks roll back together, and only some of
 //!    them may be contradicted;
 //! 3. if it has lost a disk, a data shard that has not is among those that answered;
@@ -14,15 +13,13 @@
 //! Otherwise it waits for `meshvm cluster accept-disks` or `meshvm cluster recover`. One round serves all shards that a
 //! node leads, and one answer covers many replicas of a node, so the traffic follows the node count.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use meshvm_protocol::{AcceptanceError, AuditState, DiskAcceptance, NodeId, RequestError, Response, ShardId};
 
 use super::round::Round;
-use super::stall::{LEADER_POLL_INTERVAL, poll_stalled_shards, resume_audits};
 use crate::context::Context;
 use crate::error::Result;
-use crate::io::Timestamp;
 use crate::raft::RaftServices;
 use crate::replica::{Audit, Replica};
 use crate::wire::{AuditResponse, Body, WatermarkQuery};
@@ -35,20 +32,10 @@ type Replicas = BTreeMap<ShardId, Replica>;
 #[derive(Default)]
 pub(crate) struct Auditor {
     round: Option<Round>,
-    next_poll_time: Timestamp,
 }
 
 impl Auditor {
-    pub(crate) fn tick(
-        &mut self,
-        replicas: &mut Replicas,
-        raft_services: &RaftServices,
-        context: &mut Context,
-    ) -> Result<()> {
-        if context.now >= self.next_poll_time {
-            self.next_poll_time = context.now + LEADER_POLL_INTERVAL;
-            poll_stalled_shards(replicas, context);
-        }
+    pub(crate) fn tick(&mut self, replicas: &mut Replicas, raft_services: &RaftServices, context: &mut Context) {
         // A node without replicas is in no round, but it passes its map on. So this check also runs while the shard serves.
         if let Some(replica) = replicas.get_mut(&ShardId::METADATA).filter(|replica| replica.can_report_regression())
             && let Some(proof) = replica.find_lost_map(context.map.version)
@@ -57,43 +44,32 @@ impl Auditor {
         }
         let mut shards = Vec::new();
         for (&shard, replica) in replicas.iter_mut() {
-            drop_outdated_audit(replica);
+            replica.audit = replica.get_audit();
             if replica.needs_audit() && replica.audit.is_none() {
                 let (epoch, generation) = (replica.group.epoch(), replica.group.get_mark().generation);
                 replica.audit =
-                    Some(Audit { epoch, generation, leaderless_shards: None, state: AuditState::AwaitingLeader });
+                    Some(Audit { epoch, generation, is_compared: false, state: AuditState::AwaitingLeader });
                 // The answers so far say nothing about this shard.
                 self.round = None;
             }
-            if replica.update_stall(context)? {
-                self.round = None;
-            }
-            shards.extend((replica.audit.is_some() || replica.has_unverified_stall()).then_some(shard));
+            shards.extend(replica.audit.map(|_| shard));
         }
         if shards.is_empty() {
             self.round = None;
-            return Ok(());
+            return;
         }
-        let round = self.round.get_or_insert_with(|| Round::new(context.draw_random(), &context.map));
+        let round = self.round.get_or_insert_with(|| Round::new(context));
         for (node, first_witness) in round.poll_recipients(context) {
-            let epochs = shards.iter().map(|shard| replicas[shard].audit.as_ref().map(|audit| audit.epoch)).collect();
+            let epochs = shards.iter().map(|shard| Some(replicas[shard].group.epoch())).collect();
             context
                 .send(node, Body::AuditRequest { nonce: round.nonce, shards: shards.clone(), epochs, first_witness });
         }
         if round.get_awaited_shards().is_empty() {
-            let leaders = replicas.values().filter(|replica| replica.audit.is_some());
-            for voter in leaders.flat_map(|replica| replica.group.list_voter_sets()).flatten() {
+            for voter in shards.iter().flat_map(|shard| replicas[shard].group.list_voter_sets()).flatten() {
                 round.rollback_check.poll_voter(voter, round.nonce, raft_services, context);
             }
         }
-        if round.is_compared() && replicas.values().any(Replica::has_unverified_stall) {
-            round.rollback_check.poll_voter(context.node, round.nonce, raft_services, context);
-        }
-        for replica in replicas.values_mut() {
-            replica.advance_stall(round, context);
-            advance_audit(replica, round, context);
-        }
-        Ok(())
+        replicas.values_mut().for_each(|replica| advance_audit(replica, round, context));
     }
 
     pub(crate) fn record_verdict(&mut self, sender: NodeId, query: &WatermarkQuery, is_rolled_back: bool) {
@@ -110,23 +86,17 @@ impl Auditor {
         raft_services: &RaftServices,
         context: &mut Context,
     ) -> Result<()> {
-        let led_shards = evidence.iter().filter_map(|evidence| evidence.leader.map(|_| evidence.witness));
-        resume_audits(&Vec::from_iter(led_shards), replicas, raft_services, context);
         let Some(round) = self.round.as_mut().filter(|round| round.nonce == nonce) else { return Ok(()) };
         for replica in replicas.values_mut() {
-            if (replica.get_audit().is_some() || replica.has_unverified_stall())
+            if replica.get_audit().is_some()
                 && let Some(proof) = replica.find_contradiction(&evidence, map_version)?
             {
-                match replica.stall.as_mut().filter(|_| replica.group.is_rejoining()) {
-                    Some(stall) => stall.is_contradicted = true,
-                    None => replica.report_regression(&proof, raft_services, context),
-                }
+                replica.report_regression(&proof, raft_services, context);
             }
             // A replica that is contradicted, or that misses an answer, leaves the round.
-            drop_outdated_audit(replica);
+            replica.audit = replica.get_audit();
         }
         round.rollback_check.add_watermarks(watermarks);
-        round.answered_nodes.insert(sender);
         evidence.iter().for_each(|evidence| round.add_evidence(sender, evidence));
         if let Some(next_witness) = next_witness {
             round.advance_cursor(sender, first_witness, next_witness);
@@ -135,50 +105,29 @@ impl Auditor {
     }
 }
 
-fn drop_outdated_audit(replica: &mut Replica) {
-    if replica.get_audit().is_none() {
-        replica.audit = None;
-    }
-}
-
 fn advance_audit(replica: &mut Replica, round: &Round, context: &mut Context) {
     let mark = replica.group.get_mark();
     let (Some(audit), awaited) = (&mut replica.audit, round.get_awaited_shards()) else { return };
-    if round.is_compared() {
-        audit.leaderless_shards = Some(round.leaderless_shards.clone());
-    }
+    audit.is_compared |= round.is_compared();
     let voter_sets = replica.group.list_voter_sets();
     let get_verdict = |node: &NodeId| round.rollback_check.is_rolled_back(*node);
     let count_old_disks = |voters: &[NodeId]| voters.iter().filter(|node| get_verdict(node) == Some(true)).count();
     let old_count = voter_sets.iter().map(|voters| count_old_disks(voters)).max().unwrap_or(0);
-    let find_wait = |shards: &BTreeSet<ShardId>| {
-        shards.first().map(|&first_shard| AuditState::AwaitingShards { first_shard, shard_count: shards.len() })
-    };
-    // The operator decides only once all leaders have answered, because `accept_disks` ends the audit.
-    let ask_operator = |state| find_wait(&round.leaderless_shards).unwrap_or(state);
     if round.last_incarnation > replica.shard.ledger.incarnation {
         // A recovery discards evidence.
         audit.state = AuditState::AwaitingRecovery;
-    } else if let Some(state) = find_wait(awaited) {
-        audit.state = state;
-    } else if let Some(state) = find_wait(&round.leaderless_shards)
-        && (!round.has_heard_enough_nodes(&context.map)
-            || round.count_outside_peers(voter_sets.as_flattened(), &context.map)
-                < context.config.outside_peer_count_min)
-    {
-        audit.state = state;
+    } else if let Some(&first_shard) = awaited.first() {
+        audit.state = AuditState::AwaitingShards { first_shard, shard_count: awaited.len() };
     } else if old_count >= 2 {
-        audit.state = ask_operator(AuditState::RolledBack);
+        audit.state = AuditState::RolledBack;
     } else if voter_sets.iter().flatten().any(|node| get_verdict(node).is_none()) {
         audit.state = AuditState::AwaitingShards { first_shard: replica.shard.id, shard_count: 1 };
     } else if mark.has_unconfirmed_copies() || (mark.has_unconfirmed_loss() && !round.has_intact_witness) {
-        audit.state = ask_operator(AuditState::AwaitingOperator);
-    } else if replica.defer_comparisons(&round.leaderless_shards) {
-        let stalled_shard_count = round.leaderless_shards.len();
-        tracing::info!(shard = %replica.shard.id, stalled_shard_count, "the other shards have confirmed the disks");
+        audit.state = AuditState::AwaitingOperator;
+    } else {
+        tracing::info!(shard = %replica.shard.id, "the other shards have confirmed the disks");
         context.counters.shards_confirmed += 1;
-        context.counters.shards_confirmed_provisionally += u64::from(stalled_shard_count > 0);
-        replica.group.confirm_mark();
+        replica.confirm_disks();
     }
 }
 
@@ -187,7 +136,6 @@ impl AuditResponse {
     pub(crate) fn new(
         nonce: u64,
         audited_shards: &[ShardId],
-        led_shards: &[ShardId],
         first_witness: ShardId,
         replicas: &Replicas,
         raft_services: &RaftServices,
@@ -195,10 +143,9 @@ impl AuditResponse {
     ) -> Self {
         let mut witnesses = replicas.range(first_witness..).chain(replicas.range(..first_witness));
         let witness_count = PAIR_COUNT_MAX.div_ceil(audited_shards.len().max(1));
-        let evidence = witnesses
-            .by_ref()
-            .take(witness_count)
-            .map(|(_, replica)| replica.collect_evidence(audited_shards, led_shards));
+        let evidence = witnesses.by_ref().take(witness_count).map(|(_, replica)| {
+            replica.collect_evidence(audited_shards, replica.get_audit().is_some_and(|audit| audit.is_compared))
+        });
         let (evidence, next_witness) = (evidence.collect(), witnesses.next().map(|(&shard, _)| shard));
         let watermarks = raft_services.watermarks.table.clone();
         Self { nonce, first_witness, map_version: context.map.version, evidence, watermarks, next_witness }
@@ -239,8 +186,7 @@ pub(crate) fn accept_disks(
         {
             tracing::warn!(%shard, "the operator has accepted the disks");
             context.counters.shards_accepted += 1;
-            replica.defer_comparisons(&BTreeSet::new());
-            replica.group.confirm_mark();
+            replica.confirm_disks();
         }
     }
     Response::Done

@@ -1,4 +1,4 @@
-//! Lost entries: `audit` detects them, also beside a `stall`, `shard_override` restarts the shard, and `history` tells recoveries apart.
+//! Lost entries: `audit` detects them, `shard_override` restarts the shard, and `history` tells recoveries apart.
 
 mod audit;
 mod evidence;
@@ -6,8 +6,6 @@ mod history;
 mod rollback_check;
 mod round;
 mod shard_override;
-mod stall;
 
 pub(crate) use self::audit::{Auditor, accept_disks};
 pub(crate) use self::history::{admit_history, report_lost_directory};
-pub(crate) use self::stall::resume_audits;

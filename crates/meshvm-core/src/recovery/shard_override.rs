@@ -4,20 +4,27 @@
 //! later than any log that the shard has had, so every other replica, with an empty disk or not, must copy it.
 
 use meshvm_protocol::{
-    ClusterResponse, Configuration, Epoch, Incarnation, RecoveryProgress, RecoveryStep, ReplicaRecoveryState,
-    RequestError, Response, ShardId, ShardOverride,
+    ClusterResponse, Configuration, Epoch, Incarnation, JobNumber, RecoveryProgress, RecoveryStep,
+    ReplicaRecoveryState, RequestError, Response, ShardId, ShardOverride,
 };
 
-use super::evidence::get_last_job;
 use super::history::merge_history;
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
+use crate::leader::read_last_job;
 use crate::membership::{decode_map, encode_map};
 use crate::raft::RaftServices;
 use crate::replica::{Durability, Replica};
 use crate::state::{ControlEntry, EntryId, has_program_effects};
 
 impl Replica {
+    pub(crate) fn get_last_job(&self) -> Result<JobNumber> {
+        match self.shard.id {
+            ShardId::METADATA => read_last_job(&self.shard, &self.shard.table.read()),
+            _ => Ok(self.shard.ledger.last_job),
+        }
+    }
+
     pub(crate) fn get_recovery_state(&self, context: &Context) -> Result<ReplicaRecoveryState> {
         let (last_entry, floor) = (self.group.get_last_entry(), self.group.get_floor());
         let salvageable_entry = self.group.get_salvageable_entry();
@@ -37,7 +44,7 @@ impl Replica {
             salvageable_entry: (salvageable_entry.epoch, salvageable_entry.index),
             floor: (floor.epoch, floor.index),
             incarnation: self.shard.ledger.incarnation.max(Incarnation::from_number(self.group.epoch().0)),
-            last_job: get_last_job(&self.shard)?,
+            last_job: self.get_last_job()?,
         })
     }
 
@@ -126,7 +133,7 @@ impl Replica {
             return Ok(Response::Cluster(ClusterResponse::RecoveryProgress(RecoveryProgress {
                 applied_index: self.shard.applied.index,
                 outbox_length: self.shard.ledger.count_unacknowledged(),
-                last_job: get_last_job(&self.shard)?,
+                last_job: self.get_last_job()?,
             })));
         }
         self.dismiss_leader(raft_services, context);

@@ -1,38 +1,24 @@
 //! Whether a replica may serve, or waits for the audit of its shard (see `recovery`).
 
-use std::collections::BTreeSet;
-
-use meshvm_protocol::{
-    AuditState, ClusterResponse, Epoch, JobNumber, NodeId, Receipt, RequestError, Response, ShardId,
-};
+use meshvm_protocol::{AuditState, ClusterResponse, Epoch, JobNumber, Receipt, RequestError, Response};
 
 use super::Replica;
 use crate::context::Context;
 use crate::error::create_busy_error;
 use crate::raft::RaftServices;
-use crate::state::{ControlEntry, Ledger};
+use crate::state::ControlEntry;
 
 /// Bounds the work of one request. A client has one receipt per epoch.
 const RECEIPT_COUNT_MAX: usize = 1024;
 
 /// A leader's part in its node's round.
+#[derive(Clone, Copy)]
 pub(crate) struct Audit {
     pub epoch: Epoch,
     pub generation: u32,
-    /// Once step 1 is complete, the shards for which only their stalled replicas have answered.
-    pub leaderless_shards: Option<BTreeSet<ShardId>>,
+    /// Step 1 is complete.
+    pub is_compared: bool,
     pub state: AuditState,
-}
-
-/// The part of a replica that answers for a stalled shard (see `recovery::stall`).
-pub(crate) struct Stall {
-    pub voters: BTreeSet<NodeId>,
-    pub awaited_nodes: Vec<NodeId>,
-    /// These two include the whole log.
-    pub ledger: Ledger,
-    pub last_job: JobNumber,
-    pub is_current: bool,
-    pub is_contradicted: bool,
 }
 
 impl Replica {
@@ -41,14 +27,9 @@ impl Replica {
     }
 
     /// Returns `None` unless the replica has been waiting, in one epoch and generation, since the round began.
-    pub(crate) fn get_audit(&self) -> Option<&Audit> {
+    pub(crate) fn get_audit(&self) -> Option<Audit> {
         let key = (self.group.epoch(), self.group.get_mark().generation);
-        self.audit.as_ref().filter(|audit| self.needs_audit() && (audit.epoch, audit.generation) == key)
-    }
-
-    /// The log does not change during a rejoin.
-    pub(crate) fn get_stall(&self) -> Option<&Stall> {
-        self.stall.as_deref().filter(|_| self.group.is_rejoining())
+        self.audit.filter(|audit| self.needs_audit() && (audit.epoch, audit.generation) == key)
     }
 
     pub(crate) fn get_audit_state(&self) -> Option<AuditState> {
@@ -57,6 +38,24 @@ impl Replica {
         }
         let state = self.get_audit().map_or(AuditState::AwaitingLeader, |audit| audit.state);
         self.group.get_mark().is_unconfirmed().then_some(state)
+    }
+
+    /// Marks the shard again if a leader of cluster version 4 has confirmed it without the leaders of all other shards. The replica
+    /// must be a caught-up leader.
+    pub(super) fn resume_deferred_audit(&mut self, raft_services: &RaftServices, context: &mut Context) {
+        if self.get_audit_state().is_none() && !self.shard.ledger.deferred_comparisons.is_empty() {
+            tracing::warn!(shard = %self.shard.id, "an earlier audit has not heard all shards; repeating it");
+            self.group.raise_mark();
+            self.check_leadership(raft_services, context);
+        }
+    }
+
+    /// The replica must have an audit. If the entry that ends the deferred comparisons is lost, the audit is repeated.
+    pub(crate) fn confirm_disks(&mut self) {
+        if !self.shard.ledger.deferred_comparisons.is_empty() {
+            self.group.propose(ControlEntry::DeferComparisons(Default::default()).encode());
+        }
+        self.group.confirm_mark();
     }
 
     pub(crate) fn can_report_regression(&self) -> bool {
@@ -103,4 +102,13 @@ impl Replica {
         self.dismiss_leader(raft_services, context);
         self.group.propose(ControlEntry::Regression.encode());
     }
+}
+
+#[test]
+fn transfer_that_waits_for_a_deferred_comparison_hides_no_lost_one() {
+    let (destination, mut ledger) = (meshvm_protocol::ShardId(2), crate::state::Ledger::default());
+    ledger.outbox = std::collections::BTreeMap::from([(destination, (5, Vec::new()))]).into();
+    assert!(!ledger.has_lost_outbound(destination, 4));
+    ledger.deferred_comparisons.insert(destination, 4);
+    assert!(ledger.has_lost_outbound(destination, 4) && !ledger.has_lost_outbound(destination, 3));
 }

@@ -5,7 +5,7 @@ mod elected_leader;
 
 use meshvm_protocol::{AuditState, NodeId, ReplicaRole, ReplicaStatus, RequestError, ShardId, ShardRequest};
 
-pub(crate) use self::audit_state::{Audit, Stall};
+pub(crate) use self::audit_state::Audit;
 use self::elected_leader::ElectedLeader;
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
@@ -36,9 +36,6 @@ pub(crate) struct Replica {
     pub snapshots: Snapshots,
     pub durability: Durability,
     pub audit: Option<Audit>,
-    /// Since when the replica could answer for a stalled shard.
-    pub stall_start: Option<Timestamp>,
-    pub stall: Option<Box<Stall>>,
 }
 
 impl Replica {
@@ -51,8 +48,6 @@ impl Replica {
             snapshots: Snapshots::default(),
             durability: Durability::Durable,
             audit: None,
-            stall_start: None,
-            stall: None,
         };
         replica.learn_applied_configuration();
         replica
@@ -347,6 +342,9 @@ impl Replica {
         }
         self.group.has_apply_backlog =
             self.shard.applied.index < applicable_index && !self.group.awaits_commit_sync(context);
+        if self.leader.is_none() && self.is_caught_up_leader() {
+            self.resume_deferred_audit(raft_services, context);
+        }
         if self.leader.is_none()
             && self.is_caught_up_leader()
             && self.get_audit_state().is_none()

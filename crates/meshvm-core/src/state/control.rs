@@ -20,7 +20,7 @@ pub(crate) enum ControlEntry {
     Recovery(Incarnation, RecoveryStep),
     /// See `audit`.
     Regression,
-    /// Replaces the keys of `Ledger::deferred_comparisons`.
+    /// Replaces the keys of `Ledger::deferred_comparisons`. Only leaders of cluster version 4 log a set that is not empty.
     DeferComparisons(BTreeSet<ShardId>),
 }
 

@@ -93,7 +93,8 @@ pub(crate) struct Ledger {
     epoch_changes: VecDeque<(EntryId, Epoch)>,
     #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<4, _, _>")]
     pub forks: BTreeMap<JobNumber, JobForks>,
-    /// For each shard whose leader an audit has not heard, the next sequence number at that time. No offer passes between them.
+    /// For each shard whose leader an audit of cluster version 4 has not heard, the next sequence number at that time. The shard
+    /// does not serve until an audit has compared those.
     #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<4, _, _>")]
     pub deferred_comparisons: BTreeMap<ShardId, u64>,
 }

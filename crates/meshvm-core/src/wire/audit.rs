@@ -26,8 +26,7 @@ impl AuditResponse {
     }
 }
 
-/// What one replica has applied or, with `stall`, logged. Any replica can contradict a shard, but only a leader or a stalled
-/// quorum can confirm one.
+/// What one replica has applied. Any replica can contradict a shard, but only a leader can confirm one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Evidence {
     pub witness: ShardId,
@@ -35,6 +34,7 @@ pub(crate) struct Evidence {
     pub epoch: Option<Epoch>,
     pub mark: Mark,
     pub leader: Option<LeaderEvidence>,
+    /// Only nodes of cluster version 4 send this, and it is ignored.
     pub stall: Option<StallEvidence>,
     /// The leader that the replica follows, which the map may lack.
     pub known_leader: Option<NodeId>,
@@ -50,25 +50,20 @@ pub(crate) struct LeaderEvidence {
     pub applied_index: u64,
     pub last_index: u64,
     pub incarnation: Incarnation,
-    /// The shard is not marked, or it has been compared with every other shard. In either case it has heard the leader of each
-    /// shard that the asking node leads.
+    /// The shard is not marked, or it has been compared with every other shard.
     pub is_consistent: bool,
-    /// Its comparison lacks the leader of a stalled shard.
+    /// That comparison lacks the leader of a shard, so it does not count. Only nodes of cluster version 4 set this.
     pub is_provisional: bool,
 }
 
-/// From a replica that answers for a shard without a leader (see `recovery::stall`).
+/// See `Evidence::stall`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct StallEvidence {
-    /// A quorum of each configuration that the shard may have. All of them must answer.
-    pub voters: BTreeSet<NodeId>,
-    /// The other members of those configurations.
-    pub awaited_nodes: Vec<NodeId>,
-    pub incarnation: Incarnation,
-    /// The replica's own round has heard every shard and all nodes but one, and its disk has all watermarks of those answers.
-    pub is_current: bool,
-    /// No answer of that round contradicts its log.
-    pub is_consistent: bool,
+    voters: BTreeSet<NodeId>,
+    awaited_nodes: Vec<NodeId>,
+    incarnation: Incarnation,
+    is_current: bool,
+    is_consistent: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -145,7 +145,7 @@ pub(crate) enum Body {
     AuditRequest {
         nonce: u64,
         shards: Vec<ShardId>,
-        /// In which the sender leads `shards`, or `None` for its replica of a stalled shard.
+        /// In which the sender leads `shards`. A node of cluster version 4 sends `None` for its replica of a stalled shard.
         epochs: Vec<Option<Epoch>>,
         first_witness: ShardId,
     },

@@ -1,11 +1,9 @@
 //! A power cut after which the fourth of four nodes is missing.
 
-use std::cell::Cell;
-
 use meshvm_protocol::{AcceptanceOptions, AuditState, DiskAcceptance};
 
 use super::lost_disks::create_job;
-use super::watermarks::{FOUR_NODES, start_four_nodes, start_four_nodes_with_shards};
+use super::watermarks::{FOUR_NODES, start_four_nodes};
 use super::*;
 
 const MISSING_NODE: NodeId = JOINER;
@@ -13,7 +11,6 @@ const MISSING_NODE: NodeId = JOINER;
 const COMPLETE_SHARD: ShardId = ShardId(4);
 /// The missing node leads it, and nodes 1 and 2 follow.
 const STALLED_SHARD: ShardId = ShardId(3);
-/// Longer than the default `stall_delay`.
 const STALL_DURATION: Duration = Duration::from_secs(8);
 
 fn contains_text(message: &PeerMessage, text: &str) -> bool {
@@ -22,10 +19,6 @@ fn contains_text(message: &PeerMessage, text: &str) -> bool {
 
 fn is_append(message: &PeerMessage, shard: ShardId) -> bool {
     contains_text(message, &format!("({shard:?}, Raft(RaftMessage {{ kind: Append,"))
-}
-
-fn is_offer(message: &PeerMessage, destination: ShardId) -> bool {
-    ["Offer", "Probe"].iter().any(|kind| contains_text(message, &format!("Custody({destination:?}, {kind}")))
 }
 
 impl Cluster {
@@ -41,9 +34,7 @@ impl Cluster {
     }
 
     /// Restarts nodes 1 to 3, of which `old_nodes` start from `images`. Returns the process of the missing node.
-    /// Its shards serve as in a larger cluster whose other nodes have no evidence.
     fn restart_without_node(&mut self, old_nodes: &[NodeId], images: &[DiskImage; 3]) -> Option<Node> {
-        self.config.outside_peer_count_min = 0;
         let process = self.get_member(MISSING_NODE).node.take();
         for id in ALL_NODES {
             if old_nodes.contains(&id) { self.restart_from_copy(id, images) } else { self.cut_power(&[id]) }
@@ -60,6 +51,24 @@ impl Cluster {
         shards
     }
 
+    /// Leaves the logs of the shards without the missing node as cluster version 4 did.
+    fn defer_comparisons(&mut self) {
+        for shard in [ShardId::METADATA, COMPLETE_SHARD] {
+            let leader = self.find_leader(shard).unwrap();
+            self.get_member(leader).node.as_mut().unwrap().defer_comparisons(shard, [STALLED_SHARD].into());
+        }
+        self.run_connected();
+    }
+
+    fn end_absence(&mut self, ending: &str, process: Option<Node>) {
+        match ending {
+            "restart" => self.cut_power(&[MISSING_NODE]),
+            "resumption" => self.get_member(MISSING_NODE).node = process,
+            _ => self.accept_missing_node(),
+        }
+        self.run_for(STALL_DURATION, |_, _, _| true);
+    }
+
     fn accept_missing_node(&mut self) {
         let options = AcceptanceOptions { absent_nodes: [MISSING_NODE].into(), ..Default::default() };
         for id in ALL_NODES {
@@ -70,178 +79,61 @@ impl Cluster {
     }
 }
 
-/// A paused leader would log an offer, which would later look like evidence of a lost transfer.
+const ENDINGS: [&str; 3] = ["restart", "resumption", "acceptance"];
+
 #[test]
-fn shards_with_all_their_disks_serve_and_keep_their_transfers_for_the_stalled_ones() {
-    for ending in ["restart", "resumption", "acceptance"] {
+fn no_shard_serves_until_the_missing_node_returns_or_is_declared_gone() {
+    for ending in ENDINGS {
         let mut cluster = start_four_nodes();
         let process = cluster.restart_without_node(&[], &Default::default());
-        assert_eq!(cluster.list_serving_shards(), [ShardId::METADATA, COMPLETE_SHARD]);
-        create_job(&mut cluster, "job");
-        let assert_no_offer = |_, _, message: &PeerMessage| {
-            assert!(!is_offer(message, STALLED_SHARD), "{message:?} precedes the comparison");
-            true
-        };
-        cluster.launch_hop([COMPLETE_SHARD, STALLED_SHARD], assert_no_offer);
-        cluster.run_for(Duration::from_secs(2), assert_no_offer);
-        // The second confirmation must keep the sequence number of the first.
-        cluster.cut_power(&ALL_NODES);
-        cluster.run_for(STALL_DURATION, assert_no_offer);
-        assert_eq!(cluster.list_serving_shards(), [ShardId::METADATA, COMPLETE_SHARD]);
+        assert_eq!(cluster.list_serving_shards(), []);
+        cluster.end_absence(ending, process);
+        assert_eq!(cluster.list_serving_shards(), Vec::from_iter(cluster.build_map().all_shards()), "{ending}");
+        assert_eq!(cluster.sum_counter("regressions_detected"), 0, "{ending}");
+    }
+}
 
-        match ending {
-            "restart" => cluster.cut_power(&[MISSING_NODE]),
-            "resumption" => cluster.get_member(MISSING_NODE).node = process,
-            _ => cluster.accept_missing_node(),
-        }
+/// Node 5 answers, but its disk is as old as those of the metadata shard.
+#[test]
+fn old_disks_do_not_serve_while_the_only_node_with_evidence_is_missing() {
+    const FIFTH_NODE: NodeId = NodeId(5);
+    let other_founders = vec![build_member(4), build_member(5)];
+    let mut cluster = Cluster { data_shard_count: 4, other_founders, ..Cluster::default() };
+    cluster.initialize_nodes(FOUR_NODES.into_iter().chain([FIFTH_NODE]));
+    let (images, fifth_image) = (cluster.copy_disks(), cluster.get_member(FIFTH_NODE).disk.0.borrow().image.clone());
+    create_job(&mut cluster, "job");
+    cluster.run_connected();
+    cluster.get_member(FIFTH_NODE).disk.0.borrow_mut().image = fifth_image;
+    cluster.cut_power(&[FIFTH_NODE]);
+    let process = cluster.restart_without_node(&ALL_NODES, &images);
+    assert_eq!(cluster.list_serving_shards(), []);
+    cluster.end_absence("resumption", process);
+    assert_eq!(cluster.get_audit(ShardId::METADATA), Some(AuditState::RolledBack));
+}
+
+#[test]
+fn deferred_comparison_of_version_4_stalls_its_shard_until_the_node_returns() {
+    for ending in ENDINGS {
+        let mut cluster = start_four_nodes();
+        let process = cluster.restart_without_node(&[], &Default::default());
+        cluster.defer_comparisons();
+        assert_eq!(cluster.list_serving_shards(), []);
+        cluster.end_absence(ending, process);
+        assert_eq!(cluster.list_serving_shards(), Vec::from_iter(cluster.build_map().all_shards()), "{ending}");
+        cluster.launch_hop([COMPLETE_SHARD, STALLED_SHARD], |_, _, _| true);
         cluster.run_until_result_count(1);
-        cluster.run_connected();
-        assert_eq!(
-            cluster.list_serving_shards(),
-            Vec::from_iter(cluster.build_map().all_shards()),
-            "after the {ending}"
-        );
-        assert_eq!(cluster.sum_counter("regressions_detected"), 0, "after the {ending}");
     }
 }
 
 #[test]
-fn old_disks_do_not_serve_while_their_only_outside_peer_is_missing() {
-    let mut cluster = start_four_nodes();
-    let images = cluster.copy_disks();
-    create_job(&mut cluster, "job");
-    cluster.run_connected();
-    let process = cluster.get_member(MISSING_NODE).node.take();
-    ALL_NODES.into_iter().for_each(|id| cluster.restart_from_copy(id, &images));
-    cluster.run_for(STALL_DURATION, |_, _, _| true);
-    assert_eq!(cluster.list_serving_shards(), []);
-    cluster.get_member(MISSING_NODE).node = process;
-    cluster.run_connected();
-    assert_eq!(cluster.get_audit(ShardId::METADATA), Some(AuditState::RolledBack));
-}
-
-/// With one data shard, node 5 has no replica. It may have one through a move that the other disks have lost.
-#[test]
-fn no_shard_serves_while_a_second_member_is_silent() {
-    const SPARE_NODE: NodeId = NodeId(5);
-    let other_founders = vec![build_member(4), build_member(5)];
-    let mut cluster = Cluster { data_shard_count: 1, other_founders, ..Cluster::default() };
-    cluster.initialize_nodes(FOUR_NODES.into_iter().chain([SPARE_NODE]));
-    cluster.get_member(SPARE_NODE).node = None;
-    cluster.restart_without_node(&[], &Default::default());
-    assert_eq!(cluster.list_serving_shards(), []);
-    cluster.cut_power(&[SPARE_NODE]);
-    cluster.run_connected();
-    assert_eq!(cluster.list_serving_shards(), [ShardId::METADATA]);
-}
-
-/// The contract: the three running nodes are as after a power cut at the time of the copies.
-#[test]
-fn transfer_that_only_the_missing_disk_has_stalls_its_source_once_that_disk_returns() {
+fn deferred_comparison_of_version_4_finds_a_transfer_that_only_the_missing_disk_has() {
     let mut cluster = start_four_nodes();
     let images = cluster.copy_disks();
     cluster.launch_hop([COMPLETE_SHARD, STALLED_SHARD], |_, _, message| !is_append(message, STALLED_SHARD));
     cluster.restart_without_node(&ALL_NODES, &images);
-    assert_eq!(cluster.list_serving_shards(), [ShardId::METADATA, COMPLETE_SHARD]);
-    // This takes the sequence number of the lost transfer, which must survive another confirmation.
-    cluster.launch_hop([COMPLETE_SHARD, STALLED_SHARD], |_, _, _| true);
-    cluster.restart_without_node(&[], &images);
-    cluster.cut_power(&[MISSING_NODE]);
-    cluster.run_for(STALL_DURATION, |_, _, _| true);
+    cluster.defer_comparisons();
+    cluster.end_absence("restart", None);
     let state = cluster.get_member(FIRST_LEADER).node.as_ref().unwrap().get_recovery_state().unwrap();
     let replica = state.replicas.iter().find(|replica| replica.shard == COMPLETE_SHARD).unwrap();
     assert_eq!((replica.audit, cluster.list_serving_shards()), (Some(AuditState::Contradicted), Vec::new()));
-}
-
-#[test]
-fn unapplied_entry_of_a_stalled_shard_contradicts_its_source() {
-    let mut cluster = start_four_nodes();
-    create_job(&mut cluster, "job");
-    cluster.run_connected();
-    let images = cluster.copy_disks();
-    // Node 2 lacks the launch. It logs the stop that consumes the transfer, which does not commit.
-    cluster.launch_hop([COMPLETE_SHARD, STALLED_SHARD], |sender, recipient, message| {
-        !(recipient == MISSING_NODE && message.kind() == "consensus"
-            || sender == FIRST_LEADER && recipient == CANDIDATE)
-    });
-    cluster.restart_without_node(&[FIRST_LEADER, VOTER], &images);
-    assert_eq!(
-        cluster.get_shard_replica(CANDIDATE, COMPLETE_SHARD).problem,
-        Some(AuditState::Contradicted.to_string())
-    );
-}
-
-/// Only the rollback of the stalled shard has evidence, but the other shards have the same disks.
-#[test]
-fn no_shard_serves_if_another_contradicts_both_replicas_of_a_stalled_one() {
-    let mut cluster = start_four_nodes();
-    create_job(&mut cluster, "job");
-    cluster.run_connected();
-    let images = cluster.copy_disks();
-    // The power cut comes before node 3 has logged a watermark that the copies lack.
-    cluster.launch_hop([STALLED_SHARD, COMPLETE_SHARD], |_, _, _| true);
-    cluster.restart_without_node(&[FIRST_LEADER, CANDIDATE], &images);
-    assert_eq!(cluster.list_serving_shards(), []);
-    let expected = AuditState::AwaitingShards { first_shard: STALLED_SHARD, shard_count: 1 };
-    assert_eq!(cluster.get_audit(COMPLETE_SHARD), Some(expected));
-}
-
-/// With one data shard, node 1 has only the metadata shard, and the missing node only the other.
-#[test]
-fn watermarks_of_the_missing_node_stall_a_shard_once_it_returns() {
-    let mut cluster = start_four_nodes_with_shards(1);
-    let images = cluster.copy_disks();
-    create_job(&mut cluster, "job");
-    cluster.run_connected();
-    let process = cluster.restart_without_node(&ALL_NODES, &images).unwrap();
-    assert_eq!(cluster.list_serving_shards(), [ShardId::METADATA]);
-    let node = cluster.get_member(FIRST_LEADER).node.as_ref().unwrap();
-    assert!(node.lacks_watermark(&process), "node 1 has superseded the evidence");
-    cluster.cut_power(&[MISSING_NODE]);
-    cluster.run_connected();
-    assert_eq!(cluster.get_audit(ShardId::METADATA), Some(AuditState::RolledBack));
-
-    cluster.accept_disks(true);
-    cluster.run_connected();
-    cluster.assert_all_shards_serve();
-}
-
-#[test]
-fn stalled_shard_serves_only_after_the_others_have_heard_its_leader() {
-    let mut cluster = start_four_nodes_with_shards(1);
-    cluster.restart_without_node(&[], &Default::default());
-    assert_eq!(cluster.find_leader(ShardId::METADATA), Some(FIRST_LEADER));
-    cluster.cut_power(&[MISSING_NODE]);
-    cluster.run_for(STALL_DURATION, |_, recipient, message| {
-        recipient != FIRST_LEADER || !contains_text(message, "AuditResponse")
-    });
-    assert!(!cluster.list_serving_shards().contains(&ShardId(1)));
-    cluster.run_connected();
-    cluster.assert_all_shards_serve();
-}
-
-#[test]
-fn stalled_shard_is_no_intact_witness_for_a_shard_with_an_empty_disk() {
-    let mut cluster = start_four_nodes_with_shards(1);
-    cluster.restart_without_node(&[FIRST_LEADER], &Default::default());
-    assert_eq!(cluster.list_serving_shards(), []);
-    cluster.cut_power(&[MISSING_NODE]);
-    cluster.run_connected();
-    cluster.assert_all_shards_serve();
-}
-
-#[test]
-fn old_disk_does_not_answer_for_a_stalled_shard() {
-    let mut cluster = start_four_nodes_with_shards(1);
-    let images = cluster.copy_disks();
-    create_job(&mut cluster, "job");
-    cluster.run_connected();
-    cluster.restart_without_node(&[CANDIDATE], &images);
-    let answering_nodes = FOUR_NODES.map(|_| Cell::new(false));
-    cluster.run_for(Duration::from_secs(1), |sender, _, message| {
-        answering_nodes[sender.0 as usize - 1]
-            .update(|has_answered| has_answered || contains_text(message, "stall: Some"));
-        true
-    });
-    assert_eq!(answering_nodes.map(Cell::into_inner), [false, false, true, false]);
 }

@@ -62,14 +62,17 @@ fn operator_ends_the_stall_that_ok_to_stop_predicts() {
 }
 
 #[test]
-fn shards_with_all_their_disks_serve_after_a_power_cut_and_one_command_resumes_the_others() {
+fn shards_wait_for_a_node_that_is_missing_after_a_power_cut_and_one_command_resumes_them() {
     let test = &start_with_arguments(6, 6, &["--rebuild-timeout=86400"]);
     write_inputs(test, "job");
     test.run_client(&["run", "count.py", "--inputs=inputs.jsonl", "--job-id=job", "--detach"]).assert_success();
     test.cluster.kill().unwrap();
     (1..=5).for_each(|id| assert!(test.cluster.start_node(NodeId(id)).unwrap()));
-    test.wait_for_health("exactly the shards without node 6 serve", |health| {
-        health.shards.iter().all(|shard| shard.leader.is_some() != shard.replicas.contains(&NodeId(6)))
+    test.wait_for_health("every shard waits for node 6 or for its shards", |health| {
+        health.shards.iter().all(|shard| {
+            let expected = if shard.replicas.contains(&NodeId(6)) { "--without-node 6" } else { "it waits for shard" };
+            shard.leader.is_none() && shard.problems.iter().any(|problem| problem.contains(expected))
+        })
     });
     let status = test.run_client(&["cluster", "status"]);
     assert!(status.stdout.contains("meshvm cluster accept-disks --without-node 6"), "{status:?}");

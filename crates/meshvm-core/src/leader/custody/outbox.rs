@@ -3,7 +3,6 @@
 //! The replicated outbox is the truth. This is the leader's volatile view of it, with the ghosts, which are only a
 //! cache of what the custody chain can rebuild. So finishing a stop never waits for room, here or downstream.
 
-use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
@@ -98,8 +97,6 @@ pub(crate) struct Outbox {
     epoch: Epoch,
     node: NodeId,
     unacknowledged: FxHashMap<OutboxKey, Outbound>,
-    /// The keys of `Ledger::deferred_comparisons`, which change only while the shard does not serve. They get no token.
-    blocked_destinations: BTreeSet<ShardId>,
     next_scan: Timestamp,
     /// As of the last scan.
     suspended_count: usize,
@@ -121,7 +118,6 @@ impl Outbox {
             epoch,
             node: context.node,
             unacknowledged,
-            blocked_destinations: shard.ledger.deferred_comparisons.keys().copied().collect(),
             next_scan: context.now,
             suspended_count: 0,
             unlogged_acknowledgements: Vec::new(),
@@ -134,10 +130,6 @@ impl Outbox {
 
     pub(crate) fn count_active(&self) -> usize {
         self.unacknowledged.len().saturating_sub(self.suspended_count)
-    }
-
-    pub(crate) fn is_blocked(&self, destination: ShardId) -> bool {
-        self.blocked_destinations.contains(&destination)
     }
 
     pub(super) fn get_deadline(&self) -> Option<Timestamp> {
@@ -176,9 +168,6 @@ impl Outbox {
         context: &mut Context,
     ) {
         let (destination, token) = (key.0, self.create_token(key.1, transfer));
-        if self.is_blocked(destination) {
-            return self.offer_token(key, transfer, context);
-        }
         if services.delegate.plan_fetch(destination, &token, &services.runtime, context) {
             self.delegate(key, transfer, None, context);
             return services.delegate.begin_fetch(destination, token, state, &mut services.runtime, context);
@@ -204,9 +193,7 @@ impl Outbox {
 
     /// Hands on a transfer that has no state.
     pub(crate) fn offer_token(&mut self, key: OutboxKey, transfer: Transfer, context: &mut Context) {
-        if !self.is_blocked(key.0) {
-            context.send_to_leader(key.0, CustodyMessage::Probe(vec![self.create_token(key.1, transfer)]));
-        }
+        context.send_to_leader(key.0, CustodyMessage::Probe(vec![self.create_token(key.1, transfer)]));
         self.unacknowledged.insert(key, Outbound::without_ghost(transfer, FIRST_PROBE_FACTOR, context.now));
     }
 
@@ -236,8 +223,7 @@ impl Outbox {
         services: &mut LeaderServices,
         context: &mut Context,
     ) -> bool {
-        let is_blocked = self.is_blocked(key.0);
-        let Some(outbound) = self.unacknowledged.get_mut(&key).filter(|_| !is_blocked) else { return true };
+        let Some(outbound) = self.unacknowledged.get_mut(&key) else { return true };
         let state = match (&outbound.ghost, rebuilt_state) {
             (Some(ghost), _) => ghost.state.clone(),
             (None, Some(state)) => {
@@ -334,7 +320,6 @@ impl Outbox {
             outbound.delay.get_or_insert_with(|| record_delay(&outbound.transfer, services));
             overdue.push((key, outbound.transfer));
         }
-        overdue.retain(|&((destination, _), _)| !self.is_blocked(destination));
         context.counters.tokens_probed += overdue.len() as u64;
         overdue.sort_unstable_by_key(|(key, _)| *key);
         let by_destination = overdue.chunk_by(|(first, _), (second, _)| first.0 == second.0);

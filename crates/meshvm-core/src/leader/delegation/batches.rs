@@ -78,7 +78,6 @@ impl DelegationServer<'_> {
             return Ok(Verdict::Rejected(Rejection::Fenced));
         }
         let is_delegable = transfer.is_plain_hop()
-            && ![token.id.source, stop.destination].into_iter().any(|shard| self.custody.outbox.is_blocked(shard))
             && !self.locks.is_in_use(transfer.queue)
             && !self.tail.get_job_flags().is_cancelled(transfer.program.job)
             && !self.tail.get_job_flags().is_paused(transfer.program.job);
@@ -123,9 +122,7 @@ impl DelegationServer<'_> {
             .iter()
             .map(|token| ((token.transfer.program, token.transfer.get_next_stop_index()), token.id))
             .collect();
-        let outbox = &self.custody.outbox;
-        let tokens = outbox.iter_tokens().filter(|&(destination, _)| !outbox.is_blocked(destination));
-        let stops = tokens.filter_map(|(destination, token)| {
+        let stops = self.custody.outbox.iter_tokens().filter_map(|(destination, token)| {
             let inbound = inbound_ids.remove(&(token.transfer.program, token.transfer.stop_index))?;
             Some(CommittedStop { inbound, destination, token })
         });
