@@ -291,12 +291,22 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B130: an insert rewrote the whole next value](bugs/B130-insert-rewrites-next-value.md)
 - [B131: With a small budget, a huge job delays a small one by seconds](bugs/B131-burst-after-checkpoint.md)
 - [B132: a trace still says `failed` after a retry](bugs/B132-dashboard-stale-trace.md)
+- [B1322: an empty object with the name of a directory hid its files](bugs/B1322-empty-object-hides-directory.md)
+- [B1323: a partition of a Delta table was imported with its deleted rows](bugs/B1323-partition-of-a-table.md)
+- [B1324: a damaged manifest turned off the checks of an export](bugs/B1324-damaged-export-manifest.md)
+- [B1325: the files of a failed export were imported as if they were complete](bugs/B1325-export-without-manifest.md)
+- [B1326: exports of two clusters to one directory both succeeded](bugs/B1326-two-exports-share-a-directory.md)
+- [B1328: a file that was replaced during its import gave a mix of two versions](bugs/B1328-replaced-file-with-equal-time.md)
+- [B1329: the URL `a//b` read the object `a/b`](bugs/B1329-double-slash-in-a-key.md)
 - [B133: the dashboard shows 9,000 programs per second at a rate of 100](bugs/B133-dashboard-rate-spike.md)
 - [B134: old figures of the dashboard look current](bugs/B134-dashboard-old-figures.md)
 - [B135: shared traces, unusual ids and tracebacks after a retry](bugs/B135-dashboard-links.md)
 - [B136: `cluster init` founds a shard that has lost its first commit](bugs/B136-founding-over-a-lost-commit.md)
 - [B137: a job that is repeated after the restore of a 0.1.0 backup writes again](bugs/B137-repeat-after-version-1-restore.md)
+- [B1374: `POST /v1/imports` refused every import option](bugs/B1374-http-url-import-options.md)
+- [B1379: a directory with only markers imported nothing, and succeeded](bugs/B1379-directory-of-markers.md)
 - [B138: a panic of the VM dropped writes of a program that was not reported aborted](bugs/B138-panic-drops-writes.md)
+- [B1383: imports over HTTP and from Python lacked their warnings](bugs/B1383-import-warnings-missing.md)
 - [B139: an upgrade changes the semantics and gas of programs in flight](bugs/B139-upgrade-changes-programs-in-flight.md)
 - [B141: an atomic program's budgets apply to each attempt](bugs/B141-budget-per-attempt.md)
 - [B142: A stop on a read cache misses a write that precedes its arrival](bugs/B142-cached-stop-misses-write.md)
@@ -304,6 +314,10 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B144: a corrupt gzip file stored wrong rows before it failed](bugs/B144-corrupt-gzip-stores-rows.md)
 - [B145: data rows above the header were skipped as titles](bugs/B145-csv-data-above-header.md)
 - [B146: a second header with other columns was stored as data](bugs/B146-csv-second-header.md)
+- [B1460: the uncommitted files of Spark and unfinished uploads were imported](bugs/B1460-uncommitted-files-of-spark.md)
+- [B1461: a truncated listing without a token was taken for a complete one](bugs/B1461-truncated-listing.md)
+- [B1462: `export --output URL/x.jsonl` wrote Parquet](bugs/B1462-export-ignores-extension.md)
+- [B1463: a symbolic link that was replaced after its check led out of a `file://` location](bugs/B1463-replaced-symbolic-link.md)
 - [B147: A directory that returns after a recovery stalls the cluster](bugs/B147-directory-returns-after-recovery.md)
 - [B148: a failed export replaced the previous one with a valid part](bugs/B148-failed-export-replaces-file.md)
 - [B149: flat JSON Lines and tables accepted mixed currencies](bugs/B149-flat-rows-mix-currencies.md)

@@ -10,6 +10,7 @@ import subprocess
 import threading
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -17,6 +18,7 @@ from pathlib import Path
 import pyarrow.parquet
 import pytest
 from conftest import find_executable, wait_until
+from import_cases import CASES
 from test_client import write_program
 from test_node_faults import kill_process
 
@@ -98,7 +100,7 @@ class Server:
             "--user",
             f"{ACCESS_KEY}:{SECRET_KEY}",
         ]
-        url = f"http://{HOST}:{self.ports['s3.port']}/data/{name}/"
+        url = f"http://{HOST}:{self.ports['s3.port']}/data/{urllib.parse.quote(name)}/"
         subprocess.check_output(["curl", "--silent", *options, "--request", "PUT", "--data-binary", "", url])
 
     def list_names(self, directory):
@@ -391,3 +393,20 @@ def test_nodes_launch_the_inputs_of_objects(start_cluster, server, tmp_path):
     results = client.run(program, "s3://data/inputs/", job_id="inputs")
     assert {result.id: result.value for result in results} == {id: 2 * int(id) for id in ids}
     assert client.run(program, "s3://data/inputs/", job_id="inputs").wait()["new_count"] == 0
+
+
+def test_directories_have_their_expected_outcomes(start_cluster, server):
+    cluster = start_cluster()
+    for index, (case_name, case) in enumerate(CASES.items()):
+        for name, content in case.files.items():
+            if name.endswith("/"):
+                server.create_directory_marker(f"cases/{index}/{name.removesuffix('/')}")
+            else:
+                server.send_request("PUT", f"data/cases/{index}/{name}", content.encode())
+        arguments = [f"--{name.replace('_', '-')}={value}" for name, value in case.options.items()]
+        arguments += [f"s3://data/cases/{index}/{case.source}", f"--partition-template=case{index}/{{partition}}"]
+        command = [find_executable(), "import", f"--address={cluster.nodes[0]['address']}", *arguments]
+        process = subprocess.run(command, capture_output=True, text=True)
+        assert process.returncode == (2 if case.expected_error else 0), (case_name, process.stderr)
+        assert all(text in process.stderr for text in (case.expected_error, *case.expected_warnings)), case_name
+        assert dict(cluster.client.scan(f"case{index}/p")) == case.expected_values, case_name

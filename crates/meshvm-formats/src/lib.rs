@@ -20,10 +20,11 @@ pub use conversion::{Conversion, write_member};
 pub use error::{FormatError, Result};
 pub use input::{
     BlockPermit, CSV_HEAD_BYTES, Chunk, ChunkStream, ColumnType, CsvOptions, DecimalSeparator, DirectoryFile,
-    DirectoryListing, Division, Field, FileArguments, FileFormat, FileOptions, ImportArguments, JsonLines,
-    JsonLinesFile, MANIFEST_NAME, ManifestEntry, PREFIX_BYTES, Piece, PieceContext, PieceReport, QuoteStyle, ReadAhead,
-    ReadQuota, RecordBatches, RowShape, Source, SourceList, TAIL_BYTES, THREAD_COUNT_MAX, Template, can_divide_csv,
-    check_length, choose_division, list_row_groups, locate_footer, map_spool_file, parse_column_type, verify_checksum,
+    DirectoryListing, Division, Field, FileArguments, FileFormat, FileOptions, FileTree, ImportArguments, JsonLines,
+    JsonLinesFile, LocalAccess, LocalTree, MANIFEST_NAME, ManifestEntry, PREFIX_BYTES, Piece, PieceContext,
+    PieceReport, QuoteStyle, ReadAhead, ReadQuota, RecordBatches, RowShape, Source, SourceList, TAIL_BYTES,
+    THREAD_COUNT_MAX, Template, can_divide_csv, check_length, check_named_files, choose_division, has_format_extension,
+    is_export_part, is_marker, list_row_groups, locate_footer, map_spool_file, parse_column_type, verify_checksum,
     write_masked_record,
 };
 pub use output::{

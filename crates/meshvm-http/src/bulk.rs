@@ -33,8 +33,7 @@ struct LocationRequest {
 #[serde(deny_unknown_fields)]
 struct ExportRequest {
     url: StorageUrl,
-    #[serde(default)]
-    format: PartFormat,
+    format: Option<PartFormat>,
     #[serde(default)]
     partitions: String,
     schema: Option<Value>,
@@ -86,6 +85,7 @@ pub(crate) async fn remove_location(State(api): ApiState, name: Name) -> Result<
 
 pub(crate) async fn start_export(State(api): ApiState, request: Request) -> StartResponse {
     let ExportRequest { url, format, partitions, schema, operation_id, detach } = parse_body(&api, request).await?;
+    let format = PartFormat::choose(format, &url.get_path()).map_err(ApiError::invalid)?;
     let (client, plan) = (api.get_client().await?, ExportPlan { format, partition_prefix: partitions, schema });
     follow_operation(&client, client.start_url_export(url, &plan, operation_id).await?, detach).await
 }

@@ -104,6 +104,10 @@ impl FromStr for StorageUrl {
                         endpoints come from the environment of the nodes"
                 .to_owned());
         }
+        // `a//b` and `a/b` are different keys, and `object_store` cannot name the first.
+        if path.starts_with('/') || path.contains("//") {
+            return Err(format!("{text:?} has an empty segment (//), which is not allowed in the URL of a bucket"));
+        }
         Self { scheme, bucket: bucket.to_owned(), segments: Vec::new() }.join(path)
     }
 }
@@ -149,7 +153,8 @@ mod tests {
     fn urls_are_normalized_and_survive_their_text_form() {
         for (text, expected) in [
             ("S3://bucket", "s3://bucket/"),
-            ("gs://bucket//a/b/", "gs://bucket/a/b"),
+            ("gs://bucket/a/b/", "gs://bucket/a/b"),
+            ("file:///mnt//a/b//", "file:///mnt/a/b"),
             ("az://container/day=12%3A30/%2e%2e", "az://container/day=12%3A30/%2e%2e"),
             ("file://localhost/mnt/my%20data/100%25", "file:///mnt/my data/100%25"),
         ] {
@@ -177,6 +182,13 @@ mod tests {
         ] {
             assert!(text.parse::<StorageUrl>().is_err(), "{text}");
             assert!(postcard::from_bytes::<StorageUrl>(&postcard::to_stdvec(text).unwrap()).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn key_with_an_empty_segment_is_refused() {
+        for text in ["s3://bucket/a//b", "gs://bucket//a", "az://container/a//", "s3://bucket//"] {
+            assert!(text.parse::<StorageUrl>().unwrap_err().contains("empty segment"), "{text}");
         }
     }
 

@@ -187,7 +187,9 @@ impl Command {
                 (ImportInput::Url(url, operation), options) => {
                     let client = client.await?;
                     let started = client.start_url_import(url, options, operation.operation_id).await?;
-                    output.send_summary(client.follow_operation(started, operation.detach).await?).await
+                    let status = client.follow_operation(started, operation.detach).await?;
+                    meshvm_client::UrlImportSummary::log_warnings(&status);
+                    output.send_summary(status).await
                 }
             },
             Self::Export(arguments) => {

@@ -29,14 +29,14 @@ BUGS = {
     ),
     "late-write-is-kept": plant_with_test(
         "store/mod.rs",
-        "if is_staged && lease",
-        "if false && is_staged && lease",
+        "if is_staged && store.lease",
+        "if false && is_staged && store.lease",
         "write_that_outlasts_its_lease_is_deleted_only_if_its_files_are_discarded",
     ),
     "symbolic-link-leaves-location": plant_with_test(
         "store/directory.rs",
-        "if !target.starts_with(&root) {",
-        "if false && !target.starts_with(&root) {",
+        "if !target.starts_with(&self.root) {",
+        "if false && !target.starts_with(&self.root) {",
         "no_access_follows_a_symbolic_link_out_of_the_location",
     ),
     "old-coordinator-admitted": plant_in_metadata_shard(

@@ -21,7 +21,7 @@ pub struct ExportArguments {
     /// Read each page as it is then, so programs may be half visible; starts even if some shards are unavailable
     #[arg(long)]
     pub allow_inconsistent: bool,
-    /// With a URL: the format of the files [default: parquet]
+    /// With a URL: the format of the files [default: jsonl if the URL ends in .jsonl, else parquet]
     #[arg(long)]
     format: Option<PartFormat>,
     /// With a URL: a JSON file with the type of the values, such as {"weight": "float", "tags": ["str"]} [default: inferred]
@@ -58,7 +58,7 @@ impl ExportArguments {
             return Err(ClientError::InvalidArgument(message.to_owned()));
         }
         let plan = ExportPlan {
-            format: self.format.unwrap_or_default(),
+            format: PartFormat::choose(self.format, &url.get_path()).map_err(ClientError::InvalidArgument)?,
             partition_prefix: self.partitions.clone().unwrap_or_default(),
             schema: self.schema.as_deref().map(read_schema).transpose()?,
         };

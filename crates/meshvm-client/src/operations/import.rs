@@ -25,6 +25,21 @@ pub struct UrlImportSummary {
     pub warnings: Vec<String>,
 }
 
+impl UrlImportSummary {
+    /// Logs what an import through the client logs, if `status` is that of an import that has succeeded.
+    pub fn log_warnings(status: &OperationStatus) {
+        let Ok(Self { record_count, replaced_row_count, warnings }) = status.parse_summary() else { return };
+        warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+        if replaced_row_count > 0 {
+            tracing::warn!(
+                "{record_count} rows gave {} records: {replaced_row_count} replaced an earlier row with the same partition \
+                 and key",
+                record_count - replaced_row_count
+            );
+        }
+    }
+}
+
 impl Client {
     pub async fn start_url_import(
         &self,

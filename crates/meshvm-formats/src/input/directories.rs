@@ -1,23 +1,30 @@
 //! Selects the files of a directory that have rows, in the same way for a local path and for a URL.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
-use walkdir::WalkDir;
-
+use super::commit_logs::{check_enclosing_tables, check_table, check_upload_name, is_table_log};
 use super::{FileFormat, convert_read_error, infer_format};
 use crate::{FormatError, Result};
 
-/// Lists the files of an export. Readers of Hadoop, Spark and Arrow skip names that start with `_`.
-pub const MANIFEST_NAME: &str = "_manifest.json";
-/// A longer file of that name belongs to another tool.
-const MANIFEST_BYTES_MAX: u64 = 256 << 20;
-/// The logs of table formats whose directories also have the files of earlier versions.
-const TRANSACTION_LOG_NAMES: [&str; 2] = ["_delta_log", ".hoodie"];
-
-const TRANSACTION_LOG_MESSAGE: &str =
-    "the files of this table may include deleted rows; write its current rows to Parquet files";
+/// The limit for a manifest or a commit log, which is read into memory.
+pub(super) const CONTROL_FILE_BYTES_MAX: u64 = 256 << 20;
 const NO_FILES_MESSAGE: &str = "the directory has no files, other than those whose names start with . or _";
+
+/// A file system or a bucket. Its paths are those that messages use.
+#[expect(async_fn_in_trait, reason = "no caller sends these futures to another thread")]
+pub trait FileTree {
+    type Error: From<FormatError>;
+
+    /// Returns `directory`, and then the directories above it that the reader may use, from the innermost.
+    fn list_ancestors(&self, directory: &Path) -> Vec<PathBuf>;
+
+    /// Returns up to `count_max` names and lengths of the files in `directory`, or `None` if no such directory is visible.
+    async fn list_files(&self, directory: &Path, count_max: usize) -> Result<Option<Vec<(String, u64)>>, Self::Error>;
+
+    async fn read_file(&self, path: &Path) -> Result<Vec<u8>, Self::Error>;
+}
 
 pub struct DirectoryFile<T> {
     /// Relative to the directory.
@@ -29,14 +36,14 @@ pub struct DirectoryFile<T> {
     pub handle: T,
 }
 
+/// Each list is in the order of its paths, which are relative to `directory`.
 pub struct DirectoryListing<T> {
     pub(super) directory: PathBuf,
-    /// In the order of their paths.
     pub(super) data_files: Vec<DirectoryFile<T>>,
-    /// Also counts files without rows.
-    has_data_file: bool,
-    /// Pass each to [`Self::apply_manifest`].
-    pub manifests: Vec<DirectoryFile<T>>,
+    /// Text files of length 0.
+    pub(super) empty_paths: Vec<PathBuf>,
+    /// The paths and lengths of the files and directories whose names start with `.` or `_`.
+    pub(super) markers: Vec<(PathBuf, u64)>,
     pub warnings: Vec<String>,
 }
 
@@ -54,23 +61,46 @@ pub(super) fn may_have_rows(path: &Path, length: u64) -> Result<bool> {
     Ok(length > 0 || format == Some(FileFormat::Parquet))
 }
 
+/// Whether the extension of `name` is that of a format with rows.
+pub fn has_format_extension(name: &str) -> bool {
+    matches!(infer_format(name), Ok(Some(_)))
+}
+
 /// As in Hadoop and Spark: `_SUCCESS`, `_temporary` and `.part-0.crc` have no rows, but `_day=1` has.
-fn is_marker(name: &OsStr) -> bool {
+pub fn is_marker(name: &OsStr) -> bool {
     let name = name.to_string_lossy();
     name.starts_with('.') || name.starts_with('_') && !name.contains('=') || name.ends_with("_$folder$")
 }
 
-fn is_transaction_log(name: &OsStr) -> bool {
-    TRANSACTION_LOG_NAMES.iter().any(|log_name| name == *log_name)
+/// Returns the last component of `path`, or the empty text if that is not UTF-8.
+pub(super) fn get_file_name(path: &Path) -> &str {
+    path.file_name().and_then(OsStr::to_str).unwrap_or_default()
+}
+
+pub(super) fn get_parent(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+/// Returns the files at any depth below `directory`.
+fn find_descendants<'a, T>(files: &'a [DirectoryFile<T>], directory: &Path) -> &'a [DirectoryFile<T>] {
+    let files = &files[files.partition_point(|file| file.path.as_path() < directory)..];
+    &files[..files.partition_point(|file| file.path.starts_with(directory))]
+}
+
+/// Fails if one of `paths`, which the user has named and which are in one directory, belongs to a table or a writer that
+/// has not committed it.
+pub async fn check_named_files<Tree: FileTree>(tree: &Tree, paths: &[PathBuf]) -> Result<(), Tree::Error> {
+    let Some(first_path) = paths.first() else { return Ok(()) };
+    paths.iter().try_for_each(|path| check_upload_name(path, true))?;
+    check_enclosing_tables(tree, &tree.list_ancestors(get_parent(first_path)), 0, paths).await
 }
 
 impl<T> DirectoryListing<T> {
-    /// `files` are those at any depth below `directory`, which only messages use.
+    /// `files` are those at any depth below `directory`. A directory whose name is a marker may stand for its files.
     pub fn select_files(directory: &Path, mut files: Vec<DirectoryFile<T>>) -> Result<Self> {
-        files.sort_by(|left, right| left.path.cmp(&right.path));
-        let (data_files, manifests, warnings) = Default::default();
-        let mut listing =
-            Self { directory: directory.to_owned(), data_files, has_data_file: false, manifests, warnings };
+        files.sort_by(|left, right| (&left.path, left.length).cmp(&(&right.path, right.length)));
+        let (data_files, empty_paths, markers, warnings) = Default::default();
+        let mut listing = Self { directory: directory.to_owned(), data_files, empty_paths, markers, warnings };
         let mut files = files.into_iter().peekable();
         while let Some(file) = files.next() {
             // In a bucket, an empty object can stand for a directory, whose name may end in `.parquet`.
@@ -78,70 +108,67 @@ impl<T> DirectoryListing<T> {
                 continue;
             }
             let Some(index) = file.path.iter().position(is_marker) else {
-                listing.has_data_file = true;
-                if may_have_rows(&directory.join(&file.path), file.length)? {
-                    listing.data_files.push(file);
+                let path = directory.join(&file.path);
+                check_upload_name(&path, false)?;
+                match may_have_rows(&path, file.length)? {
+                    true => listing.data_files.push(file),
+                    false => listing.empty_paths.push(file.path),
                 }
                 continue;
             };
             let marker_path = PathBuf::from_iter(file.path.iter().take(index + 1));
-            let (name, path) = (marker_path.file_name().unwrap_or_default(), directory.join(&marker_path));
-            let text = name.to_string_lossy();
-            if is_transaction_log(name) {
-                return Err(refuse_path(&path, TRANSACTION_LOG_MESSAGE));
-            } else if marker_path == file.path && name == MANIFEST_NAME && file.length <= MANIFEST_BYTES_MAX {
-                listing.manifests.push(file);
-            } else if marker_path == file.path && text.starts_with('_') && matches!(infer_format(&text), Ok(Some(_))) {
+            let (name, length) = (get_file_name(&marker_path), if marker_path == file.path { file.length } else { 0 });
+            if length > 0 && name.starts_with('_') && has_format_extension(name) {
+                let path = directory.join(&marker_path);
                 listing.warnings.push(format!("{} is skipped, because its name starts with _", path.display()));
+            }
+            if listing.markers.last().is_none_or(|(last_path, _)| *last_path != marker_path) {
+                listing.markers.push((marker_path, length));
             }
         }
         Ok(listing)
     }
 
-    /// Follows the manifests, which name a missing file.
-    pub fn into_data_files(self) -> Result<Vec<DirectoryFile<T>>> {
-        self.has_data_file.then_some(self.data_files).ok_or_else(|| refuse_path(&self.directory, NO_FILES_MESSAGE))
-    }
-}
-
-impl DirectoryListing<()> {
-    /// Follows a symbolic link only if `check_link` accepts its path.
-    pub fn read_directory<E: From<FormatError>>(
-        directory: &Path,
-        check_link: impl Fn(&Path) -> Result<(), E>,
-    ) -> Result<Self, E> {
-        let (mut files, mut entries) =
-            (Vec::new(), WalkDir::new(directory).min_depth(1).follow_links(true).into_iter());
-        while let Some(entry) = entries.next() {
-            let entry = match entry {
-                Ok(entry) => entry,
-                // The lock file of an editor is a link without a target.
-                Err(error) if error.depth() > 0 && error.path().and_then(Path::file_name).is_some_and(is_marker) => {
-                    continue;
-                }
-                Err(error) => return Err(refuse_path(directory, error.to_string()).into()),
-            };
-            let (path, file_type, is_marker) = (entry.path(), entry.file_type(), is_marker(entry.file_name()));
-            if is_transaction_log(entry.file_name()) {
-                return Err(refuse_path(path, TRANSACTION_LOG_MESSAGE).into());
-            } else if entry.path_is_symlink() && !is_marker {
-                check_link(path)?;
-            }
-            if file_type.is_file() {
-                let length = match path.metadata() {
-                    Ok(metadata) => metadata.len(),
-                    // A temporary file may be gone already.
-                    Err(_) if is_marker => continue,
-                    Err(error) => return Err(convert_path_error(path, error).into()),
-                };
-                let path = path.strip_prefix(directory).expect("an entry is below its root").to_owned();
-                files.push(DirectoryFile { path, length, checksum: None, handle: () });
-            } else if file_type.is_dir() && is_marker {
-                entries.skip_current_dir();
-            } else if !file_type.is_dir() && !is_marker {
-                return Err(refuse_path(path, "this is not a regular file").into());
-            }
+    /// Fails unless the files are all, and only, those that their writers have committed. Sets the checksums of an export.
+    pub async fn check_files<Tree: FileTree>(&mut self, tree: &Tree) -> Result<(), Tree::Error> {
+        let paths = self.list_data_paths(Path::new(""));
+        check_enclosing_tables(tree, &tree.list_ancestors(&self.directory), 1, &paths).await?;
+        let parents = BTreeSet::from_iter(self.markers.iter().map(|(path, _)| get_parent(path)));
+        for (path, _) in self.markers.iter().filter(|(path, _)| is_table_log(get_file_name(path))) {
+            let parent = get_parent(path);
+            let empty_paths = self.empty_paths.iter().filter(|path| path.starts_with(parent));
+            let empty_names = Vec::from_iter(empty_paths.map(|path| get_file_name(path)));
+            check_table(tree, &self.directory.join(path), &self.list_data_paths(parent), Some(&empty_names)).await?;
         }
-        Ok(Self::select_files(directory, files)?)
+        for parent in parents {
+            self.check_job_markers(tree, parent).await?;
+        }
+        self.check_exports(tree).await
+    }
+
+    /// Follows [`Self::check_files`], whose errors name a missing file.
+    pub fn into_data_files(self) -> Result<Vec<DirectoryFile<T>>> {
+        // An empty object without an extension may stand for a directory.
+        if self.data_files.is_empty() && !self.empty_paths.iter().any(|path| has_format_extension(get_file_name(path)))
+        {
+            return Err(refuse_path(&self.directory, NO_FILES_MESSAGE));
+        }
+        Ok(self.data_files)
+    }
+
+    /// Returns the paths, with `self.directory`, of the data files at any depth below `parent`.
+    pub(super) fn list_data_paths(&self, parent: &Path) -> Vec<PathBuf> {
+        find_descendants(&self.data_files, parent).iter().map(|file| self.directory.join(&file.path)).collect()
+    }
+
+    /// Yields the names and lengths of the markers directly in `parent`.
+    pub(super) fn iter_markers<'a>(&'a self, parent: &'a Path) -> impl Iterator<Item = (&'a str, u64)> + Clone {
+        let markers = &self.markers[self.markers.partition_point(|(path, _)| path.as_path() < parent)..];
+        let markers = markers.iter().take_while(move |(path, _)| path.starts_with(parent));
+        markers.filter(move |(path, _)| get_parent(path) == parent).map(|(path, length)| (get_file_name(path), *length))
+    }
+
+    pub(super) fn has_marker(&self, path: &Path) -> bool {
+        self.markers.binary_search_by(|(other, _)| other.as_path().cmp(path)).is_ok()
     }
 }

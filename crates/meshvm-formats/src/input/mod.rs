@@ -5,6 +5,7 @@ mod arguments;
 mod arrow_to_json;
 mod arrow_values;
 mod chunks;
+mod commit_logs;
 mod compression;
 mod csv_columns;
 mod csv_delimiter;
@@ -15,6 +16,7 @@ mod csv_to_json;
 mod directories;
 mod export_manifest;
 mod flat_rows;
+mod local_files;
 mod long_integers;
 mod non_finite;
 mod options;
@@ -50,8 +52,11 @@ pub use self::chunks::{Chunk, ChunkStream, JsonLines, JsonLinesFile, THREAD_COUN
 use self::compression::{COMPRESSION_SIGNATURES, open_compressed};
 pub use self::csv_columns::{ColumnType, DecimalSeparator, parse_column_type};
 use self::csv_to_json::{CsvBlocks, CsvPiece};
-pub use self::directories::{DirectoryFile, DirectoryListing, MANIFEST_NAME};
-pub use self::export_manifest::{ManifestEntry, verify_checksum};
+pub use self::directories::{
+    DirectoryFile, DirectoryListing, FileTree, check_named_files, has_format_extension, is_marker,
+};
+pub use self::export_manifest::{MANIFEST_NAME, ManifestEntry, is_export_part, verify_checksum};
+pub use self::local_files::{LocalAccess, LocalTree};
 pub use self::non_finite::write_masked_record;
 pub use self::options::{CsvOptions, FileFormat, FileOptions, QuoteStyle};
 use self::parquet_reader::open_parquet;

@@ -20,7 +20,7 @@ use super::csv_to_json::{CsvBlocks, SAMPLE_BYTES};
 use super::pandas_index::has_range_level;
 use super::parquet_footer::{find_data_end, read_metadata};
 use super::path_columns::parse_path_columns;
-use super::read_ahead::{FileColumns, describe_type_difference};
+use super::read_ahead::FileColumns;
 use super::text::{BYTE_ORDER_MARKS, TextReader};
 use super::{
     ColumnType, Content, FileFormat, FileOptions, PARQUET_SIGNATURE, RowShape, Source, find_encoding, infer_format,
@@ -104,12 +104,27 @@ impl PieceContext {
         }
     }
 
-    pub fn list_warnings(&self) -> Vec<String> {
-        let describe = |(column, types): (&String, &Vec<(ColumnType, String)>)| {
+    /// Adds the inferred types and the warnings of one file.
+    pub(super) fn record_columns(&mut self, columns: &FileColumns, file_name: &str) {
+        for (column, column_type) in columns.types.get().into_iter().flatten() {
+            self.record_type(column, *column_type, file_name);
+        }
+        self.add_warnings(columns.warnings.get().map_or(&[], Vec::as_slice));
+    }
+
+    /// Yields a warning for each column to which files give different types.
+    pub(super) fn iter_type_differences(&self) -> impl Iterator<Item = String> {
+        self.column_types.iter().filter_map(|(column, types)| {
             let [(first_type, first_name), (second_type, second_name)] = &types[..] else { return None };
-            Some(describe_type_difference(column, (*first_type, first_name), (*second_type, second_name)))
-        };
-        self.file_warnings.iter().cloned().chain(self.column_types.iter().filter_map(describe)).collect()
+            Some(format!(
+                "the column {column:?} has the type {first_type} in {first_name} and {second_type} in {second_name}; \
+                 --column-type '{column}=TYPE' gives it one type"
+            ))
+        })
+    }
+
+    pub fn list_warnings(&self) -> Vec<String> {
+        self.file_warnings.iter().cloned().chain(self.iter_type_differences()).collect()
     }
 }
 
@@ -127,10 +142,7 @@ impl PieceReport {
         context
             .currencies
             .extend(currencies.filter_map(|(index, currency)| Some((index, currency.get_name()?.to_owned()))));
-        for (column, column_type) in self.columns.types.get().into_iter().flatten() {
-            context.record_type(column, *column_type, &self.file_name);
-        }
-        context.add_warnings(self.columns.warnings.get().map_or(&[], Vec::as_slice));
+        context.record_columns(&self.columns, &self.file_name);
         let (next_line_number, incomplete_bytes) = self.columns.csv_end.get().copied().unwrap_or((next_line_number, 0));
         context.line_count = next_line_number - 1;
         incomplete_bytes

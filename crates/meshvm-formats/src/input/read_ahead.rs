@@ -1,13 +1,13 @@
 //! Converts the next files of a list while the rows of the current one are consumed. A file's first megabytes are converted
 //! on one thread, so small files have no parallelism of their own.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use super::csv_columns::Currency;
 use super::source_list::Member;
-use super::{ColumnType, Source, SourceList};
+use super::{ColumnType, PieceContext, Source, SourceList};
 use crate::Result;
 use crate::conversion::Conversion;
 
@@ -26,14 +26,6 @@ pub(super) struct FileColumns {
     pub(super) warnings: OnceLock<Vec<String>>,
     /// For a piece of a CSV file, the line number and the length of the incomplete row at its end.
     pub(super) csv_end: OnceLock<(u64, u64)>,
-}
-
-/// Each type comes with the name of a file.
-pub(super) fn describe_type_difference(column: &str, first: (ColumnType, &str), second: (ColumnType, &str)) -> String {
-    format!(
-        "the column {column:?} has the type {} in {} and {} in {}; --column-type '{column}=TYPE' gives it one type",
-        first.0, first.1, second.0, second.1
-    )
 }
 
 impl FileColumns {
@@ -70,19 +62,22 @@ pub struct ReadAhead<T, Start> {
     members: VecDeque<Member>,
     /// Those of the source that was yielded last.
     columns: Arc<FileColumns>,
-    /// The first type of each CSV column and its file; `None` after a warning.
-    first_types: BTreeMap<String, Option<(ColumnType, String)>>,
+    findings: PieceContext,
+    logged_differences: BTreeSet<String>,
 }
 
 impl SourceList {
     /// `start_conversion` calls [`Source::start_conversion`]. It gets a stream only after the earlier sources are consumed.
     pub fn read_ahead<T, Start: FnMut(Source) -> Conversion<T>>(self, start_conversion: Start) -> ReadAhead<T, Start> {
+        let mut findings = PieceContext::default();
+        findings.add_warnings(&self.warnings);
         ReadAhead {
             start_conversion,
             started_files: VecDeque::new(),
             members: self.members,
             columns: Arc::default(),
-            first_types: BTreeMap::new(),
+            findings,
+            logged_differences: BTreeSet::new(),
         }
     }
 }
@@ -114,6 +109,11 @@ impl<T, Start: FnMut(Source) -> Conversion<T>> ReadAhead<T, Start> {
         Ok(Some((source.name, output)))
     }
 
+    /// Returns the warnings that the sources so far have logged, as the import of a URL reports them.
+    pub fn list_warnings(&self) -> Vec<String> {
+        self.findings.list_warnings()
+    }
+
     fn start_next_files(&mut self) {
         while self.started_files.len() < FILE_COUNT_MAX
             && self.started_files.iter().map(|file| file.length).sum::<u64>() < FILE_BYTES_MAX
@@ -139,14 +139,10 @@ impl<T, Start: FnMut(Source) -> Conversion<T>> ReadAhead<T, Start> {
 
     /// Warns once for each column to which files give different types.
     fn compare_types(&mut self, file_name: &str) {
-        for (column, column_type) in self.columns.types.get().into_iter().flatten() {
-            let first = self.first_types.entry(column.clone());
-            let first = first.or_insert_with(|| Some((*column_type, file_name.to_owned())));
-            if let Some((first_type, first_name)) = first.take_if(|first| first.0 != *column_type) {
-                tracing::warn!(
-                    "{}",
-                    describe_type_difference(column, (first_type, &first_name), (*column_type, file_name))
-                );
+        self.findings.record_columns(&self.columns, file_name);
+        for warning in self.findings.iter_type_differences() {
+            if self.logged_differences.insert(warning.clone()) {
+                tracing::warn!("{warning}");
             }
         }
     }

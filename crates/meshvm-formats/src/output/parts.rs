@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use super::encoder::create_parquet_properties;
 use super::record_schema::{BatchMeter, RecordSchema};
 use super::value_type::{CELL_COUNT_MAX, ValueType};
+use crate::input::infer_format;
 use crate::shape::get_shape_title;
+use crate::{FileFormat, OutputFormat};
 use crate::{FormatError, Result};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -25,6 +27,23 @@ pub enum PartFormat {
 }
 
 impl PartFormat {
+    /// Returns `format`, or else the one that the extension of `directory_name` names, or else the default.
+    pub fn choose(format: Option<Self>, directory_name: &str) -> Result<Self, String> {
+        let is_compressed = matches!(
+            OutputFormat::from_extension(directory_name.as_ref()),
+            OutputFormat::Gzip | OutputFormat::Zstandard
+        );
+        match (format, infer_format(directory_name)) {
+            (Some(format), _) => Ok(format),
+            (None, Ok(None | Some(FileFormat::Parquet))) if !is_compressed => Ok(Self::Parquet),
+            (None, Ok(Some(FileFormat::JsonLines))) if !is_compressed => Ok(Self::Jsonl),
+            _ => Err(format!(
+                "the extension of {directory_name} names a format that the nodes do not write; they write a directory of \
+                 .parquet or .jsonl files, so change the URL or pass the format"
+            )),
+        }
+    }
+
     pub fn get_extension(self) -> &'static str {
         match self {
             Self::Parquet => "parquet",

@@ -2,6 +2,9 @@
 //!
 //! The name and the content of a file depend only on the operation, its cut and the shard. So a repeated or late task
 //! replaces a file with the same bytes.
+//!
+//! Exports of two clusters can both find their directory empty. Each lists it again after its last file, and fails if that
+//! shows a file of another export. So at most one writes a manifest.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,6 +12,7 @@ use std::sync::Arc;
 use meshvm_client::{ExportPlan, ExportSummary};
 use meshvm_formats::{
     MANIFEST_NAME, ManifestEntry, Part, PartEncoder, PartFormat, PartSizes, RecordSchema, SchemaInference,
+    is_export_part,
 };
 use meshvm_protocol::{CutScope, ShardId};
 use serde::{Deserialize, Serialize};
@@ -74,19 +78,30 @@ pub(super) async fn clean_up(coordinator: &Coordinator) -> Result<()> {
     if coordinator.read_step::<PartSizes>(PREPARATION_STEP).await?.is_none() {
         return Ok(());
     }
-    if coordinator.operation.is_committed {
-        coordinator.get_store()?.delete(&[MANIFEST_NAME.to_owned()]).await?;
+    let store = coordinator.get_store()?;
+    // After an earlier attempt of this cleanup, another export may have used the directory.
+    if coordinator.operation.is_committed
+        && store.find(MANIFEST_NAME).await?.is_some()
+        && String::from_utf8_lossy(&store.read(MANIFEST_NAME).await?).contains(&get_name_prefix(coordinator))
+    {
+        store.delete(&[MANIFEST_NAME.to_owned()]).await?;
     }
     remove_other_files(coordinator, &[]).await
 }
 
 async fn prepare_export(coordinator: &Coordinator) -> Result<PartSizes> {
     let store = coordinator.get_store()?;
-    if let Some(object) = store.list_some("", 1).await?.pop().or(store.find("").await?) {
-        return Err(Error::permanent(format!(
-            "{} exists, but an export needs an empty directory, because readers take all its files for one table",
-            store.describe_object(&object.name)
-        )));
+    let mut objects = store.list_some("", 1).await?;
+    if objects.iter().any(|object| object.byte_count == 0) {
+        objects = store.list("").await?;
+    }
+    for object in objects.into_iter().chain(store.find("").await?) {
+        if !store.is_directory_marker(&object).await? {
+            return Err(Error::permanent(format!(
+                "{} exists, but an export needs an empty directory, because readers take all its files for one table",
+                store.describe_object(&object.name)
+            )));
+        }
     }
     let part_bytes = PART_BYTES_MAX.min(coordinator.memory_bytes / MEMORY_BYTES_PER_PART_BYTE);
     Ok(PartSizes { part_bytes, batch_bytes: part_bytes / BATCHES_PER_PART })
@@ -119,10 +134,14 @@ async fn write_cut(
     Ok((layout, files.into_iter().flatten().collect()))
 }
 
-/// Deletes the operation's files other than `kept_files`, and fails unless this node sees all of those.
+/// Deletes the operation's files other than `kept_files`, and fails unless this node sees all of those, and none of another
+/// export beside them.
 async fn remove_other_files(coordinator: &Coordinator, kept_files: &[ManifestEntry]) -> Result<()> {
     let (store, name_prefix) = (coordinator.get_store()?, get_name_prefix(coordinator));
-    store.remove_partial_files(|name| name.starts_with("part-") || name.starts_with(MANIFEST_NAME)).await?;
+    let (own_prefix, is_committed) = (name_prefix.clone(), coordinator.operation.is_committed);
+    store
+        .remove_partial_files(move |name| name.starts_with(&own_prefix) || is_committed && name == MANIFEST_NAME)
+        .await?;
     let mut sizes =
         BTreeMap::from_iter(store.list("").await?.into_iter().map(|object| (object.name, object.byte_count)));
     if let Some(file) = kept_files.iter().find(|file| sizes.remove(&file.name) != Some(file.byte_count)) {
@@ -132,7 +151,16 @@ async fn remove_other_files(coordinator: &Coordinator, kept_files: &[ManifestEnt
             coordinator.node.id
         )));
     }
-    store.delete(&Vec::from_iter(sizes.into_keys().filter(|name| name.starts_with(&name_prefix)))).await
+    let (own_names, other_names): (Vec<_>, Vec<_>) = sizes.into_keys().partition(|name| name.starts_with(&name_prefix));
+    let is_foreign = |name: &&String| *name == MANIFEST_NAME || name.rsplit('/').next().is_some_and(is_export_part);
+    // After the commit, the other export finds the files of this one.
+    if let Some(name) = other_names.iter().find(is_foreign).filter(|_| !kept_files.is_empty() && !is_committed) {
+        return Err(Error::permanent(format!(
+            "another export has written {} meanwhile; each export needs a directory of its own",
+            store.describe_object(name)
+        )));
+    }
+    store.delete(&own_names).await
 }
 
 async fn write_part(

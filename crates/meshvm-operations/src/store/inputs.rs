@@ -1,7 +1,9 @@
 //! The files with rows at a URL.
 
+use std::path::{Path, PathBuf};
+
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshvm_formats::{DirectoryFile, DirectoryListing};
+use meshvm_formats::{DirectoryFile, DirectoryListing, FileTree, check_named_files, has_format_extension};
 use meshvm_protocol::Scheme;
 use serde::{Deserialize, Serialize};
 
@@ -18,32 +20,42 @@ pub(crate) struct InputFile {
     pub checksum: Option<u64>,
 }
 
+/// The store of a whole location in a bucket. Its paths are URLs.
+struct BucketTree(Store);
+
+impl BucketTree {
+    fn get_name<'a>(&self, path: &'a Path) -> Result<&'a str> {
+        directory::convert_path(path.strip_prefix(self.0.describe_object("")).map_err(Error::permanent)?)
+    }
+}
+
+impl FileTree for BucketTree {
+    type Error = Error;
+
+    fn list_ancestors(&self, directory: &Path) -> Vec<PathBuf> {
+        directory.ancestors().take_while(|path| self.get_name(path).is_ok()).map(Path::to_owned).collect()
+    }
+
+    async fn list_files(&self, directory: &Path, count_max: usize) -> Result<Option<Vec<(String, u64)>>> {
+        let prefix = self.get_name(directory)?;
+        let objects = self.0.list_if_permitted(prefix, count_max).await?.unwrap_or_default();
+        let describe = |object: ObjectInfo| (object.name[prefix.len() + 1..].to_owned(), object.byte_count);
+        Ok((!objects.is_empty()).then(|| objects.into_iter().map(describe).collect()))
+    }
+
+    async fn read_file(&self, path: &Path) -> Result<Vec<u8>> {
+        Ok(self.0.read(self.get_name(path)?).await?.into())
+    }
+}
+
 impl Store {
-    /// Returns the files that an import of a local copy of the URL would read, in that order, and its warnings.
-    pub(crate) async fn list_input_files(&self) -> Result<(Vec<InputFile>, Vec<String>)> {
-        if let Some(object) = self.find("").await? {
-            return Ok((vec![InputFile { object, checksum: None }], Vec::new()));
+    /// Returns the files that an import of a local copy of the URL would read, in that order, and its warnings. Nodes
+    /// below cluster version 5 do not understand the versions that `identifies_files` gives.
+    pub(crate) async fn list_input_files(&self, identifies_files: bool) -> Result<(Vec<InputFile>, Vec<String>)> {
+        match self.url.get_scheme() {
+            Scheme::File => self.list_local_inputs(identifies_files).await,
+            _ => self.list_bucket_inputs().await,
         }
-        if self.url.get_scheme() == Scheme::File {
-            let (location, url) = (self.location.clone(), self.url.clone());
-            let listing = run_blocking(move || directory::list_input_files(&location, &url)).await?;
-            let find_object = async |file: DirectoryFile<()>| {
-                let name = directory::convert_path(&file.path)?;
-                self.find(name).await?.ok_or_else(|| self.create_absence_error(name))
-            };
-            return self.check_listing(listing.ok_or_else(|| self.create_absence_error(""))?, find_object).await;
-        }
-        let files = Vec::from_iter(self.list("").await?.into_iter().map(|object| DirectoryFile {
-            path: object.name.clone().into(),
-            length: object.byte_count,
-            checksum: None,
-            handle: object,
-        }));
-        if files.is_empty() {
-            return Err(self.create_absence_error(""));
-        }
-        let listing = DirectoryListing::select_files(self.describe_object("").as_ref(), files)?;
-        self.check_listing(listing, async |file| Ok(file.handle)).await
     }
 
     /// Returns the path of `name` within its bucket or file system, without the escapes of a URL.
@@ -51,24 +63,65 @@ impl Store {
         format!("{}/{name}", self.url.get_path())
     }
 
-    async fn check_listing<T>(
-        &self,
-        mut listing: DirectoryListing<T>,
-        find_object: impl AsyncFn(DirectoryFile<T>) -> Result<ObjectInfo>,
-    ) -> Result<(Vec<InputFile>, Vec<String>)> {
-        for manifest in std::mem::take(&mut listing.manifests) {
-            let (path, object) = (manifest.path.clone(), find_object(manifest).await?);
-            listing.apply_manifest(&path, &self.read_range(&object, 0..object.byte_count).await?)?;
+    /// Whether a listed `object` only stands for a directory. `object_store` removes the slash that ends such a key, and
+    /// some tools write none.
+    pub(crate) async fn is_directory_marker(&self, object: &ObjectInfo) -> Result<bool> {
+        if object.byte_count > 0 || self.url.get_scheme() == Scheme::File {
+            return Ok(false);
         }
-        let describe_file = async |file: DirectoryFile<T>| {
-            Result::<_>::Ok(InputFile { checksum: file.checksum, object: find_object(file).await? })
-        };
-        let warnings = std::mem::take(&mut listing.warnings);
-        let files = stream::iter(listing.into_data_files()?).map(describe_file).buffered(LOOKUP_CONCURRENCY);
-        Ok((files.try_collect().await?, warnings))
+        let path = self.describe_object(&object.name);
+        if Path::new(&object.name).iter().any(meshvm_formats::is_marker) {
+            return Ok(false);
+        }
+        Ok(!has_format_extension(&path) || self.find(&object.name).await?.is_none())
     }
 
-    fn create_absence_error(&self, name: &str) -> Error {
+    async fn list_local_inputs(&self, identifies_files: bool) -> Result<(Vec<InputFile>, Vec<String>)> {
+        let (location, url) = (self.location.clone(), self.url.clone());
+        let (files, warnings) = run_blocking(move || directory::list_input_files(&location, &url)).await?;
+        let describe_file = async |file: DirectoryFile<()>| {
+            let name = directory::convert_path(&file.path)?;
+            let state = self.find_file_state(name).await?.ok_or_else(|| self.create_absence_error(name))?;
+            Result::<_>::Ok(InputFile { checksum: file.checksum, object: state.describe(name, identifies_files) })
+        };
+        Ok((stream::iter(files).map(describe_file).buffered(LOOKUP_CONCURRENCY).try_collect().await?, warnings))
+    }
+
+    /// The keys `a` and `a/b` are independent, and the permission for either may be missing.
+    async fn list_bucket_inputs(&self) -> Result<(Vec<InputFile>, Vec<String>)> {
+        let (tree, url) = (BucketTree(Self { url: self.location.clone(), ..self.clone() }), self.describe_object(""));
+        let own_object = self.find_if_permitted("").await?;
+        let has_content = matches!(&own_object, Ok(Some(object)) if object.byte_count > 0);
+        let listing = self.list_if_permitted("", if has_content { 1 } else { usize::MAX }).await?;
+        let objects = match (own_object, listing) {
+            (_, Ok(objects)) if !objects.is_empty() && !has_content => objects,
+            (_, Ok(objects)) if !objects.is_empty() => {
+                let message = "is both an object with content and a directory; rename one of them";
+                return Err(Error::permanent(format!("{url} {message}")));
+            }
+            (Ok(Some(object)), _) if has_content || has_format_extension(&url) => {
+                check_named_files(&tree, &[url.into()]).await?;
+                return Ok((vec![InputFile { object, checksum: None }], Vec::new()));
+            }
+            (Err(refusal), _) | (_, Err(refusal)) => return Err(refusal),
+            (Ok(Some(_)), Ok(objects)) => objects,
+            (Ok(None), Ok(_)) => return Err(self.create_absence_error("")),
+        };
+        let describe_file = async |object: ObjectInfo| {
+            // `select_files` ignores the other markers by itself.
+            let is_marker = has_format_extension(&object.name) && self.is_directory_marker(&object).await?;
+            let (path, length) = (object.name.clone().into(), object.byte_count);
+            Result::<_>::Ok((!is_marker).then_some(DirectoryFile { path, length, checksum: None, handle: object }))
+        };
+        let files: Vec<_> = stream::iter(objects).map(describe_file).buffered(LOOKUP_CONCURRENCY).try_collect().await?;
+        let mut listing = DirectoryListing::select_files(url.as_ref(), files.into_iter().flatten().collect())?;
+        listing.check_files(&tree).await?;
+        let warnings = std::mem::take(&mut listing.warnings);
+        let files = listing.into_data_files()?.into_iter();
+        Ok((files.map(|file| InputFile { object: file.handle, checksum: file.checksum }).collect(), warnings))
+    }
+
+    pub(super) fn create_absence_error(&self, name: &str) -> Error {
         Error::permanent(format!("cannot read {}: there is no such file or directory", self.describe_object(name)))
     }
 }

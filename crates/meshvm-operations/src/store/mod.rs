@@ -1,10 +1,16 @@
 //! The objects below an operation's URL.
 
 mod directory;
+mod file_versions;
 mod inputs;
+mod listings;
 mod providers;
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io::Read;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -15,6 +21,8 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
+use self::directory::{LocalLocation, convert_file_error};
+use self::file_versions::FileState;
 pub(crate) use self::inputs::InputFile;
 pub use self::providers::{EnvironmentStores, StoreProvider};
 use crate::blocking::run_blocking;
@@ -36,6 +44,8 @@ pub(crate) struct Store {
     url: StorageUrl,
     location: StorageUrl,
     lease: Rc<Lease>,
+    /// By name, the first `FileState::file_id` of each input that this node has read from its own copy of the location.
+    file_ids: Rc<RefCell<BTreeMap<String, String>>>,
 }
 
 impl Store {
@@ -47,7 +57,7 @@ impl Store {
     ) -> Result<Self> {
         let backend =
             provider.open_bucket(&url).map_err(|cause| Error::permanent(format!("cannot use {url}: {cause}")))?;
-        Ok(Self { backend, url, location, lease })
+        Ok(Self { backend, url, location, lease, file_ids: Rc::default() })
     }
 
     /// Returns the URL of `name`, for messages.
@@ -62,6 +72,11 @@ impl Store {
 
     /// The same for any `count_max` of them.
     pub(crate) async fn list_some(&self, prefix: &str, count_max: usize) -> Result<Vec<ObjectInfo>> {
+        self.list_if_permitted(prefix, count_max).await?
+    }
+
+    /// The inner error is that of a missing permission.
+    async fn list_if_permitted(&self, prefix: &str, count_max: usize) -> Result<Result<Vec<ObjectInfo>>> {
         let (path, root) = (self.resolve_name(prefix).await?, self.url.get_path());
         let describe = |meta: ObjectMeta| {
             let name = meta.location.as_ref().strip_prefix(&root).unwrap_or_default();
@@ -77,26 +92,77 @@ impl Store {
             .map_ok(describe)
             .try_collect::<Vec<_>>()
             .await;
-        let mut objects = listing.map_err(|error| self.convert_error("list", prefix, error))?;
+        let mut objects = match listing {
+            Ok(objects) => objects,
+            Err(error) => return self.classify_error("list", prefix, error),
+        };
         objects.sort_by(|left, right| left.name.cmp(&right.name));
         self.resolve_names(objects.iter().map(|object| &object.name[..])).await?;
-        Ok(objects)
+        Ok(Ok(objects))
     }
 
     pub(crate) async fn find(&self, name: &str) -> Result<Option<ObjectInfo>> {
-        let path = self.resolve_name(name).await?;
-        // The root of a bucket is no object.
-        if path.as_ref().is_empty() {
-            return Ok(None);
-        }
-        match self.backend.head(&path).await {
-            Ok(meta) => Ok(Some(self.describe_meta(name, &meta))),
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(error) => Err(self.convert_error("read", name, error)),
+        match self.url.get_scheme() {
+            Scheme::File => Ok(self.find_file_state(name).await?.map(|state| state.describe(name, false))),
+            _ => self.find_if_permitted(name).await?,
         }
     }
 
+    /// For a bucket. The inner error is that of a missing permission.
+    async fn find_if_permitted(&self, name: &str) -> Result<Result<Option<ObjectInfo>>> {
+        let path = self.resolve_name(name).await?;
+        // The root of a bucket is no object.
+        if path.as_ref().is_empty() {
+            return Ok(Ok(None));
+        }
+        match self.backend.head(&path).await {
+            Ok(meta) => Ok(Ok(Some(self.describe_meta(name, &meta)))),
+            Err(object_store::Error::NotFound { .. }) => Ok(Ok(None)),
+            Err(error) => self.classify_error("read", name, error),
+        }
+    }
+
+    async fn find_file_state(&self, name: &str) -> Result<Option<FileState>> {
+        Ok(self.read_file(name, |_| Ok(())).await?.map(|(state, ())| state))
+    }
+
+    /// For `file://`. Returns the state that the file has after `read`, or `None` if it does not exist.
+    async fn read_file<T: Send + 'static>(
+        &self,
+        name: &str,
+        read: impl FnOnce(&std::fs::File) -> std::io::Result<T> + Send + 'static,
+    ) -> Result<Option<(FileState, T)>> {
+        let url = self.url.join(name).map_err(Error::permanent)?;
+        self.access_location(move |location| {
+            let read_state =
+                |file| read(&file).and_then(|output| Ok((FileState::read(&file, &location.root)?, output)));
+            location
+                .find_file(&url)?
+                .map(read_state)
+                .transpose()
+                .map_err(|cause| convert_file_error("read", &url, cause))
+        })
+        .await
+    }
+
+    fn access_location<T: Send + 'static, F: FnOnce(&LocalLocation) -> Result<T> + Send + 'static>(
+        &self,
+        access: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        let location = self.location.clone();
+        run_blocking(move || access(&LocalLocation::open(&location)?))
+    }
+
     pub(crate) async fn read(&self, name: &str) -> Result<Bytes> {
+        if self.url.get_scheme() == Scheme::File {
+            let read_content = |mut file: &std::fs::File| {
+                let mut content = Vec::new();
+                file.read_to_end(&mut content).map(|_| content)
+            };
+            let (_, content) =
+                self.read_file(name, read_content).await?.ok_or_else(|| self.create_absence_error(name))?;
+            return Ok(content.into());
+        }
         let path = self.resolve_name(name).await?;
         let content = async { self.backend.get(&path).await?.bytes().await };
         content.await.map_err(|error| self.convert_error("read", name, error))
@@ -106,6 +172,8 @@ impl Store {
     pub(crate) async fn read_range(&self, object: &ObjectInfo, range: Range<u64>) -> Result<Bytes> {
         if range.is_empty() {
             return Ok(Bytes::new());
+        } else if self.url.get_scheme() == Scheme::File {
+            return self.read_file_range(object, range).await;
         }
         let (name, options) = (&object.name, GetOptions::new().with_range(Some(range)));
         let content = match self.backend.get_opts(&self.resolve_name(name).await?, options).await {
@@ -118,8 +186,29 @@ impl Store {
             Err(error) if self.find(name).await?.is_none_or(|current| current == *object) => {
                 Err(self.convert_error("read", name, error))
             }
-            _ => Err(Error::permanent(format!("{} has changed during the operation", self.describe_object(name)))),
+            _ => Err(self.create_change_error(name)),
         }
+    }
+
+    async fn read_file_range(&self, object: &ObjectInfo, range: Range<u64>) -> Result<Bytes> {
+        let (name, url) = (&object.name, self.url.join(&object.name).map_err(Error::permanent)?);
+        // A truncated file fails the read, and has another state.
+        let read_content = move |file: &std::fs::File| {
+            let mut content = vec![0; (range.end - range.start) as usize];
+            Ok(file.read_exact_at(&mut content, range.start).map(|()| content))
+        };
+        let (state, content) =
+            self.read_file(name, read_content).await?.ok_or_else(|| self.create_absence_error(name))?;
+        let is_first_id =
+            |id: &str| self.file_ids.borrow_mut().entry(name.clone()).or_insert_with(|| id.to_owned()) == id;
+        if !state.matches_object(object, is_first_id) {
+            return Err(self.create_change_error(name));
+        }
+        content.map(Bytes::from).map_err(|cause| convert_file_error("read", &url, cause))
+    }
+
+    fn create_change_error(&self, name: &str) -> Error {
+        Error::permanent(format!("{} has changed during the operation", self.describe_object(name)))
     }
 
     /// Creates or replaces an object, atomically and durably. Unlike a multipart upload, it leaves nothing in a bucket if
@@ -135,15 +224,21 @@ impl Store {
     }
 
     async fn put_object(&self, name: &str, content: Bytes, is_staged: bool) -> Result<()> {
-        let (path, backend, lease) = (self.resolve_name(name).await?, self.backend.clone(), self.lease.clone());
+        let (path, store, name) = (self.resolve_name(name).await?, self.clone(), name.to_owned());
+        let url = self.url.join(&name).map_err(Error::permanent)?;
         let change = async move {
-            let outcome = backend.put(&path, content.into()).await;
-            if is_staged && lease.wait_until_valid().await == Err(true) {
-                backend.delete(&path).await?;
+            let outcome = if url.get_scheme() == Scheme::File {
+                store.access_location(move |location| location.write_file(&url, &content)).await
+            } else {
+                let outcome = store.backend.put(&path, content.into()).await;
+                outcome.map(drop).map_err(|error| store.convert_error("write", &name, error))
+            };
+            if is_staged && store.lease.wait_until_valid().await == Err(true) {
+                store.delete_objects(&[name]).await?;
             }
-            outcome.map(drop)
+            outcome
         };
-        self.run_change(change).await?.map_err(|error| self.convert_error("write", name, error))
+        self.run_change(change).await?
     }
 
     /// Objects that do not exist are no error.
@@ -151,24 +246,36 @@ impl Store {
         /// S3 deletes this many with one request.
         const BATCH_LENGTH: usize = 1000;
         for names in names.chunks(BATCH_LENGTH) {
-            let paths = self.resolve_names(names.iter().map(String::as_str)).await?;
-            let outcomes = self.backend.delete_stream(stream::iter(paths).map(Ok).boxed()).collect::<Vec<_>>();
-            let mut errors = self.run_change(outcomes).await?.into_iter().filter_map(Result::err);
-            if let Some(error) = errors.find(|error| !matches!(error, object_store::Error::NotFound { .. })) {
-                return Err(self.convert_error("delete files in", "", error));
-            }
+            let (store, names) = (self.clone(), names.to_vec());
+            self.run_change(async move { store.delete_objects(&names).await }).await??;
         }
         Ok(())
     }
 
+    /// Tries each of `names`, and returns the first error.
+    async fn delete_objects(&self, names: &[String]) -> Result<()> {
+        if self.url.get_scheme() == Scheme::File {
+            let urls = self.join_names(names.iter().map(String::as_str))?;
+            let delete_files = move |location: &LocalLocation| {
+                Vec::from_iter(urls.iter().map(|url| location.delete_file(url))).into_iter().collect()
+            };
+            return self.access_location(delete_files).await;
+        }
+        let paths = self.resolve_names(names.iter().map(String::as_str)).await?;
+        let outcomes = self.backend.delete_stream(stream::iter(paths).map(Ok).boxed()).collect::<Vec<_>>().await;
+        let mut errors = outcomes.into_iter().filter_map(Result::err);
+        let error = errors.find(|error| !matches!(error, object_store::Error::NotFound { .. }));
+        error.map_or(Ok(()), |error| Err(self.convert_error("delete files in", "", error)))
+    }
+
     /// Deletes what interrupted writes have left in a `file://` directory, which `list` omits. No task may be writing.
     /// `is_own_name` gets file names without their directories.
-    pub(crate) async fn remove_partial_files(&self, is_own_name: fn(&str) -> bool) -> Result<()> {
+    pub(crate) async fn remove_partial_files(&self, is_own_name: impl Fn(&str) -> bool + Send + 'static) -> Result<()> {
         if self.url.get_scheme() != Scheme::File {
             return Ok(());
         }
-        let (_, url) = (self.resolve_name("").await?, self.url.clone());
-        self.run_change(run_blocking(move || directory::remove_partial_files(&url, is_own_name))).await?
+        let url = self.url.clone();
+        self.run_change(self.access_location(move |location| location.remove_partial_files(&url, is_own_name))).await?
     }
 
     /// `change` goes on if the caller is dropped, because the store may still carry out a request that was sent.
@@ -182,12 +289,16 @@ impl Store {
         Ok(self.resolve_names([name].into_iter()).await?.remove(0))
     }
 
+    fn join_names<'a>(&self, names: impl Iterator<Item = &'a str>) -> Result<Vec<StorageUrl>> {
+        names.map(|name| self.url.join(name)).collect::<Result<_, _>>().map_err(Error::permanent)
+    }
+
     async fn resolve_names(&self, names: impl Iterator<Item = &str>) -> Result<Vec<Path>> {
-        let urls: Vec<_> = names.map(|name| self.url.join(name)).collect::<Result<_, _>>().map_err(Error::permanent)?;
+        let urls = self.join_names(names)?;
         let paths = urls.iter().map(|url| Path::parse(url.get_path()).map_err(Error::permanent)).collect();
         if self.url.get_scheme() == Scheme::File {
-            let location = self.location.clone();
-            run_blocking(move || directory::check_links(&location, &urls)).await?;
+            self.access_location(move |location| urls.iter().try_for_each(|url| location.resolve_url(url).map(drop)))
+                .await?;
         }
         paths
     }
@@ -199,6 +310,13 @@ impl Store {
             None => meta.last_modified.timestamp_micros().to_string(),
         };
         ObjectInfo { name: name.to_owned(), byte_count: meta.size, version }
+    }
+
+    /// Returns a missing permission as the inner error.
+    fn classify_error<T>(&self, verb: &str, name: &str, error: object_store::Error) -> Result<Result<T>> {
+        let is_denied = matches!(error, object_store::Error::PermissionDenied { .. });
+        let error = self.convert_error(verb, name, error);
+        if is_denied { Ok(Err(error)) } else { Err(error) }
     }
 
     fn convert_error(&self, verb: &str, name: &str, error: object_store::Error) -> Error {

@@ -16,6 +16,8 @@ use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::{BackoffConfig, ObjectStore, RetryConfig};
 
+use super::listings::CheckedConnector;
+
 /// Lets a node get its credentials from the metadata service of its machine, so that it needs no stored key. Off by default,
 /// because every writer can then use that identity within the locations. Turn it on if the identity allows only what the
 /// cluster needs (journal/decisions/persisted-operations.md).
@@ -102,6 +104,7 @@ impl EnvironmentStores {
         builder
             .with_bucket_name(bucket)
             .with_retry(self.create_retry_config()?)
+            .with_http_connector(CheckedConnector)
             .build()
             .map_err(|error| error.to_string())
     }
@@ -120,6 +123,7 @@ impl EnvironmentStores {
         builder
             .with_bucket_name(bucket)
             .with_retry(self.create_retry_config()?)
+            .with_http_connector(CheckedConnector)
             .build()
             .map_err(|error| error.to_string())
     }
@@ -164,7 +168,7 @@ impl StoreProvider for EnvironmentStores {
             Scheme::S3 => Arc::new(self.open_s3(name)?),
             Scheme::Gcs => Arc::new(self.open_gcs(name)?),
             Scheme::Azure => Arc::new(self.open_azure(name)?),
-            Scheme::File => Arc::new(LocalFileSystem::new().with_fsync(true)),
+            Scheme::File => Arc::new(LocalFileSystem::new()),
         };
         buckets.push((scheme, name.to_owned(), bucket.clone()));
         Ok(bucket)

@@ -72,6 +72,70 @@ async fn no_access_follows_a_symbolic_link_out_of_the_location() {
     assert_eq!(fs::read_dir(&outside).unwrap().count(), 1);
 }
 
+/// Each access has resolved its path before the links appear.
+#[test]
+fn no_access_follows_a_link_that_has_replaced_a_part_of_its_resolved_path() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, outside) = (open_store(directory.path()), directory.path().join("outside"));
+    let location = LocalLocation::open(&store.location).unwrap();
+    let [nested_path, link_path, new_path] = ["directory/file", "link", "directory/new/file"]
+        .map(|name| location.resolve_url(&store.url.join(name).unwrap()).unwrap());
+    fs::create_dir(&outside).unwrap();
+    fs::write(outside.join("file"), "secret").unwrap();
+    symlink(&outside, nested_path.parent().unwrap()).unwrap();
+    symlink(outside.join("file"), &link_path).unwrap();
+    assert_eq!(fs::read(&nested_path).unwrap(), b"secret");
+
+    for path in [&nested_path, &link_path] {
+        assert!(!matches!(location.open_resolved_file(path), Ok(Some(_))), "{path:?}");
+    }
+    for path in [&nested_path, &new_path] {
+        location.write_resolved_file(path, b"x").unwrap_err();
+    }
+    location.write_resolved_file(&link_path, b"x").unwrap();
+    location.delete_resolved_file(&nested_path).unwrap();
+    assert_eq!(
+        (fs::read(outside.join("file")).unwrap(), fs::read_dir(&outside).unwrap().count()),
+        (b"secret".into(), 1)
+    );
+}
+
+/// Gives the file a fixed modification time, as a reproducible archive has.
+fn write_with_fixed_time(path: &std::path::Path, content: &str) {
+    fs::write(path, content).unwrap();
+    fs::File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+}
+
+#[tokio::test]
+async fn input_that_is_replaced_by_one_of_equal_size_and_time_has_changed() {
+    for uses_link in [false, true] {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        // The second node has its own copy of the location.
+        let stores = directories.each_ref().map(|directory| open_store(directory.path()));
+        let paths = directories.each_ref().map(|directory| directory.path().join("location/data/a.csv"));
+        for path in &paths {
+            write_with_fixed_time(path, "old");
+            write_with_fixed_time(&path.with_file_name("_new"), "new");
+            symlink("_new", path.with_file_name("_link")).unwrap();
+        }
+        let object = stores[0].list_input_files(true).await.unwrap().0.remove(0).object;
+        assert_eq!(stores[1].read_range(&object, 0..1).await.unwrap(), "o");
+        for (store, path) in stores.iter().zip(&paths) {
+            fs::rename(path.with_file_name(if uses_link { "_link" } else { "_new" }), path).unwrap();
+            let error = store.read_range(&object, 1..3).await.unwrap_err();
+            assert!(error.to_string().ends_with("/a.csv has changed during the operation"), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn input_has_the_version_of_a_listing_before_cluster_version_5() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    fs::write(directory.path().join("location/data/a.csv"), "x").unwrap();
+    assert_eq!(store.list_input_files(false).await.unwrap().0.remove(0).object, store.list("").await.unwrap()[0]);
+}
+
 #[tokio::test]
 async fn missing_truncated_and_changed_files_are_named() {
     let directory = tempfile::tempdir().unwrap();

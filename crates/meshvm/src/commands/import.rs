@@ -72,16 +72,14 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
 
 fn describe_success(status: &OperationStatus) -> Result<String> {
     let UrlImportSummary { record_count, replaced_row_count, warnings } = status.parse_summary()?;
-    warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
-    if replaced_row_count > 0 {
-        tracing::warn!(
-            "{record_count} rows gave {} records: {replaced_row_count} replaced an earlier row with the same partition and key",
-            record_count - replaced_row_count
-        );
-    }
     let elapsed_seconds = status.ended_at_ms.unwrap_or_default().saturating_sub(status.started_at_ms) as f64 / 1000.0;
-    let summary =
-        ImportSummary { record_count, replaced_row_count, is_replaced_row_count_exact: true, elapsed_seconds };
+    let summary = ImportSummary {
+        record_count,
+        replaced_row_count,
+        is_replaced_row_count_exact: true,
+        elapsed_seconds,
+        warnings,
+    };
     Ok(Report(summary).to_string())
 }
 

@@ -116,6 +116,7 @@ pub(crate) async fn follow_operation(
 ) -> Result<ExitCode> {
     let is_detached = arguments.detach && !started.has_ended();
     let status = if is_detached { started } else { wait_with_progress(client, &started.operation_id).await? };
+    meshvm_client::UrlImportSummary::log_warnings(&status);
     if options.json {
         options.print_report(&Report::Status(status.into()))?;
     } else if is_detached {

@@ -109,6 +109,9 @@ pub struct ImportSummary {
     /// False if the import had too many keys to compare them all, so that `replaced_row_count` is a lower bound.
     pub is_replaced_row_count_exact: bool,
     pub elapsed_seconds: f64,
+    /// About the files and the types of their columns.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 /// The records of a chunk, and the line index and `hash_name` of each.
@@ -149,7 +152,7 @@ impl Client {
             outcome = self.store_rows(sources, options, progress, &guard.0, skipped_shards, &mut duplicates) => outcome,
             () = progress.wait_for_stop_timeout() => Err(ClientError::ImportInterrupted),
         };
-        let record_count = match outcome {
+        let (record_count, warnings) = match outcome {
             Ok(read_outcome) => read_outcome?,
             Err(cause) => return Err(guard.0.fence_batches(cause).await),
         };
@@ -168,6 +171,7 @@ impl Client {
             replaced_row_count: duplicate_count,
             is_replaced_row_count_exact: is_exact,
             elapsed_seconds: started_at.elapsed().as_secs_f64(),
+            warnings,
         })
     }
 
@@ -178,8 +182,8 @@ impl Client {
         }
     }
 
-    /// The outer error is the cluster's, and leaves batches in flight. The inner result is the row count or the error
-    /// of `sources`.
+    /// The outer error is the cluster's, and leaves batches in flight. The inner result is the row count and the
+    /// warnings, or the error of `sources`.
     async fn store_rows(
         &self,
         sources: SourceList,
@@ -188,7 +192,7 @@ impl Client {
         session: &ImportSession,
         skipped_shards: &BTreeSet<ShardId>,
         duplicates: &mut DuplicateCounter,
-    ) -> Result<Result<u64>> {
+    ) -> Result<Result<(u64, Vec<String>)>> {
         session.fence_writer().await?;
         let bytes_max = self.options().unacknowledged_bytes_max as usize;
         let create_window = || Window::new(self.map().members.len(), self.map().count_hosts(), bytes_max);
@@ -266,7 +270,7 @@ impl Client {
             None => queues.finish().await?,
         }
         Ok(outcome
-            .map(|()| record_count)
+            .map(|()| (record_count, sources.list_warnings()))
             .map_err(|cause| ClientError::PartialImport { record_count, cause: Box::new(cause) }))
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use meshvm_formats::PieceContext;
-use meshvm_protocol::STEP_OUTPUT_BYTES_MAX;
+use meshvm_protocol::{CLUSTER_VERSION_5, STEP_OUTPUT_BYTES_MAX};
 use meshvm_workload::DatasetPart;
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +51,8 @@ pub(super) async fn divide_dataset(coordinator: &Coordinator, dataset: &DatasetP
 
 /// Also returns warnings. The splits have the versions of their objects, so every attempt reads the same bytes or fails.
 pub(super) async fn divide_objects(coordinator: &Coordinator) -> Result<(Vec<Split>, Vec<String>)> {
-    let (files, warnings) = coordinator.get_store()?.list_input_files().await?;
+    let identifies_files = coordinator.client.is_version_active(CLUSTER_VERSION_5).await?;
+    let (files, warnings) = coordinator.get_store()?.list_input_files(identifies_files).await?;
     let byte_count: u64 = files.iter().map(|file| file.object.byte_count).sum();
     let split_bytes = byte_count.div_ceil(count_splits(coordinator).await? as u64);
     let file_count = files.len();
