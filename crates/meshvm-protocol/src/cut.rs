@@ -17,9 +17,15 @@ pub const CUT_START_TIMEOUT_MAX: Duration = Duration::from_secs(16);
 pub const CUT_COPY_BYTES_MAX: usize = 32 << 20;
 const INITIAL_START_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Random for each attempt to open a cut.
+/// Random for the first attempt to open a cut, and one more for each further attempt. Those form a series.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CutId(pub u128);
+
+impl CutId {
+    pub fn get_series(self) -> u64 {
+        (self.0 >> 64) as u64
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CutSettings {
@@ -73,6 +79,8 @@ pub enum CutRequest {
     RenewStalled,
     /// Like `Renew`, but returns `Busy` while the shard is full. A client that waits must have its cut open on no shard.
     AwaitCapacity,
+    /// Closes every cut of the id's series, for a caller that does not know how many attempts its predecessor has made.
+    CloseSeries,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use meshvm_sim::{Fault, FaultKind, Mode, NetworkConditions, Scenario, Target, ru
 
 const SEED_COUNT_MAX: u64 = 200;
 
-const EXEMPT_KINDS: [&str; 5] = [
+const EXEMPT_KINDS: [&str; 6] = [
     // `meshvm-admin` sends these, and `machine.rs` stands in for it.
     "Request::GetInitialization",
     "Request::Initialize",
@@ -20,6 +20,8 @@ const EXEMPT_KINDS: [&str; 5] = [
     // Random faults rarely lead to these, so `scripted/disk_loss.rs` has a test that requires each.
     "ClusterRequest::ReportLostResults",
     "RestoreRequest::LoadResults",
+    // It needs a coordinator that fails while it opens a cut, so `coordinator/tests.rs` in `meshvm-operations` requires it.
+    "CutRequest::CloseSeries",
 ];
 
 /// Returns the variants of the enums below `directory` whose names end with `Request`.

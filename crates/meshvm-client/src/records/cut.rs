@@ -51,9 +51,15 @@ impl Client {
         blocks
     }
 
-    /// Opens a cut that the caller must renew within `ClientOptions::cut_timeout`, and close.
-    pub async fn open_detached_cut(&self, scope: CutScope) -> Result<CutId> {
-        Ok(Cut::open(self, scope).await?.detach())
+    /// Returns the first id of a new series.
+    pub fn draw_cut_id(&self) -> CutId {
+        CutId(Random.random())
+    }
+
+    /// Opens a cut that the caller must renew within `ClientOptions::cut_timeout`, and close. Its id is in the series of
+    /// `first_id`, which no other call may use.
+    pub async fn open_detached_cut(&self, scope: CutScope, first_id: CutId) -> Result<CutId> {
+        Ok(Cut::open_in_series(self, scope, first_id).await?.detach())
     }
 }
 
@@ -75,7 +81,11 @@ impl Cut {
     }
 
     pub(crate) async fn open(client: &Client, scope: CutScope) -> Result<Self> {
-        let (mut cut, mut delay) = (Self::attach(client, CutId(Random.random())), Duration::ZERO);
+        Self::open_in_series(client, scope, client.draw_cut_id()).await
+    }
+
+    async fn open_in_series(client: &Client, scope: CutScope, first_id: CutId) -> Result<Self> {
+        let (mut cut, mut delay) = (Self::attach(client, first_id), Duration::ZERO);
         cut.open_shards = Mutex::new(scope.iter_shards(client.map()).collect());
         let mut opener = CutOpener::new(cut.id, scope, client.options().cut_timeout);
         let deadline = Instant::now() + client.options().request_timeout;

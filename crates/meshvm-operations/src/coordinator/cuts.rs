@@ -2,7 +2,7 @@
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshvm_protocol::{CutId, CutRequest, CutScope, ErrorKind, OperationRequest, ShardId, ShardRequest};
+use meshvm_protocol::{CLUSTER_VERSION_5, CutId, CutRequest, CutScope, ErrorKind, OperationRequest, ShardId, ShardRequest};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -13,6 +13,8 @@ use crate::pinned_shard::{ShardCut, get_end_key, read_image_page};
 const CUT_STEP: &str = "cut";
 /// It has an output once the cut is lost.
 const LOSS_STEP: &str = "lost cut";
+/// Followed by a number. Its output is the first id of one opening, and is stored before any shard gets that.
+const OPENING_STEP: &str = "cut opening";
 /// The number of renewals within one timeout.
 const RENEWAL_COUNT: u32 = 6;
 const REQUEST_CONCURRENCY: usize = 256;
@@ -65,8 +67,30 @@ impl Coordinator {
     pub(crate) async fn close_stored_cut(&self) -> Result<()> {
         if let Some(cut) = self.find_current_attempt().await?.1.read_step(CUT_STEP).await? {
             self.close_cut(&cut).await;
+        } else {
+            let openings = self.list_openings().await?;
+            // A shard that does not answer closes the cut after its timeout.
+            let _ = timeout(TASK_REQUEST_TIMEOUT, self.close_openings(&openings)).await;
         }
         Ok(())
+    }
+
+    async fn list_openings(&self) -> Result<Vec<CutId>> {
+        let mut first_ids = Vec::new();
+        while let Some(first_id) = self.read_step(&format!("{OPENING_STEP} {}", first_ids.len())).await? {
+            first_ids.push(first_id);
+        }
+        Ok(first_ids)
+    }
+
+    /// An opening that ended before its cut was stored may have left that open, which blocks job deletions.
+    async fn close_openings(&self, first_ids: &[CutId]) {
+        for &id in first_ids {
+            // Version 4 can close only the first attempt, which is usually the only one.
+            let has_series = self.client.is_version_active(CLUSTER_VERSION_5).await.unwrap_or(false);
+            let request = if has_series { CutRequest::CloseSeries } else { CutRequest::Close };
+            join_all(self.client.map().all_shards().map(|shard| self.send_cut_request(id, shard, request.clone()))).await;
+        }
     }
 
     async fn find_current_attempt(&self) -> Result<(u32, Self)> {
@@ -84,7 +108,11 @@ impl Coordinator {
         if attempt > 0 {
             self.stop_tasks(true).await?;
         }
-        let id = self.client.open_detached_cut(scope).await?;
+        let openings = self.list_openings().await?;
+        self.close_openings(&openings).await;
+        let step = format!("{OPENING_STEP} {}", openings.len());
+        let first_id = self.run_step(&step, async { Ok(self.client.draw_cut_id()) }).await?;
+        let id = self.client.open_detached_cut(scope, first_id).await?;
         let describe_shard = async |shard| {
             let applied_index = read_image_page(&self.client, id, shard, get_end_key()).await?.applied_index;
             Result::<_>::Ok(ShardCut { cut: id, shard, applied_index })

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meshvm_client::{ClientOptions, Environment, run_in_environment};
-use meshvm_protocol::{ClusterId, ClusterMap, ClusterResponse, Epoch, Member, OperationDefinition, OperationKind};
+use meshvm_protocol::{
+    ClusterId, ClusterMap, ClusterResponse, CutId, CutRequest, CutScope, CutStatus, Epoch, ImagePage, Member,
+    OperationDefinition, OperationKind,
+};
 use meshvm_transport::{Connection, InMemoryServer, TransportError};
 use serde::Deserialize;
 
@@ -45,7 +48,12 @@ struct MockCluster {
     map: ClusterMap,
     operation: Operation,
     connections: RefCell<Vec<(NodeId, InMemoryServer)>>,
-    outputs: RefCell<BTreeMap<u32, TaskOutput>>,
+    /// By step and index.
+    outputs: RefCell<BTreeMap<String, BTreeMap<u32, TaskOutput>>>,
+    open_cuts: RefCell<Vec<(ShardId, CutId)>>,
+    /// No cut becomes readable while this is set.
+    has_undelivered_decisions: Cell<bool>,
+    draw_count: Cell<u64>,
     metadata_request_count: Cell<u32>,
     /// The node and the number of each task that has run.
     runs: RefCell<Vec<(NodeId, u32)>>,
@@ -60,7 +68,8 @@ impl Environment for MockCluster {
     }
 
     fn draw_random(&self) -> u64 {
-        u64::MAX / 3
+        self.draw_count.update(|count| count + 1);
+        u64::MAX / 3 + self.draw_count.get()
     }
 
     fn get_unix_time(&self) -> Duration {
@@ -88,13 +97,37 @@ impl MockCluster {
             started_at_ms: 0,
             ended_at_ms: None,
         };
-        let map = ClusterMap::new(ClusterId(1), members.collect(), Some(SHARD_COUNT)).unwrap();
-        let (connections, outputs, metadata_request_count, runs) = Default::default();
-        Self { map, operation, connections, outputs, metadata_request_count, runs }
+        let mut map = ClusterMap::new(ClusterId(1), members.collect(), Some(SHARD_COUNT)).unwrap();
+        map.activated_version = meshvm_protocol::INSTALLED_CLUSTER_VERSION;
+        let (connections, outputs, open_cuts, has_undelivered_decisions, draw_count, metadata_request_count, runs) =
+            Default::default();
+        Self {
+            map,
+            operation,
+            connections,
+            outputs,
+            open_cuts,
+            has_undelivered_decisions,
+            draw_count,
+            metadata_request_count,
+            runs,
+        }
     }
 
     fn get_leader(&self, shard: ShardId) -> NodeId {
         *self.map.get_replicas(shard).iter().find(|node| ![DEAD_NODE, SILENT_NODE].contains(node)).unwrap()
+    }
+
+    fn answer_cut_request(&self, shard: ShardId, id: CutId, request: CutRequest) -> CutStatus {
+        let cuts = &mut *self.open_cuts.borrow_mut();
+        match request {
+            CutRequest::Open(..) if !cuts.contains(&(shard, id)) => cuts.push((shard, id)),
+            CutRequest::Close => cuts.retain(|&cut| cut != (shard, id)),
+            CutRequest::CloseSeries => cuts.retain(|cut| (cut.0, cut.1.get_series()) != (shard, id.get_series())),
+            _ => {}
+        }
+        let has_delivered_decisions = !self.has_undelivered_decisions.get();
+        CutStatus { is_open: cuts.contains(&(shard, id)), has_delivered_decisions, ..CutStatus::default() }
     }
 
     fn answer_request(&self, node: NodeId, request: Request) -> Response {
@@ -111,19 +144,27 @@ impl MockCluster {
             Request::Shard(shard, ShardRequest::Operations(OperationRequest::LocateLeader)) => {
                 OperationResponse::Leader(self.get_leader(shard))
             }
+            Request::Shard(shard, ShardRequest::Operations(OperationRequest::Cut(id, request))) => {
+                OperationResponse::CutStatus(self.answer_cut_request(shard, id, request))
+            }
+            Request::Shard(_, ShardRequest::Operations(OperationRequest::ReadImages(..))) => {
+                OperationResponse::ImagePage(ImagePage { applied_index: 1, images: Vec::new(), has_more: false })
+            }
             Request::Shard(_, ShardRequest::Operations(OperationRequest::Coordinate(_, request))) => {
                 self.metadata_request_count.update(|count| count + 1);
                 let outputs = &mut *self.outputs.borrow_mut();
                 match request {
-                    CoordinatorRequest::ReadOutputs { first_index, .. } => OperationResponse::StepOutputs(
+                    CoordinatorRequest::ReadOutputs { step, first_index } => OperationResponse::StepOutputs(
                         outputs
+                            .entry(step)
+                            .or_default()
                             .range(first_index..)
                             .take(4096)
                             .map(|(index, output)| (*index, output.clone()))
                             .collect(),
                     ),
-                    CoordinatorRequest::RecordOutputs { outputs: batch, .. } => {
-                        outputs.extend(batch);
+                    CoordinatorRequest::RecordOutputs { step, outputs: batch, .. } => {
+                        outputs.entry(step).or_default().extend(batch);
                         self.operation.clone().into()
                     }
                     request => panic!("{request:?}"),
@@ -184,7 +225,6 @@ fn failed_nodes_get_no_task_and_delay_no_step_by_a_request_timeout() {
     cluster.serve_during(async {
         let (coordinator, start_time) = (cluster.create_coordinator().await, Instant::now());
         for name in ["first", "second", "third"] {
-            cluster.outputs.take();
             coordinator.run_tasks(name, (0..2 * NODE_COUNT).map(|_| Echo(0)).collect()).await.unwrap();
         }
         assert!(start_time.elapsed() < TASK_REQUEST_TIMEOUT, "{:?} of virtual time", start_time.elapsed());
@@ -200,11 +240,11 @@ fn large_step_survives_failed_nodes_and_its_coordinator_with_few_metadata_reques
         tokio::time::timeout(ROUND_DURATION * TASK_COUNT / NODE_COUNT / 4, cluster.run_coordinator())
             .await
             .unwrap_err();
-        assert!(cluster.outputs.borrow().len() > TASK_COUNT as usize / 4);
+        assert!(cluster.outputs.borrow()["step"].len() > TASK_COUNT as usize / 4);
         cluster.run_coordinator().await
     };
     assert!(cluster.serve_during(coordinators).into_iter().eq(0..TASK_COUNT));
-    assert_eq!(cluster.outputs.borrow().len(), TASK_COUNT as usize);
+    assert_eq!(cluster.outputs.borrow()["step"].len(), TASK_COUNT as usize);
 
     let (runs, request_count) = (cluster.runs.borrow(), cluster.metadata_request_count.get());
     println!("{} runs, {request_count} requests to the metadata shard", runs.len());
@@ -213,4 +253,31 @@ fn large_step_survives_failed_nodes_and_its_coordinator_with_few_metadata_reques
         runs.iter().all(|&(node, index)| Echo(index).get_shard().is_none_or(|shard| cluster.get_leader(shard) == node))
     );
     assert_eq!(BTreeSet::from_iter(runs.iter().map(|run| run.0)).len(), NODE_COUNT as usize - 2);
+}
+
+#[test]
+fn successor_closes_the_cuts_of_coordinators_that_failed_while_opening_them() {
+    for is_cancelled in [false, true] {
+        let cluster = Rc::new(MockCluster::new());
+        let read_cut = async || {
+            let count_open_cuts = async |_: &Coordinator, _: &StoredCut| Ok(cluster.open_cuts.borrow().len());
+            cluster.create_coordinator().await.run_with_cut(CutScope::Records, count_open_cuts).await.unwrap()
+        };
+        cluster.serve_during(async {
+            cluster.has_undelivered_decisions.set(true);
+            for _ in 0..2 {
+                // A killed process runs no destructor, which would close the cut.
+                let mut opening = std::mem::ManuallyDrop::new(Box::pin(read_cut()));
+                tokio::time::timeout(Duration::from_secs(20), opening.as_mut()).await.unwrap_err();
+                assert_eq!(cluster.open_cuts.borrow().len(), SHARD_COUNT as usize);
+            }
+            cluster.has_undelivered_decisions.set(false);
+            if is_cancelled {
+                cluster.create_coordinator().await.close_stored_cut().await.unwrap();
+            } else {
+                assert_eq!(read_cut().await, SHARD_COUNT as usize);
+            }
+            assert_eq!(*cluster.open_cuts.borrow(), [], "is_cancelled is {is_cancelled}");
+        });
+    }
 }

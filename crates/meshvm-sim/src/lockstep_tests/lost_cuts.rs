@@ -1,6 +1,8 @@
-//! A recovery loses writes of a cut that an export or a backup has begun to read.
+//! A recovery loses writes of a cut that an export or a backup has begun to read, or its client dies.
 
-use meshvm_protocol::{CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, OperationResponse, RequestError};
+use meshvm_protocol::{
+    CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, OperationRequest, OperationResponse, RequestError,
+};
 
 use super::lost_disks::recover_cluster;
 use super::requests::build_record;
@@ -17,6 +19,24 @@ impl Cluster {
         });
         opener.finish_round(&statuses)
     }
+}
+
+#[test]
+fn closing_a_series_closes_all_its_attempts_and_no_other_cut() {
+    let mut cluster = Cluster::elect_first_leader();
+    let mut call_cut = |id, request| match cluster
+        .call_shard(SHARD, ShardRequest::Operations(OperationRequest::Cut(CutId(id), request)))
+    {
+        Response::Operations(OperationResponse::CutStatus(status)) => status,
+        response => panic!("cut {id} returned {response:?}"),
+    };
+    let ids = [(7 << 64) + 1, (7 << 64) + 2, (8 << 64) + 1];
+    for id in ids {
+        let mut opener = CutOpener::new(CutId(id), CutScope::Records, CUT_TIMEOUT_MAX);
+        while !opener.finish_round(&[call_cut(id, opener.request.clone())]) {}
+    }
+    call_cut(7 << 64, CutRequest::CloseSeries);
+    assert_eq!(ids.map(|id| call_cut(id, CutRequest::Renew).is_open), [false, false, true]);
 }
 
 /// The shard would serve the cut without the record, beside what the backup has read before the recovery. The surviving
@@ -47,5 +67,27 @@ fn cut_from_before_a_recovery_cannot_be_read() {
         let mut opener = CutOpener::new(CutId(1), CutScope::RecordsAndJobs, CUT_TIMEOUT_MAX);
         while !cluster.run_cut_round(&mut opener) {}
         assert_eq!(cluster.read_cut(SHARD).len(), usize::from(has_surviving_disk));
+    }
+}
+
+#[test]
+fn cut_expires_across_changes_of_the_leader_unless_it_is_renewed() {
+    for is_renewed in [true, false] {
+        let mut cluster = Cluster::elect_first_leader();
+        let mut opener = CutOpener::new(CutId(1), CutScope::RecordsAndJobs, Duration::from_secs(10));
+        while !cluster.run_cut_round(&mut opener) {}
+        let renew_cut = |cluster: &mut Cluster| match cluster.call_cut(SHARD, CutRequest::Renew) {
+            Response::Operations(OperationResponse::CutStatus(status)) => status.is_open,
+            response => panic!("Renew returned {response:?}"),
+        };
+        for _ in 0..8 {
+            cluster.cut_power(&[cluster.find_leader(SHARD).unwrap()]);
+            cluster.run_connected();
+            if is_renewed {
+                renew_cut(&mut cluster);
+            }
+            cluster.run_for(10 * STEP_DURATION, |_, _, _| true);
+        }
+        assert_eq!(renew_cut(&mut cluster), is_renewed);
     }
 }

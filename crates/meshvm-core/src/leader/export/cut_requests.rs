@@ -77,7 +77,7 @@ fn handle_cut_request(
     shard: &Shard,
     context: &mut Context,
 ) -> Result<Option<PendingRequest>, Failure> {
-    let clock = tail.renew_cut(id, request == CutRequest::RenewStalled, context.now);
+    let clock = tail.renew_cut(id, request == CutRequest::RenewStalled, context);
     let capacity = tail.get_cuts().check_capacity();
     let mut status = CutStatus {
         clock: tail.get_cuts().clock,
@@ -141,6 +141,10 @@ fn handle_cut_request(
         }
         (CutRequest::Close, _) => {
             tail.close_cut(id, context);
+            status.is_open = false;
+        }
+        (CutRequest::CloseSeries, _) => {
+            tail.close_cut_series(id, context);
             status.is_open = false;
         }
         (CutRequest::Open(..) | CutRequest::Start, _) => {}

@@ -75,7 +75,7 @@ impl TransferRequests {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<(), Failure> {
-        let clock = tail.renew_cut(cut, false, context.now).filter(|_| tail.get_cuts().has_readable_jobs(cut));
+        let clock = tail.renew_cut(cut, false, context).filter(|_| tail.get_cuts().has_readable_jobs(cut));
         let clock = clock.ok_or(Failure::Confirmed(RequestError::CutClosed(shard.id)))?;
         let transfers = match request {
             TransferRequest::ListUnacknowledged { start_after } => {

@@ -22,7 +22,7 @@ pub(crate) fn read_image_page(
     context: &Context,
 ) -> Result<(), Failure> {
     check_length("first_key", first_key.len(), meshvm_sorted_files::KEY_BYTES_MAX)?;
-    let clock = tail.renew_cut(cut, false, context.now).filter(|&clock| clock <= tail.get_cuts().clock);
+    let clock = tail.renew_cut(cut, false, context).filter(|&clock| clock <= tail.get_cuts().clock);
     let clock = clock.ok_or(Failure::Confirmed(RequestError::CutClosed(shard.id)))?;
     let mut page = ImagePage { applied_index: shard.applied.index, images: Vec::new(), has_more: false };
     let (prefix, mut byte_count) = (keys::encode_before_image(clock, &keys::get_record_prefix()), 0);

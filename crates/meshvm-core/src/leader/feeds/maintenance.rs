@@ -92,7 +92,7 @@ impl Step<'_> {
     fn copy_snapshot(&mut self, feed: &mut ShardFeed, tail: &mut Tail, context: &Context) -> Result<bool> {
         let Some(snapshot) = &mut feed.snapshot else { return Ok(false) };
         let SnapshotPhase::Copying { cut, start_after } = &mut snapshot.phase else { return Ok(false) };
-        let Some(clock) = tail.renew_cut(*cut, false, context.now) else {
+        let Some(clock) = tail.renew_cut(*cut, false, context) else {
             snapshot.phase = SnapshotPhase::Failed;
             return Ok(false);
         };

@@ -6,9 +6,10 @@
 //! table, so a new leader continues them, unless a recovery has intervened.
 
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use meshvm_protocol::{
-    CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutScope, CutSettings, Incarnation, ShardId,
+    CLUSTER_VERSION_5, CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutScope, CutSettings, Incarnation, ShardId,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -29,6 +30,8 @@ const OPEN_CUT_COUNT_MAX: usize = 16;
 const CLOCK_STEP_MAX: u32 = 1 << 16;
 /// The number of before-images of closed cuts that one tick deletes.
 const DELETION_COUNT_MAX: usize = 4096;
+/// How often per timeout a leader logs the silence of a cut that it has inherited.
+const SILENCE_UPDATE_COUNT: u32 = 30;
 
 #[derive(Serialize, Deserialize)]
 struct OpenCut {
@@ -37,11 +40,15 @@ struct OpenCut {
     /// The scopes are stored after `Cuts`, because format version 1 has none.
     #[serde(skip)]
     scope: CutScope,
-    /// A new leader restarts both timeouts.
+    /// A new leader restarts the timeout of the start.
     #[serde(skip)]
     opened_at: Timestamp,
     #[serde(skip)]
     renewed_at: Timestamp,
+    /// Until this leader gets a request for the cut: how long the leaders after the last request had none, up to `renewed_at`.
+    /// From version 5 on, it is stored after the incarnation.
+    #[serde(skip)]
+    inherited_silence: Option<Duration>,
     /// The last request was `CutRequest::RenewStalled`.
     #[serde(skip)]
     is_stalled: bool,
@@ -81,7 +88,10 @@ impl Cuts {
             }
         }
         // A recovery loses writes and drops programs without before-images.
-        let stored_incarnation = if stored.is_empty() { Incarnation::default() } else { decode(stored)? };
+        let stored_incarnation = if stored.is_empty() { Incarnation::default() } else { decode_next(&mut stored)? };
+        for cut in &mut cuts.open_cuts {
+            cut.inherited_silence = Some(if stored.is_empty() { Duration::ZERO } else { decode_next(&mut stored)? });
+        }
         if stored_incarnation != incarnation {
             cuts.open_cuts.clear();
         }
@@ -152,6 +162,19 @@ impl Cuts {
         Ok(())
     }
 
+    /// Returns whether the silence of an inherited cut has grown. Unless that is logged, each new leader would restart the timeout.
+    fn update_silences(&mut self, now: Timestamp) -> bool {
+        let mut has_changed = false;
+        for OpenCut { settings, renewed_at, inherited_silence, .. } in &mut self.open_cuts {
+            if let Some(silence) = inherited_silence
+                && now - *renewed_at >= settings.timeout / SILENCE_UPDATE_COUNT
+            {
+                (*silence, *renewed_at, has_changed) = (*silence + (now - *renewed_at), now, true);
+            }
+        }
+        has_changed
+    }
+
     /// Fails unless another cut has room, or can replace a stalled one.
     pub(crate) fn check_capacity(&self) -> Result<(), Failure> {
         if self.open_cuts.len() < OPEN_CUT_COUNT_MAX || self.open_cuts.iter().any(|cut| cut.is_stalled) {
@@ -177,10 +200,14 @@ pub(crate) fn get_copy_limit(context: &Context) -> usize {
 
 impl Tail {
     /// Returns the clock of the cut, if it is open.
-    pub(crate) fn renew_cut(&mut self, id: CutId, is_stalled: bool, now: Timestamp) -> Option<u32> {
+    pub(crate) fn renew_cut(&mut self, id: CutId, is_stalled: bool, context: &Context) -> Option<u32> {
         let cut = self.cuts.open_cuts.iter_mut().find(|cut| cut.id == id)?;
-        (cut.renewed_at, cut.is_stalled) = (now, is_stalled);
-        Some(cut.settings.clock)
+        (cut.renewed_at, cut.is_stalled) = (context.now, is_stalled);
+        let clock = cut.settings.clock;
+        if cut.inherited_silence.take() > Some(Duration::ZERO) {
+            self.propose_cuts(context);
+        }
+        Some(clock)
     }
 
     pub(crate) fn release_cut_jobs(&mut self, id: CutId, context: &Context) {
@@ -192,6 +219,10 @@ impl Tail {
 
     pub(crate) fn close_cut(&mut self, id: CutId, context: &Context) {
         self.close_cuts(|cut| cut.id == id, context);
+    }
+
+    pub(crate) fn close_cut_series(&mut self, id: CutId, context: &Context) {
+        self.close_cuts(|cut| cut.id.get_series() == id.get_series(), context);
     }
 
     pub(crate) fn open_cut(
@@ -226,6 +257,7 @@ impl Tail {
             scope,
             opened_at: context.now,
             renewed_at: context.now,
+            inherited_silence: None,
             is_stalled: false,
             end_index: None,
         });
@@ -246,6 +278,9 @@ impl Tail {
         let mut encoded = encode(&self.cuts);
         encoded.extend(self.cuts.open_cuts.iter().flat_map(|cut| encode(&cut.scope)));
         encoded.extend(encode(&self.cuts.incarnation));
+        if context.cluster_version >= CLUSTER_VERSION_5 {
+            encoded.extend(self.cuts.open_cuts.iter().flat_map(|cut| encode(&cut.inherited_silence.unwrap_or_default())));
+        }
         writes.put(keys::encode_cuts(), encoded[..].into());
         self.append_command(Proposal { writes, ..Proposal::default() }, context, |_, writes| Command::Write(writes));
     }
@@ -352,7 +387,11 @@ impl Tail {
     pub(crate) fn expire_cuts(&mut self, shard: &Shard, context: &Context) -> Result<()> {
         let now = context.now;
         self.cuts.record_end_indexes(shard)?;
-        self.close_cuts(|cut| now - cut.renewed_at >= cut.settings.timeout, context);
+        if self.cuts.update_silences(now) && context.cluster_version >= CLUSTER_VERSION_5 {
+            self.propose_cuts(context);
+        }
+        let measure_silence = |cut: &OpenCut| cut.inherited_silence.unwrap_or_default() + (now - cut.renewed_at);
+        self.close_cuts(|cut| measure_silence(cut) >= cut.settings.timeout, context);
         let overdue_cuts = self.cuts.open_cuts.iter().filter(|cut| now - cut.opened_at >= cut.settings.start_timeout);
         self.advance_cut_clock(overdue_cuts.map(|cut| cut.settings.clock).max().unwrap_or(0), context);
 
