@@ -22,6 +22,8 @@ const ROUND_COUNT: usize = 3;
 const CONFLICT_ACCOUNT_COUNT: usize = 16;
 /// Each measured concurrency is this many times the previous one.
 const CONCURRENCY_FACTOR: usize = 4;
+/// A rate from fewer transfers than this, or than were in flight, would say little.
+const TRANSFER_COUNT_MIN: usize = 100;
 
 fn start_session(settings: &Settings, options: TransferOptions) -> Result<Session> {
     ensure!(settings.data_directory.is_none(), "--data-directory does not apply to the atomic cases");
@@ -88,7 +90,7 @@ pub(super) fn measure_conflict(settings: &Settings, seed: u64, in_flight_count: 
         eprintln!("running {count} transfers at a time");
         let duration = settings.get_duration(3);
         let run = || runtime.block_on(closed_loop.run(count, duration, &mut ledger));
-        let (((summary, attempt_count), mut usage), nodes) =
+        let (((summary, attempt_count, duration), mut usage), nodes) =
             measure_nodes(&session.cluster, |_| measure_own_usage(run))?;
         let rate = summary.program_count as f64 / duration.as_secs_f64();
         let attempts_per_transfer = attempt_count as f64 / summary.program_count as f64;
@@ -142,13 +144,14 @@ impl ClosedLoop {
         Ok(try_join_all(requests).await.map(drop)?)
     }
 
-    /// Returns the transfers that completed within `duration`, and their attempts. The others are cancelled then.
+    /// Measures for `duration`, and at least until the lesser of `in_flight_count` and `TRANSFER_COUNT_MIN` transfers have completed.
+    /// Returns those transfers, their attempts and the measured time. The others are cancelled then.
     async fn run(
         &self,
         in_flight_count: usize,
         duration: Duration,
         ledger: &mut TransferLedger,
-    ) -> Result<(WorkSummary, u64)> {
+    ) -> Result<(WorkSummary, u64, Duration)> {
         let job_id = format!("conflict-{in_flight_count}");
         let job = self.client.create_job(&job_id, self.definition.clone()).await?.number;
         let read_results = async |shard, index| (shard, index, self.client.read_results(shard, job, index).await);
@@ -157,6 +160,7 @@ impl ClosedLoop {
         let mut launches = FuturesUnordered::from_iter([self.launch_transfers(job, 0..in_flight_count)]);
         let (mut launch_times, start) = (vec![Instant::now(); in_flight_count], Instant::now());
         let (mut latencies, mut result_count, mut attempt_count, mut is_cancelled) = (Vec::new(), 0, 0, false);
+        let mut measured_time = duration;
         while result_count < launch_times.len() {
             let (shard, first_index, results) = tokio::select! {
                 Some(launch) = launches.next() => {
@@ -165,10 +169,12 @@ impl ClosedLoop {
                 }
                 Some(read) = reads.next() => read,
             };
-            let (results, is_measuring) = (results?, start.elapsed() < duration);
+            let is_measuring = start.elapsed() < duration || latencies.len() < in_flight_count.min(TRANSFER_COUNT_MIN);
+            let results = results?;
             result_count += results.len();
             reads.push(read_results(shard, first_index + results.len() as u64));
             if is_measuring {
+                measured_time = measured_time.max(start.elapsed());
                 launches.push(self.launch_transfers(job, launch_times.len()..launch_times.len() + results.len()));
                 launch_times.resize(launch_times.len() + results.len(), Instant::now());
             } else if !std::mem::replace(&mut is_cancelled, true) {
@@ -185,7 +191,6 @@ impl ClosedLoop {
                 }
             }
         }
-        ensure!(!latencies.is_empty(), "no transfer completed in {duration:?}");
         let summary = WorkSummary {
             program_count: latencies.len() as u64,
             hop_count: 2 * latencies.len() as u64,
@@ -193,6 +198,6 @@ impl ClosedLoop {
             latency_p99_ms: Some(compute_percentile_ms(&mut latencies, 99)),
             ..Default::default()
         };
-        Ok((summary, attempt_count))
+        Ok((summary, attempt_count, measured_time))
     }
 }
