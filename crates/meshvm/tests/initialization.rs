@@ -2,7 +2,7 @@
 
 mod support;
 
-use meshvm_admin::{ClusterOptions, LocalCluster, wait_until};
+use meshvm_admin::{ClusterOptions, Initializer, InitializerProgress, LocalCluster, wait_until};
 use meshvm_protocol::{ClusterResponse, FoundingId, NodeId, Request, Response};
 
 use self::support::{TIMEOUT, TestCluster, wait_for_exit};
@@ -98,6 +98,15 @@ fn init_completes_an_init_that_a_power_cut_has_interrupted() {
         let is_stalled = || Ok(test.cluster.get_health().to_string().contains("accept-disks`, which keeps"));
         wait_until("the shards wait for the operator", TIMEOUT, is_stalled).unwrap();
     };
+    // Unlike `cluster init`, this does not go on to activate the installed version.
+    restart_empty(&test.cluster, 1..=3);
+    let mut initializer = Initializer::default();
+    wait_until("the shards are initialized", TIMEOUT, || {
+        let progress = initializer.advance(test.cluster.monitor(), test.cluster.map())?;
+        Ok(!matches!(progress, InitializerProgress::Waiting(_)))
+    })
+    .unwrap();
+    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
     cut_power();
     test.run_client(&["cluster", "init"]).assert_success();
     test.sandbox.write_file("records.jsonl", RECORD);

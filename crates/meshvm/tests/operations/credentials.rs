@@ -106,8 +106,9 @@ fn revocation_reaches_open_connections_gateways_and_restarted_nodes() {
     let reader_connection = open_connection(5, &reader).unwrap();
     assert!(is_write_forbidden(&reader_connection));
     let map = runtime.block_on(reader_connection.call(Request::GetClusterMap)).unwrap();
+    // One map has activated the cluster version, and one has added each token.
     assert!(
-        matches!(map, Response::Cluster(ClusterResponse::ClusterMap(map)) if map.tokens.valid.is_empty() && map.version == 2)
+        matches!(map, Response::Cluster(ClusterResponse::ClusterMap(map)) if map.tokens.valid.is_empty() && map.version == 3)
     );
     let connections = Vec::from_iter((1..=6).map(|node| open_connection(node, &writer).unwrap()));
     assert!(!connections.iter().any(is_write_forbidden));

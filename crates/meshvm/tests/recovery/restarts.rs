@@ -174,13 +174,16 @@ fn return_of_a_node_cancels_its_rebuild() {
 #[test]
 fn nothing_is_rebuilt_while_a_third_of_the_nodes_is_silent() {
     let test = &start_with_arguments(9, 8, &["--rebuild-timeout=4"]);
+    let count_maps = || test.cluster.monitor().get_cluster_map().unwrap().version;
+    let initial_count = count_maps();
     for id in [3, 6, 9] {
         test.cluster.get_node(NodeId(id)).send_kill().unwrap();
     }
+    let proposal_count = sum_counter(test, "maps_proposed");
     write_inputs(test, "slow");
     // The job outlasts two rebuild timeouts.
     test.run_client(&["run", "count.py", "--inputs=inputs.jsonl", "--rate=12"]).assert_success();
-    assert_eq!(sum_counter(test, "maps_proposed"), 0);
+    assert_eq!((sum_counter(test, "maps_proposed"), count_maps()), (proposal_count, initial_count));
     for id in [3, 6] {
         test.cluster.start_node(NodeId(id)).unwrap();
     }
