@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use meshvm_admin::{LocalCluster, LocalNode, QUERY_TIMEOUT, wait_until};
-use meshvm_protocol::{AuditState, NodeId, ShardId};
+use meshvm_protocol::{AuditState, NodeId, REPLICA_COUNT, ShardId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -120,6 +120,7 @@ impl<'a> Injector<'a> {
         let node = if self.rng.random() { hot_leader.unwrap_or(random_node) } else { random_node };
         let has_old_copy = matches!(kind, FaultKind::Rollback | FaultKind::RollbackBesideRestart);
         if has_old_copy {
+            self.cluster.wait_until_healthy(self.recovery_timeout)?;
             self.cluster.get_node(node).kill()?;
             copy_directory(&self.cluster.get_node(node).data_directory, &self.directory.join("old-copy"))?;
             self.cluster.start_node(node)?;
@@ -159,7 +160,7 @@ impl<'a> Injector<'a> {
                 };
                 cluster.get_node(dead_node).kill()?;
                 let result = if kind == FaultKind::RestartWhilePinned {
-                    self.restart_pinned_node(target, dead_node, map.iter_shards_of(dead_node).count(), duration)
+                    self.restart_pinned_node(target, dead_node, duration)
                 } else {
                     thread::sleep(duration);
                     if self.rng.random() { target.stop() } else { target.kill() }?;
@@ -234,8 +235,12 @@ impl<'a> Injector<'a> {
                 let links = Vec::from_iter(pairs.flat_map(|(node, peer)| [(node, peer), (peer, node)]));
                 self.cut_links(&links, duration)
             }
-            FaultKind::Wipe => target.wipe().and_then(|()| self.restart_nodes([target], duration)),
-            FaultKind::Rollback => self.restore_old_copy(target).and_then(|()| self.restart_nodes([target], duration)),
+            FaultKind::Wipe | FaultKind::Rollback => {
+                if kind == FaultKind::Wipe { target.wipe() } else { self.restore_old_copy(target) }?;
+                self.restart_nodes([target], duration)?;
+                // Without a shard on other disks, a restart beside the unrepaired disk would need the operator.
+                if cluster.nodes().len() == REPLICA_COUNT { self.wait_for_confirmation() } else { Ok(()) }
+            }
             FaultKind::RollbackBesideRestart => {
                 let second_target = peers().choose(&mut self.rng).expect("a node has peers");
                 self.restore_old_copy(target)?;
@@ -288,19 +293,16 @@ impl<'a> Injector<'a> {
         self.peer_blocker.block_peers(self.cluster, &[])
     }
 
-    /// Returns once every shard serves again. `dead_node` has `shard_count` replicas.
-    fn restart_pinned_node(
-        &mut self,
-        node: &LocalNode,
-        dead_node: NodeId,
-        shard_count: usize,
-        duration: Duration,
-    ) -> Result<()> {
+    /// Returns once every shard serves again.
+    fn restart_pinned_node(&mut self, node: &LocalNode, dead_node: NodeId, duration: Duration) -> Result<()> {
         let cluster = self.cluster;
         let wait_for_pins = || {
             wait_until(&format!("the peers of node {dead_node} are pinned"), self.recovery_timeout, || {
-                let nodes = cluster.get_health().nodes;
-                Ok(nodes.iter().filter_map(|node| node.gauges.get("held_pins")).sum::<u64>() >= 2 * shard_count as u64)
+                // A move can take a replica from `dead_node` meanwhile, and no pin is for one that is moving to it.
+                let health = cluster.get_health();
+                let shard_count = health.shards.iter().filter(|shard| shard.replicas.contains(&dead_node)).count();
+                let pin_count: u64 = health.nodes.iter().filter_map(|node| node.gauges.get("held_pins")).sum();
+                Ok(pin_count >= 2 * shard_count as u64)
             })
         };
         let restart_node = || {

@@ -54,6 +54,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use meshvm_admin::{ClusterOptions, LocalCluster, Monitor, TemporaryScope};
+use meshvm_protocol::ClusterMap;
 use meshvm_transport::Credentials;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -77,7 +78,7 @@ const CHECKPOINT_OPTION: &str = "--checkpoint-log-size";
 /// With a node's default, a run would end before its first checkpoint, and so before any merge of record files.
 const CHECKPOINT_LOG_SIZE: &str = "4MiB";
 
-/// Runs the load and the checks. A broken promise is part of the report; an error means that no check took place.
+/// Runs the load and the checks. Whatever fails once the cluster answers is part of the report.
 pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     let run_id = format!("chaos-{:08x}", rand::random::<u32>());
     let workload = Workload::generate(&run_id, options.seed, options.program_count, options.round_count)?;
@@ -120,17 +121,48 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
         deadline: Default::default(),
         history: Default::default(),
     };
-    let mut report = record_history(options, &clients, &transactions, cluster.as_ref(), &monitor)?;
+    let map = monitor.get_cluster_map()?;
+    let mut report = Report {
+        seed: options.seed,
+        node_count: map.members.len(),
+        program_count: options.program_count,
+        job_count: workload.jobs.len(),
+        ..Report::default()
+    };
+    let outcome = record_history(options, &clients, &transactions, cluster.as_ref(), (&monitor, &map), &mut report)
+        .and_then(|()| check_promises(options, &clients, &transactions, &mut report));
+    report.problems.extend(outcome.err().map(|error| format!("the promises were not checked: {error:#}")));
+    report.summarize_failures();
+    report.log_directory = options.log_directory.clone();
+    if !report.passed && report.log_directory.is_none() {
+        report.log_directory = Some(tempfile::Builder::new().prefix("meshvm-chaos-").tempdir()?.keep());
+    }
+    if let Some(directory) = &report.log_directory {
+        let node_logs = cluster.iter().flat_map(LocalCluster::nodes).map(|node| node.log_path.clone());
+        let history = (&workload, &*clients.lock_history(), &transactions);
+        if let Err(error) = save_logs(directory, node_logs.chain([clients.get_log_path()]), &history) {
+            report.problems.push(format!("the logs were not saved: {error:#}"));
+            report.summarize_failures();
+        }
+    }
+    Ok(report)
+}
 
+fn check_promises(
+    options: &ChaosOptions,
+    clients: &Clients<'_>,
+    transactions: &Transactions,
+    report: &mut Report,
+) -> Result<()> {
     (options.print_progress)("restoring the backups");
-    record_timeout(backups::restore_backups(&clients, options), &mut report.problems)?;
+    record_timeout(backups::restore_backups(clients, options), &mut report.problems)?;
 
     (options.print_progress)("checking the history");
     let history = clients.lock_history();
-    report.summarize_history(&workload, &history);
-    report.verdicts = checks::check_history(&workload, &history)?;
+    report.summarize_history(clients.workload, &history);
+    report.verdicts = checks::check_history(clients.workload, &history)?;
     clients.set_timeout(options.timeout);
-    report.verdicts.push(transactions.check(&clients));
+    report.verdicts.push(transactions.check(clients));
     report.verdicts.push(repeats::check_commands(&history.repeated_commands));
     report
         .verdicts
@@ -147,16 +179,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     report.verdicts.push(combining::check_combined_rounds(&history.combined_rounds));
     report.verdicts.push(calls::check_call_rounds(&history.call_rounds));
     report.verdicts.push(feeds::check_feed(history.feed_outcome.as_ref()));
-    report.passed = report.problems.is_empty() && report.verdicts.iter().all(|verdict| verdict.violation_count == 0);
-    report.log_directory = options.log_directory.clone();
-    if !report.passed && report.log_directory.is_none() {
-        report.log_directory = Some(tempfile::Builder::new().prefix("meshvm-chaos-").tempdir()?.keep());
-    }
-    if let Some(directory) = &report.log_directory {
-        let node_logs = cluster.iter().flat_map(LocalCluster::nodes).map(|node| node.log_path.clone());
-        save_logs(directory, node_logs.chain([clients.get_log_path()]), &(&workload, &*history, &transactions))?;
-    }
-    Ok(report)
+    Ok(())
 }
 
 fn record_history(
@@ -164,16 +187,9 @@ fn record_history(
     clients: &Clients<'_>,
     transactions: &Transactions,
     cluster: Option<&LocalCluster>,
-    monitor: &Monitor,
-) -> Result<Report> {
-    let map = monitor.get_cluster_map()?;
-    let mut report = Report {
-        seed: options.seed,
-        node_count: map.members.len(),
-        program_count: options.program_count,
-        job_count: clients.workload.jobs.len(),
-        ..Report::default()
-    };
+    (monitor, map): (&Monitor, &ClusterMap),
+    report: &mut Report,
+) -> Result<()> {
     fs_err::write(clients.scope.directory().join(repeats::PROGRAM_FILE), repeats::SOURCE)?;
     clients.prepare(transactions.prepare(clients)?, options.timeout)?;
     let injector = cluster.map(|cluster| Injector {
@@ -184,9 +200,8 @@ fn record_history(
         recovery_timeout: options.timeout,
         rng: SmallRng::seed_from_u64(options.seed.rotate_left(32) ^ 1),
     });
-    report.counters = sample_counters_during(monitor, &map, || {
-        load::run_load(clients, transactions, injector, options, &mut report)
-    })?;
+    report.counters =
+        sample_counters_during(monitor, map, || load::run_load(clients, transactions, injector, options, report))?;
 
     (options.print_progress)("reading all results and records");
     if clients.lock_history().find_first_results(clients.workload).iter().all(Option::is_some) {
@@ -205,7 +220,7 @@ fn record_history(
         let outcome = meshvm_admin::wait_until("every lock is released", options.timeout, is_unlocked);
         report.problems.extend(outcome.err().map(|error| format!("{error:#}")));
     }
-    Ok(report)
+    Ok(())
 }
 
 fn save_logs(
@@ -214,7 +229,7 @@ fn save_logs(
     history: &impl serde::Serialize,
 ) -> Result<()> {
     fs_err::create_dir_all(directory)?;
-    for path in log_paths {
+    for path in log_paths.filter(|path| path.exists()) {
         fs_err::copy(&path, directory.join(path.file_name().expect("a log is a file")))?;
     }
     let mut file = BufWriter::new(fs_err::File::create(directory.join("history.json"))?);

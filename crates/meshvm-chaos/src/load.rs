@@ -172,7 +172,12 @@ impl<'a> Rounds<'a, '_> {
             }
             let kind = pending_kinds.pop();
             if let Err(error) = self.run_round(scope, round_index, kind, &mut threads) {
-                self.report.problems.push(format!("round {}: {error:#}", round_index + 1));
+                let health = self.injector.as_ref().map(|injector| injector.cluster.get_health().to_string());
+                self.report.problems.push(format!(
+                    "round {}: {error:#}\n{}",
+                    round_index + 1,
+                    health.unwrap_or_default()
+                ));
                 // The remaining load runs without faults, which could now exceed what the promises cover.
                 self.injector = None;
             }

@@ -13,10 +13,15 @@ use crate::faults::FaultKind;
 use crate::history::History;
 use crate::workload::Workload;
 
+const SUMMARIZED_PROBLEM_COUNT_MAX: usize = 5;
+const FAILURE_LENGTH_MAX: usize = 400;
+
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
     /// Whether there is no violation and no problem.
     pub passed: bool,
+    /// One short line for each of the first problems, and for each broken promise.
+    pub failures: Vec<String>,
     pub seed: u64,
     pub node_count: usize,
     pub program_count: usize,
@@ -41,6 +46,19 @@ pub struct Report {
 }
 
 impl Report {
+    /// Sets `passed` and `failures`. The problems come first, because a stall can make checks fail too.
+    pub(crate) fn summarize_failures(&mut self) {
+        let broken_promises = self.verdicts.iter().filter(|verdict| verdict.violation_count > 0).map(|verdict| {
+            format!("{}: {}", describe_promise(verdict.promise), verdict.violations.first().map_or("", String::as_str))
+        });
+        let failures = self.problems.iter().take(SUMMARIZED_PROBLEM_COUNT_MAX).cloned().chain(broken_promises);
+        let shorten = |failure: String| {
+            Vec::from_iter(failure.split_whitespace()).join(" ").chars().take(FAILURE_LENGTH_MAX).collect()
+        };
+        self.failures = failures.map(shorten).collect();
+        self.passed = self.failures.is_empty();
+    }
+
     /// Fills in the fields that derive from `history`.
     pub(crate) fn summarize_history(&mut self, workload: &Workload, history: &History) {
         // Launches add programs, and first results remove them.
@@ -107,6 +125,7 @@ fn format_counts<N: Serialize, C: fmt::Display>(counts: impl IntoIterator<Item =
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { seed, node_count, program_count, job_count, load_seconds, drain_seconds, .. } = self;
+        self.failures.iter().try_for_each(|failure| writeln!(formatter, "Failure   {failure}"))?;
         writeln!(formatter, "Load      {program_count} programs in {job_count} jobs, {node_count} nodes, seed {seed}")?;
         writeln!(formatter, "Time      {load_seconds:.1} s, of which {drain_seconds:.1} s after the last round")?;
         writeln!(formatter, "Results   {}", format_counts(&self.status_counts))?;
@@ -134,4 +153,20 @@ impl fmt::Display for Report {
         }
         Ok(())
     }
+}
+
+#[test]
+fn failures_precede_the_rest_of_the_report_in_one_short_line_each() {
+    let mut verdict = Verdict::new(Promise::FreshReads);
+    verdict.report("a stale\nread".to_owned());
+    let mut report = Report { verdicts: vec![Verdict::new(Promise::NoProgramLost)], ..Report::default() };
+    report.summarize_failures();
+    assert!(report.passed && report.to_string().starts_with("Load"));
+
+    (report.verdicts, report.problems) = (vec![verdict], vec!["a line of a log\n".repeat(100); 30]);
+    report.summarize_failures();
+    let text = report.to_string();
+    let lines = Vec::from_iter(text.lines().take_while(|line| line.starts_with("Failure")));
+    assert!(!report.passed && lines.iter().all(|line| line.len() < 2 * FAILURE_LENGTH_MAX), "{lines:?}");
+    assert_eq!(lines[SUMMARIZED_PROBLEM_COUNT_MAX..], ["Failure   Own and committed writes are visible: a stale read"]);
 }

@@ -2,7 +2,9 @@
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshvm_protocol::{CLUSTER_VERSION_5, CutId, CutRequest, CutScope, ErrorKind, OperationRequest, ShardId, ShardRequest};
+use meshvm_protocol::{
+    CLUSTER_VERSION_5, CutId, CutRequest, CutScope, ErrorKind, OperationRequest, ShardId, ShardRequest,
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -89,7 +91,8 @@ impl Coordinator {
             // Version 4 can close only the first attempt, which is usually the only one.
             let has_series = self.client.is_version_active(CLUSTER_VERSION_5).await.unwrap_or(false);
             let request = if has_series { CutRequest::CloseSeries } else { CutRequest::Close };
-            join_all(self.client.map().all_shards().map(|shard| self.send_cut_request(id, shard, request.clone()))).await;
+            join_all(self.client.map().all_shards().map(|shard| self.send_cut_request(id, shard, request.clone())))
+                .await;
         }
     }
 

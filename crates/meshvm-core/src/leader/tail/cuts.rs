@@ -9,7 +9,8 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use meshvm_protocol::{
-    CLUSTER_VERSION_5, CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutScope, CutSettings, Incarnation, ShardId,
+    CLUSTER_VERSION_5, CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutScope, CutSettings,
+    Incarnation, ShardId,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -279,7 +280,8 @@ impl Tail {
         encoded.extend(self.cuts.open_cuts.iter().flat_map(|cut| encode(&cut.scope)));
         encoded.extend(encode(&self.cuts.incarnation));
         if context.cluster_version >= CLUSTER_VERSION_5 {
-            encoded.extend(self.cuts.open_cuts.iter().flat_map(|cut| encode(&cut.inherited_silence.unwrap_or_default())));
+            encoded
+                .extend(self.cuts.open_cuts.iter().flat_map(|cut| encode(&cut.inherited_silence.unwrap_or_default())));
         }
         writes.put(keys::encode_cuts(), encoded[..].into());
         self.append_command(Proposal { writes, ..Proposal::default() }, context, |_, writes| Command::Write(writes));
