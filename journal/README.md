@@ -279,7 +279,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1237: `meshvm chaos` checks the output of commands that have timed out](bugs/B1237-chaos-checks-the-output-of-timed-out-commands.md)
 - [B124: uploads are admitted by their size on the wire, and take over 1 GiB](bugs/B124-http-upload-memory.md)
 - [B1245: A failed bulk operation discards the report of `bench full-size`](bugs/B1245-failed-bulk-operation-discards-the-benchmark-report.md)
-- [B1246: `meshvm chaos` rejects a right `gas_exhausted` result](bugs/B1246-chaos-rejects-a-right-gas-exhaustion.md)
+- [B1246, B1333: `meshvm chaos` rejects a right `gas_exhausted` result](bugs/B1246-chaos-rejects-a-right-gas-exhaustion.md)
 - [B125: 150 stalled downloads take seven times the budget](bugs/B125-http-stalled-downloads.md)
 - [B1255: a lost deletion hides a lost retry](bugs/B1255-purged-origin-of-a-lost-retry.md)
 - [B1256: the repeat of a killed `job retry` is refused](bugs/B1256-repeated-retry-is-refused.md)
@@ -299,6 +299,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1328: a file that was replaced during its import gave a mix of two versions](bugs/B1328-replaced-file-with-equal-time.md)
 - [B1329: the URL `a//b` read the object `a/b`](bugs/B1329-double-slash-in-a-key.md)
 - [B133: the dashboard shows 9,000 programs per second at a rate of 100](bugs/B133-dashboard-rate-spike.md)
+- [B1334: `meshvm chaos` exceeds the promises on three nodes, and keeps no evidence of a stall](bugs/B1334-chaos-exceeds-the-promises-and-keeps-no-evidence.md)
 - [B134: old figures of the dashboard look current](bugs/B134-dashboard-old-figures.md)
 - [B135: shared traces, unusual ids and tracebacks after a retry](bugs/B135-dashboard-links.md)
 - [B136: `cluster init` founds a shard that has lost its first commit](bugs/B136-founding-over-a-lost-commit.md)
@@ -307,6 +308,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1379: a directory with only markers imported nothing, and succeeded](bugs/B1379-directory-of-markers.md)
 - [B138: a panic of the VM dropped writes of a program that was not reported aborted](bugs/B138-panic-drops-writes.md)
 - [B1383: imports over HTTP and from Python lacked their warnings](bugs/B1383-import-warnings-missing.md)
+- [B1388: The count of `bench atomic-conflict` depends on the machine's load](bugs/B1388-conflict-benchmark-depends-on-load.md)
 - [B139: an upgrade changes the semantics and gas of programs in flight](bugs/B139-upgrade-changes-programs-in-flight.md)
 - [B141: an atomic program's budgets apply to each attempt](bugs/B141-budget-per-attempt.md)
 - [B142: A stop on a read cache misses a write that precedes its arrival](bugs/B142-cached-stop-misses-write.md)

@@ -13,8 +13,14 @@ BUGS = {
     ),
     "cut-transfers-carry-no-clock": plant("leader/custody/stop_record.rs", "outbound.clock =", "_ ="),
     "cut-omits-late-decisions": plant("leader/tail/cuts.rs", "|&clock| clock <= decision_clock", "|_| true"),
-    "cut-omits-late-adds": plant("leader/tail/cuts.rs", "writes.absorb(patches);", ""),
-    "cut-read-before-decisions-arrive": plant("leader/export/cut_requests.rs", "transfer.clock < clock", "false"),
+    "cut-omits-late-adds": Bug(
+        (Edit("leader/tail/cuts.rs", "writes.absorb(patches);", ""),),
+        test_name="cut_waits_for_an_earlier_decision_and_has_its_add",
+    ),
+    "cut-read-before-decisions-arrive": Bug(
+        (Edit("leader/export/cut_requests.rs", "transfer.clock < clock", "false"),),
+        test_name="cut_waits_for_an_earlier_decision_and_has_its_add",
+    ),
     "cut-opened-in-the-past": plant("leader/export/cut_requests.rs", "if settings.clock > tail.get_cuts().clock", ""),
     "cut-lost-in-failover": plant("leader/tail/mod.rs", "Cuts::load(shard, now)?", "Cuts::default()"),
     "cut-outlasts-a-recovery": Bug(
@@ -34,8 +40,9 @@ BUGS = {
     "backup-loses-transfers-consumed-later": plant(
         "leader/tail/mod.rs", "self.log_cut_transfer(inbound, context);", ""
     ),
-    "backup-has-transfers-consumed-earlier": plant(
-        "leader/export/cut_transfers.rs", "!shard.ledger.is_consumed(", "true || shard.ledger.is_consumed("
+    "backup-has-transfers-consumed-earlier": Bug(
+        (Edit("leader/export/cut_transfers.rs", "!shard.ledger.is_consumed(", "true || shard.ledger.is_consumed("),),
+        test_name="destination_omits_a_listed_transfer_once_it_has_consumed_it",
     ),
     "backup-has-transfers-after-its-cut": plant(
         "leader/tail/job_images.rs", "transfer.clock < clock &&", "transfer.clock <= clock &&"
@@ -63,7 +70,11 @@ BUGS = {
         test_targets=("--package", "meshvm", "--test", "export"),
     ),
     "backup-permits-purges": plant("leader/jobs/purge.rs", "tail.get_cuts().includes_jobs()", "false"),
-    "cut-never-times-out": plant("leader/tail/cuts.rs", "now - cut.renewed_at >= cut.settings.timeout", "false"),
+    "cut-never-times-out": plant("leader/tail/cuts.rs", "measure_silence(cut) >= cut.settings.timeout", "false"),
+    "renewal-keeps-the-logged-silence": Bug(
+        (Edit("leader/tail/cuts.rs", ".take() > Some(Duration::ZERO)", ".take() > Some(Duration::MAX)"),),
+        test_name="cut_expires_across_changes_of_the_leader_unless_it_is_renewed",
+    ),
     "backup-has-history-after-its-cut": plant("leader/history/pages.rs", "write.clock >= clock", "write.clock > clock"),
     "late-restore-begins-again": plant_in_replay("leader/export/restore.rs", "run.number < status.run.number ||", ""),
     "restore-keeps-its-imports": plant_in_replay("leader/export/restore.rs", "writes.delete(key.into());", ""),

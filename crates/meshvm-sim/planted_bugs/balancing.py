@@ -34,5 +34,6 @@ BUGS = {
     "only-shard-of-a-node-is-hot": Bug(
         (Edit(WEIGHTS, ".unwrap_or(u64::MAX)", ".unwrap_or(0)"),),
         test_name="only_shard_of_a_node_is_not_hot",
+        test_targets=("--package", "meshvm-sim", "--test", "scripted"),
     ),
 }

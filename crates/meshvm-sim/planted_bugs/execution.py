@@ -10,9 +10,18 @@ BUGS = {
     ),
     "parked-stops-never-resume": plant("leader/execution/long_stops.rs", "self.inbox.unpark_partition(partition);", ""),
     "atomic-reads-take-no-lock": plant("stop/locking_host.rs", "self.record_read(Access::Read(table_key));", ""),
-    "atomic-scans-allow-phantoms": plant("locks/access.rs", "self.find_scans(key, &mut sets);", ""),
-    "atomic-scan-lock-ends-early": plant("locks/access.rs", "|last| key <= last", "|last| key < last"),
-    "atomic-adds-overtake-readers": plant("locks/access.rs", "&[Access::Read, Access::Write],", "&[Access::Write],"),
+    "atomic-scans-allow-phantoms": Bug(
+        (Edit("locks/access.rs", "self.find_scans(key, &mut sets);", ""),),
+        test_name="younger_program_waits_exactly_if_its_access_conflicts_with_a_lock",
+    ),
+    "atomic-scan-lock-ends-early": Bug(
+        (Edit("locks/access.rs", "|last| key <= last", "|last| key < last"),),
+        test_name="younger_program_waits_exactly_if_its_access_conflicts_with_a_lock",
+    ),
+    "atomic-adds-overtake-readers": Bug(
+        (Edit("locks/access.rs", "&[Access::Read, Access::Write],", "&[Access::Write],"),),
+        test_name="younger_program_waits_exactly_if_its_access_conflicts_with_a_lock",
+    ),
     "atomic-own-writes-unseen": plant(
         "stop/mod.rs", "holder.and_then(Holder::get_modifications);", "None::<&crate::locks::Footprint>;"
     ),
@@ -41,9 +50,13 @@ BUGS = {
     "atomic-import-ignores-locks": plant(
         "leader/records/imports.rs", "|_| Some(batch.batch_index) == next_index", "|_| false"
     ),
-    "atomic-scan-command-ignores-locks": plant("leader/records/reads.rs", "if attempts.is_empty() {", "if true {"),
+    "atomic-scan-command-ignores-locks": Bug(
+        (Edit("leader/records/reads.rs", "if attempts.is_empty() {", "if true {"),),
+        test_name="read_waits_for_the_delayed_decision_of_a_finished_program",
+    ),
     "atomic-claims-never-dropped": plant("locks/table.rs", "self.get_claims(owner).remove(access, owner)", "true"),
-    "atomic-read-skips-committed-holder": plant(
-        "leader/atomic/coordinator.rs", "if !self.is_finished(query.attempt.serial, shard)? {", "if true {"
+    "atomic-read-skips-committed-holder": Bug(
+        (Edit("leader/atomic/coordinator.rs", "if !self.is_finished(query.attempt.serial, shard)? {", "if true {"),),
+        test_name="read_waits_for_the_delayed_decision_of_a_finished_program",
     ),
 }

@@ -85,6 +85,6 @@ BUGS = {
     "merge-of-deltas-survives-a-new-base-file": Bug(
         (Edit("installation.rs", ".wrapping_add(set.content_id)", "", "meshvm-sorted-files"),),
         test_name="merge_that_began_before_a_file_joined_the_base_does_not_delete_its_records",
-        test_targets=("--package", "meshvm-sorted-files", "--tests"),
+        test_targets=("--package", "meshvm-sorted-files", "--lib", "--test", "engine"),
     ),
 }

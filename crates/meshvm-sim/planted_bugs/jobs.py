@@ -22,7 +22,10 @@ BUGS = {
     ),
     "purge-skips-a-key-per-batch": plant("leader/jobs/purge.rs", "Key::from_slice(key)", "keys::get_successor(key)"),
     "undo-ignores-locks": plant_in_undo("leader/history/undo.rs", "if locks.index_partition(partition)?", "if false"),
-    "undo-precedes-decisions": plant_in_undo("leader/history/scan.rs", "0 => Ok(()),", "0..1000 => Ok(()),"),
+    "undo-precedes-decisions": Bug(
+        (Edit("leader/history/scan.rs", "0 => Ok(()),", "0..1000 => Ok(()),"),),
+        test_name="undo_waits_for_the_delayed_decision_of_a_finished_program",
+    ),
     "undo-uses-an-outdated-plan": plant_in_undo("leader/history/undo.rs", "tail.seal_history();", ""),
     "undo-repeats-a-revert": plant_in_undo(
         "leader/history/plan.rs", "if job == jobs[0] =>", "if job == jobs[0] && false =>"

@@ -60,7 +60,8 @@ BUGS = {
         (
             Edit("leader/tail/versions.rs", "base.epoch == self.version.epoch &&", ""),
             Edit("placement/record_cache.rs", "if version.epoch > self.version.epoch {", "if false {"),
-        )
+        ),
+        test_name="delta_needs_its_base_in_the_same_epoch",
     ),
     "delegate-delta-without-base": plant(
         "placement/record_cache.rs",
@@ -126,13 +127,19 @@ BUGS = {
         """let sequence = self.services.delegate.caches.get(key).map_or(0, |cache| cache.refreshed_sequence);
         self.executor.cached_stops.programs.insert((program.home, program.serial), Progress { sequence, ..progress });""",
     ),
-    "cache-response-before-commit": plant(
-        "leader/delegation/refreshes.rs",
-        "self.tail.send_after_commit(sender, body, context);",
-        "context.send(sender, body);",
+    "cache-response-before-commit": Bug(
+        (
+            Edit(
+                "leader/delegation/refreshes.rs",
+                "self.tail.send_after_commit(sender, body, context);",
+                "context.send(sender, body);",
+            ),
+        ),
+        test_name="leader_without_a_quorum_refreshes_no_cache",
     ),
-    "cache-goes-back-to-earlier-version": plant(
-        "placement/record_cache.rs", "self.version = self.version.max(version);", "self.version = version;"
+    "cache-goes-back-to-earlier-version": Bug(
+        (Edit("placement/record_cache.rs", "self.version = self.version.max(version);", "self.version = version;"),),
+        test_name="only_the_ranges_of_the_latest_update_are_current",
     ),
     "cache-takes-writing-stop": plant(
         "leader/execution/cached_stops.rs", "is_current: true } if writes.is_empty()", "is_current: true }"

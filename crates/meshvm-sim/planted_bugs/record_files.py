@@ -11,7 +11,11 @@ STALE_MERGE_TEST = "merge_of_deltas_is_refused_after_the_base_has_taken_a_part_o
 
 
 def plant_in_files(test_name: str, path: str, old: str, new: str) -> Bug:
-    return Bug((Edit(path, old, new, CRATE),), test_name=test_name, test_targets=("--package", CRATE, "--tests"))
+    return Bug(
+        (Edit(path, old, new, CRATE),),
+        test_name=test_name,
+        test_targets=("--package", CRATE, "--lib", "--test", "engine"),
+    )
 
 
 BUGS = {

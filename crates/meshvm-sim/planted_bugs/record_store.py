@@ -13,11 +13,16 @@ BUGS = {
         "table.iter_record_writes()?.peekable()",
         "table.iter_record_writes()?.filter(|write| write.1.is_some()).peekable()",
     ),
-    "damaged-block-ends-a-scan": plant(
-        "store/stored_table.rs",
-        "let record = self.cursor.read_next().map_err(",
-        "let record = self.cursor.read_next().or_else(|error| match error { Error::Damaged { .. } => Ok(None), "
-        "error => Err(error) }).map_err(",
+    "damaged-block-ends-a-scan": Bug(
+        (
+            Edit(
+                "store/stored_table.rs",
+                "let record = self.cursor.read_next().map_err(",
+                "let record = self.cursor.read_next().or_else(|error| match error { Error::Damaged { .. } => Ok(None), "
+                "error => Err(error) }).map_err(",
+            ),
+        ),
+        test_name="damaged_block_stops_the_node_instead_of_ending_a_scan",
     ),
     "merge-removes-its-input-before-its-commit": Bug(
         (

@@ -3,7 +3,10 @@
 from . import Bug, Edit, plant
 
 BUGS = {
-    "import-applied-again": plant("leader/records/imports.rs", "if batch.batch_index == next_index {", "if true {"),
+    "import-applied-again": Bug(
+        (Edit("leader/records/imports.rs", "if batch.batch_index == next_index {", "if true {"),),
+        test_name="repeated_batch_does_not_overwrite_a_later_write",
+    ),
     "late-batch-not-validated": Bug(
         (Edit("leader/tail/recent_writes.rs", "key_hashes.contains(&write.key_hash)", "key_hashes.is_empty()"),),
         test_name="late_batch_is_refused_only_after_a_write_to_one_of_its_keys",

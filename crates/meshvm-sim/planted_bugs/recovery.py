@@ -140,7 +140,10 @@ BUGS = {
     "recovery-reuses-sequence-numbers": plant_in_recovery(
         "state/outbox.rs", "sequence_min.max(*next_sequence)", "*next_sequence"
     ),
-    "recovery-keeps-locks": plant_in_recovery("state/incarnation.rs", "step == RecoveryStep::DropLocks", "false"),
+    "recovery-keeps-locks": Bug(
+        (Edit("state/incarnation.rs", "step == RecoveryStep::DropLocks", "false"),),
+        test_name="recovery_releases_the_locks_of_abandoned_programs",
+    ),
     "recovery-keeps-recent-locks": Bug(
         (Edit("state/incarnation.rs", "self.table.index_footprints(); self.delete_prefix", "self.delete_prefix"),),
         test_name="recovery_drops_the_locks_that_no_checkpoint_has_indexed",

@@ -80,7 +80,10 @@ BUGS = {
     "snapshot-acknowledged-before-checkpoint": plant(
         "replica/mod.rs", "if self.durability != Durability::Durable { return;", "if false { return;"
     ),
-    "rejoin-ignores-later-configurations": plant("raft/rejoin.rs", "self.learn_configuration(&committed);", ""),
+    "rejoin-ignores-later-configurations": Bug(
+        (Edit("raft/rejoin.rs", "self.learn_configuration(&committed);", ""),),
+        test_name="disk_from_before_a_move_waits_for_the_voter_that_the_answers_name",
+    ),
     "learner-admitted-without-nonce": plant(
         "raft/rejoin.rs",
         "committed.joiner == Some(Joiner { node: context.node, nonce, is_voter: false })",

@@ -16,8 +16,9 @@ BUGS = {
         "context.disk.log.0.borrow_mut().raise_format_version(version)?; Ok(Response::Done)",
         "Ok(Response::Done)",
     ),
-    "upgrade-ignores-joins": plant(
-        "membership/authority.rs", "|| last_node != map.last_node", "|| { _ = last_node; false }"
+    "upgrade-ignores-joins": Bug(
+        (Edit("membership/authority.rs", "|| last_node != map.last_node", "|| { _ = last_node; false }"),),
+        test_name="activation_has_no_effect_after_a_join",
     ),
     "message-version-ignored": plant("membership/mod.rs", "} adopt_version(version, context)", "} Ok(())"),
     "old-release-continues": plant(
@@ -26,8 +27,9 @@ BUGS = {
     "empty-disk-keeps-format-version": plant(
         VERSIONS, "context.disk.log.0.borrow_mut().raise_format_version(version)?; LogRecord::", "LogRecord::"
     ),
-    "cluster-version-not-logged": plant(
-        VERSIONS, "LogRecord::ClusterVersion(version).append_to(&context.disk.log, Default::default());", ""
+    "cluster-version-not-logged": Bug(
+        (Edit(VERSIONS, "LogRecord::ClusterVersion(version).append_to(&context.disk.log, Default::default());", ""),),
+        test_name="node_keeps_a_version_that_only_a_message_has_named",
     ),
     "installed-version-sent": plant(
         "node/mod.rs",

@@ -56,7 +56,7 @@ BUGS = {
     "watermark-before-timeline-sync": plant_for_test(UNSYNCED_TEST, TRACKER, "&& self.is_timeline_durable(disk)", ""),
     "watermark-of-unsynced-position": plant_for_test(UNSYNCED_TEST, TRACKER, "disk.synced_position.min(end)", "end"),
     "rejoin-ignores-watermarks": plant_for_test(
-        "third_replica_exposes_two_old_disks_although_it_answers_no_audit",
+        "old_disk_beside_a_restart_needs_the_operator_on_three_nodes",
         TRACKER,
         "self.detect_rollback(&evidence.watermarks, disk);",
         "let _ = disk;",

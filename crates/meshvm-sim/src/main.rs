@@ -40,10 +40,10 @@ struct Arguments {
     /// Also roll back several disks at once. Violations after a rollback without evidence are counted separately.
     #[arg(long, conflicts_with = "beyond_promise")]
     unrestricted: bool,
-    /// Also run and undo jobs while others write the same records.
+    /// In every seed, run and undo jobs while others write the same records.
     #[arg(long, conflicts_with_all = ["beyond_promise", "unrestricted"])]
     undo: bool,
-    /// Also change settings and restore records, and deliver a late copy of every request.
+    /// In every seed, change settings and restore records, and deliver a late copy of every request.
     #[arg(long, conflicts_with_all = ["beyond_promise", "unrestricted"])]
     late_requests: bool,
     /// Keep the old process running wherever a node gets an empty disk or a copy.
@@ -83,11 +83,12 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Result<Report, Violation> {
         (_, true) => Mode::BeyondPromise,
         _ => Mode::WithinPromise,
     };
+    let scenario = Scenario::from_seed(seed, mode);
     let scenario = Scenario {
         has_lying_disks: arguments.lying_disks,
-        has_undo_rounds: arguments.undo,
-        has_late_requests: arguments.late_requests,
-        ..Scenario::from_seed(seed, mode)
+        has_undo_rounds: arguments.undo || scenario.has_undo_rounds,
+        has_late_requests: arguments.late_requests || scenario.has_late_requests,
+        ..scenario
     };
     let scenario = if arguments.replacements { scenario.with_replacements() } else { scenario };
     if arguments.trace {

@@ -54,6 +54,7 @@ fn build_scenario(seed: u64) -> Scenario {
             vec![Fault { time, target: Target::Replicas(ShardId(3)), kind: FaultKind::WipeDisk, duration }];
         (scenario.mode, scenario.heal_time, scenario.outage) = (Mode::BeyondPromise, time + duration, None);
         (scenario.node_count, scenario.data_shard_count, scenario.has_backup) = (7, 3, seed % 4 == 3);
+        (scenario.has_undo_rounds, scenario.has_late_requests) = (false, false);
         (scenario.config, scenario.network) = (Config::default(), NetworkConditions::RELIABLE);
     }
     scenario

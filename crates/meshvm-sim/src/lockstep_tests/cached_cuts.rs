@@ -95,3 +95,21 @@ fn cut_omits_a_write_that_depends_on_a_later_cached_record() {
 fn cut_omits_a_write_that_follows_a_later_cached_read() {
     check_cut_omits_later_writes(READER_SHARD, &[(READER_SHARD, "read_table_after_own"), (TABLE_SHARD, "write_table")]);
 }
+
+/// The leader may be deposed, and its records outdated.
+#[test]
+fn leader_without_a_quorum_refreshes_no_cache() {
+    let mut cluster = Cluster::initialize(2, Config { delegate_core_share: 1e-6, ..Config::default() });
+    let [own, table] = [READER_SHARD, TABLE_SHARD].map(|shard| cluster.find_partition(shard));
+    cluster.import_record(&table, "value", 1);
+    let input = json!({ "role": "copy_table", "own": own, "table": table });
+    cluster.call_shard(READER_SHARD, cluster.build_launch(READER_SHARD, SOURCE, &input));
+    cluster.run_until(|cluster| cluster.sum_counter("cached_stops_proposed") >= 10, |_, _, _| true);
+
+    let leader = cluster.find_leader(TABLE_SHARD).unwrap();
+    let lacks_quorum = |_, recipient, message: &PeerMessage| recipient != leader || message.kind() != "consensus";
+    cluster.run_for(10 * STEP_DURATION, lacks_quorum);
+    let stop_count = cluster.sum_counter("cached_stops_proposed");
+    cluster.run_for(20 * STEP_DURATION, lacks_quorum);
+    assert_eq!(cluster.sum_counter("cached_stops_proposed"), stop_count);
+}

@@ -324,3 +324,84 @@ fn import_releases_its_unlocked_keys_once_only_its_first_holder_remains() {
     cluster.run_for(Duration::from_millis(300), |_, _, _| true);
     assert_eq!(cluster.sum_gauge("blocked_stops"), 0, "the reader of an unlocked key waits");
 }
+
+#[test]
+fn younger_program_waits_exactly_if_its_access_conflicts_with_a_lock() {
+    for (held, requested, blocked_count) in [
+        ("scan('')", "put('absent', 1)", 1),
+        ("scan('', limit=1)", "put('first', 1)", 1),
+        ("scan('', limit=1)", "put('second', 1)", 0),
+        ("put('first', 1)", "scan('', limit=1)", 1),
+        ("put('second', 1)", "scan('', limit=1)", 0),
+        ("get('first')", "add('first', 'count', 1)", 1),
+        ("add('first', 'count', 1)", "add('first', 'count', 1)", 0),
+    ] {
+        let mut cluster = Cluster::initialize(2, Config::default());
+        cluster.launch_job(1, 1, "", "hop(data)\nput('first', {'count': 0})\nput('second', 0)");
+        cluster.run_until_result_count(1);
+        cluster.launch_holder(2, held, "");
+        cluster.launch_job(3, 1, "@atomic", &format!("hop(data)\n{requested}"));
+        cluster.run_for(Duration::from_millis(300), |_, _, _| true);
+        let counts = [cluster.sum_gauge("blocked_stops"), cluster.sum_counter("results_committed")];
+        assert_eq!(counts, [blocked_count, 2 - blocked_count], "{requested} after {held}");
+        cluster.finish_programs(3);
+    }
+}
+
+/// A client may have the program's result already.
+#[test]
+fn read_waits_for_the_delayed_decision_of_a_finished_program() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let lacks_decision = |_, _, message: &PeerMessage| !format!("{message:?}").contains("kind: Decision");
+    cluster.launch_job(1, 1, "@atomic", "hop(data)\nput('key', 1)");
+    cluster.run_until(|cluster| cluster.sum_counter("results_committed") == 1, lacks_decision);
+    cluster.begin_scan();
+    cluster.run_for(Duration::from_secs(1), lacks_decision);
+    cluster.run_until(|cluster| cluster.responses.contains_key(&READ), |_, _, _| true);
+    let records = vec![build_record(&cluster.find_partition(DATA_SHARD), "key", 1)];
+    assert_eq!(cluster.responses[&READ], Response::Records(RecordResponse::Records { records, has_more: false }));
+}
+
+#[test]
+fn undo_waits_for_the_delayed_decision_of_a_finished_program() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let lacks_decision = |_, _, message: &PeerMessage| !format!("{message:?}").contains("kind: Decision");
+    cluster.launch_job(1, 1, "@atomic", "hop(data)\nput('key', 1)");
+    cluster.run_until(|cluster| cluster.sum_counter("results_committed") == 1, lacks_decision);
+    let closure = ShardRequest::Jobs(JobRequest::CloseJob { job: JobNumber(1) });
+    cluster.call_shard_with_filter(DATA_SHARD, closure, lacks_decision);
+    let undo = UndoRequest { jobs: vec![JobNumber(1)], mode: UndoMode::Revert, start_after: None, page_bytes: 10_000 };
+    let undo = ShardRequest::Jobs(JobRequest::History(HistoryRequest::Undo(undo)));
+    let response = cluster.call_shard_with_filter(DATA_SHARD, undo.clone(), lacks_decision);
+    assert!(matches!(response, Response::Error(RequestError::Busy { .. })), "Undo returned {response:?}");
+    cluster.run_connected();
+    assert_eq!(cluster.count_records(DATA_SHARD), 1);
+    cluster.call_shard(DATA_SHARD, undo);
+    assert_eq!(cluster.count_records(DATA_SHARD), 0);
+}
+
+#[test]
+fn repeated_batch_does_not_overwrite_a_later_write() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    let partition = cluster.find_partition(DATA_SHARD);
+    let mut batch = cluster.build_import(1, vec![build_record(&partition, "key", 1)]);
+    cluster.call_shard(DATA_SHARD, batch.clone());
+    cluster.run_stop("delete('key')");
+    // With this index, the later write does not make the batch outdated.
+    let ShardRequest::Records(RecordRequest::Import { known_index, .. }) = &mut batch else { unreachable!() };
+    *known_index = cluster.get_shard_replica(cluster.find_leader(DATA_SHARD).unwrap(), DATA_SHARD).applied_index;
+    let response = cluster.call_shard(DATA_SHARD, batch);
+    assert!(matches!(response, Response::Records(RecordResponse::BatchImported { .. })), "{response:?}");
+    assert_eq!(cluster.count_records(DATA_SHARD), 0);
+}
+
+#[test]
+fn recovery_releases_the_locks_of_abandoned_programs() {
+    let mut cluster = Cluster::initialize(2, Config::default());
+    cluster.launch_holder(1, "put('key', 1)", "");
+    let mut images = cluster.copy_disks();
+    images[1..].fill_with(DiskImage::default);
+    assert!(cluster.sum_gauge("stored_footprints") > 0);
+    super::lost_disks::recover_cluster(&mut cluster, &images);
+    assert_eq!([cluster.sum_gauge("stored_footprints"), cluster.count_records(DATA_SHARD) as u64], [0, 0]);
+}

@@ -12,6 +12,7 @@ mod foundings;
 mod full_disks;
 mod installations;
 mod late_batches;
+mod late_transfers;
 mod locks;
 mod log_tails;
 mod long_stops;
@@ -43,6 +44,7 @@ mod slow_nodes;
 mod snapshots;
 mod stalled_loads;
 mod tokens;
+mod upgrades;
 mod watermarks;
 
 use std::collections::BTreeMap;

@@ -182,3 +182,28 @@ fn dead_destination_is_detected_before_the_voters_take_turns() {
     (0..6).for_each(|_| cluster.run_for(Duration::from_secs(5), |_, _, _| true));
     assert!(cluster.get_map().dead_nodes.contains(&JOINER), "{:?}", cluster.get_map());
 }
+
+/// The old disk may have lost a commit that it shared only with the new voter.
+#[test]
+fn disk_from_before_a_move_waits_for_the_voter_that_the_answers_name() {
+    let mut cluster = Cluster::elect_first_leader();
+    let images = cluster.copy_disks();
+    cluster.add_joiner();
+    cluster.request_change(MembershipChange::SetState(CANDIDATE, NodeState::Draining));
+    cluster.run_until(|cluster| cluster.get_map().iter_shards_of(CANDIDATE).next().is_none(), |_, _, _| true);
+    cluster.run_connected();
+
+    cluster.restart_from_copy(VOTER, &images);
+    cluster.cut_link = Some([VOTER, JOINER]);
+    // A map or an entry would name the new voter too.
+    cluster.run_for(Duration::from_secs(2), |_, recipient, message| {
+        recipient != VOTER || format!("{message:?}").contains("Rejoin")
+    });
+    // The end of the rejoin sets the floor.
+    let ReplicaRecoveryState { floor, configuration, .. } = cluster.get_recovery_state(VOTER);
+    assert_eq!((floor, configuration.has_voter(JOINER)), (Default::default(), true));
+
+    cluster.cut_link = None;
+    cluster.run_connected();
+    assert_eq!(cluster.get_replica(VOTER).problem, None);
+}

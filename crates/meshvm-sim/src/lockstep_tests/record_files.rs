@@ -50,7 +50,7 @@ impl Cluster {
         }
     }
 
-    fn get_committed_bytes(&mut self, id: NodeId) -> u64 {
+    pub(super) fn get_committed_bytes(&mut self, id: NodeId) -> u64 {
         self.get_member(id).disk.view_store().record_files.get_byte_count()
     }
 
@@ -275,4 +275,22 @@ fn missing_file_is_damage() {
     let directory = disk.get_record_directory();
     directory.remove_file(&directory.list_files().unwrap()[0]).unwrap();
     assert!(matches!(disk.open_store(), Err(FatalError::Damaged(_))));
+}
+
+/// The first reads of a scan only test whether its blocks are resident, so the last one gets the damage.
+#[test]
+fn damaged_block_stops_the_node_instead_of_ending_a_scan() {
+    let scan_records = |intact_read_count: u32| {
+        let (mut cluster, leader) = store_records();
+        let query = RecordQuery::for_partition(&cluster.find_partition(DATA_SHARD), "", None, None);
+        let request = Request::Shard(DATA_SHARD, ShardRequest::Records(RecordRequest::ReadRecords(query)));
+        let (now, member) = (Timestamp(cluster.now), cluster.get_member(leader));
+        let reads = member.disk.0.borrow().reads.clone();
+        reads.lock().pending_damage = Some((intact_read_count, 100));
+        let outcome = member.node.as_mut().unwrap().handle(now, Input::Request { id: RequestId(1), request });
+        (outcome, reads.lock().pending_damage)
+    };
+    let (Ok(()), Some((remaining_count, _))) = scan_records(u32::MAX) else { panic!("the scan without damage failed") };
+    let (outcome, _) = scan_records(u32::MAX - remaining_count - 1);
+    assert!(matches!(outcome, Err(FatalError::Damaged(_))), "the outcome is {outcome:?}");
 }

@@ -23,7 +23,8 @@ fn stall_leader() -> (Cluster, NodeId) {
     assert_ne!(cluster.find_leader(HOME), Some(leader));
     cluster.import_record(&cluster.find_partition(STALLED_SHARD), "value", 1);
     cluster.force_checkpoints();
-    cluster.run_for(Duration::from_secs(1), |_, _, _| true);
+    // A record of watermarks that waits for its sync would start the probe too.
+    cluster.run_connected();
     let member = cluster.get_member(leader);
     member.disk.get_record_directory().evict_pages();
     member.is_disk_stalled = true;

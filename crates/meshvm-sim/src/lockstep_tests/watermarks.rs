@@ -257,7 +257,7 @@ fn voter_that_fails_after_its_rejoin_is_judged_by_its_timeline() {
         cluster.run_for(SETTLING_TIME, |_, _, message| message.kind() != "audit");
         cluster.get_member(CANDIDATE).node = None;
         (0..2).for_each(|_| cluster.run_connected());
-        assert_eq!(cluster.get_audit(shard).is_some(), is_rolled_back);
+        assert_eq!(cluster.get_audit(shard), is_rolled_back.then_some(AuditState::RolledBack));
     }
 }
 
