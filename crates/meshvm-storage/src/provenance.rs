@@ -4,6 +4,7 @@
 //! `provenance.json` names an empty marker file and its ctime, which no such tool can set. Each start creates another
 //! marker, because `rsync` skips a file that has not changed. `chown`, `chmod` and a new hard link change ctimes too. They
 //! leave the marker's creation time and mtime, and the log's write stamp (`log/write_stamp.rs`) still matches the log.
+//! A log that cannot show that it is current counts as a copy too (`log/rollback.rs`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, Metadata};
@@ -15,7 +16,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{IoContext, build_write_options, remove_file_if_present, replace_file, sync_directory};
-use crate::log::{SYNC_MARKER_FILE, StampState, read_stamp_state};
+use crate::log::{SYNC_MARKER_FILE, StampState, find_rollback_cause, read_stamp_state};
 
 pub(crate) const PROVENANCE_FILE: &str = "provenance.json";
 pub(crate) const MARKER_PREFIX: &str = "marker-";
@@ -84,6 +85,7 @@ impl CopiedDirectory {
             Some(provenance) => provenance.find_copy_cause(directory, log_directory, &host),
             None => log_directory.exists().then_some("provenance.json is missing or damaged"),
         };
+        let cause = cause.or(find_rollback_cause(log_directory)?);
         let is_recorded = provenance.is_some_and(|provenance| provenance.is_copy == cause.is_some());
         match write_provenance(directory, &host, cause.is_some()) {
             // A node must be able to start on a full disk.
@@ -229,7 +231,7 @@ mod tests {
         assert!(!is_copy_after("mv node other; cp -a other backup; mv other node; touch node/marker-0", true));
     }
 
-    /// Runs the shell `script` beside `node`, whose log has had a sync since `copy` was taken from the same process.
+    /// Runs the shell `script` beside `node`, whose log has had a sync right after `copy` was taken from the same process.
     fn is_served_directory_a_copy_after(script: &str) -> bool {
         let root = tempfile::tempdir().unwrap();
         let directory = root.path().join("node");
@@ -238,7 +240,7 @@ mod tests {
         let (sender, syncs) = std::sync::mpsc::channel();
         let replay = crate::LogReplay::open(&directory.join("wal"), 0).unwrap();
         let mut appender = replay.finish(crate::SEGMENT_BYTES, move |result| drop(sender.send(result))).unwrap();
-        for script in ["cp -a node copy; sleep 0.11", "sleep 0.05"] {
+        for script in ["cp -a node copy", "sleep 0.05"] {
             appender.append(b"record", Default::default());
             appender.submit();
             syncs.recv().unwrap().unwrap();
@@ -273,11 +275,41 @@ mod tests {
             // What `rsync -r --inplace` does, without and with `--delete`.
             "cp -r copy/wal node",
             "rm node/wal/.written-*; cp -r copy/wal node",
+            // `*` omits the stamp.
+            "cp -r copy/wal/* node/wal",
+            "cp -a copy/wal/* node/wal",
+            "rm node/wal/*; cp -r copy/wal/* node/wal",
+            "rm -r node/wal; mkdir node/wal; cp -r copy/wal/* node/wal",
+            "rm node/wal/.written-*; cp -r copy/wal/* node/wal",
+            "cp copy/wal/*.log node/wal",
         ] {
             for change in ["true", ATTRIBUTE_CHANGES[0]] {
                 assert!(is_served_directory_a_copy_after(&format!("{script}; {change}")), "{script}; {change}");
             }
         }
+    }
+
+    fn format_zeroing_script(sectors: &str) -> String {
+        format!("for index in {sectors}; do dd if=/dev/zero of=$(echo node/wal/*.log) seek=$index count=1 conv=notrunc status=none; done")
+    }
+
+    /// Leaves the stamp of this release, and adds a later one of cluster version 4.
+    const VERSION_4_START: &str = "touch node/wal/stamp; sleep 0.02; touch node/wal/synced;
+        mv node/wal/stamp node/wal/.written-$(date -r node/wal/synced +%s%N)";
+
+    #[test]
+    fn log_without_a_valid_header_counts_as_a_copy() {
+        assert!(!is_served_directory_a_copy_after(&format_zeroing_script("0")));
+        assert!(!is_served_directory_a_copy_after(&format_zeroing_script("4")));
+        assert!(is_served_directory_a_copy_after(&format_zeroing_script("0 4")));
+        assert!(is_served_directory_a_copy_after(&format!("{VERSION_4_START}; {}", format_zeroing_script("0"))));
+    }
+
+    #[test]
+    fn stamp_of_version_4_and_unfinished_segment_are_no_copy() {
+        assert!(!is_served_directory_a_copy_after(VERSION_4_START));
+        assert!(!is_served_directory_a_copy_after("for name in node/wal/.written-*; do mv $name ${name%-*}; done"));
+        assert!(!is_served_directory_a_copy_after("touch node/wal/00000000000000000028.v4.log"));
     }
 
     #[test]

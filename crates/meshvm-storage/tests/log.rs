@@ -302,18 +302,38 @@ fn zeroed_segment_is_reported_although_the_replay_starts_after_the_sync_marker()
     assert!(is_reported_as_corrupt(original.path(), checkpoint_position));
 }
 
+/// Only the first write of the sync marker is durable.
 #[test]
-fn log_continues_after_a_power_cut_during_the_creation_of_a_segment() {
+fn spare_header_proves_that_a_damaged_record_was_synced() {
     let directory = TempDir::new().unwrap();
-    let mut log = TestLog::open(directory.path(), 0);
-    log.fill(20, 20);
-    fs::write(directory.path().join(format!("{:020}.v4.log", log.appender.end())), []).unwrap();
+    let mut log = TestLog::open_with_segment_size(directory.path(), 0, 64 << 20);
+    log.fill(1, 1);
+    let durable_marker = fs::read(directory.path().join("synced")).unwrap();
+    log.fill(5, 1);
     drop(log.appender);
-    let mut recovered = TestLog::open(directory.path(), 0);
-    assert_eq!(recovered.records, log.records);
-    recovered.fill(3, 1);
-    drop(recovered.appender);
-    assert_eq!(TestLog::open(directory.path(), 0).records, recovered.records);
+    fs::write(directory.path().join("synced"), durable_marker).unwrap();
+    edit_last_segment(directory.path(), |content| {
+        content[..SECTOR_BYTES].fill(0);
+        content[HEADER_BYTES + log.records[3].0 as usize - 1] ^= 1;
+    });
+    assert!(is_reported_as_corrupt(directory.path(), 0));
+}
+
+#[test]
+fn crash_during_the_creation_of_a_segment_leaves_no_uncertain_tail() {
+    for (record_count, file_bytes) in [(20, 0), (20, 32), (20, HEADER_BYTES), (0, 0)] {
+        let directory = TempDir::new().unwrap();
+        let mut log = TestLog::open(directory.path(), 0);
+        log.fill(record_count, 20);
+        fs::write(directory.path().join(format!("{:020}.v4.log", log.appender.end())), vec![0; file_bytes]).unwrap();
+        drop(log.appender);
+        let mut recovered = TestLog::open(directory.path(), 0);
+        assert_eq!(recovered.records, log.records);
+        assert!(!recovered.appender.has_uncertain_tail(), "{record_count} records and {file_bytes} bytes");
+        recovered.fill(3, 1);
+        drop(recovered.appender);
+        assert_eq!(TestLog::open(directory.path(), 0).records, recovered.records);
+    }
 }
 
 #[test]

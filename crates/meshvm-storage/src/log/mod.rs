@@ -11,6 +11,7 @@ mod appender;
 mod direct;
 mod preallocation;
 mod replay;
+mod rollback;
 mod segment_header;
 mod segments;
 mod sync_marker;
@@ -19,6 +20,7 @@ mod writer;
 
 pub use appender::LogAppender;
 pub use replay::LogReplay;
+pub(crate) use rollback::find_rollback_cause;
 pub use segments::LogReader;
 pub(crate) use segments::move_segments_with_header;
 pub(crate) use sync_marker::SYNC_MARKER_FILE;

@@ -6,6 +6,9 @@
 //! | Before `synced_end` | Damage |
 //! | From `synced_end` to before `intended_end` | Uncertain: the last group commit is torn, or was synced and then damaged |
 //! | At `intended_end` or later | Every reported sync is intact |
+//!
+//! The block has the header twice, in two sectors. Whichever of them a power cut leaves valid is from the last reported sync
+//! or later.
 
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -18,6 +21,9 @@ use crate::files::IoContext;
 pub(super) const HEADER_BYTES: u64 = 4096;
 /// Three little-endian `u64`. A record prefix follows as their checksum.
 const FIELD_BYTES: usize = 24;
+const ENCODED_BYTES: usize = FIELD_BYTES + PREFIX_BYTES;
+/// Nodes of cluster version 4 neither read nor write this part of the block.
+const SPARE_OFFSET: usize = 2048;
 
 #[derive(Clone, Copy)]
 pub(super) struct SegmentHeader {
@@ -33,29 +39,42 @@ impl SegmentHeader {
         Self { synced_end, intended_end: synced_end, is_uncertain }
     }
 
-    fn encode(self, segment: &Segment) -> [u8; FIELD_BYTES + PREFIX_BYTES] {
+    fn encode(self, segment: &Segment) -> [u8; ENCODED_BYTES] {
         let fields = [self.synced_end, self.intended_end, self.is_uncertain.into()].map(u64::to_le_bytes);
         let prefix = compute_prefix(segment.start, fields.as_flattened(), &[]);
         [fields[0], fields[1], fields[2], prefix].as_flattened().try_into().expect("a header has four words")
     }
 
-    /// A header that is torn, damaged or missing says nothing about the end of the log, so that end is uncertain.
-    pub(super) fn read_from(segment: &Segment) -> io::Result<Self> {
+    /// Returns the header and its spare, each if it is valid.
+    pub(super) fn read_both(segment: &Segment) -> io::Result<[Option<Self>; 2]> {
         if !segment.has_header {
-            return Ok(Self::from_synced_end(segment.start, false));
+            return Ok([Some(Self::from_synced_end(segment.start, false)), None]);
         }
-        let mut bytes = [0; FIELD_BYTES + PREFIX_BYTES];
-        match segment.file.read_exact_at(&mut bytes, 0) {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => bytes.fill(0),
-            result => result.add_context("read", &segment.path)?,
-        }
-        let read_field = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
-        let header = Self { synced_end: read_field(0), intended_end: read_field(1), is_uncertain: read_field(2) != 0 };
-        Ok(if header.encode(segment) == bytes { header } else { Self::from_synced_end(segment.start, true) })
+        let read_at = |offset: usize| {
+            let mut bytes = [0; ENCODED_BYTES];
+            match segment.file.read_exact_at(&mut bytes, offset as u64) {
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+                result => result.add_context("read", &segment.path)?,
+            }
+            let [synced_end, intended_end, flag] = [0, 1, 2].map(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
+            let header = Self { synced_end, intended_end, is_uncertain: flag != 0 };
+            io::Result::Ok(Some(header).filter(|header| header.encode(segment) == bytes))
+        };
+        Ok([read_at(0)?, read_at(SPARE_OFFSET)?])
+    }
+
+    /// A torn header may have named a later group commit than its spare, so the end of the log is then uncertain.
+    pub(super) fn read_from(segment: &Segment) -> io::Result<Self> {
+        let [header, spare] = Self::read_both(segment)?;
+        let spare = spare.unwrap_or(Self::from_synced_end(segment.start, true));
+        Ok(header.unwrap_or(Self { is_uncertain: true, ..spare }))
     }
 
     /// Does not sync `segment`.
     pub(super) fn write_to(self, segment: &Segment) -> io::Result<()> {
-        segment.file.write_all_at(&self.encode(segment), 0).add_context("write", &segment.path)
+        let (encoded, mut bytes) = (self.encode(segment), [0; SPARE_OFFSET + ENCODED_BYTES]);
+        bytes[..ENCODED_BYTES].copy_from_slice(&encoded);
+        bytes[SPARE_OFFSET..].copy_from_slice(&encoded);
+        segment.file.write_all_at(&bytes, 0).add_context("write", &segment.path)
     }
 }

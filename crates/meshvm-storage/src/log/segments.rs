@@ -11,6 +11,7 @@ use bytes::Bytes;
 use rustix::buffer::spare_capacity;
 
 use super::segment_header::{HEADER_BYTES, SegmentHeader};
+use super::sync_marker::read_synced_position;
 use crate::PageLoader;
 use crate::files::{
     IoContext, build_write_options, create_directory, disable_read_ahead, is_cached, read_if_cached, report_corruption,
@@ -55,6 +56,17 @@ pub(crate) fn move_segments_with_header(directory: &Path, destination: &Path) ->
         tracing::warn!("moved {source} to {destination}, because the data directory has an earlier format version");
     }
     Ok(())
+}
+
+/// Deletes the last segment if a crash has interrupted its creation. The sync marker passes the start of a segment before
+/// the first sync in that segment is reported.
+fn remove_unfinished_segment(directory: &Path) -> io::Result<()> {
+    let Some(start) = list_segment_starts(directory, SUFFIX)?.into_iter().max() else { return Ok(()) };
+    let segment = Segment::open(directory, start, true)?;
+    let is_unfinished = segment.check_end(start)? == start
+        && SegmentHeader::read_both(&segment)?[0].is_none()
+        && read_synced_position(directory)? <= start;
+    if is_unfinished { segment.remove() } else { Ok(()) }
 }
 
 impl Segment {
@@ -111,6 +123,7 @@ pub struct LogReader {
 impl LogReader {
     pub(super) fn open(directory: &Path) -> io::Result<Self> {
         create_directory(directory)?;
+        remove_unfinished_segment(directory)?;
         let mut segments = BTreeMap::new();
         // An empty legacy segment has the same start as its successor.
         for (suffix, has_header) in [(LEGACY_SUFFIX, false), (SUFFIX, true)] {

@@ -15,7 +15,6 @@ use super::write_stamp::WriteStamp;
 use crate::files::{IoContext, build_write_options, sync_directory};
 
 pub(crate) const SYNC_MARKER_FILE: &str = "synced";
-/// A copy that was taken less than this before the last sync may have the current write stamp.
 const WRITE_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct SyncMarker {
@@ -45,25 +44,29 @@ impl SyncMarker {
     pub(super) fn open(directory: &Path, position: u64) -> io::Result<Self> {
         let path = directory.join(SYNC_MARKER_FILE);
         let file = build_write_options().open(&path).add_context("open", &path)?;
-        let mut marker = Self { stamp: WriteStamp::create(directory)?, next_write_time: Instant::now(), file, path };
+        let mut marker = Self { stamp: WriteStamp::open(directory)?, next_write_time: Instant::now(), file, path };
         marker.sync_position(position)?;
         sync_directory(directory)?;
         Ok(marker)
     }
 
-    pub(super) fn is_write_due(&self) -> bool {
-        Instant::now() >= self.next_write_time
-    }
-
-    /// Leaves the value to the kernel's writeback.
-    pub(super) fn write_position(&mut self, position: u64) -> io::Result<()> {
-        self.next_write_time = Instant::now() + WRITE_INTERVAL;
-        self.file.write_all_at(&encode_position(position), 0).add_context("write", &self.path)?;
-        self.stamp.record_write(&self.file)
+    /// Call after each sync of the log. Writes the file once per `WRITE_INTERVAL`, and leaves it to the kernel's writeback.
+    pub(super) fn advance_position(&mut self, position: u64) -> io::Result<()> {
+        if Instant::now() >= self.next_write_time {
+            self.write_position(position)?;
+        }
+        self.stamp.record_sync(position)
     }
 
     pub(super) fn sync_position(&mut self, position: u64) -> io::Result<()> {
         self.write_position(position)?;
+        self.stamp.record_sync(position)?;
         self.file.sync_data().add_context("sync", &self.path)
+    }
+
+    fn write_position(&mut self, position: u64) -> io::Result<()> {
+        self.next_write_time = Instant::now() + WRITE_INTERVAL;
+        self.file.write_all_at(&encode_position(position), 0).add_context("write", &self.path)?;
+        self.stamp.record_write(&self.file)
     }
 }

@@ -1,7 +1,8 @@
-//! An empty file whose name is a recent mtime of the sync marker. It shows a copy that was written over the log.
+//! An empty file whose name is a recent mtime of the sync marker and the synced end of the log. It shows a copy that was
+//! written over the log.
 //!
 //! Such a copy keeps the identities of the files, and a `chown` changes their ctimes too. But a copy cannot undo a
-//! rename: it leaves the current name beside the old one, or creates the file again after the time in its name.
+//! rename: it leaves the current name, whose position the log then lacks, or creates the file again after the time in its name.
 
 use std::fs::{self, File};
 use std::io;
@@ -9,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use super::SYNC_MARKER_FILE;
-use crate::files::{IoContext, build_write_options, remove_file_if_present, sync_directory};
+use crate::files::{IoContext, build_write_options, remove_file_if_present};
 
 /// The file is hidden, so that `wal/*` does not expand to a name that is gone a moment later.
 const STAMP_PREFIX: &str = ".written-";
@@ -30,13 +31,29 @@ pub(crate) enum StampState {
     Unverified,
 }
 
-fn list_stamps(directory: &Path) -> io::Result<Vec<(PathBuf, SystemTime)>> {
-    let mut stamps = Vec::new();
-    for entry in directory.read_dir().add_context("list", directory)? {
-        let entry = entry?;
-        let nanoseconds = entry.file_name().to_str().and_then(|name| name.strip_prefix(STAMP_PREFIX)?.parse().ok());
-        stamps.extend(nanoseconds.map(|nanoseconds| (entry.path(), UNIX_EPOCH + Duration::from_nanos(nanoseconds))));
-    }
+pub(super) struct StampName {
+    path: PathBuf,
+    time: SystemTime,
+    /// The stamps of cluster version 4 have none.
+    pub(super) synced_end: Option<u64>,
+}
+
+fn parse_stamp_name(path: PathBuf) -> Option<StampName> {
+    let mut fields = path.file_name()?.to_str()?.strip_prefix(STAMP_PREFIX)?.split('-').map(str::parse);
+    let (nanoseconds, synced_end) = (fields.next()?.ok()?, fields.next().transpose().ok()?);
+    Some(StampName { time: UNIX_EPOCH + Duration::from_nanos(nanoseconds), synced_end, path })
+}
+
+fn list_all_stamps(directory: &Path) -> io::Result<Vec<StampName>> {
+    let entries = directory.read_dir().add_context("list", directory)?;
+    entries.filter_map(|entry| entry.map(|entry| parse_stamp_name(entry.path())).transpose()).collect()
+}
+
+/// Omits a stamp that a node of cluster version 4 has left beside its own, because it does not know that name.
+pub(super) fn list_stamps(directory: &Path) -> io::Result<Vec<StampName>> {
+    let mut stamps = list_all_stamps(directory)?;
+    let version_4_time = stamps.iter().filter(|stamp| stamp.synced_end.is_none()).map(|stamp| stamp.time).max();
+    stamps.retain(|stamp| Some(stamp.time) >= version_4_time || stamp.synced_end.is_none());
     Ok(stamps)
 }
 
@@ -45,30 +62,36 @@ pub(crate) fn read_stamp_state(directory: &Path) -> StampState {
     let read_creation_time = |path: &Path| path.metadata().and_then(|file| file.created()).ok();
     match list_stamps(directory).unwrap_or_default().as_slice() {
         [_, _, ..] => StampState::Copied,
-        [(path, time)] if read_creation_time(path) > Some(*time) => StampState::Copied,
-        [(_, time)] if write_time >= Some(*time) => StampState::Current,
+        [stamp] if read_creation_time(&stamp.path) > Some(stamp.time) => StampState::Copied,
+        [stamp] if write_time >= Some(stamp.time) => StampState::Current,
         _ => StampState::Unverified,
     }
 }
 
 impl WriteStamp {
-    /// The name has no time until the first [`Self::record_write`].
-    pub(super) fn create(directory: &Path) -> io::Result<Self> {
-        list_stamps(directory)?.iter().try_for_each(|(path, _)| remove_file_if_present(path))?;
-        // A crash must not leave two stamps.
-        sync_directory(directory)?;
-        let path = directory.join(STAMP_PREFIX);
-        let file = build_write_options().open(&path).and_then(|file| file.metadata()).add_context("create", &path)?;
+    /// Keeps one of the existing stamps, so that a crash never leaves none. The name of a new one has no time until the first
+    /// [`Self::record_sync`].
+    pub(super) fn open(directory: &Path) -> io::Result<Self> {
+        let mut stamps = list_all_stamps(directory)?;
+        stamps.sort_by_key(|stamp| stamp.time);
+        let path = stamps.pop().map_or_else(|| directory.join(STAMP_PREFIX), |stamp| stamp.path);
+        stamps.iter().try_for_each(|stamp| remove_file_if_present(&stamp.path))?;
+        let file = build_write_options().open(&path).and_then(|file| file.metadata()).add_context("open", &path)?;
         Ok(Self { path, time: file.created().unwrap_or(UNIX_EPOCH) })
     }
 
-    /// Call after a write of `sync_marker`, and before its report. The rename needs no sync: an earlier name is valid too.
+    /// Call after a write of `sync_marker`.
     pub(super) fn record_write(&mut self, sync_marker: &File) -> io::Result<()> {
         self.time = self.time.max(sync_marker.metadata()?.modified()?);
+        Ok(())
+    }
+
+    /// Call after each sync of the log, and before its report. The rename needs no sync: an earlier name is valid too.
+    pub(super) fn record_sync(&mut self, synced_end: u64) -> io::Result<()> {
         let nanoseconds = self.time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
-        let path = self.path.with_file_name(format!("{STAMP_PREFIX}{nanoseconds}"));
+        let path = self.path.with_file_name(format!("{STAMP_PREFIX}{nanoseconds}-{synced_end}"));
         match fs::rename(&self.path, &path) {
-            // Without a stamp, every change of a ctime counts as a copy.
+            // Without a stamp, the next start takes the directory for a copy.
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             result => result.add_context("rename", &self.path)?,
         }

@@ -237,8 +237,8 @@ impl Writer {
         // A header cannot show that its own segment is missing.
         if start == self.segment.start {
             self.sync_marker.sync_position(self.position)?;
-        } else if self.sync_marker.is_write_due() {
-            self.sync_marker.write_position(self.position)?;
+        } else {
+            self.sync_marker.advance_position(self.position)?;
         }
         self.reader.synced_end.store(self.position, Ordering::Relaxed);
         self.statistics.bytes_written.fetch_add(length, Ordering::Relaxed);

@@ -9,8 +9,9 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
 
-/// Leaves no trace in the identities and times of the files, as a block-level snapshot does. `*` skips the write stamp.
-const RESTORE_IN_PLACE: &str = r#"cp "$1"/wal/* "$2"/wal; cp -r "$1"/store "$2""#;
+/// Leaves no trace in the identities, times and names of the files, as a block-level snapshot does.
+const RESTORE_IN_PLACE: &str = r#"cp "$1"/wal/* "$2"/wal; cp -r "$1"/store "$2"; stamp=$(echo "$2"/wal/.written-*)
+    name=$(basename "$1"/wal/.written-*); [ "$stamp" = "$2/wal/$name" ] || mv "$stamp" "$2/wal/$name""#;
 /// Ends once the partition `gates` has the record `gate`.
 const GATE_PROGRAM: &str =
     "from meshvm import get, hop\ndef main(gate):\n    hop('gates')\n    while not get(gate):\n        hop('gates')\n";
@@ -90,6 +91,18 @@ fn copied_directories_need_a_witness_or_the_operator() {
 #[test]
 fn copies_that_are_written_over_the_directories_need_the_operator() {
     assert_restored_disks_need_the_operator(r#"cp -r "$1"/. "$2""#);
+}
+
+#[test]
+fn copies_without_their_write_stamps_need_the_operator() {
+    assert_restored_disks_need_the_operator(r#"cp -r "$1"/wal/* "$2"/wal; cp -r "$1"/store/* "$2"/store"#);
+}
+
+/// The header is zeroed, and the records and the sync marker are those of the copy.
+#[test]
+fn logs_that_lose_their_headers_and_last_writes_need_the_operator() {
+    let zeroing = r#"dd if=/dev/zero of="$(echo "$2"/wal/*.log)" bs=4096 count=1 conv=notrunc status=none"#;
+    assert_restored_disks_need_the_operator(&format!("{RESTORE_IN_PLACE}; {zeroing}"));
 }
 
 /// No position is lost, so no watermark shows anything, and shard 6 is an intact witness.
