@@ -22,5 +22,6 @@
 - **Rejected:** A rename only when the log becomes idle or closes. It misses a copy from the last 0.1 s before a SIGKILL. A flag "busy" that makes every changed ctime count misses `cp -r wal/*`, and needs the operator after a kill and a `chown`.
 - **Other callers of the same rule:** The store has no stamp. An old store beside a current log replays that log, or is reported as damaged.
 - **Remainder:** The rename is not synced. After a power cut that loses it, a copy from those last seconds that is written over the directory can pass. To sync the directory would add a journal commit to every group commit.
-- **Cost:** One rename per group commit, COST.
+- **Cost:** One rename per group commit. A C loop of the same system calls alternated with and without it, on ext4 without a journal at a load average of 80. In three runs, the median rename took 21, 23 and 27 µs,
+  and the median commit 283, 359 and 429 µs instead of 252, 340 and 381. Whole hops were not measured.
 - **Tests:** `copy_of_the_same_process_is_detected_with_or_without_a_change_of_owner`, `copies_without_their_write_stamps_need_the_operator`, `stamp_of_version_4_and_unfinished_segment_are_no_copy`.
