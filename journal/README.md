@@ -290,6 +290,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B129: five long calls with large inputs block all calls on their node](bugs/B129-http-large-calls-block-calls.md)
 - [B130: an insert rewrote the whole next value](bugs/B130-insert-rewrites-next-value.md)
 - [B131: With a small budget, a huge job delays a small one by seconds](bugs/B131-burst-after-checkpoint.md)
+- [B1312: After a wrong clock at `cluster init`, an old directory stops the current nodes](bugs/B1312-clock-selects-the-founding.md)
 - [B132: a trace still says `failed` after a retry](bugs/B132-dashboard-stale-trace.md)
 - [B1322: an empty object with the name of a directory hid its files](bugs/B1322-empty-object-hides-directory.md)
 - [B1323: a partition of a Delta table was imported with its deleted rows](bugs/B1323-partition-of-a-table.md)
@@ -300,6 +301,7 @@ describes the present. `scripts/index_journal.py` writes this index.
 - [B1329: the URL `a//b` read the object `a/b`](bugs/B1329-double-slash-in-a-key.md)
 - [B133: the dashboard shows 9,000 programs per second at a rate of 100](bugs/B133-dashboard-rate-spike.md)
 - [B1334: `meshvm chaos` exceeds the promises on three nodes, and keeps no evidence of a stall](bugs/B1334-chaos-exceeds-the-promises-and-keeps-no-evidence.md)
+- [B1335: A kill during the creation of a segment leaves an uncertain log](bugs/B1335-kill-during-segment-creation.md)
 - [B134: old figures of the dashboard look current](bugs/B134-dashboard-old-figures.md)
 - [B135: shared traces, unusual ids and tracebacks after a retry](bugs/B135-dashboard-links.md)
 - [B136: `cluster init` founds a shard that has lost its first commit](bugs/B136-founding-over-a-lost-commit.md)

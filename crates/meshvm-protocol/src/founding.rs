@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 
-/// A Unix time in milliseconds, followed by random bits. The order decides only which of two nodes stops.
+/// A Unix time in milliseconds, followed by random bits. A clock may be wrong, so the order of two ids proves nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FoundingId(#[serde(with = "postcard::fixint::le")] pub u64);
 
@@ -17,6 +17,11 @@ impl FoundingId {
 
     pub fn from_process(start_time: Duration, boot_id: u64) -> Self {
         Self((start_time.as_millis() as u64) << Self::RANDOM_BIT_COUNT | (boot_id % (1 << Self::RANDOM_BIT_COUNT)))
+    }
+
+    fn format_time(self) -> String {
+        let time = jiff::Timestamp::from_millisecond((self.0 >> Self::RANDOM_BIT_COUNT) as i64).ok();
+        time.filter(|_| self != Self::UPGRADED).map_or("an unknown time".to_owned(), |time| format!("{time:.0}"))
     }
 }
 
@@ -33,13 +38,11 @@ pub enum FoundingState {
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "the data directory of node {earlier_node} is from an earlier `cluster init` than that of node {later_node}; start \
-     the nodes of the cluster that is to be given up on empty directories"
+    "the data directories of node {} and node {} are from different runs of `cluster init`, whose clocks showed {} and {}; \
+     decide which cluster to give up, and start its nodes on empty directories",
+    .0[0].0, .0[1].0, .0[0].1.format_time(), .0[1].1.format_time()
 )]
-pub struct FoundingConflict {
-    pub earlier_node: NodeId,
-    pub later_node: NodeId,
-}
+pub struct FoundingConflict(pub [(NodeId, FoundingId); 2]);
 
 /// Returns the founding that the nodes have begun, or else the suggestion of the first one. So repeated and concurrent
 /// commands select the same id.
@@ -55,8 +58,8 @@ pub fn select_founding(
         }
     }
     match (bound_nodes.iter().min(), bound_nodes.iter().max()) {
-        (Some(&(earlier_id, earlier_node)), Some(&(later_id, later_node))) if earlier_id != later_id => {
-            Err(FoundingConflict { earlier_node, later_node })
+        (Some(&(first_id, first_node)), Some(&(last_id, last_node))) if first_id != last_id => {
+            Err(FoundingConflict([(first_node, first_id), (last_node, last_id)]))
         }
         (bound_node, _) => Ok(bound_node.map(|&(id, _)| id).or(initializing_id).or(suggested_id)),
     }
@@ -70,5 +73,6 @@ fn founding_that_has_begun_is_continued_unless_there_are_two() {
     assert_eq!(select_id([Empty(second), Empty(first), Empty(third)]).unwrap(), Some(second));
     assert_eq!(select_id([Empty(second), Initializing(first), Empty(third)]).unwrap(), Some(first));
     assert_eq!(select_id([Empty(second), Initializing(first), Bound(third)]).unwrap(), Some(third));
-    assert_eq!(select_id([Bound(second), Bound(first), Empty(third)]).unwrap_err().earlier_node, NodeId(2));
+    let conflict = select_id([Bound(second), Bound(first), Empty(third)]).unwrap_err();
+    assert_eq!(conflict.0, [(NodeId(2), first), (NodeId(1), second)]);
 }

@@ -65,6 +65,14 @@ BUGS = {
         ),
         test_name="only_the_node_with_the_disk_of_an_earlier_or_later_founding_stops",
     ),
+    "clock-selects-the-founding": Bug(
+        (Edit("node/founding.rs", "= self.record_foreign_peer(peer);", "= peer_id > own_id;"),),
+        test_name="directory_of_another_founding_stops_only_its_own_node_whatever_the_clocks_were",
+    ),
+    "clock-selects-the-lineage": Bug(
+        (Edit("node/messages.rs", "&& !is_sender_active {", "&& !is_sender_active && false {"),),
+        test_name="directory_of_a_lost_recovery_does_not_replace_the_lineage_whatever_the_clocks_were",
+    ),
     "founding-reuses-an-observed-id": Bug(
         (Edit("node/founding.rs", "self.requested_founding) {", "self.context.founding) {"),),
         test_name="initialization_does_not_reuse_the_id_of_a_cluster_that_has_lost_all_disks",

@@ -290,7 +290,9 @@ mod tests {
     }
 
     fn format_zeroing_script(sectors: &str) -> String {
-        format!("for index in {sectors}; do dd if=/dev/zero of=$(echo node/wal/*.log) seek=$index count=1 conv=notrunc status=none; done")
+        format!(
+            "for index in {sectors}; do dd if=/dev/zero of=$(echo node/wal/*.log) seek=$index count=1 conv=notrunc status=none; done"
+        )
     }
 
     /// Leaves the stamp of this release, and adds a later one of cluster version 4.

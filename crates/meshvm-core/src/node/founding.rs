@@ -2,7 +2,10 @@
 //!
 //! Both use the same epochs, indexes and map versions, so every message carries its sender's `FoundingId`, and a node
 //! drops those of another founding. An empty node takes the id of a peer or of a command, and may change it until it has
-//! a vote or a map. Safety does not depend on the rule that stops one of two conflicting nodes.
+//! a vote or a map. Safety does not depend on the rule that stops one of two conflicting nodes. The order of the ids is that of
+//! two clocks, so it never stops a node or sets its files aside by itself.
+
+use std::collections::BTreeSet;
 
 use meshvm_protocol::{FoundingConflict, FoundingId, FoundingState, NodeId};
 
@@ -72,7 +75,7 @@ impl Node {
             return Ok(may_adopt && self.adopt_founding(id));
         };
         if let Body::FoundingRefusal(refusal) = message.body {
-            self.check_founding_refusal(peer, id > own_id, refusal)?;
+            self.check_founding_refusal([(self.context.node, own_id), (peer, id)], refusal)?;
             // Only one side answers a refusal. The other may not know this node, and then sends nothing else.
             if id > own_id {
                 return Ok(false);
@@ -88,19 +91,32 @@ impl Node {
         self.replicas.values().any(|replica| replica.group.get_leader(&self.raft_services, &self.context).is_some())
     }
 
+    /// Records that `peer` has another founding or lineage. Returns whether most nodes of this node's shards have one.
+    pub(super) fn record_foreign_peer(&mut self, peer: NodeId) -> bool {
+        if self.foreign_peers.insert(peer) {
+            tracing::warn!(%peer, "the data directory of a peer is from another `cluster init` or `cluster recover`");
+        }
+        let map = &self.context.map;
+        let shards = map.iter_shards_of(self.context.node);
+        let mut nodes = BTreeSet::from_iter(shards.flat_map(|shard| map.get_replica_set(shard).iter_nodes()));
+        if nodes.is_empty() {
+            nodes.extend(map.members.keys());
+        }
+        2 * nodes.intersection(&self.foreign_peers).count() > nodes.len()
+    }
+
     /// Fails if this node must stop. A `cluster init` may have been a mistake, so only a recovery sets its files aside.
-    fn check_founding_refusal(&self, peer: NodeId, is_peer_later: bool, refusal: FoundingRefusal) -> Result<()> {
+    fn check_founding_refusal(&mut self, foundings: [(NodeId, FoundingId); 2], refusal: FoundingRefusal) -> Result<()> {
+        let [(_, own_id), (peer, peer_id)] = foundings;
         let is_starting = self.replicas.values().all(|replica| replica.group.is_rejoining());
-        let node = self.context.node;
-        // The map of a join outlasts a quarantine, so a second one would not help.
-        if is_peer_later && is_starting && refusal.has_recovered && self.has_any_vote() {
-            Err(crate::recovery::report_lost_directory(peer))
-        } else if is_peer_later && (is_starting || refusal.has_leader) {
-            Err(FoundingConflict { earlier_node: node, later_node: peer }.into())
-        } else if is_starting && refusal.has_leader {
-            Err(FoundingConflict { earlier_node: peer, later_node: node }.into())
-        } else {
+        let is_in_minority = self.record_foreign_peer(peer);
+        if !(is_in_minority || (refusal.has_leader && (is_starting || !self.has_any_leader()))) {
             Ok(())
+        // The map of a join outlasts a quarantine, so a second one would not help.
+        } else if peer_id > own_id && is_starting && refusal.has_recovered && self.has_any_vote() {
+            Err(crate::recovery::report_lost_directory(peer))
+        } else {
+            Err(FoundingConflict(foundings).into())
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Dispatches the messages of peers, and those that the node sends to itself.
 
-use meshvm_protocol::NodeId;
+use meshvm_protocol::{NodeId, RecoveryHistory};
 
 use super::Node;
 use super::prefetch::Delivery;
@@ -65,10 +65,27 @@ impl Node {
         Ok(())
     }
 
+    /// Only clocks order two conflicting lineages. So the later one replaces this node's only if its sender takes part in a
+    /// shard, which a directory that has merely returned does not, or if most nodes have it.
+    fn admit_lineage(&mut self, sender: NodeId, history: &RecoveryHistory, body: &Body) -> Result<bool, FatalError> {
+        let own_history = &self.context.recovery_history;
+        if history.conflicts_with(own_history) && history.is_later_than(own_history) {
+            let is_sender_active = matches!(body, Body::Consensus { messages, .. } if messages.iter().any(|(_, message)| {
+                matches!(message, GroupMessage::Raft(..) | GroupMessage::Heartbeat { .. })
+            }));
+            if !self.record_foreign_peer(sender) && !is_sender_active {
+                return Ok(false);
+            }
+            self.foreign_peers.clear();
+        }
+        self.foreign_peers.remove(&sender);
+        admit_history(sender, history, &self.replicas, &mut self.context)
+    }
+
     fn handle_message(&mut self, sender: NodeId, body: Body) -> Result<(), FatalError> {
         if let Body::Consensus { recovery_history, .. } | Body::Membership(MembershipMessage::Map(_, recovery_history)) =
             &body
-            && !admit_history(sender, recovery_history, &self.replicas, &mut self.context)?
+            && !self.admit_lineage(sender, recovery_history, &body)?
         {
             self.membership.send_map(sender, &mut self.context);
             return Ok(());

@@ -20,7 +20,7 @@ mod timers;
 mod watermarks;
 mod worker_interface;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::time::Duration;
@@ -64,6 +64,8 @@ pub struct Node {
     suggested_founding: FoundingId,
     /// From the last `Request::Initialize`.
     requested_founding: Option<FoundingId>,
+    /// The peers whose last messages had another founding, or a later lineage that conflicts with this node's.
+    foreign_peers: BTreeSet<NodeId>,
     gateway: Gateway,
     worker_queue: WorkerQueue,
     idle_detector: IdleDetector,
@@ -101,6 +103,7 @@ impl Node {
             admission: Admission::default(),
             suggested_founding: FoundingId::from_process(context.config.clock_origin + now.0, context.boot_id),
             requested_founding: None,
+            foreign_peers: BTreeSet::new(),
             gateway: Gateway::new(context.boot_id),
             worker_queue: WorkerQueue::default(),
             idle_detector: IdleDetector::default(),

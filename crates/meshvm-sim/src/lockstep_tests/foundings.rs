@@ -5,6 +5,7 @@ use meshvm_protocol::{
     CatalogRequest, CatalogResponse, FoundingState, NodeRecoveryState, ReplicaRole, RequestError, select_founding,
 };
 
+use super::lost_disks::{create_job, recover_cluster};
 use super::*;
 
 const SETTLING_DURATION: Duration = Duration::from_secs(3);
@@ -71,7 +72,8 @@ fn only_the_node_with_the_disk_of_an_earlier_or_later_founding_stops() {
         let ((sender, _, message), now) = (cluster.undelivered.pop().unwrap(), Timestamp(cluster.now));
         let result = cluster.get_member(VOTER).node.as_mut().unwrap().handle(now, Input::Message { sender, message });
         let Err(FatalError::ForeignFounding(conflict)) = result else { panic!("{result:?}") };
-        assert_eq!(conflict.earlier_node == VOTER, is_earlier);
+        let [(node, own_id), (_, peer_id)] = conflict.0;
+        assert_eq!((node, own_id < peer_id), (VOTER, is_earlier));
     }
 }
 
@@ -99,4 +101,80 @@ fn map_from_the_join_of_a_lost_cluster_does_not_spread() {
     cluster.run_for(SETTLING_DURATION, |_, _, message| !is_refusal(message));
     assert!(!cluster.get_map().members.contains_key(&JOINER), "the cluster has the lost map");
     assert!(cluster.undelivered.iter().any(|(_, recipient, message)| *recipient == JOINER && is_refusal(message)));
+}
+
+/// Runs the cluster, and returns the nodes that a message has stopped, each with its error.
+fn collect_stopped_nodes(cluster: &mut Cluster) -> Vec<(NodeId, FatalError)> {
+    let mut stopped_nodes = Vec::new();
+    for _ in 0..SETTLING_DURATION.div_duration_f64(STEP_DURATION) as u32 {
+        cluster.step_nodes(|_, _, _| false);
+        for (sender, recipient, message) in std::mem::take(&mut cluster.undelivered) {
+            let (now, node) = (Timestamp(cluster.now), &mut cluster.get_member(recipient).node);
+            if let Some(Err(error)) = node.as_mut().map(|node| node.handle(now, Input::Message { sender, message })) {
+                *node = None;
+                stopped_nodes.push((recipient, error));
+            }
+        }
+    }
+    stopped_nodes
+}
+
+/// `replace` runs once with each clock, and node 3 then returns with its disk of the first run. `is_full_restart` leaves no
+/// leader that could show which run is current. Returns the error of node 3, which is the only node that may stop.
+fn return_directory(
+    clock_seconds: [u64; 2],
+    is_full_restart: bool,
+    replace: impl Fn(&mut Cluster, &[DiskImage; 3]),
+) -> Option<FatalError> {
+    let mut cluster = Cluster::elect_first_leader();
+    cluster.run_for(SETTLING_DURATION, |_, _, _| true);
+    let initial_images = cluster.copy_disks();
+    let [lost_images, mut images] = clock_seconds.map(|seconds| {
+        cluster.config.clock_origin = Duration::from_secs(seconds);
+        replace(&mut cluster, &initial_images);
+        create_job(&mut cluster, &seconds.to_string());
+        cluster.run_for(SETTLING_DURATION, |_, _, _| true);
+        cluster.copy_disks()
+    });
+    let history = get_node_state(&mut cluster, FIRST_LEADER).history;
+    images[2] = lost_images[2].clone();
+    for id in ALL_NODES.into_iter().filter(|&id| is_full_restart || id == VOTER) {
+        cluster.restart_from_copy(id, &images);
+    }
+    let mut stopped_nodes = collect_stopped_nodes(&mut cluster);
+    assert!(stopped_nodes.iter().all(|&(id, _)| id == VOTER), "{clock_seconds:?}: {stopped_nodes:?}");
+    assert_eq!(get_node_state(&mut cluster, FIRST_LEADER).history, history, "{clock_seconds:?}");
+    stopped_nodes.pop().map(|(_, error)| error)
+}
+
+const FORWARD_CLOCK: [u64; 2] = [100_000, 200_000];
+const BACKWARD_CLOCK: [u64; 2] = [200_000, 100_000];
+
+#[test]
+fn directory_of_another_founding_stops_only_its_own_node_whatever_the_clocks_were() {
+    let initialize = |cluster: &mut Cluster, _: &_| {
+        cluster.members = Default::default();
+        replace_cluster(cluster);
+    };
+    let recover = |cluster: &mut Cluster, _: &_| recover_cluster(cluster, &Default::default());
+    for is_full_restart in [true, false] {
+        for clock_seconds in [FORWARD_CLOCK, BACKWARD_CLOCK] {
+            let error = return_directory(clock_seconds, is_full_restart, initialize);
+            assert!(matches!(error, Some(FatalError::ForeignFounding(_))), "{clock_seconds:?}: {error:?}");
+        }
+        let errors = [FORWARD_CLOCK, BACKWARD_CLOCK].map(|clock| return_directory(clock, is_full_restart, recover));
+        assert!(matches!(errors, [Some(FatalError::Damaged(_)), Some(FatalError::ForeignFounding(_))]), "{errors:?}");
+    }
+}
+
+/// Both recoveries start from the same disk, so they have the same founding and incarnation.
+#[test]
+fn directory_of_a_lost_recovery_does_not_replace_the_lineage_whatever_the_clocks_were() {
+    let recover = |cluster: &mut Cluster, images: &[DiskImage; 3]| {
+        recover_cluster(cluster, &[images[0].clone(), Default::default(), Default::default()]);
+    };
+    for is_full_restart in [true, false] {
+        let errors = [FORWARD_CLOCK, BACKWARD_CLOCK].map(|clock| return_directory(clock, is_full_restart, recover));
+        assert!(matches!(errors, [Some(FatalError::Damaged(_)), None]), "{is_full_restart}: {errors:?}");
+    }
 }

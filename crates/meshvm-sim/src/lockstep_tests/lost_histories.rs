@@ -91,3 +91,10 @@ fn offer_of_a_lost_history_is_fenced_although_that_history_had_an_election() {
         assert_eq!(cluster.sum_counter("fenced_offers"), 1, "destination is {destination}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the offer has passed the fence")]
+fn offer_of_a_lost_history_is_fenced_although_the_clock_has_gone_back() {
+    let cluster = deliver_offers(lose_launch(ShardId(2), &[1003, 1000]));
+    assert_eq!(cluster.sum_counter("fenced_offers"), 1, "the offer has passed the fence");
+}

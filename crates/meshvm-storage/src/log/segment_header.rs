@@ -56,7 +56,8 @@ impl SegmentHeader {
                 Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
                 result => result.add_context("read", &segment.path)?,
             }
-            let [synced_end, intended_end, flag] = [0, 1, 2].map(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
+            let [synced_end, intended_end, flag] =
+                [0, 1, 2].map(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
             let header = Self { synced_end, intended_end, is_uncertain: flag != 0 };
             io::Result::Ok(Some(header).filter(|header| header.encode(segment) == bytes))
         };

@@ -153,7 +153,8 @@ fn directory_of_the_replaced_cluster_does_not_stall_the_restored_one() {
         Ok(node.get_pid()?.is_none())
     })
     .unwrap();
-    assert!(node.read_log_tail().contains("node 1 is from an earlier `cluster init`"), "{}", node.read_log_tail());
+    let log = node.read_log_tail();
+    assert!(log.contains("directories of node 1 and") && log.contains("different runs of `cluster init`"), "{log}");
     bank.run_credit("later", "1").assert_success();
     bank.run_command("cluster recover --accept-data-loss --forget-jobs").assert_error("nothing was changed");
     node.wipe().unwrap();
